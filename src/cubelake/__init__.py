@@ -1,0 +1,1 @@
+"""A federated climate data lake."""

@@ -1,0 +1,59 @@
+"""Where a site keeps its catalog: a numbered log of opaque entries, and a checkpoint.
+
+Every call is linearizable. A call that raises Unavailable has an unknown
+outcome, and may still take effect later.
+"""
+
+from abc import ABC, abstractmethod
+from dataclasses import dataclass, field
+
+ENTRY_LIMIT = 4 << 20  # bytes
+
+
+@dataclass(frozen=True, slots=True)
+class Page:
+    """One consistent view of the store. Generation 0 means that it is empty."""
+
+    generation: int = 0
+    head: int = 0  # the last entry decided
+    shown: int = 0  # the last entry that is also synced on nodes
+    checkpoint: int = 0  # the last entry that the checkpoint covers
+    # Consecutive from `after + 1`, perhaps stopping short of `head`.
+    # Empty if entry `after + 1` was trimmed: the reader then needs the checkpoint.
+    entries: list[bytes] = field(default_factory=list)
+
+
+@dataclass(frozen=True, slots=True)
+class Checkpoint:
+    generation: int
+    index: int
+    state: bytes  # of any size
+
+
+class LogStore(ABC):
+    guards_against_rollback: bool  # whether it can never come back with an older state
+
+    @abstractmethod
+    async def read(self, after: int) -> Page: ...
+
+    @abstractmethod
+    async def append(self, generation: int, index: int, entry: bytes) -> bool:
+        """Add the entry if the generation matches and the head is `index - 1`."""
+
+    @abstractmethod
+    async def show(self, generation: int, index: int) -> bool:
+        """Raise `shown` to `index` unless it is higher. False if the generation differs."""
+
+    @abstractmethod
+    async def load_checkpoint(self) -> Checkpoint: ...
+
+    @abstractmethod
+    async def save_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """Keep it if it is newer and of this generation. Trim entries that the last one covered."""
+
+    @abstractmethod
+    async def restore(self, replaces: int, checkpoint: Checkpoint) -> bool:
+        """If the generation is `replaces`, become the checkpoint alone, in one atomic change."""
+
+    @abstractmethod
+    async def close(self) -> None: ...

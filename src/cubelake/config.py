@@ -1,0 +1,127 @@
+"""The federation's config file: every site, process and setting. Each process reads the same one."""
+
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from cubelake.errors import BadRequest
+
+FORMAT_VERSION = 1
+
+
+class Section(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
+    pass
+
+
+class GatewayConfig(Section):
+    name: str
+    host: str
+    port: int  # HTTP, for clients
+    peer_port: int  # calls from other gateways
+    data: str  # scratch space only
+    bind: str | None = None  # where to listen, if not `host`
+
+
+class NodeConfig(Section):
+    name: str
+    host: str
+    port: int
+    data: str
+    domain: str | None = None  # failure domain; the node's own name if unset
+    capacity: int | None = None  # bytes; the whole disk if unset
+    bind: str | None = None
+
+
+class MemberConfig(Section):
+    """One etcd member and its supervisor."""
+
+    name: str
+    host: str
+    port: int  # etcd's clients
+    peer_port: int  # etcd's peers
+    control_port: int  # the other supervisors
+    data: str
+    bind: str | None = None
+
+
+class SiteConfig(Section):
+    gateways: list[GatewayConfig]
+    nodes: list[NodeConfig]
+    members: list[MemberConfig] = []  # etcd
+    sqlite: str | None = None  # the embedded catalog, where there are no members
+    copies: int = 3
+
+    @property
+    def least_copies(self) -> int:
+        return min(2, self.copies)
+
+
+class TlsConfig(Section):
+    """A folder with ca.pem, and NAME.pem and NAME.key for each process on this machine."""
+
+    folder: str
+
+
+class Settings(Section):
+    """Times are in seconds."""
+
+    heartbeat: float = 0.5
+    silence: float = 2.5  # a peer that is quiet for this long counts as down
+    site_deadline: float = 5.0  # a site that has not begun to answer by then is unreachable
+    request_deadline: float = 900.0  # how long an admitted request may take, and pin its steps
+    default_expiry: float = 28 * 86400.0
+    abandon_after: float = 3600.0  # a step still lacking parts is then given up
+    repair_after: float = 30.0  # a node that is down for this long has its copies made anew
+    repair_rate: float = 200e6  # bytes a second that a node fetches for repair
+    scrub_rate: float = 20e6  # bytes a second that a node rereads
+    scrub_pause: float = 60.0  # between passes over a node's disk
+    threads: int = 4  # of each process, for work that releases the GIL
+
+
+class LakeConfig(Section):
+    version: int
+    sites: dict[str, SiteConfig]
+    secret_file: str  # shared by all processes: signs tokens and admits peers
+    tls: TlsConfig | None = None
+    settings: Settings = msgspec.field(default_factory=Settings)
+    # "SITE>GATEWAY": "host:port", where that site's gateways reach that gateway by a detour.
+    routes: dict[str, str] = {}
+
+    def url(self, gateway: GatewayConfig) -> str:
+        return f"{'https' if self.tls else 'http'}://{gateway.host}:{gateway.port}"
+
+    def secret(self) -> bytes:
+        return Path(self.secret_file).read_bytes().strip()
+
+    def locate(
+        self, name: str
+    ) -> tuple[str, Literal["gateway", "node", "catalog"], GatewayConfig | NodeConfig | MemberConfig]:
+        """The site, role and section of the process with this name."""
+        for site_name, site in self.sites.items():
+            for gateway in site.gateways:
+                if gateway.name == name:
+                    return site_name, "gateway", gateway
+            for node in site.nodes:
+                if node.name == name:
+                    return site_name, "node", node
+            for member in site.members:
+                if member.name == name:
+                    return site_name, "catalog", member
+        raise BadRequest(f"the config has no process named {name!r}")
+
+
+def load_config(path: Path) -> LakeConfig:
+    try:
+        config = msgspec.yaml.decode(path.read_bytes(), type=LakeConfig)
+    except (OSError, msgspec.MsgspecError) as error:
+        raise BadRequest(f"cannot read the config {path}: {error}") from error
+    if config.version != FORMAT_VERSION:
+        raise BadRequest(f"{path} has version {config.version}; this release reads {FORMAT_VERSION}")
+    return config
+
+
+def save_config(config: LakeConfig, path: Path) -> None:
+    draft = path.with_suffix(".draft")
+    draft.write_bytes(msgspec.yaml.encode(config))
+    draft.replace(path)

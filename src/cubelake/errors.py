@@ -1,0 +1,122 @@
+"""Every error that a caller can meet, sorted by whose fault it is, with its HTTP status."""
+
+from typing import Any, ClassVar
+
+import msgspec
+
+
+class Missing(msgspec.Struct, frozen=True):
+    """Keys that were asked for and not delivered.
+
+    Values of `key` may be MARS lists and ranges. `count` is None when the keys
+    are unknown and `key` is the selector that an unreachable site did not answer.
+    """
+
+    key: dict[str, str]
+    reason: str  # absent, expired or unreachable
+    count: int | None = None
+    site: str | None = None
+
+    def __str__(self) -> str:
+        where = f" ({self.site})" if self.site else ""
+        return f"{self.reason}{where}: " + ",".join(f"{k}={v}" for k, v in self.key.items())
+
+
+class Problem(msgspec.Struct, omit_defaults=True):
+    """An error as it travels: in an HTTP body, an answer frame or a call's reply."""
+
+    error: str
+    message: str
+    retry_after: float | None = None
+    missing: list[Missing] = []
+
+
+class CubelakeError(Exception):
+    status: ClassVar[int] = 500
+    code: ClassVar[str] = "internal"
+    _by_code: ClassVar[dict[str, type["CubelakeError"]]] = {}
+
+    def __init__(
+        self, message: str, *, retry_after: float | None = None, missing: list[Missing] | None = None
+    ) -> None:
+        super().__init__(message)
+        self.retry_after = retry_after
+        self.missing = missing or []
+
+    def __init_subclass__(cls, **kwargs: Any) -> None:
+        super().__init_subclass__(**kwargs)
+        cls._by_code.setdefault(cls.code, cls)
+
+    def to_problem(self) -> Problem:
+        return Problem(self.code, str(self), self.retry_after, self.missing)
+
+    @classmethod
+    def from_problem(cls, problem: Problem) -> "CubelakeError":
+        kind = cls._by_code.get(problem.error, CubelakeError)
+        return kind(problem.message, retry_after=problem.retry_after, missing=problem.missing)
+
+
+class BadRequest(CubelakeError):
+    """The request cannot be understood, or is ambiguous."""
+
+    status, code = 400, "bad_request"
+
+
+class BadGrib(CubelakeError):
+    """The bytes are not whole, valid GRIB."""
+
+    status, code = 400, "bad_grib"
+
+
+class Unauthorized(CubelakeError):
+    """No valid token."""
+
+    status, code = 401, "unauthorized"
+
+
+class Forbidden(CubelakeError):
+    """The token's role or site does not allow this."""
+
+    status, code = 403, "forbidden"
+
+
+class NotFound(CubelakeError):
+    """No such stream, node or result."""
+
+    status, code = 404, "not_found"
+
+
+class Conflict(CubelakeError):
+    """Different bytes for a saved key, or a step that a stream cannot append."""
+
+    status, code = 409, "conflict"
+
+
+class Incomplete(CubelakeError):
+    """Something asked for cannot be delivered. `missing` lists it."""
+
+    status, code = 409, "incomplete"
+
+
+class TooLarge(CubelakeError):
+    """Past a stated limit."""
+
+    status, code = 413, "too_large"
+
+
+class Overloaded(CubelakeError):
+    """Too much is being asked at once. `retry_after` says when to come back."""
+
+    status, code = 429, "overloaded"
+
+
+class Unavailable(CubelakeError):
+    """A needed process cannot be reached. Sending the same thing again is safe."""
+
+    status, code = 503, "unavailable"
+
+
+class StorageFull(CubelakeError):
+    """Too few nodes have room for the copies."""
+
+    status, code = 507, "storage_full"

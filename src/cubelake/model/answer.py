@@ -1,0 +1,100 @@
+"""The frames of an answer, as they travel from gateway to client.
+
+An answer is a Share from each site, then Values or Messages in any order, then
+End or Failure. A later Share from the same site replaces the earlier one and all
+that was sent under it. A site that End does not list is withdrawn whole.
+"""
+
+import struct
+
+import msgspec
+
+from cubelake.errors import Missing, Problem
+from cubelake.model.field import Variable
+
+CONTENT_TYPE = "application/vnd.cubelake.frames.v1"
+PREFIX = struct.Struct("<II")  # bytes of MessagePack header, bytes of body
+
+Buffer = bytes | bytearray | memoryview
+
+
+class Cells(msgspec.Struct, array_like=True):
+    """The cells cut from one grid. Columns of values are distinct cells in storage order."""
+
+    count: int
+    index: bytes  # int64 for each column: the cell's place in the field
+    latitude: bytes  # float64 for each column
+    longitude: bytes
+    order: bytes | None = None  # int64 columns in the order asked, duplicates kept
+
+
+class Series(msgspec.Struct, array_like=True):
+    """One variable of one stream. Its fields are consecutive rows of its grid's matrix."""
+
+    variable: Variable
+    stream: str
+    timeline: int  # in Share.timelines: the moments delivered, ascending
+    expired: int  # in Share.timelines: the moments asked for that have expired
+    cadence: int  # in Share.cadences
+    row: int  # the first
+
+
+class Share(msgspec.Struct, tag="share"):
+    """What one site holds of a request, in one snapshot."""
+
+    site: str
+    series: list[Series] = []
+    timelines: list[bytes] = []  # Moments.pack()
+    cadences: list[bytes] = []  # Cadence.pack(), of all that the series ever held
+    rows: dict[str, int] = {}  # of each grid's matrix, by gridspec
+    cells: dict[str, Cells] = {}  # by gridspec; empty unless values follow
+    whole_bytes: int = 0  # about the size of these fields as GRIB
+    # For each key of the request that matched nothing here, values that the site does hold.
+    alternatives: dict[str, list[str]] = {}
+
+
+class Values(msgspec.Struct, tag="values"):
+    """The body is a tile, whose rows belong at `spans` of one grid's matrix."""
+
+    site: str
+    grid: str
+    spans: bytes  # int64 (first row, count) pairs
+
+
+class Messages(msgspec.Struct, tag="messages"):
+    """The body is whole GRIB messages, end to end, one for each row of `spans`."""
+
+    site: str
+    grid: str
+    spans: bytes
+    lengths: bytes  # int64 for each row
+
+
+class Omission(msgspec.Struct, array_like=True):
+    """Rows that were announced and are not part of the answer, such as a second site's twins."""
+
+    site: str
+    series: int
+    rows: bytes | None = None  # int64, counted within the series; None for all of it
+
+
+class End(msgspec.Struct, tag="end"):
+    sites: list[str]
+    missing: list[Missing] = []
+    omitted: list[Omission] = []
+    site_bytes: int = 0  # received from other sites
+    read_bytes: int = 0  # read by storage nodes
+
+
+class Failure(msgspec.Struct, tag="failure"):
+    problem: Problem
+
+
+Frame = Share | Values | Messages | End | Failure
+decode_header = msgspec.msgpack.Decoder(Frame).decode
+
+
+def frame_head(frame: Frame, body_length: int = 0) -> bytes:
+    """All of a frame but its body."""
+    header = msgspec.msgpack.encode(frame)
+    return PREFIX.pack(len(header), body_length) + header

@@ -1,0 +1,106 @@
+"""The JSON bodies of the HTTP API. Times are seconds since 1970, UTC."""
+
+from typing import Any, Literal
+
+import msgspec
+
+from cubelake.model.field import Variable
+
+
+class Query(msgspec.Struct, forbid_unknown_fields=True):
+    request: dict[str, Any] | str
+    partial: bool = False
+
+
+class Sites(msgspec.Struct):
+    site: str  # of the gateway that answered
+    sites: dict[str, list[str]]  # gateway URLs
+
+
+class StepReceipt(msgspec.Struct):
+    """`pending`: this part is saved, and others are awaited. `replayed`: it was saved before."""
+
+    stream: str
+    key: dict[str, str]
+    status: Literal["saved", "replayed", "expired", "pending"]
+    fields: int
+    sequence: int | None = None
+    expires: float | None = None  # the expiry in force
+
+
+class Receipt(msgspec.Struct):
+    site: str
+    steps: list[StepReceipt] = []
+    side_streams: list[str] = []  # used for earlier dates or added variables
+    fields: int = 0
+    bytes: int = 0
+
+
+class Extension(msgspec.Struct, forbid_unknown_fields=True):
+    """Lengthen the expiry of a stream's steps `first` to `last`, both included."""
+
+    stream: str
+    expires: str
+    first: int = 1
+    last: int | None = None
+
+
+class Extended(msgspec.Struct):
+    steps: int
+    expired: int  # already gone, so not extended
+    expires: float  # none of the steps now expires before this
+
+
+class Event(msgspec.Struct):
+    sequence: int
+    key: dict[str, str]  # a selector for the step's fields
+    stream: str
+    site: str
+    expired: bool = False
+
+
+class Events(msgspec.Struct):
+    after: int  # where this batch starts: the sequence given, or the named cursor's
+    events: list[Event]
+
+
+class Cursor(msgspec.Struct, forbid_unknown_fields=True):
+    """A named position that a site keeps. It only moves forward."""
+
+    site: str
+    stream: str
+    name: str
+    sequence: int
+
+
+class StreamListing(msgspec.Struct):
+    name: str
+    keys: dict[str, list[str]]  # the stored values of every key but the time axes
+    names: dict[str, str]  # short names by param id
+    first: dict[str, str]  # time keys of the first and last steps that have not expired
+    last: dict[str, str]
+    steps: int
+    expired_steps: int
+    sequence: int  # the last
+    fields: int
+    bytes: int
+    first_expiry: float | None
+    last_expiry: float | None
+
+
+class SiteListing(msgspec.Struct):
+    site: str
+    reachable: bool  # if not, this is what was last heard
+    heard: float | None
+    streams: list[StreamListing] = []
+
+
+class Listing(msgspec.Struct):
+    sites: list[SiteListing]
+
+
+class Sighting(msgspec.Struct, array_like=True):
+    """A variable that a site held when it last answered."""
+
+    variable: Variable
+    cadence: bytes

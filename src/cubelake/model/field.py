@@ -1,0 +1,72 @@
+"""What is known of one field: its key, its grid and its packing."""
+
+from typing import Any, Literal
+
+import msgspec
+
+from cubelake.model.moments import time_key
+
+# Keys that tell fields apart but may change along one series, so a request may
+# leave them out unless two of their values are stored for the same moment.
+SOFT_KEYS = ("gridspec", "timespan")
+
+Identity = tuple[tuple[tuple[str, str], ...], tuple[str, ...]]
+
+
+class Variable(msgspec.Struct, frozen=True, array_like=True):
+    """A field's key without its time. The key always has `param` and `gridspec`."""
+
+    key: dict[str, str]
+    axes: tuple[str, ...]  # the TIME_AXES that complete the key, in that order
+    short_name: str = ""
+    long_name: str = ""
+    units: str = ""
+    standard_name: str = ""  # CF, where there is one
+    step_type: str = "instant"
+
+    @property
+    def identity(self) -> Identity:
+        return tuple(sorted(self.key.items())), self.axes
+
+    def key_at(self, base: int, lead: int) -> dict[str, str]:
+        return self.key | time_key(self.axes, base, lead)
+
+
+class GridSpec(msgspec.Struct, frozen=True, array_like=True):
+    """Enough to place every cell. Equal names mean equal cells in equal storage order."""
+
+    name: str  # the `gridspec` key
+    kind: str  # ecCodes' gridType
+    size: int  # cells; 0 for spectral fields
+    parameters: dict[str, Any] = {}
+
+
+class Packing(msgspec.Struct, frozen=True):
+    """Where a message keeps its values. Only ecCodes decodes the kind `other`."""
+
+    kind: Literal["simple", "ccsds", "other"]
+    cells: int
+    count: int = 0  # packed values: the cells that are present
+    bits: int = 0
+    reference: float = 0.0
+    binary_scale: int = 0
+    decimal_scale: int = 0
+    data_offset: int = 0
+    data_length: int = 0
+    bitmap_offset: int = -1  # -1 without a bitmap
+    ccsds_flags: int = 0
+    ccsds_block_size: int = 0
+    ccsds_rsi: int = 0
+
+
+class FieldHeader(msgspec.Struct, frozen=True):
+    variable: Variable
+    base: int
+    lead: int
+    stream: str  # the default stream name, from the simulation's keys
+    grid: GridSpec
+    packing: Packing
+
+
+def key_text(key: dict[str, str]) -> str:
+    return ",".join(f"{name}={value}" for name, value in key.items())
