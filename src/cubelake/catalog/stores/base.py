@@ -1,13 +1,21 @@
 """Where a site keeps its catalog: a numbered log of opaque entries, and a checkpoint.
 
 Every call is linearizable. A call that raises Unavailable has an unknown
-outcome, and may still take effect later.
+outcome, and may still take effect later. An empty store refuses everything but `restore`.
 """
 
 from abc import ABC, abstractmethod
 from dataclasses import dataclass, field
 
+from cubelake.errors import TooLarge
+
 ENTRY_LIMIT = 4 << 20  # bytes
+PAGE_BYTES = 8 << 20  # a page stops short of the head at about this size
+
+
+def check_entry(entry: bytes) -> None:
+    if len(entry) > ENTRY_LIMIT:
+        raise TooLarge(f"a catalog entry of {len(entry)} bytes is over the limit of {ENTRY_LIMIT}")
 
 
 @dataclass(frozen=True, slots=True)
@@ -21,6 +29,11 @@ class Page:
     # Consecutive from `after + 1`, perhaps stopping short of `head`.
     # Empty if entry `after + 1` was trimmed: the reader then needs the checkpoint.
     entries: list[bytes] = field(default_factory=list)
+
+    def accepts(self, checkpoint: "Checkpoint") -> bool:
+        """Whether a store in this state would keep the checkpoint."""
+        newer = self.checkpoint < checkpoint.index <= self.head
+        return newer and checkpoint.generation == self.generation
 
 
 @dataclass(frozen=True, slots=True)

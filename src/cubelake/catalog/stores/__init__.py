@@ -1,0 +1,18 @@
+"""The stores that can hold a site's catalog, behind one interface."""
+
+from pathlib import Path
+
+from cubelake.catalog.stores.base import ENTRY_LIMIT, Checkpoint, LogStore, Page
+from cubelake.catalog.stores.sqlite import SqliteStore
+from cubelake.config import LakeConfig
+from cubelake.errors import BadRequest
+
+__all__ = ["ENTRY_LIMIT", "Checkpoint", "LogStore", "Page", "SqliteStore", "open_store"]
+
+
+def open_store(config: LakeConfig, site: str, process_name: str) -> LogStore:
+    """The site's store. Nothing is opened until the first call."""
+    section = config.sites[site]
+    if section.sqlite is None:
+        raise BadRequest(f"site {site!r} has no `sqlite` file for its catalog")
+    return SqliteStore(Path(section.sqlite))

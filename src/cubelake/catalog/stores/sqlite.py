@@ -1,0 +1,234 @@
+"""The embedded catalog store: one SQLite file, shared by the gateways of one machine."""
+
+import asyncio
+import os
+import sqlite3
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from pathlib import Path
+from typing import TypeVar
+
+from cubelake.catalog.stores.base import PAGE_BYTES, Checkpoint, LogStore, Page, check_entry
+from cubelake.errors import CubelakeError, Unavailable
+
+FORMAT_VERSION = 1
+CHUNK_BYTES = 8 << 20  # SQLite limits the size of one value
+SCHEMA = (
+    "CREATE TABLE state (generation INTEGER, head INTEGER, shown INTEGER, checkpoint INTEGER)",
+    "INSERT INTO state VALUES (0, 0, 0, 0)",
+    "CREATE TABLE entries (number INTEGER PRIMARY KEY, entry BLOB NOT NULL)",
+    "CREATE TABLE chunks (number INTEGER PRIMARY KEY, chunk BLOB NOT NULL)",
+    f"PRAGMA user_version = {FORMAT_VERSION}",
+)
+
+T = TypeVar("T")
+Work = Callable[[sqlite3.Connection], T]
+
+
+class SqliteStore(LogStore):
+    guards_against_rollback = False  # the file may be an old copy
+
+    def __init__(self, path: Path, *, patience: float = 4.0) -> None:
+        """`patience` is how many seconds a call waits for another process's lock."""
+        self._path = path
+        self._writer = _Worker(path, "BEGIN IMMEDIATE", patience)
+        self._reader = _Worker(path, "BEGIN", patience)
+        self._glance = _Handle(path)  # on the event loop: reads one row and never waits
+
+    async def read(self, after: int) -> Page:
+        try:
+            if (db := self._glance.current()) and (page := _state(db)).head <= after:
+                return page
+        except (sqlite3.Error, OSError):
+            pass  # the reader's thread can afford to wait, and to report what is wrong
+
+        def work(db: sqlite3.Connection) -> Page:
+            self._glance.reopen_if_needed()
+            return _page(db, after)
+
+        return await self._reader.run(work)
+
+    async def append(self, generation: int, index: int, entry: bytes) -> bool:
+        check_entry(entry)
+
+        def work(db: sqlite3.Connection) -> bool:
+            state = _state(db)
+            if not generation or (state.generation, state.head) != (generation, index - 1):
+                return False
+            db.execute("UPDATE state SET head = ?", (index,))
+            db.execute("INSERT INTO entries VALUES (?, ?)", (index, entry))
+            return True
+
+        return await self._writer.run(work)
+
+    async def show(self, generation: int, index: int) -> bool:
+        def work(db: sqlite3.Connection) -> bool:
+            if not generation or _state(db).generation != generation:
+                return False
+            db.execute("UPDATE state SET shown = ?1 WHERE shown < ?1", (index,))
+            return True
+
+        return await self._writer.run(work)
+
+    async def load_checkpoint(self) -> Checkpoint:
+        def work(db: sqlite3.Connection) -> Checkpoint:
+            state = _state(db)
+            chunks = db.execute("SELECT chunk FROM chunks ORDER BY number")
+            return Checkpoint(state.generation, state.checkpoint, b"".join(c for (c,) in chunks))
+
+        return await self._reader.run(work)
+
+    async def save_checkpoint(self, checkpoint: Checkpoint) -> None:
+        def work(db: sqlite3.Connection) -> None:
+            state = _state(db)
+            if state.accepts(checkpoint):
+                db.execute("DELETE FROM entries WHERE number <= ?", (state.checkpoint,))
+                _put_checkpoint(db, checkpoint)
+
+        await self._writer.run(work)
+
+    async def restore(self, replaces: int, checkpoint: Checkpoint) -> bool:
+        def work(db: sqlite3.Connection) -> bool:
+            if _state(db).generation != replaces:
+                return False
+            db.execute("DELETE FROM entries")
+            db.execute(
+                "UPDATE state SET generation = ?1, head = ?2, shown = ?2",
+                (checkpoint.generation, checkpoint.index),
+            )
+            _put_checkpoint(db, checkpoint)
+            return True
+
+        return await self._writer.run(work)
+
+    async def close(self) -> None:
+        await self._reader.close()
+        self._glance.close()
+        await self._writer.close()
+
+
+def _state(db: sqlite3.Connection) -> Page:
+    # Fetching every row ends the statement, so that it holds no snapshot open.
+    return Page(*db.execute("SELECT generation, head, shown, checkpoint FROM state").fetchall()[0])
+
+
+def _page(db: sqlite3.Connection, after: int) -> Page:
+    state = _state(db)
+    entries: list[bytes] = []
+    size = 0
+    rows = db.execute("SELECT * FROM entries WHERE number > ? ORDER BY number", (after,))
+    for number, entry in rows:
+        if number != after + 1 + len(entries) or size >= PAGE_BYTES:
+            break
+        entries.append(entry)
+        size += len(entry)
+    rows.close()
+    return replace(state, entries=entries)
+
+
+def _put_checkpoint(db: sqlite3.Connection, checkpoint: Checkpoint) -> None:
+    state = memoryview(checkpoint.state)
+    db.execute("DELETE FROM chunks")
+    db.executemany(
+        "INSERT INTO chunks VALUES (?, ?)",
+        ((at, state[at : at + CHUNK_BYTES]) for at in range(0, len(state), CHUNK_BYTES)),
+    )
+    db.execute("UPDATE state SET checkpoint = ?", (checkpoint.index,))
+
+
+class _Handle:
+    """A connection to whichever file has the path now.
+
+    Staying with a deleted file would split the gateways between two catalogs.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._open: tuple[sqlite3.Connection, int] | None = None
+
+    def current(self) -> sqlite3.Connection | None:
+        if self._open is None:
+            return None
+        db, inode = self._open
+        try:
+            return db if os.stat(self._path).st_ino == inode else None
+        except FileNotFoundError:
+            return None
+
+    def reopen_if_needed(self) -> sqlite3.Connection:
+        if db := self.current():
+            return db
+        self.close()
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        db = sqlite3.connect(self._path, timeout=0, isolation_level=None, check_same_thread=False)
+        try:
+            inode = os.stat(self._path).st_ino
+            self._prepare(db)
+        except BaseException:
+            db.close()
+            raise
+        self._open = db, inode
+        return db
+
+    def close(self) -> None:
+        if self._open is not None:
+            (db, _), self._open = self._open, None
+            db.close()
+
+    def _prepare(self, db: sqlite3.Connection) -> None:
+        def version() -> int:
+            return db.execute("PRAGMA user_version").fetchall()[0][0]
+
+        db.execute("PRAGMA synchronous = FULL")
+        db.execute(f"PRAGMA journal_size_limit = {64 << 20}")
+        if version() == 0:
+            db.execute("PRAGMA journal_mode = WAL").fetchall()
+            db.execute("BEGIN IMMEDIATE")
+            if version() == 0:
+                for statement in SCHEMA:
+                    db.execute(statement)
+            db.execute("COMMIT")
+        if (found := version()) != FORMAT_VERSION:
+            raise CubelakeError(
+                f"the catalog {self._path} has version {found}; this release reads {FORMAT_VERSION}"
+            )
+
+
+class _Worker:
+    """A thread with its own connection, which runs each piece of work as one transaction."""
+
+    def __init__(self, path: Path, begin: str, patience: float) -> None:
+        self._path = path
+        self._begin = begin
+        self._patience = patience
+        self._handle = _Handle(path)
+        self._thread = ThreadPoolExecutor(1, "catalog")
+        self._closed = False
+
+    async def run(self, work: Work[T]) -> T:
+        if self._closed:
+            raise Unavailable(f"the catalog {self._path} is closed")
+        # Counted from now, so that calls queued behind a stuck one do not each wait in turn.
+        deadline = time.monotonic() + self._patience
+        return await asyncio.wrap_future(self._thread.submit(self._persist, work, deadline))
+
+    async def close(self) -> None:
+        if not self._closed:
+            self._closed = True
+            await asyncio.wrap_future(self._thread.submit(self._handle.close))
+            self._thread.shutdown()
+
+    def _persist(self, work: Work[T], deadline: float) -> T:
+        # SQLite's own waiting backs off to 100 ms, which starves one gateway behind a busy other.
+        while True:
+            try:
+                with (db := self._handle.reopen_if_needed()):
+                    db.execute(self._begin)
+                    return work(db)
+            except (sqlite3.DatabaseError, OSError) as error:
+                busy = getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_BUSY
+                if not busy or time.monotonic() > deadline:
+                    raise Unavailable(f"cannot use the catalog {self._path}: {error}") from error
+            time.sleep(0.001)
