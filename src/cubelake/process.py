@@ -1,0 +1,84 @@
+"""What every long-running process needs: logs, background loops and a clean stop."""
+
+import asyncio
+import contextlib
+import json
+import logging
+import signal
+from collections.abc import Awaitable, Callable, Coroutine
+from contextvars import ContextVar
+from typing import Any
+
+from cubelake.errors import Unavailable
+
+log = logging.getLogger(__name__)
+request_id: ContextVar[str] = ContextVar("request_id", default="")
+
+
+class JsonLines(logging.Formatter):
+    """One object a line. Facts passed as `extra={"facts": {...}}` become members."""
+
+    def __init__(self, process_name: str) -> None:
+        super().__init__()
+        self._process_name = process_name
+
+    def format(self, record: logging.LogRecord) -> str:
+        line = {
+            "time": round(record.created, 3),
+            "level": record.levelname.lower(),
+            "process": self._process_name,
+            "message": record.getMessage(),
+            **getattr(record, "facts", {}),
+        }
+        if request_id.get():
+            line["request"] = request_id.get()
+        if record.exc_info:
+            line["traceback"] = self.formatException(record.exc_info)
+        return json.dumps(line)
+
+
+def log_as(process_name: str) -> None:
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonLines(process_name))
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+
+
+async def until_stopped() -> None:
+    stopped = asyncio.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(number, stopped.set)
+    await stopped.wait()
+
+
+class Background:
+    """Owns tasks that nobody awaits. What they could not reach is theirs to try again."""
+
+    def __init__(self) -> None:
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def spawn(self, work: Coroutine[Any, Any, object]) -> asyncio.Task[None]:
+        task = asyncio.create_task(self._logged(work))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        task.add_done_callback(lambda _: work.close())
+        return task
+
+    def repeat(self, once: Callable[[], Awaitable[object]], pause: float) -> asyncio.Task[None]:
+        async def loop() -> None:
+            while True:
+                await self._logged(once())
+                await asyncio.sleep(pause)
+
+        return self.spawn(loop())
+
+    def cancel(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+
+    @staticmethod
+    async def _logged(work: Awaitable[object]) -> None:
+        try:
+            with contextlib.suppress(Unavailable):
+                await work
+        except Exception:
+            log.exception("background work failed")

@@ -1,0 +1,61 @@
+"""What a call is, and who may make one."""
+
+import hmac
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cache
+from ssl import SSLContext
+from typing import Any, Generic, TypeVar, get_args
+
+import msgspec
+
+from cubelake.config import LakeConfig
+from cubelake.model.answer import Buffer
+from cubelake.security import tls
+
+R = TypeVar("R")
+PROTOCOL_VERSION = 1
+
+
+class Call(msgspec.Struct, Generic[R], tag=True):
+    """Subclass `Call[ReplyType]`. The class name is the method."""
+
+
+@cache
+def reply_decoder(kind: type[Call[Any]]) -> "msgspec.msgpack.Decoder[Any]":
+    (reply_type,) = get_args(kind.__orig_bases__[0])  # type: ignore[attr-defined]
+    return msgspec.msgpack.Decoder(reply_type)
+
+
+@dataclass(slots=True)
+class Reply(Generic[R]):
+    """A value with bulk bytes. A handler gives any number of buffers; the caller gets one."""
+
+    value: R
+    buffers: Sequence[Buffer] = ()
+
+    @property
+    def body(self) -> memoryview:
+        return memoryview(self.buffers[0] if self.buffers else b"")
+
+
+@dataclass(frozen=True)
+class Credentials:
+    secret: bytes
+    client_tls: SSLContext | None = None
+    server_tls: SSLContext | None = None
+
+    def __repr__(self) -> str:
+        return "Credentials(...)"
+
+    @classmethod
+    def of(cls, config: LakeConfig, name: str) -> "Credentials":
+        return cls(
+            config.secret(),
+            tls.client_context(config, name),
+            tls.server_context(config, name, mutual=True),
+        )
+
+    def greeting(self, server_name: str) -> bytes:
+        """Names the server too, so that one process is never counted as another."""
+        return hmac.digest(self.secret, f"peer {PROTOCOL_VERSION} {server_name}".encode(), "sha256")

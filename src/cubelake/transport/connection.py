@@ -1,0 +1,116 @@
+"""Framed messages over one socket."""
+
+import asyncio
+import contextlib
+import socket
+import struct
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import cast
+
+import numpy as np
+
+from cubelake.model.answer import Buffer
+
+PREFIX = struct.Struct("<BIIQ")  # kind, call id, bytes of head, bytes of body
+STAGING_BYTES = 1 << 16
+WRITE_BUFFER_BYTES = 4 << 20
+
+
+class Kind(IntEnum):
+    GREETING = 0
+    CALL = 1
+    REPLY = 2
+    PROBLEM = 3
+    CANCEL = 4
+
+
+def prefer_bbr(sock: socket.socket) -> None:
+    """Loss-based congestion control collapses on a long, lossy link. The kernel may say no."""
+    with contextlib.suppress(OSError, AttributeError):
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+
+
+class Connection(asyncio.BufferedProtocol):
+    """Small messages are cut from a staging buffer. A large one is read straight into its own."""
+
+    size_limit = 1 << 32
+
+    def __init__(self) -> None:
+        self.transport: asyncio.Transport | None = None
+        self.received = 0
+        self._staging = memoryview(bytearray(STAGING_BYTES))
+        self._staged = 0
+        self._large: memoryview | None = None
+        self._large_filled = 0
+        self._large_prefix = (0, 0, 0)
+        self._writable = asyncio.Event()
+        self._writable.set()
+
+    def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
+        raise NotImplementedError
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self.transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
+        transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.transport = None
+        self._writable.set()
+
+    def abort(self) -> None:
+        if self.transport:
+            self.transport.abort()
+
+    def pause_writing(self) -> None:
+        self._writable.clear()
+
+    def resume_writing(self) -> None:
+        self._writable.set()
+
+    async def drain(self) -> None:
+        while not self._writable.is_set():
+            await self._writable.wait()
+
+    def send(self, kind: Kind, call_id: int, head: bytes, body: Sequence[Buffer] = ()) -> None:
+        if self.transport and not self.transport.is_closing():
+            prefix = PREFIX.pack(kind, call_id, len(head), sum(map(len, body)))
+            self.transport.writelines([prefix + head, *body])
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        if self._large is not None:
+            return self._large[self._large_filled :]
+        return self._staging[self._staged :]
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self.received += nbytes
+        if self._large is None:
+            self._staged += nbytes
+            self._cut_staged()
+            return
+        self._large_filled += nbytes
+        if self._large_filled == len(self._large):
+            message, self._large = self._large, None
+            kind, call_id, head = self._large_prefix
+            self.on_message(kind, call_id, message[:head], message[head:])
+
+    def _cut_staged(self) -> None:
+        at = 0
+        while self._staged - at >= PREFIX.size:
+            kind, call_id, head, body = PREFIX.unpack_from(self._staging, at)
+            if head + body > self.size_limit:
+                self._staged = 0
+                self.abort()
+                return
+            start = at + PREFIX.size
+            at = min(start + head + body, self._staged)
+            if at - start < head + body:
+                self._large = np.empty(head + body, np.uint8).data
+                self._large[: at - start] = self._staging[start:at]
+                self._large_filled, self._large_prefix = at - start, (kind, call_id, head)
+                break
+            message = memoryview(bytes(self._staging[start:at]))
+            self.on_message(kind, call_id, message[:head], message[head:])
+        self._staging[: self._staged - at] = self._staging[at : self._staged]
+        self._staged -= at

@@ -1,0 +1,143 @@
+"""Makes calls to one process, over kept connections."""
+
+import asyncio
+import itertools
+from collections.abc import Sequence
+from typing import TypeVar
+
+import msgspec
+
+from cubelake.errors import CubelakeError, Problem, Unavailable
+from cubelake.model.answer import Buffer
+from cubelake.transport.call import Call, Credentials, Reply, reply_decoder
+from cubelake.transport.connection import Connection, Kind
+
+R = TypeVar("R")
+CONNECT_WAIT = 3.0
+Outcome = tuple[int, memoryview, memoryview] | None  # None: the connection was lost
+
+
+class Asking(Connection):
+    def __init__(self) -> None:
+        super().__init__()
+        self.waiting: dict[int, asyncio.Future[Outcome]] = {}
+
+    def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
+        future = self.waiting.get(call_id)
+        if future and not future.done():
+            future.set_result((kind, head, body))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        for future in self.waiting.values():
+            if not future.done():
+                future.set_result(None)
+
+
+class Line:
+    """A connection that is made when needed, and made again when lost."""
+
+    def __init__(self) -> None:
+        self.connection: Asking | None = None
+        self.dialling: asyncio.Task[Asking | None] | None = None
+        self.calls = 0
+
+
+class Peer:
+    """Each call takes the least busy of `lines` connections. Any failure is Unavailable."""
+
+    def __init__(
+        self,
+        name: str,
+        host: str,
+        port: int,
+        credentials: Credentials,
+        *,
+        lines: int = 1,
+        certified_as: str | None = None,
+    ) -> None:
+        self.name, self.host, self.port = name, host, port
+        self._credentials = credentials
+        self._certified_as = certified_as or host
+        self._lines = [Line() for _ in range(lines)]
+        self._ids = itertools.count()
+
+    async def ask(self, call: Call[R], timeout: float | None = None) -> R:
+        return (await self.call(call, timeout=timeout)).value
+
+    async def call(
+        self, call: Call[R], body: Sequence[Buffer] = (), timeout: float | None = None
+    ) -> Reply[R]:
+        line = min(self._lines, key=lambda line: line.calls)
+        line.calls += 1
+        try:
+            async with asyncio.timeout(timeout):
+                outcome = await self._exchange(line, msgspec.msgpack.encode(call), body)
+        except TimeoutError:
+            raise Unavailable(f"{self.name} did not answer in {timeout:g} s") from None
+        finally:
+            line.calls -= 1
+        if outcome is None:
+            raise Unavailable(f"{self.name} cannot be reached")
+        kind, head, reply_body = outcome
+        if kind == Kind.PROBLEM:
+            raise CubelakeError.from_problem(msgspec.msgpack.decode(head, type=Problem))
+        return Reply(reply_decoder(type(call)).decode(head), [reply_body])
+
+    def warm(self) -> None:
+        """Connect every line now, so that no call pays for a handshake."""
+        for line in self._lines:
+            if not (line.connection and line.connection.transport):
+                self._dial(line)
+
+    @property
+    def received(self) -> int:
+        """A count that changes whenever any bytes arrive."""
+        return sum(line.connection.received for line in self._lines if line.connection)
+
+    def reset(self) -> None:
+        """Fail every running call, and drop the connections."""
+        for line in self._lines:
+            if line.connection:
+                line.connection.abort()
+
+    async def _exchange(self, line: Line, head: bytes, body: Sequence[Buffer]) -> Outcome:
+        connection = line.connection
+        if not (connection and connection.transport):
+            connection = await asyncio.shield(self._dial(line))
+        if connection:
+            await connection.drain()
+        if not (connection and connection.transport):
+            return None
+        call_id = next(self._ids) & 0xFFFFFFFF
+        future = connection.waiting[call_id] = asyncio.get_running_loop().create_future()
+        connection.send(Kind.CALL, call_id, head, body)
+        try:
+            return await future
+        except asyncio.CancelledError:
+            connection.send(Kind.CANCEL, call_id, b"")
+            raise
+        finally:
+            del connection.waiting[call_id]
+
+    def _dial(self, line: Line) -> asyncio.Task[Asking | None]:
+        if line.dialling is None or line.dialling.done():
+            line.dialling = asyncio.create_task(self._connect(line))
+        return line.dialling
+
+    async def _connect(self, line: Line) -> Asking | None:
+        context = self._credentials.client_tls
+        try:
+            async with asyncio.timeout(CONNECT_WAIT):
+                _, connection = await asyncio.get_running_loop().create_connection(
+                    Asking,
+                    self.host,
+                    self.port,
+                    ssl=context,
+                    server_hostname=self._certified_as if context else None,
+                )
+        except OSError:
+            return None
+        connection.send(Kind.GREETING, 0, self._credentials.greeting(self.name))
+        line.connection = connection
+        return connection

@@ -1,0 +1,101 @@
+"""Answers calls. A call ends when its caller cancels it or goes away."""
+
+import asyncio
+import functools
+import hmac
+import logging
+import operator
+from collections.abc import Awaitable, Callable, Mapping
+from typing import Any
+
+import msgspec
+
+from cubelake.errors import CubelakeError, Problem
+from cubelake.transport.call import Credentials, Reply
+from cubelake.transport.connection import Connection, Kind, prefer_bbr
+
+log = logging.getLogger(__name__)
+
+# Takes the call and its body. Gives the reply's value, or a Reply with a body.
+Handler = Callable[[Any, memoryview], Awaitable[Any]]
+GREETING_BYTES = 64
+GREETING_WAIT = 30.0
+
+
+class Server:
+    def __init__(self, name: str, credentials: Credentials, handlers: Mapping[type, Handler]):
+        self.greeting = credentials.greeting(name)
+        self.handlers = handlers
+        self.decode = msgspec.msgpack.Decoder(functools.reduce(operator.or_, handlers)).decode
+        self.connections: set[Connection] = set()
+        self._tls = credentials.server_tls
+        self._listener: asyncio.Server | None = None
+
+    async def start(self, host: str, port: int, *, distant: bool = False) -> None:
+        """`distant`: callers come over long links."""
+        self._listener = await asyncio.get_running_loop().create_server(
+            lambda: Answering(self, distant), host, port, ssl=self._tls, backlog=1024
+        )
+
+    def close(self) -> None:
+        if self._listener:
+            self._listener.close()
+        for connection in list(self.connections):
+            connection.abort()
+
+
+class Answering(Connection):
+    size_limit = GREETING_BYTES
+
+    def __init__(self, server: Server, distant: bool) -> None:
+        super().__init__()
+        self._server = server
+        self._distant = distant
+        self._admitted = False
+        self._running: dict[int, asyncio.Task[None]] = {}
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._server.connections.add(self)
+        if self._distant and not transport.get_extra_info("peername")[0].startswith("127."):
+            prefer_bbr(transport.get_extra_info("socket"))
+        self._eviction = asyncio.get_running_loop().call_later(GREETING_WAIT, self.abort)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self._server.connections.discard(self)
+        self._eviction.cancel()
+        for task in self._running.values():
+            task.cancel()
+
+    def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
+        if not self._admitted:
+            self._admit(kind, head)
+        elif kind == Kind.CALL:
+            task = self._running[call_id] = asyncio.create_task(self._answer(call_id, head, body))
+            task.add_done_callback(lambda _: self._running.pop(call_id, None))
+        elif kind == Kind.CANCEL and call_id in self._running:
+            self._running[call_id].cancel()
+
+    def _admit(self, kind: int, greeting: memoryview) -> None:
+        if kind == Kind.GREETING and hmac.compare_digest(bytes(greeting), self._server.greeting):
+            self._admitted, self.size_limit = True, Connection.size_limit
+            self._eviction.cancel()
+        else:
+            log.warning("refused a peer with another secret, version or address list")
+            self.abort()
+
+    async def _answer(self, call_id: int, head: memoryview, body: memoryview) -> None:
+        kind = Kind.PROBLEM
+        try:
+            call = self._server.decode(head)
+            result = await self._server.handlers[type(call)](call, body)
+            kind = Kind.REPLY
+        except CubelakeError as error:
+            result = error.to_problem()
+        except Exception as error:
+            log.exception("a call failed")
+            result = Problem("unavailable", f"{type(error).__name__}: {error}")
+        reply = result if isinstance(result, Reply) else Reply(result)
+        await self.drain()
+        self.send(kind, call_id, msgspec.msgpack.encode(reply.value), reply.buffers)
