@@ -1,0 +1,1 @@
+"""Who may talk to whom: tokens for people, certificates for processes."""

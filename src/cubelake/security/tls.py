@@ -1,0 +1,68 @@
+"""TLS for a process of the federation, and the rule that keeps plain text on loopback."""
+
+import ipaddress
+import ssl
+from pathlib import Path
+from typing import NamedTuple
+
+from cubelake.config import GatewayConfig, LakeConfig, MemberConfig, NodeConfig
+from cubelake.errors import BadRequest
+
+
+class Credentials(NamedTuple):
+    """The files with which one process proves itself and checks others."""
+
+    authority: Path
+    certificate: Path
+    key: Path
+
+    @classmethod
+    def of(cls, folder: Path | str, name: str) -> "Credentials":
+        root = Path(folder)
+        return cls(root / "ca.pem", root / f"{name}.pem", root / f"{name}.key")
+
+
+def server_context(config: LakeConfig, name: str, *, mutual: bool) -> ssl.SSLContext | None:
+    """With `mutual`, only holders of one of the federation's certificates can connect."""
+    context = _context(config, name, ssl.PROTOCOL_TLS_SERVER)
+    if context and mutual:
+        context.verify_mode = ssl.CERT_REQUIRED
+    return context
+
+
+def client_context(config: LakeConfig, name: str) -> ssl.SSLContext | None:
+    """Presents this process's certificate, and trusts the federation's authority alone."""
+    return _context(config, name, ssl.PROTOCOL_TLS_CLIENT)
+
+
+def listen_address(config: LakeConfig, section: GatewayConfig | NodeConfig | MemberConfig) -> str:
+    address = section.bind or section.host
+    if config.tls is None and not is_loopback(address):
+        raise BadRequest(
+            f"{section.name} will not listen on {address!r} without TLS:"
+            " make certificates with `cubelake federation init`"
+        )
+    return address
+
+
+def is_loopback(host: str) -> bool:
+    """Names other than localhost are not looked up: what they resolve to can change."""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def _context(config: LakeConfig, name: str, protocol: int) -> ssl.SSLContext | None:
+    if config.tls is None:
+        return None
+    files = Credentials.of(config.tls.folder, name)
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_2
+    try:
+        context.load_verify_locations(files.authority)
+        context.load_cert_chain(files.certificate, files.key)
+    except OSError as error:
+        listed = ", ".join(map(str, files))
+        raise BadRequest(f"cannot load the TLS files of {name} ({listed}): {error}") from error
+    return context

@@ -1,0 +1,80 @@
+"""Signed tokens. Every site holds the federation's secret, so each can check a token alone."""
+
+import hmac
+import math
+import secrets
+import time
+from typing import Literal, get_args
+
+import jwt
+import msgspec
+
+from cubelake.errors import BadRequest, Forbidden, Unauthorized
+
+Role = Literal["read", "write", "admin"]
+ROLES: tuple[Role, ...] = get_args(Role)  # each may do all that the earlier ones may
+ALGORITHM = "HS256"
+LONGEST_SUBJECT = 200
+
+
+class Identity(msgspec.Struct, frozen=True):
+    """What a valid token says. Safe to log: the token cannot be made from it."""
+
+    subject: str = msgspec.field(name="sub")
+    role: Role
+    site: str | None  # the one site that the bearer may change; None for no limit
+    id: str = msgspec.field(name="jti")
+    expires: float = msgspec.field(name="exp")
+    issued: float = msgspec.field(name="iat", default=0.0)
+
+
+def new_secret() -> bytes:
+    return secrets.token_hex(32).encode()
+
+
+def issue(
+    secret: bytes, subject: str, role: str, *, site: str | None = None, lifetime: float
+) -> str:
+    """A token that every site accepts for `lifetime` seconds."""
+    if role not in ROLES:
+        raise BadRequest(f"unknown role {role!r}: choose from {', '.join(ROLES)}")
+    if not 0 < len(subject) <= LONGEST_SUBJECT or not subject.isprintable():
+        raise BadRequest(f"a token's subject is 1 to {LONGEST_SUBJECT} printable characters")
+    if role == "write" and site is None:
+        raise BadRequest("a write token needs the site that it may write to")
+    if not 0 < lifetime < math.inf:
+        raise BadRequest("a token's lifetime must be positive and finite")
+    now = time.time()
+    identity = Identity(subject, role, site, secrets.token_hex(8), now + lifetime, now)
+    return jwt.encode(msgspec.to_builtins(identity), _signing_key(secret), ALGORITHM)
+
+
+def verify(secret: bytes, token: str, now: float) -> Identity:
+    """The bearer's identity. Errors never quote the token, since they may be logged."""
+    try:
+        # Expiry is judged below, on the caller's clock. The issuer's clock may be ahead of it.
+        claims = jwt.decode(
+            token,
+            _signing_key(secret),
+            [ALGORITHM],
+            options={"verify_exp": False, "verify_iat": False},
+        )
+        identity = msgspec.convert(claims, Identity)
+    except (jwt.InvalidTokenError, msgspec.ValidationError, UnicodeError):
+        raise Unauthorized("the token is malformed, or not from this federation") from None
+    if now >= identity.expires:
+        raise Unauthorized(f"the token of {identity.subject!r} has expired")
+    return identity
+
+
+def require(identity: Identity, role: Role, site: str | None = None) -> None:
+    """Refuse unless the bearer may act in `role`, at `site` if the action changes one."""
+    if ROLES.index(identity.role) < ROLES.index(role):
+        raise Forbidden(f"this needs the {role} role, and {identity.subject!r} has {identity.role}")
+    if role != "read" and identity.site is not None and identity.site != site:
+        raise Forbidden(f"{identity.subject!r} may change only the site {identity.site!r}")
+
+
+def _signing_key(secret: bytes) -> bytes:
+    # The secret also admits peers. A derived key keeps the two uses from vouching for each other.
+    return hmac.digest(secret, b"cubelake tokens", "sha256")
