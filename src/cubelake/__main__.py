@@ -1,0 +1,3 @@
+from cubelake.cli import main
+
+main()

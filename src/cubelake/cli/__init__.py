@@ -1,0 +1,54 @@
+"""The `cubelake` command. To add a command, write a module here and name it in COMMANDS."""
+
+import importlib
+import os
+import sys
+
+import click
+
+from cubelake.errors import CubelakeError
+
+# Each is "module:function", imported only when it is run or listed.
+COMMANDS = {
+    "up": "cluster:up",
+    "down": "cluster:down",
+    "status": "status:status",
+    "serve": "serve:serve",
+}
+
+# Left alone, each of these libraries starts a thread for every core in every process.
+THREAD_POOLS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMEXPR_NUM_THREADS")
+
+
+class Commands(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in COMMANDS:
+            return None
+        module, function = COMMANDS[cmd_name].split(":")
+        return getattr(importlib.import_module(f"{__name__}.{module}"), function)
+
+    def invoke(self, ctx: click.Context) -> object:
+        try:
+            return super().invoke(ctx)
+        except BrokenPipeError:
+            raise  # click ends quietly, as `| head` expects
+        except (CubelakeError, OSError) as error:
+            raise click.ClickException(str(error)) from error
+
+
+@click.group(cls=Commands, context_settings={"help_option_names": ["-h", "--help"]})
+@click.version_option(package_name="cubelake")
+def cli() -> None:
+    """A federated climate data lake.
+
+    LAKE is a gateway's URL, or the folder of a local cluster.
+    """
+
+
+def main() -> None:
+    for name in THREAD_POOLS:
+        os.environ.setdefault(name, "1")
+    cli(sys.argv[1:], prog_name="cubelake")

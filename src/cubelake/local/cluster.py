@@ -1,0 +1,251 @@
+"""A local cluster: a folder with a config, and one process for each name in it."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import time
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self
+
+from cubelake.config import GatewayConfig, LakeConfig, load_config, save_config
+from cubelake.errors import BadRequest, CubelakeError, NotFound, Unavailable
+from cubelake.local.control import call_gateway
+from cubelake.local.layout import Shape, lay_out
+from cubelake.local.ports import is_listening
+from cubelake.local.processes import ProcessTable
+from cubelake.security.private_files import write_private
+
+if TYPE_CHECKING:
+    from cubelake.client import Lake
+
+START_TIMEOUT = 120.0
+TOKEN_LIFETIME = 10 * 365 * 86400.0
+
+
+class LocalCluster:
+    """All its state is in the folder, so any number of objects and commands can share one."""
+
+    def __init__(self, folder: str | os.PathLike[str]) -> None:
+        self.folder = Path(folder).resolve()
+        self.config_path = self.folder / "lake.yaml"
+        self.processes = ProcessTable(self.folder)
+
+    def __fspath__(self) -> str:
+        return str(self.folder)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if self.config_path.exists():
+            self.down()
+
+    @property
+    def config(self) -> LakeConfig:
+        if not self.config_path.is_file():
+            raise NotFound(f"{self.folder} holds no cluster; `cubelake up` makes one")
+        config = load_config(self.config_path)
+        home = Path(config.secret_file).parent
+        if home != self.folder:
+            raise BadRequest(f"this cluster was made in {home}, and its config points there")
+        return config
+
+    @property
+    def token(self) -> str:
+        return (self.folder / "token").read_text().strip()
+
+    def names(self, site: str | None = None, role: str | None = None) -> list[str]:
+        """Of all processes, or those of one site or role (gateway, node or catalog)."""
+        return [
+            section.name
+            for site_name, of_site in self.config.sites.items()
+            for role_name, sections in (
+                ("gateway", of_site.gateways),
+                ("node", of_site.nodes),
+                ("catalog", of_site.members),
+            )
+            if site in (None, site_name) and role in (None, role_name)
+            for section in sections
+        ]
+
+    def url(self, site: str | None = None) -> str:
+        """Of the site's first gateway that runs."""
+        config = self.config
+        gateways = self._running_gateways(site) or self._gateways(site)
+        if not gateways:
+            raise NotFound(f"no site is named {site!r}; there are {', '.join(config.sites)}")
+        return config.url(gateways[0])
+
+    def data(self, name: str) -> Path:
+        return Path(self.config.locate(name)[2].data)
+
+    def pid(self, name: str) -> int | None:
+        """None unless the process is running or paused."""
+        process = self.processes.find(name)
+        return process.pid if process else None
+
+    def connect(self, site: str | None = None, **options: Any) -> "Lake":
+        from cubelake.client import connect
+
+        return connect(str(self.folder), site=site, **options)
+
+    def configure(self, **shape: Any) -> Self:
+        """Write or extend the config, and start nothing. Takes the fields of `Shape`."""
+        before = self.config if self.config_path.exists() else None
+        config = lay_out(self.folder, Shape(**shape), before)
+        self.folder.mkdir(parents=True, exist_ok=True)
+        if config != before:
+            self._write_credentials(config)
+            save_config(config, self.config_path)
+        return self
+
+    def up(self, *, timeout: float = START_TIMEOUT, **shape: Any) -> Self:
+        """Start whatever is down or new, and return once every gateway is healthy.
+
+        Takes the fields of `Shape`. A new cluster that fails to start is stopped again.
+        """
+        with self._locked():
+            before = self.config if self.config_path.exists() else None
+            self.configure(**shape)
+            old_gateways = self._running_gateways()
+            names = self.names()
+            down = [name for name in names if self.pid(name) is None]
+            try:
+                for name in down:
+                    self._spawn(name)
+                if self.config != before:
+                    self._reload(old_gateways)
+                self.wait_ready(*names, timeout=timeout)
+            except BaseException:
+                if down == names:
+                    self.processes.end(self.processes.names())
+                raise
+        return self
+
+    def down(self) -> None:
+        """Stop every process, paused ones too. The data stays."""
+        gateways, members = self.names(role="gateway"), self.names(role="catalog")
+        with self._locked():
+            # Gateways first and the catalog last, so that nobody waits on what is already gone.
+            self.processes.end(gateways)
+            self.processes.end(name for name in self.processes.names() if name not in members)
+            self.processes.end(members)
+
+    def start(self, *names: str, env: Mapping[str, str] = {}, wait: bool = True) -> None:
+        """Start those that are down, with `env` added to their environment."""
+        for name in self._known(names):
+            if self.pid(name) is None:
+                self._spawn(name, env)
+        if wait:
+            self.wait_ready(*names)
+
+    def stop(self, *names: str) -> None:
+        self.processes.end(self._known(names))
+
+    def kill(self, *names: str) -> None:
+        self.processes.end(self._known(names), signal.SIGKILL)
+
+    def pause(self, *names: str) -> None:
+        for name in self._known(names):
+            self.processes.signal(name, signal.SIGSTOP)
+
+    def resume(self, *names: str) -> None:
+        for name in self._known(names):
+            self.processes.signal(name, signal.SIGCONT)
+
+    def wait_ready(self, *names: str, timeout: float = START_TIMEOUT) -> None:
+        """Until gateways are healthy and the others listen. Paused processes are passed over."""
+        config, deadline = self.config, time.monotonic() + timeout
+        waiting = list(names)
+        while True:
+            for name in names:
+                if self.pid(name) is None:
+                    raise self.failure(name, "exited")
+            waiting = [name for name in waiting if not self._is_ready(config, name)]
+            if not waiting:
+                return
+            if time.monotonic() > deadline:
+                # An unhealthy gateway is usually waiting for one of the others.
+                culprit = min(waiting, key=lambda name: config.locate(name)[1] == "gateway")
+                raise self.failure(culprit, f"was not ready within {timeout:g} s")
+            time.sleep(0.1)
+
+    def failure(self, name: str, what: str) -> Unavailable:
+        log, tail = self.processes.log(name), self.processes.log_tail(name)
+        return Unavailable(f"{name} {what}. The end of {log}:\n{tail or '(empty)'}")
+
+    def call(self, method: str, path: str, body: Any = None, *, site: str | None = None) -> Any:
+        """One JSON call of the HTTP API as the admin, to the first gateway that answers."""
+        failure = Unavailable(f"no gateway of {site or 'this cluster'} is running")
+        for gateway in self._running_gateways(site):
+            try:
+                return call_gateway(self.config, gateway, method, path, body, token=self.token)
+            except Unavailable as error:
+                failure = error
+        raise failure
+
+    def reload(self) -> None:
+        """Have every running gateway read the config again."""
+        self._reload(self._running_gateways())
+
+    def _reload(self, gateways: list[GatewayConfig]) -> None:
+        config = self.config
+        for gateway in gateways:
+            call_gateway(config, gateway, "POST", "/v1/admin/reload", token=self.token)
+
+    def _gateways(self, site: str | None) -> list[GatewayConfig]:
+        sites = self.config.sites.items()
+        return [g for name, of_site in sites if site in (None, name) for g in of_site.gateways]
+
+    def _running_gateways(self, site: str | None = None) -> list[GatewayConfig]:
+        return [
+            gateway
+            for gateway in self._gateways(site)
+            if self.pid(gateway.name) and not self.processes.is_paused(gateway.name)
+        ]
+
+    def _known(self, names: tuple[str, ...]) -> tuple[str, ...]:
+        config = self.config
+        for name in names:
+            config.locate(name)
+        return names
+
+    def _spawn(self, name: str, env: Mapping[str, str] = {}) -> None:
+        config = self.config
+        site, _, section = config.locate(name)
+        Path(section.data).mkdir(parents=True, exist_ok=True)
+        if sqlite := config.sites[site].sqlite:
+            Path(sqlite).parent.mkdir(parents=True, exist_ok=True)
+        self.processes.spawn(name, ["cubelake", "serve", str(self.config_path), name], env)
+
+    def _is_ready(self, config: LakeConfig, name: str) -> bool:
+        section = config.locate(name)[2]
+        if self.processes.is_paused(name):
+            return True
+        if not isinstance(section, GatewayConfig):
+            return is_listening(section.port)
+        try:
+            call_gateway(config, section, "GET", "/v1/health", timeout=2)
+        except CubelakeError:
+            return False
+        return True
+
+    def _write_credentials(self, config: LakeConfig) -> None:
+        from cubelake.security import certificates, tokens
+
+        if not self.config_path.exists():
+            write_private(Path(config.secret_file), tokens.new_secret())
+            token = tokens.issue(config.secret(), "admin", "admin", lifetime=TOKEN_LIFETIME)
+            write_private(self.folder / "token", token.encode())
+        if config.tls:
+            certificates.issue_federation(config, Path(config.tls.folder))
+
+    @contextlib.contextmanager
+    def _locked(self) -> Iterator[None]:
+        """Two commands at once must not both start the same process."""
+        (self.folder / "run").mkdir(parents=True, exist_ok=True)
+        with (self.folder / "run" / "lock").open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            yield

@@ -1,0 +1,78 @@
+"""Clusters of real processes, always stopped and removed afterwards."""
+
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from cubelake.local import LocalCluster
+
+# Short enough for tests to wait on, long enough for two busy cores.
+FAST_SETTINGS = {
+    "heartbeat": 0.25,
+    "silence": 2.0,
+    "site_deadline": 4.0,
+    "repair_after": 4.0,
+    "scrub_pause": 5.0,
+    "threads": 2,
+}
+
+
+def remove(cluster):
+    cluster.__exit__()
+    shutil.rmtree(cluster.folder / "data", ignore_errors=True)  # the logs stay, to read
+
+
+@pytest.fixture(scope="session")
+def shared_cluster(tmp_path_factory):
+    """Three sites of one gateway and three nodes. Use keys of your own, and break nothing."""
+    cluster = LocalCluster(tmp_path_factory.mktemp("shared"))
+    try:
+        yield cluster.up(gateways=1, settings={"threads": 2, "silence": 10, "site_deadline": 30})
+    finally:
+        remove(cluster)
+
+
+def cluster_factory(tmp_path_factory):
+    clusters = []
+
+    def make(*, sites=("kestrel",), gateways=1, settings=None, start=True, **shape):
+        clusters.append(cluster := LocalCluster(tmp_path_factory.mktemp("lake")))
+        settings = FAST_SETTINGS | (settings or {})
+        cluster.configure(sites=sites, gateways=gateways, settings=settings, **shape)
+        return cluster.up() if start else cluster
+
+    yield make
+    for cluster in clusters:
+        remove(cluster)
+
+
+@pytest.fixture
+def make_cluster(tmp_path_factory):
+    """Makes private clusters: one site, one gateway and three nodes unless told otherwise."""
+    yield from cluster_factory(tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def make_module_cluster(tmp_path_factory):
+    """As `make_cluster`, for clusters that last for a whole test file."""
+    yield from cluster_factory(tmp_path_factory)
+
+
+@pytest.fixture(scope="session")
+def run_cli():
+    """Runs the real command, and by default insists that it succeeds."""
+
+    def run(*arguments, check=True, **options):
+        command = [sys.executable, "-m", "cubelake", *map(_text, arguments)]
+        done = subprocess.run(command, capture_output=True, text=True, **options)
+        assert "Traceback" not in done.stderr, done.stderr
+        assert done.returncode == 0 or not check, done.stderr
+        return done
+
+    return run
+
+
+def _text(argument):
+    return str(argument.folder if isinstance(argument, LocalCluster) else argument)
