@@ -149,11 +149,11 @@ class LocalCluster:
 
     def pause(self, *names: str) -> None:
         for name in self._known(names):
-            self.processes.signal(name, signal.SIGSTOP)
+            self.processes.send(name, signal.SIGSTOP)
 
     def resume(self, *names: str) -> None:
         for name in self._known(names):
-            self.processes.signal(name, signal.SIGCONT)
+            self.processes.send(name, signal.SIGCONT)
 
     def wait_ready(self, *names: str, timeout: float = START_TIMEOUT) -> None:
         """Until gateways are healthy and the others listen. Paused processes are passed over."""

@@ -88,7 +88,7 @@ class ProcessTable:
                 return bool(process.status() == psutil.STATUS_STOPPED)
         return False
 
-    def signal(self, name: str, number: int) -> None:
+    def send(self, name: str, number: int) -> None:
         _signal(self.family(name), number)
 
     def end(self, names: Iterable[str], number: int = signal.SIGTERM) -> None:
