@@ -1,0 +1,72 @@
+"""Features as they cross sites. Coordinates are packed float64 rows, latitude first."""
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+Floats = NDArray[np.float64]
+
+
+class Points(msgspec.Struct, frozen=True, tag="points"):
+    """The cell nearest to each point."""
+
+    kind: str  # timeseries, position or verticalprofile
+    packed: bytes
+    names: list[str] | None = None
+
+    @property
+    def coordinates(self) -> Floats:
+        return np.frombuffer(self.packed).reshape(-1, 2)
+
+
+class Polygons(msgspec.Struct, frozen=True, tag="polygons"):
+    """A union of parts. A part is what an odd number of its rings enclose, and their edges."""
+
+    kind: str  # polygon, boundingbox or frame
+    packed: bytes
+    ring_lengths: bytes  # int32 vertices in each ring
+    ring_parts: bytes  # int32 part of each ring
+
+    @property
+    def coordinates(self) -> Floats:
+        return np.frombuffer(self.packed).reshape(-1, 2)
+
+
+class Circles(msgspec.Struct, frozen=True, tag="circles"):
+    """A union of discs on the sphere."""
+
+    kind: str  # circle
+    packed: bytes
+    radius: float  # degrees of arc
+
+    @property
+    def coordinates(self) -> Floats:
+        return np.frombuffer(self.packed).reshape(-1, 2)
+
+
+class Trajectory(msgspec.Struct, frozen=True, tag="trajectory"):
+    """A shape swept along a path. Without inflation, the cells that the path passes through."""
+
+    kind: str  # trajectory
+    packed: bytes  # a column for each axis
+    axes: tuple[str, ...]  # latitude, longitude, then levelist and step if the path has them
+    inflation: tuple[float, ...] | None  # the half-width on each axis
+    inflate: str = "round"
+    breaks: tuple[int, ...] = ()  # points that start a new line
+
+    @property
+    def coordinates(self) -> Floats:
+        return np.frombuffer(self.packed).reshape(-1, len(self.axes))
+
+    def segments(self) -> tuple[Floats, Floats]:
+        """The start and the end of each leg."""
+        path = self.coordinates
+        ends = np.setdiff1d(np.arange(1, len(path)), self.breaks)
+        return path[ends - 1], path[ends]
+
+
+Feature = Points | Polygons | Circles | Trajectory
+
+
+def is_points(feature: Feature) -> bool:
+    return isinstance(feature, Points)

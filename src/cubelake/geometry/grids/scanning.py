@@ -1,0 +1,41 @@
+"""GRIB's scanning modes: where the cell of a given row and column is stored."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+Integers = NDArray[np.int64]
+
+WESTWARD = 128
+NORTHWARD = 64
+BY_COLUMNS = 32
+ALTERNATING = 16
+
+
+class Scan:
+    """Rows count from the south and columns from the west, whatever the mode."""
+
+    def __init__(self, mode: int, counts: Integers) -> None:
+        self._mode = mode
+        self._counts = counts
+        stored_row = np.arange(len(counts))
+        if mode & NORTHWARD:
+            start = np.cumsum(counts) - counts
+        else:
+            stored_row = stored_row[::-1]
+            start = counts.sum() - np.cumsum(counts)
+        backward = np.full(len(counts), bool(mode & WESTWARD))
+        if mode & ALTERNATING:
+            backward ^= stored_row % 2 == 1
+        self._stored_row = stored_row
+        self._western = np.where(backward, start + counts - 1, start)
+        self._direction = np.where(backward, -1, 1)
+
+    def __call__(self, row: Integers, column: Integers) -> Integers:
+        if not self._mode & BY_COLUMNS:
+            return self._western[row] + self._direction[row] * column
+        rows = len(self._counts)
+        i = self._counts[row] - 1 - column if self._mode & WESTWARD else column
+        j = self._stored_row[row]
+        if self._mode & ALTERNATING:
+            j = np.where(i % 2 == 1, rows - 1 - j, j)
+        return i * rows + j

@@ -1,0 +1,15 @@
+"""How much one feature may ask for. Each is checked before the memory is spent."""
+
+from cubelake.errors import TooLarge
+
+MAX_POINTS = 100_000  # stations, circle centres or a trajectory's points
+MAX_VERTICES = 1_000_000
+MAX_CELLS = 20_000_000
+MAX_CROSSINGS = 4_000_000  # of an outline with a grid's rows
+MAX_PLACED_CELLS = 30_000_000  # of a grid whose coordinates must all be held to cut an area
+MAX_LONGITUDE = 720.0
+
+
+def check_limit(count: int, limit: int, what: str) -> None:
+    if count > limit:
+        raise TooLarge(f"the feature has {count:,} {what}; the limit is {limit:,}")

@@ -1,0 +1,104 @@
+"""Checks users' numbers and packs them."""
+
+import math
+import reprlib
+from collections.abc import Sequence
+from itertools import chain
+from numbers import Real
+from typing import Any
+
+import numpy as np
+
+from cubelake.errors import BadRequest
+from cubelake.geometry.features import Floats, Polygons
+from cubelake.geometry.limits import MAX_LONGITUDE, MAX_VERTICES, check_limit
+
+LAT_LON = ("latitude", "longitude")
+LON_LAT = ("longitude", "latitude")
+
+shown = reprlib.repr  # short, however large the input
+
+
+def is_list(value: Any) -> bool:
+    return isinstance(value, list | tuple) or (isinstance(value, np.ndarray) and value.ndim > 0)
+
+
+def depth(value: Any) -> int:
+    """How deeply the first element is nested."""
+    levels = 0
+    while is_list(value) and levels < 8:
+        levels += 1
+        value = value[0] if len(value) else None
+    return levels
+
+
+def _is_numeric(kind: type) -> bool:
+    return issubclass(kind, Real) and kind is not bool
+
+
+def read_number(value: Any, what: str) -> float:
+    if not _is_numeric(type(value)) or not abs(value) < 1e300:
+        raise BadRequest(f"{what} must be a finite number, not {shown(value)}")
+    return float(value)
+
+
+def read_rows(rows: Any, axes: Sequence[str], what: str) -> Floats:
+    """Rows of coordinates given in the order of `axes`, with latitude and longitude put first."""
+    form = f"[{', '.join(axes)}]"
+    if not is_list(rows) or not len(rows):
+        raise BadRequest(f"{what} must be a list of {form}, not {shown(rows)}")
+    plain = set(map(type, rows)) <= {list, tuple} and set(map(len, rows)) == {len(axes)}
+    for row in () if plain else rows:
+        if not is_list(row) or len(row) != len(axes):
+            raise BadRequest(f"{what} must be a list of {form}, but holds {shown(row)}")
+    flat = list(chain.from_iterable(rows))
+    kinds = set(map(type, flat))
+    if not kinds <= {float, int} and not all(map(_is_numeric, kinds)):
+        wrong = next(value for value in flat if not _is_numeric(type(value)))
+        raise BadRequest(f"{what} must be a list of {form}, but {shown(wrong)} is not a number")
+    try:
+        table = np.array(flat, dtype=np.float64).reshape(-1, len(axes))
+    except OverflowError:
+        raise BadRequest(f"{what} holds a number too large to be a coordinate") from None
+    if tuple(axes) != LAT_LON:
+        table = table[:, [axes.index(axis) for axis in canonical_axes(axes)]]
+    _check_ranges(table, form, what)
+    return table
+
+
+def canonical_axes(axes: Sequence[str]) -> tuple[str, ...]:
+    return (*LAT_LON, *sorted(set(axes) - set(LAT_LON)))
+
+
+def _check_ranges(table: Floats, form: str, what: str) -> None:
+    latitude, longitude, *others = np.abs(table).max(axis=0).tolist()
+    if not math.isfinite(latitude + longitude + sum(others)):
+        raise BadRequest(f"{what} holds NaN or an infinite coordinate")
+    if latitude > 90:
+        worst = table[np.abs(table[:, 0]).argmax(), 0]
+        message = f"{what}: latitude {worst:.12g} is outside -90 to 90"
+        if longitude <= 90 and latitude <= 360:
+            message += f"; are latitude and longitude swapped? The order here is {form}"
+        elif latitude > MAX_LONGITUDE:
+            message += "; coordinates must be degrees, not projected metres"
+        raise BadRequest(message)
+    if longitude > MAX_LONGITUDE:
+        worst = table[np.abs(table[:, 1]).argmax(), 1]
+        raise BadRequest(
+            f"{what}: longitude {worst:.12g} is outside -{MAX_LONGITUDE:g} to {MAX_LONGITUDE:g}"
+        )
+
+
+def read_polygons(kind: str, parts: Sequence[Any], axes: Sequence[str], what: str) -> Polygons:
+    """`parts` holds lists of rings. A ring need not be closed."""
+    for part in parts:
+        if not is_list(part) or not len(part) or not all(map(is_list, part)):
+            raise BadRequest(f"{what} must hold rings of coordinates, not {shown(part)}")
+    rings = list(chain.from_iterable(parts))
+    lengths = np.array([len(ring) for ring in rings], dtype=np.int32)
+    check_limit(int(lengths.sum()), MAX_VERTICES, "vertices")
+    vertices = read_rows(list(chain.from_iterable(rings)), axes, what)
+    if lengths.min() < 3:
+        raise BadRequest(f"{what}: a ring needs at least 3 vertices, and one has {lengths.min()}")
+    owners = np.repeat(np.arange(len(parts), dtype=np.int32), [len(part) for part in parts])
+    return Polygons(kind, vertices.tobytes(), lengths.tobytes(), owners.tobytes())
