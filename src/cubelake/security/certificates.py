@@ -141,7 +141,7 @@ def _key_identifier(authority: _Authority) -> x509.AuthorityKeyIdentifier:
 
 
 def _common_name(text: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, text)])
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, text[:64])])  # X.509 allows 64
 
 
 def _key_usage(*, signs_certificates: bool) -> x509.KeyUsage:

@@ -1,0 +1,92 @@
+"""Writes a federation's folder: what the operator keeps, and a bundle for each machine.
+
+lake.yaml, token, tls/ca.pem     make the folder a LAKE for the command line
+secret, tls/authority/ca.key     stay with the operator
+machines/HOST/                   is installed on that host, at the description's `config`
+"""
+
+import shutil
+from collections import defaultdict
+from pathlib import Path
+from typing import NamedTuple
+
+from cubelake.config import LakeConfig, load_config, save_config
+from cubelake.security import tokens
+from cubelake.security.certificates import issue_federation
+from cubelake.security.federation.description import Description
+from cubelake.security.federation.layout import Process, lay_out, processes
+from cubelake.security.private_files import write_private
+from cubelake.security.tls import Credentials
+
+ADMIN_LIFETIME = 365 * 86400.0
+UNIT = """\
+[Unit]
+Description=cubelake {name}
+Wants=network-online.target
+After=network-online.target
+RequiresMountsFor={data}
+
+[Service]
+User={user}
+ExecStartPre=+/usr/bin/install -d -o {user} {root} {data}
+ExecStart={command} serve {config}/lake.yaml {name}
+Restart=always
+RestartSec=2
+LimitNOFILE=1048576
+NoNewPrivileges=true
+ProtectSystem=full
+
+[Install]
+WantedBy=multi-user.target
+"""
+
+
+class Federation(NamedTuple):
+    config: LakeConfig
+    bundles: dict[str, Path]  # by host
+    issued: list[str]  # the processes that got a new certificate
+
+
+def init_federation(description: Description, folder: Path) -> Federation:
+    """Run again on the same folder, it keeps the secret, the certificates and the ports."""
+    config_path, secret_path = folder / "lake.yaml", folder / "secret"
+    config = lay_out(description, load_config(config_path) if config_path.exists() else None)
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    issued = issue_federation(config, folder / "tls")
+    if not secret_path.exists():
+        write_private(secret_path, tokens.new_secret())
+    admin = tokens.issue(
+        secret_path.read_bytes().strip(), "admin", "admin", lifetime=ADMIN_LIFETIME
+    )
+    write_private(folder / "token", admin.encode())
+    save_config(config, config_path)
+
+    by_host = defaultdict(list)
+    for process in processes(config):
+        by_host[process.host].append(process)
+    if (folder / "machines").exists():  # so that no bundle keeps the key of a removed process
+        shutil.rmtree(folder / "machines")
+    bundles = {host: _bundle(description, folder, host, by_host[host]) for host in by_host}
+    return Federation(config, bundles, issued)
+
+
+def _bundle(description: Description, folder: Path, host: str, hosted: list[Process]) -> Path:
+    bundle = folder / "machines" / host
+    bundle.mkdir(mode=0o700, parents=True)
+    (bundle / "tls").mkdir()
+    (bundle / "systemd").mkdir()
+    shutil.copy(folder / "lake.yaml", bundle)
+    shutil.copy(folder / "secret", bundle)
+    for process in hosted:
+        for path in Credentials.of(folder / "tls", process.name):
+            shutil.copy(path, bundle / "tls")
+        unit = UNIT.format(
+            name=process.name,
+            data=process.data,
+            root=description.data,
+            user=description.user,
+            command=description.command,
+            config=description.config,
+        )
+        (bundle / "systemd" / f"cubelake-{process.name}.service").write_text(unit)
+    return bundle

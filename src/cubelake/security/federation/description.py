@@ -1,0 +1,52 @@
+"""What an operator writes: which hosts run what."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from cubelake.config import Section, Settings
+from cubelake.errors import BadRequest
+
+# These end up in file names and systemd units, so nothing that needs quoting is let in.
+Word = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9._-]*\Z", max_length=120)]
+AbsolutePath = Annotated[str, Meta(pattern=r"\A/[A-Za-z0-9._/+-]*\Z")]
+
+
+class Host(Section):
+    """One process. A bare host name is short for this, with nothing else set."""
+
+    host: Word
+    name: Word | None = None  # SITE-ROLE-HOST if unset
+    bind: Word | None = None
+    data: AbsolutePath | None = None
+    domain: str | None = None  # nodes only; the host if unset
+    capacity: int | None = None  # nodes only
+
+
+Hosts = Annotated[list[Word | Host], Meta(min_length=1)]
+
+
+class Site(Section):
+    gateways: Hosts
+    nodes: Hosts
+    catalog: list[Word | Host] = []  # etcd members; without them the catalog is a SQLite file
+    copies: Annotated[int, Meta(ge=1)] = 3
+
+
+class Description(Section):
+    sites: Annotated[dict[Word, Site], Meta(min_length=1)]
+    config: AbsolutePath = "/etc/cubelake"  # where each machine's bundle is installed
+    data: AbsolutePath = "/var/lib/cubelake"
+    command: AbsolutePath = "/usr/local/bin/cubelake"
+    user: Word = "cubelake"
+    first_port: Annotated[int, Meta(ge=1, le=60000)] = 7400
+    settings: Settings = msgspec.field(default_factory=Settings)
+
+
+def read_description(path: Path) -> Description:
+    try:
+        return msgspec.yaml.decode(path.read_bytes(), type=Description)
+    except (OSError, msgspec.MsgspecError) as error:
+        raise BadRequest(f"cannot read the description {path}: {error}") from error

@@ -1,0 +1,100 @@
+"""Gives each described process a name, ports and a data folder."""
+
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from cubelake.config import (
+    FORMAT_VERSION,
+    GatewayConfig,
+    LakeConfig,
+    MemberConfig,
+    NodeConfig,
+    SiteConfig,
+    TlsConfig,
+)
+from cubelake.errors import BadRequest
+from cubelake.security.federation.description import Description, Host, Site
+
+Process = GatewayConfig | NodeConfig | MemberConfig
+
+
+def processes(config: LakeConfig) -> Iterator[Process]:
+    for site in config.sites.values():
+        yield from (*site.gateways, *site.nodes, *site.members)
+
+
+def lay_out(description: Description, earlier: LakeConfig | None) -> LakeConfig:
+    """A process that `earlier` knows keeps its ports, so the others can go on running."""
+    planner = _Planner(description, earlier)
+    config = LakeConfig(
+        version=FORMAT_VERSION,
+        sites={name: planner.site(name, site) for name, site in description.sites.items()},
+        secret_file=f"{description.config}/secret",
+        tls=TlsConfig(folder=f"{description.config}/tls"),
+        settings=description.settings,
+    )
+    for name, count in Counter(process.name for process in processes(config)).items():
+        if count > 1:
+            raise BadRequest(f"{count} processes are named {name!r}")
+    return config
+
+
+class _Planner:
+    def __init__(self, description: Description, earlier: LakeConfig | None) -> None:
+        self._description = description
+        self._kept: dict[tuple[str, str], dict[str, int]] = {}
+        self._taken: defaultdict[str, set[int]] = defaultdict(set)
+        for process in processes(earlier) if earlier else ():
+            ports = {field: getattr(process, field) for field in _port_fields(type(process))}
+            self._kept[process.name, process.host] = ports
+            self._taken[process.host].update(ports.values())
+
+    def site(self, name: str, site: Site) -> SiteConfig:
+        gateways = self._place(GatewayConfig, f"{name}-gateway", site.gateways)
+        if len(site.nodes) < site.copies:
+            raise BadRequest(f"{name} has {len(site.nodes)} nodes for {site.copies} copies")
+        if not site.catalog and len({gateway.host for gateway in gateways}) > 1:
+            raise BadRequest(f"{name} has gateways on several hosts, so it needs `catalog` hosts")
+        return SiteConfig(
+            gateways=gateways,
+            nodes=self._place(NodeConfig, f"{name}-node", site.nodes),
+            members=self._place(MemberConfig, f"{name}-catalog", site.catalog),
+            sqlite=None if site.catalog else f"{self._description.data}/{name}-catalog.sqlite",
+            copies=site.copies,
+        )
+
+    def _place(self, kind: type, prefix: str, entries: list[str | Host]) -> list:
+        placed = []
+        seen: Counter[str] = Counter()
+        for entry in entries:
+            wish = Host(host=entry) if isinstance(entry, str) else entry
+            seen[wish.host] += 1
+            repeat = f"-{seen[wish.host]}" if seen[wish.host] > 1 else ""
+            name = wish.name or f"{prefix}-{wish.host}{repeat}"
+            storage = {"domain": wish.domain or wish.host, "capacity": wish.capacity}
+            placed.append(
+                kind(
+                    name=name,
+                    host=wish.host,
+                    bind=wish.bind,
+                    data=wish.data or f"{self._description.data}/{name}",
+                    **self._ports(kind, name, wish.host),
+                    **(storage if kind is NodeConfig else {}),
+                )
+            )
+        return placed
+
+    def _ports(self, kind: type, name: str, host: str) -> dict[str, int]:
+        kept = self._kept.get((name, host), {})
+        return {field: kept.get(field) or self._free_port(host) for field in _port_fields(kind)}
+
+    def _free_port(self, host: str) -> int:
+        taken = self._taken[host]
+        port = next(p for p in itertools.count(self._description.first_port) if p not in taken)
+        taken.add(port)
+        return port
+
+
+def _port_fields(kind: type[Process]) -> list[str]:
+    return [field for field in kind.__struct_fields__ if field.endswith("port")]

@@ -1,0 +1,128 @@
+import contextlib
+import ssl
+import time
+
+import msgspec
+import pytest
+
+from cubelake.config import NodeConfig, TlsConfig, load_config
+from cubelake.errors import BadRequest
+from cubelake.security import tls, tokens
+from cubelake.security.federation import init_federation, read_description
+
+HOSTS = """
+sites:
+  orca:
+    gateways: [a.test]
+    nodes: [a.test, b.test, {host: b.test, data: /mnt/second, domain: rack-2}]
+    catalog: [a.test, b.test, 10.0.0.3]
+"""
+GATEWAY, NODE = "orca-gateway-a.test", "orca-node-b.test"
+
+
+def init(folder, text=HOSTS):
+    folder.mkdir(exist_ok=True)
+    (folder / "hosts.yaml").write_text(text)
+    return init_federation(read_description(folder / "hosts.yaml"), folder / "out")
+
+
+def installed(federation, host):
+    """The config as a machine that holds only its own bundle sees it."""
+    bundle = federation.bundles[host]
+    config = load_config(bundle / "lake.yaml")
+    return msgspec.structs.replace(config, tls=TlsConfig(folder=str(bundle / "tls")))
+
+
+def shake_hands(client, server, hostname):
+    up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
+    ends = client.wrap_bio(down, up, server_hostname=hostname), server.wrap_bio(up, down, True)
+    for end in ends * 3:
+        with contextlib.suppress(ssl.SSLWantReadError):
+            end.do_handshake()
+    ends[0].write(b"hello")
+    assert ends[1].read() == b"hello"
+
+
+def test_a_bundle_holds_its_own_keys_and_no_others(tmp_path):
+    bundle = init(tmp_path).bundles["b.test"]
+    names = {NODE, f"{NODE}-2", "orca-catalog-b.test"}
+    assert {path.stem for path in bundle.rglob("*.key")} == names
+    assert not list(bundle.rglob("token"))
+    unit = (bundle / "systemd" / f"cubelake-{NODE}-2.service").read_text()
+    assert f"serve /etc/cubelake/lake.yaml {NODE}-2\n" in unit
+    assert "RequiresMountsFor=/mnt/second\n" in unit
+    for pattern in ("*.key", "secret", "token"):
+        assert {path.stat().st_mode & 0o777 for path in tmp_path.rglob(pattern)} == {0o600}
+    admin = (tmp_path / "out" / "token").read_text()
+    assert tokens.verify((bundle / "secret").read_bytes(), admin, time.time()).role == "admin"
+
+
+def test_only_members_of_the_federation_pass_mutual_tls(tmp_path):
+    ours, theirs = init(tmp_path / "ours"), init(tmp_path / "theirs")
+    server = tls.server_context(installed(ours, "b.test"), NODE, mutual=True)
+    client = tls.client_context(installed(ours, "a.test"), GATEWAY)
+    client.verify_flags |= ssl.VERIFY_X509_STRICT
+    shake_hands(client, server, "b.test")
+
+    authority = ours.bundles["a.test"] / "tls" / "ca.pem"
+    analyst = ssl.create_default_context(cafile=authority)
+    stranger = tls.client_context(installed(theirs, "a.test"), GATEWAY)
+    stranger.load_verify_locations(authority)
+    for refused, hostname in [(analyst, "b.test"), (stranger, "b.test"), (client, "a.test")]:
+        with pytest.raises(ssl.SSLError):
+            shake_hands(refused, server, hostname)
+    public = tls.server_context(installed(ours, "a.test"), GATEWAY, mutual=False)
+    shake_hands(analyst, public, "a.test")
+
+
+def test_growing_a_federation_leaves_running_processes_as_they_are(tmp_path):
+    before = init(tmp_path)
+    secret = (tmp_path / "out" / "secret").read_bytes()
+    server = tls.server_context(installed(before, "b.test"), NODE, mutual=True)
+    lynx = "sites:\n  lynx: {gateways: [a.test], nodes: [c.test], copies: 1}"
+    after = init(tmp_path, HOSTS.replace("sites:", lynx))
+    assert after.issued == ["lynx-gateway-a.test", "lynx-node-c.test"]
+    assert after.config.sites["orca"] == before.config.sites["orca"]
+    assert after.config.sites["lynx"].gateways[0].port == 7406
+    assert (after.bundles["c.test"] / "secret").read_bytes() == secret
+    newcomer = tls.client_context(installed(after, "c.test"), "lynx-node-c.test")
+    shake_hands(newcomer, server, "b.test")
+
+
+def test_a_process_that_moves_gets_a_certificate_for_its_new_host(tmp_path):
+    init(tmp_path, HOSTS.replace("[a.test]", "[{host: a.test, name: front}]"))
+    moved = init(tmp_path, HOSTS.replace("[a.test]", "[{host: c.test, name: front}]"))
+    assert moved.issued == ["front"]
+    assert not list(moved.bundles["a.test"].rglob("front.key"))
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "cause"),
+    [
+        ("[a.test]", "[../up]", "gateways"),
+        ("/mnt/second", "'/mnt/a b'", "data"),
+        ("catalog:", "katalog:", "katalog"),
+        ("catalog:", "copies: 4\n    catalog:", "3 nodes for 4 copies"),
+        ("[a.test]", f"[{{host: a.test, name: {NODE}}}]", "2 processes are named"),
+        ("[a.test]", "[{host: a.test, name: ca}]", "authority"),
+    ],
+)
+def test_a_bad_description_names_its_cause(tmp_path, old, new, cause):
+    with pytest.raises(BadRequest, match=cause):
+        init(tmp_path, HOSTS.replace(old, new))
+
+
+def test_plain_text_stays_on_loopback(tmp_path):
+    secured = init(tmp_path).config
+    plain = msgspec.structs.replace(secured, tls=None)
+    assert tls.client_context(plain, NODE) is None
+
+    def node(host, bind=None):
+        return NodeConfig(name="n", host=host, bind=bind, port=1, data="/d")
+
+    for host in ("127.0.0.2", "::1", "localhost"):
+        assert tls.listen_address(plain, node(host)) == host
+    for exposed in (node("10.0.0.3"), node("127.0.0.1", "0.0.0.0"), node("localhost.test")):
+        assert tls.listen_address(secured, exposed) == (exposed.bind or exposed.host)
+        with pytest.raises(BadRequest, match="without TLS"):
+            tls.listen_address(plain, exposed)
