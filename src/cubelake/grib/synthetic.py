@@ -1,0 +1,128 @@
+"""Deterministic fields that look and compress like the output of the climate digital twin."""
+
+from collections.abc import Mapping
+from datetime import datetime, timedelta
+from functools import lru_cache
+from struct import pack_into
+
+from cubelake.errors import BadRequest
+from cubelake.grib import weather
+from cubelake.grib.codes import Handle, library, new_message, opened
+from cubelake.grib.sections import only_field
+
+MODELS = tuple(weather.WARMING_PER_CENTURY)
+PARAMS = {
+    "2t": 167,
+    "avg_tprate": 235055,
+    "msl": 151,
+    "10u": 165,
+    "10v": 166,
+    "2d": 168,
+    "tcc": 228164,
+    "skt": 235,
+    "t": 130,
+    "avg_2t": 228004,
+}
+MAX_NSIDE = 2048
+
+_SIMULATION = {
+    "class": "d1",
+    "dataset": "climate-dt",
+    "activity": "scenariomip",
+    "experiment": "ssp3-7.0",
+    "generation": "2",
+    "realization": "1",
+    "resolution": "standard",
+    "type": "fc",
+    "stream": "clte",
+    "expver": "0001",
+}
+_SPELLED_BY_TABLE = ("activity", "experiment", "model")
+
+
+def climate_field(
+    model: str,
+    param: str | int,
+    when: datetime,
+    *,
+    nside: int = 64,
+    seed: int = 0,
+    keys: Mapping[str, str | int] = {},
+) -> bytes:
+    """One 16-bit CCSDS message on nested HEALPix. Equal arguments give equal bytes.
+
+    `keys` replaces MARS keys, such as `experiment`, `realization`, `levelist` (hPa, for `t`)
+    or `stream` ("clmn" for monthly means). Means cover the day, or month, from `when`.
+    """
+    model, name = model.lower(), _short_name(param)
+    if model not in MODELS:
+        raise BadRequest(f"no synthetic model {model!r}; there are {', '.join(MODELS)}")
+    if not 1 <= nside <= MAX_NSIDE or nside & (nside - 1):
+        raise BadRequest(f"nside must be a power of two up to {MAX_NSIDE}, not {nside}")
+    mars = _SIMULATION | {"model": model} | {key: str(value) for key, value in keys.items()}
+    if name == "t":
+        mars.setdefault("levelist", "850")
+    end = when + timedelta(days=1)
+    if mars["stream"] == "clmn":
+        when = datetime(when.year, when.month, 1)
+        end = (when + timedelta(days=31)).replace(day=1)
+    labels = tuple(sorted(mars.items()))
+    message = bytearray(_template(name, nside, labels))
+    field = only_field(message)
+    _write_time(field.identification, 12, when)
+    if name.startswith("avg_"):
+        _write_time(field.product, 34, end)
+        pack_into(">I", field.product, 49, (end - when) // timedelta(hours=1))
+    level = float(mars.get("levelist", 0))
+    values = weather.values(model, name, when, nside, level, repr((seed, labels)))
+    with opened(message) as handle:
+        handle.set("bitsPerValue", 16)
+        library().codes_set_values(handle.raw, values)
+        return library().codes_get_message(handle.raw)
+
+
+def _short_name(param: str | int) -> str:
+    for name, number in PARAMS.items():
+        if str(param).lower() in (name, str(number)):
+            return name
+    raise BadRequest(f"no synthetic param {param!r}; there are {', '.join(PARAMS)}")
+
+
+def _write_time(section: memoryview, offset: int, when: datetime) -> None:
+    pack_into(">H5B", section, offset, *when.timetuple()[:6])
+
+
+@lru_cache(maxsize=1024)
+def _template(name: str, nside: int, labels: tuple[tuple[str, str], ...]) -> bytes:
+    """A message with every key but the time, and no data."""
+    codes = library()
+    mars = dict(labels)
+    mars.pop("levtype", None)
+    level = mars.pop("levelist", None)
+    settings: dict[str, int | str] = {
+        "tablesVersion": 32,
+        "productionStatusOfProcessedData": 12,
+        "setLocalDefinition": 1,
+        "grib2LocalSectionNumber": 1,
+        **{key: mars[key] for key in (*_SIMULATION, *mars)},
+        "paramId": PARAMS[name],
+        **({"typeOfLevel": "isobaricInhPa", "level": int(level)} if level else {}),
+        **weather.healpix_keys(nside),
+    }
+    with new_message() as handle:
+        handle.set("packingType", "grid_ccsds")
+        for key, value in settings.items():
+            try:
+                handle.set(key, _table_code(handle, key, str(value)) or value)
+            except codes.CodesInternalError as error:
+                raise BadRequest(f"GRIB cannot hold {key}={value}: {error}") from error
+        return codes.codes_get_message(handle.raw)
+
+
+def _table_code(handle: Handle, key: str, value: str) -> int | None:
+    """ecCodes spells these in mixed case (ScenarioMIP), and takes no other spelling."""
+    for code in range(1, 64) if key in _SPELLED_BY_TABLE else ():
+        handle.set(key, code)
+        if str(handle.text(key)).lower() == value.lower():
+            return code
+    return None
