@@ -91,6 +91,12 @@ class LakeConfig(Section):
     def url(self, gateway: GatewayConfig) -> str:
         return f"{'https' if self.tls else 'http'}://{gateway.host}:{gateway.port}"
 
+    def processes(self) -> list[GatewayConfig | NodeConfig | MemberConfig]:
+        found: list[GatewayConfig | NodeConfig | MemberConfig] = []
+        for site in self.sites.values():
+            found += [*site.gateways, *site.nodes, *site.members]
+        return found
+
     def secret(self) -> bytes:
         return Path(self.secret_file).read_bytes().strip()
 

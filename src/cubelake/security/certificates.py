@@ -35,15 +35,14 @@ def issue_federation(config: LakeConfig, folder: Path) -> list[str]:
     """
     authority = _open_authority(folder)
     issued = []
-    for site in config.sites.values():
-        for section in (*site.gateways, *site.nodes, *site.members):
-            files = Credentials.of(folder, section.name)
-            if files.certificate == files.authority:
-                raise BadRequest("a process cannot be named 'ca': that is the authority's file")
-            addresses = _addresses(section.host)
-            if not _still_good(files, addresses, authority):
-                _issue(files, section.name, addresses, authority)
-                issued.append(section.name)
+    for section in config.processes():
+        files = Credentials.of(folder, section.name)
+        if files.certificate == files.authority:
+            raise BadRequest("a process cannot be named 'ca': that is the authority's file")
+        addresses = _addresses(section.host)
+        if not _still_good(files, addresses, authority):
+            _issue(files, section.name, addresses, authority)
+            issued.append(section.name)
     return issued
 
 

@@ -75,6 +75,6 @@ def require(identity: Identity, role: Role, site: str | None = None) -> None:
         raise Forbidden(f"{identity.subject!r} may change only the site {identity.site!r}")
 
 
-def _signing_key(secret: bytes) -> bytes:
+def _signing_key(secret: bytes) -> jwt.Key:
     # The secret also admits peers. A derived key keeps the two uses from vouching for each other.
-    return hmac.digest(secret, b"cubelake tokens", "sha256")
+    return jwt.Key.from_secret(hmac.digest(secret, b"cubelake tokens", "sha256"), ALGORITHM)

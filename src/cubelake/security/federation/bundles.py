@@ -14,7 +14,7 @@ from cubelake.config import LakeConfig, load_config, save_config
 from cubelake.security import tokens
 from cubelake.security.certificates import issue_federation
 from cubelake.security.federation.description import Description
-from cubelake.security.federation.layout import Process, lay_out, processes
+from cubelake.security.federation.layout import Process, lay_out
 from cubelake.security.private_files import write_private
 from cubelake.security.tls import Credentials
 
@@ -62,7 +62,7 @@ def init_federation(description: Description, folder: Path) -> Federation:
     save_config(config, config_path)
 
     by_host = defaultdict(list)
-    for process in processes(config):
+    for process in config.processes():
         by_host[process.host].append(process)
     if (folder / "machines").exists():  # so that no bundle keeps the key of a removed process
         shutil.rmtree(folder / "machines")

@@ -2,7 +2,6 @@
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Iterator
 
 from cubelake.config import (
     FORMAT_VERSION,
@@ -19,11 +18,6 @@ from cubelake.security.federation.description import Description, Host, Site
 Process = GatewayConfig | NodeConfig | MemberConfig
 
 
-def processes(config: LakeConfig) -> Iterator[Process]:
-    for site in config.sites.values():
-        yield from (*site.gateways, *site.nodes, *site.members)
-
-
 def lay_out(description: Description, earlier: LakeConfig | None) -> LakeConfig:
     """A process that `earlier` knows keeps its ports, so the others can go on running."""
     planner = _Planner(description, earlier)
@@ -34,7 +28,7 @@ def lay_out(description: Description, earlier: LakeConfig | None) -> LakeConfig:
         tls=TlsConfig(folder=f"{description.config}/tls"),
         settings=description.settings,
     )
-    for name, count in Counter(process.name for process in processes(config)).items():
+    for name, count in Counter(process.name for process in config.processes()).items():
         if count > 1:
             raise BadRequest(f"{count} processes are named {name!r}")
     return config
@@ -45,7 +39,7 @@ class _Planner:
         self._description = description
         self._kept: dict[tuple[str, str], dict[str, int]] = {}
         self._taken: defaultdict[str, set[int]] = defaultdict(set)
-        for process in processes(earlier) if earlier else ():
+        for process in earlier.processes() if earlier else ():
             ports = {field: getattr(process, field) for field in _port_fields(type(process))}
             self._kept[process.name, process.host] = ports
             self._taken[process.host].update(ports.values())
