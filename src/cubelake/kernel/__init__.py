@@ -1,0 +1,17 @@
+"""The native kernel: byte indexes, extraction and tiles. Every long call releases the GIL."""
+
+from cubelake.kernel.extraction import DAMAGED, OK, OPAQUE, Extraction, extract
+from cubelake.kernel.index import build_index, seal
+from cubelake.kernel.tiles import decode_tile, float_tile
+
+__all__ = [
+    "DAMAGED",
+    "OK",
+    "OPAQUE",
+    "Extraction",
+    "build_index",
+    "decode_tile",
+    "extract",
+    "float_tile",
+    "seal",
+]

@@ -1,0 +1,40 @@
+"""The C module. It trusts the sizes and offsets that this package has checked."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cubelake.model.answer import Buffer
+
+def build_index(
+    message: Buffer,
+    kind: int,
+    bits: int,
+    ccsds_flags: int,
+    ccsds_block_size: int,
+    ccsds_rsi: int,
+    cells: int,
+    count: int,
+    reference: float,
+    binary_scale: int,
+    decimal_scale: int,
+    spacing: int,
+    data_offset: int,
+    data_length: int,
+    bitmap_offset: int,
+    /,
+) -> bytes: ...
+def seal(index: Buffer, /) -> int: ...
+def extract(
+    fds: NDArray[np.int32],
+    offsets: NDArray[np.int64],
+    message_lengths: NDArray[np.int64],
+    index_lengths: NDArray[np.int64],
+    seals: NDArray[np.uint32],
+    ranges: NDArray[np.int64],
+    cells: int,
+    status: NDArray[np.uint8],
+    /,
+) -> tuple[bytes, int]: ...
+def decode_tile(
+    tile: Buffer, out: NDArray[np.float64], rows: int, cells: int, spans: NDArray[np.int64], /
+) -> None: ...

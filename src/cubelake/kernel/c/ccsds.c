@@ -1,0 +1,190 @@
+#include "ccsds.h"
+
+#include "bitpack.h"
+
+/* GRIB's ccsdsFlags. */
+enum {
+    THREE_BYTE_OUTPUT = 2,
+    BIG_ENDIAN_OUTPUT = 4,
+    PREDICTED = 8,
+    RESTRICTED = 16,
+    ANY_EVEN_BLOCK = 64,
+};
+
+#define LONGEST_INTERVAL 4096
+#define SEGMENT_BLOCKS 64    /* no zero run is longer */
+#define REST_OF_SEGMENT 4    /* the run code that means "to the end of the segment" */
+#define LARGEST_PAIR_CODE 90 /* ecCodes refuses larger second-extension codes */
+#define LONGEST_SCAN (1u << 28) /* bytes; keeps bit counts within 32 bits */
+
+typedef uint32_t Eight __attribute__((vector_size(32)));
+
+/* For each byte: how many ones it has, and the number of bits up to and including each. */
+static uint8_t ones_in[256];
+static Eight ends_in[256];
+
+void ccsds_init(void) {
+    for (unsigned byte = 0; byte < 256; byte++) {
+        unsigned ones = 0;
+        for (unsigned bit = 0; bit < 8; bit++)
+            if (byte & 128 >> bit) ends_in[byte][ones++] = bit + 1;
+        ones_in[byte] = ones;
+    }
+}
+
+bool ccsds_options(unsigned bits, unsigned flags, unsigned block_size, unsigned interval,
+                   CcsdsOptions *options) {
+    unsigned known = THREE_BYTE_OUTPUT | BIG_ENDIAN_OUTPUT | PREDICTED | RESTRICTED | ANY_EVEN_BLOCK;
+    if (flags & ~known || bits < 1 || bits > 32 || interval < 1 || interval > LONGEST_INTERVAL)
+        return false;
+    if (block_size < 2 || block_size > CCSDS_LARGEST_BLOCK || block_size % 2) return false;
+    unsigned option_bits = bits > 16 ? 5 : bits > 8 ? 4 : 3;
+    if (flags & RESTRICTED && bits <= 8) {
+        if (bits > 4) return false;
+        option_bits = bits > 2 ? 2 : 1;
+    }
+    *options = (CcsdsOptions){bits, block_size, interval, option_bits, flags & PREDICTED};
+    return true;
+}
+
+typedef struct {
+    const uint8_t *data;
+    uint64_t bit;
+    uint64_t limit; /* in bits */
+} Stream;
+
+INLINE uint32_t take(Stream *stream, unsigned width) {
+    uint32_t value = read_bits(stream->data, stream->bit, width);
+    stream->bit += width;
+    return value;
+}
+
+INLINE bool take_fixed(Stream *stream, unsigned width, unsigned count, uint32_t *out) {
+    uint64_t start = stream->bit;
+    stream->bit += width * count;
+    if (stream->bit > stream->limit) return false;
+    unpack_bits(stream->data, start, width, count, out);
+    return true;
+}
+
+/* Unary codes: n zeros and a one mean n. A byte at a time, since most codes are 1 to 3 bits. */
+INLINE bool take_unary(Stream *stream, unsigned count, uint32_t *out) {
+    uint32_t ends[1 + CCSDS_LARGEST_BLOCK + 8];
+    uint64_t at = stream->bit / 8, stop = MIN(stream->limit / 8, at + LONGEST_SCAN);
+    unsigned phase = stream->bit % 8, found = 0, mask = 255 >> phase;
+    Eight passed = (Eight){0} - phase;
+    for (; found < count; at++, passed += 8, mask = 255) {
+        if (at >= stop) return false;
+        unsigned byte = stream->data[at] & mask;
+        Eight here = ends_in[byte] + passed;
+        memcpy(ends + 1 + found, &here, sizeof here);
+        found += ones_in[byte];
+    }
+    ends[0] = 0;
+    for (size_t i = 0; i < count; i += 8) {
+        Eight before, after;
+        memcpy(&before, ends + i, sizeof before);
+        memcpy(&after, ends + i + 1, sizeof after);
+        after -= before + 1;
+        memcpy(out + i, &after, sizeof after);
+    }
+    stream->bit += ends[count];
+    return true;
+}
+
+/* Each sample's high part in unary, then each one's `low_bits` as they are. */
+INLINE bool take_split(Stream *stream, unsigned low_bits, uint32_t largest, unsigned count,
+                       uint32_t *out) {
+    uint32_t low[CCSDS_LARGEST_BLOCK + SLACK / 4], all_high = 0, all_low = 0;
+    if (!take_unary(stream, count, out) || !take_fixed(stream, low_bits, count, low)) return false;
+    for (size_t i = 0; i < count; i++) {
+        all_high |= out[i];
+        all_low |= low[i];
+        out[i] = out[i] << low_bits | low[i];
+    }
+    return all_high <= largest >> low_bits && all_low <= largest;
+}
+
+/* The second extension: one code numbers a pair of samples, diagonal by diagonal. */
+INLINE bool take_pairs(Stream *stream, uint32_t largest, unsigned pairs, uint32_t *out) {
+    uint32_t codes[CCSDS_LARGEST_BLOCK / 2 + 8];
+    if (!take_unary(stream, pairs, codes)) return false;
+    for (size_t i = 0; i < pairs; i++) {
+        uint32_t second = codes[i], sum = 0;
+        if (second > LARGEST_PAIR_CODE) return false;
+        while (second > sum) second -= ++sum;
+        out[2 * i] = sum - second;
+        out[2 * i + 1] = second;
+        if (sum - second > largest || second > largest) return false;
+    }
+    return true;
+}
+
+INLINE bool take_zero_run(Stream *stream, const CcsdsOptions *options, CcsdsState *state) {
+    uint32_t code[8];
+    if (!take_unary(stream, 1, code)) return false;
+    unsigned left = options->interval - state->block;
+    unsigned blocks = code[0] < REST_OF_SEGMENT ? code[0] + 1 : code[0];
+    if (code[0] == REST_OF_SEGMENT)
+        blocks = MIN(left, SEGMENT_BLOCKS - state->block % SEGMENT_BLOCKS);
+    state->zero_blocks = blocks;
+    return blocks <= MIN(left, SEGMENT_BLOCKS);
+}
+
+/* Samples code the step from the last value as 0, -1, +1, -2, ... until one side runs out of
+ * room; larger samples count from that end of the range. */
+INLINE uint32_t undo_prediction(uint32_t value, uint32_t largest, unsigned count,
+                                uint32_t *samples) {
+    for (size_t i = 0; i < count; i++) {
+        uint32_t sample = samples[i], room = MIN(value, largest - value);
+        if (__builtin_expect(sample <= 2 * room, 1))
+            value += sample >> 1 ^ -(sample & 1);
+        else
+            value = room == value ? sample : largest - sample;
+        samples[i] = value;
+    }
+    return value;
+}
+
+INLINE bool decode_block(Stream *stream, const CcsdsOptions *options, CcsdsState *state,
+                         uint32_t *out) {
+    unsigned size = options->block_size, uncoded = (1u << options->option_bits) - 1;
+    uint32_t largest = UINT32_MAX >> (32 - options->bits);
+    /* The first sample of an interval is the value itself. */
+    unsigned references = options->predicted && state->block == 0;
+
+    if (state->zero_blocks == 0) {
+        unsigned option = take(stream, options->option_bits);
+        bool paired = option == 0 && take(stream, 1);
+        if (references) state->last_value = take(stream, options->bits);
+        bool valid;
+        if (paired)
+            valid = take_pairs(stream, largest, size / 2, out);
+        else if (option == 0)
+            valid = take_zero_run(stream, options, state);
+        else if (option == uncoded)
+            valid = take_fixed(stream, options->bits, size - references, out + references);
+        else
+            valid = take_split(stream, option - 1, largest, size - references, out + references);
+        if (!valid) return false;
+    }
+    if (state->zero_blocks) {
+        state->zero_blocks--;
+        for (size_t i = 0; i < size; i++) out[i] = state->last_value; /* 0 unless predicted */
+    } else if (options->predicted) {
+        if (references) out[0] = 0;
+        state->last_value = undo_prediction(state->last_value, largest, size, out);
+    }
+    if (++state->block == options->interval) state->block = 0;
+    return true;
+}
+
+VECTORISED bool ccsds_decode(const CcsdsOptions *options, CcsdsState *state, const uint8_t *data,
+                             size_t length, size_t blocks, uint32_t *out) {
+    Stream stream = {data, state->bit, 8 * (uint64_t)length};
+    if (stream.bit > stream.limit) return false;
+    for (; blocks--; out += options->block_size)
+        if (!decode_block(&stream, options, state, out)) return false;
+    state->bit = stream.bit;
+    return true;
+}

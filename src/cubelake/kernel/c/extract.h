@@ -1,0 +1,24 @@
+/* Cutting the same cells from a batch of stored fields. */
+#pragma once
+
+#include "pieces.h"
+
+typedef enum { STATUS_OK, STATUS_DAMAGED, STATUS_OPAQUE } Status;
+typedef enum { EXTRACTED, EXTRACT_NO_MEMORY, RANGE_OUTSIDE_FIELD } ExtractResult;
+
+typedef struct {
+    size_t fields;
+    const int32_t *fds;
+    const int64_t *offsets, *message_lengths, *index_lengths;
+    const uint32_t *seals;
+    const Range *ranges; /* ascending, disjoint, none empty */
+    size_t range_count;
+    size_t cells; /* in all ranges */
+
+    uint8_t *statuses;
+    uint8_t *tile; /* of tile_capacity() bytes */
+    size_t tile_length;
+    uint64_t read_bytes;
+} Batch;
+
+ExtractResult extract_batch(Batch *batch);

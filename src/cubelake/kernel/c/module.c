@@ -1,0 +1,140 @@
+/* The Python binding. The package's Python files check arguments and word the errors. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include "build.h"
+#include "crc32c.h"
+#include "extract.h"
+#include "tile.h"
+
+static PyObject *fail(const char *cause) {
+    PyErr_SetString(PyExc_ValueError, cause);
+    return NULL;
+}
+
+static PyObject *index_of(Layout *layout, const Py_buffer *message) {
+    Py_BEGIN_ALLOW_THREADS
+    plan_index(layout, message->buf, message->len);
+    Py_END_ALLOW_THREADS
+    PyObject *index = PyBytes_FromStringAndSize(NULL, layout->length);
+    if (!index) return NULL;
+    uint8_t *bytes = (uint8_t *)PyBytes_AS_STRING(index);
+    BuildResult result;
+    Py_BEGIN_ALLOW_THREADS
+    result = build_index(layout, message->buf, bytes);
+    Py_END_ALLOW_THREADS
+    if (result == BUILT) return index;
+    Py_DECREF(index);
+    if (result == BUILD_NO_MEMORY) return PyErr_NoMemory();
+    return fail(result == BITMAP_DISAGREES ? "the bitmap disagrees with the count of packed values"
+                                           : "the CCSDS data are corrupt or cut short");
+}
+
+static PyObject *py_build_index(PyObject *module, PyObject *args) {
+    Py_buffer message;
+    unsigned char kind, bits, flags;
+    unsigned short block_size, interval;
+    unsigned cells, count, spacing;
+    double reference;
+    short binary_scale, decimal_scale;
+    unsigned long long data_offset, data_length, bitmap_offset;
+    if (!PyArg_ParseTuple(args, "y*bbbHHIIdhhIKKK", &message, &kind, &bits, &flags, &block_size,
+                          &interval, &cells, &count, &reference, &binary_scale, &decimal_scale,
+                          &spacing, &data_offset, &data_length, &bitmap_offset))
+        return NULL;
+    Layout layout = {.header = {INDEX_VERSION, kind, bits, flags, block_size, interval, cells,
+                                count, reference, binary_scale, decimal_scale, spacing,
+                                data_offset, data_length, bitmap_offset}};
+    PyObject *index = index_of(&layout, &message);
+    PyBuffer_Release(&message);
+    return index;
+}
+
+static PyObject *py_seal(PyObject *module, PyObject *args) {
+    Py_buffer index;
+    if (!PyArg_ParseTuple(args, "y*", &index)) return NULL;
+    PyObject *seal = (size_t)index.len < sizeof(IndexHeader)
+                         ? fail("the index is shorter than its header")
+                         : PyLong_FromUnsignedLong(index_seal(index.buf));
+    PyBuffer_Release(&index);
+    return seal;
+}
+
+static PyObject *run_batch(Batch *batch) {
+    PyObject *tile = PyBytes_FromStringAndSize(NULL, tile_capacity(batch->fields, batch->cells));
+    if (!tile) return NULL;
+    batch->tile = (uint8_t *)PyBytes_AS_STRING(tile);
+    ExtractResult result;
+    Py_BEGIN_ALLOW_THREADS
+    result = extract_batch(batch);
+    Py_END_ALLOW_THREADS
+    if (result != EXTRACTED) {
+        Py_DECREF(tile);
+        return result == EXTRACT_NO_MEMORY ? PyErr_NoMemory()
+                                           : fail("a range lies outside a field's cells");
+    }
+    if (_PyBytes_Resize(&tile, batch->tile_length) < 0) return NULL;
+    return Py_BuildValue("NK", tile, (unsigned long long)batch->read_bytes);
+}
+
+static PyObject *py_extract(PyObject *module, PyObject *args) {
+    Py_buffer fds, offsets, message_lengths, index_lengths, seals, ranges, statuses;
+    Py_ssize_t cells;
+    if (!PyArg_ParseTuple(args, "y*y*y*y*y*y*nw*", &fds, &offsets, &message_lengths,
+                          &index_lengths, &seals, &ranges, &cells, &statuses))
+        return NULL;
+    Batch batch = {
+        .fields = statuses.len,
+        .fds = fds.buf,
+        .offsets = offsets.buf,
+        .message_lengths = message_lengths.buf,
+        .index_lengths = index_lengths.buf,
+        .seals = seals.buf,
+        .ranges = ranges.buf,
+        .range_count = ranges.len / sizeof(Range),
+        .cells = cells,
+        .statuses = statuses.buf,
+    };
+    PyObject *answer = run_batch(&batch);
+    Py_buffer *held[] = {&fds, &offsets, &message_lengths, &index_lengths, &seals, &ranges,
+                         &statuses};
+    for (size_t i = 0; i < sizeof held / sizeof *held; i++) PyBuffer_Release(held[i]);
+    return answer;
+}
+
+static PyObject *py_decode_tile(PyObject *module, PyObject *args) {
+    Py_buffer tile, out, spans;
+    Py_ssize_t rows, cells;
+    if (!PyArg_ParseTuple(args, "y*w*nny*", &tile, &out, &rows, &cells, &spans)) return NULL;
+    Matrix matrix = {out.buf, rows, cells};
+    DecodeResult result;
+    Py_BEGIN_ALLOW_THREADS
+    result = tile_decode(tile.buf, tile.len, &matrix, spans.buf, spans.len / sizeof(Span));
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&tile);
+    PyBuffer_Release(&out);
+    PyBuffer_Release(&spans);
+    switch (result) {
+    case DECODED: Py_RETURN_NONE;
+    case DECODE_NO_MEMORY: return PyErr_NoMemory();
+    case UNKNOWN_ENCODING: return fail("its encoding is unknown to this version");
+    case SHAPE_DISAGREES: return fail("its rows and cells do not fit their place in the answer");
+    default: return fail("it is damaged or cut short");
+    }
+}
+
+static PyMethodDef methods[] = {
+    {"build_index", py_build_index, METH_VARARGS, NULL},
+    {"seal", py_seal, METH_VARARGS, NULL},
+    {"extract", py_extract, METH_VARARGS, NULL},
+    {"decode_tile", py_decode_tile, METH_VARARGS, NULL},
+    {NULL, NULL, 0, NULL},
+};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
+
+PyMODINIT_FUNC PyInit__native(void) {
+    crc32c_init();
+    ccsds_init();
+    return PyModule_Create(&definition);
+}

@@ -1,0 +1,56 @@
+/* Reading a stored field: only the pieces that some ranges touch, each one verified. */
+#pragma once
+
+#include "index.h"
+
+/* An index up to this size is read whole with its header, which saves a system call. */
+#define SMALL_INDEX 4096
+
+/* A message on disk, directly followed by its index. */
+typedef struct {
+    int fd;
+    int64_t offset;
+    int64_t message_length;
+    int64_t index_length;
+    uint32_t seal;
+} StoredField;
+
+typedef struct {
+    uint8_t *bytes;
+    size_t capacity;
+} Scratch;
+
+/* Starts zeroed, serves one field after another, and ends with reader_free(). */
+typedef struct {
+    StoredField field;
+    Layout layout;
+    uint8_t index_start[SMALL_INDEX];
+    Scratch entries, pieces;
+    uint64_t read_bytes;
+    bool out_of_memory;
+} Reader;
+
+typedef struct {
+    uint64_t number;
+    Range items; /* the cells or values that it holds */
+    const uint8_t *entry;
+    const uint8_t *bytes; /* with SLACK */
+    size_t length;
+    const Range *ranges; /* those that touch it; the first and last may reach outside */
+    size_t range_count;
+} Piece;
+
+typedef bool (*Visitor)(void *context, const Piece *piece);
+
+/* These two return false for a field that is damaged or cannot be read. */
+bool reader_open(Reader *reader, const StoredField *field);
+bool visit_pieces(Reader *reader, const Table *table, const Range *ranges, size_t count,
+                  Visitor visit, void *context);
+
+void reader_free(Reader *reader);
+
+/* The part of a piece's i-th range that lies in it, counted from the piece's start. */
+INLINE Range part_in_piece(const Piece *piece, size_t i) {
+    return (Range){MAX(piece->ranges[i].start, piece->items.start) - piece->items.start,
+                   MIN(piece->ranges[i].stop, piece->items.stop) - piece->items.start};
+}

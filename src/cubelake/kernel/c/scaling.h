@@ -1,0 +1,22 @@
+/* From packed integers to the float64 values that ecCodes gives, bit for bit. */
+#pragma once
+
+#include "machine.h"
+
+typedef struct {
+    double reference;
+    int16_t binary_scale;
+    int16_t decimal_scale;
+    bool constant; /* a field of 0 bits: the reference itself, without the decimal scale */
+} Scaling;
+
+void scale_values(const Scaling *scaling, uint32_t base, const uint32_t *integers, size_t count,
+                  double *out);
+
+/* Moves the first `present` values to the cells whose mask bit is set. The others become NaN. */
+void spread_values(const uint8_t *mask, size_t present, size_t cells, double *values);
+
+/* Masks are laid out as GRIB's bitmaps: most significant bit first, 1 for present. */
+INLINE bool mask_has(const uint8_t *mask, size_t cell) { return mask[cell / 8] & 128 >> cell % 8; }
+
+size_t count_present(const uint8_t *mask, size_t cells);

@@ -1,0 +1,33 @@
+"""Tiles: rows of values as they travel from a node to a client."""
+
+import struct
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from cubelake.errors import CubelakeError
+from cubelake.kernel import _native
+from cubelake.model.answer import Buffer
+
+_HEADER = struct.Struct("<BII")  # encoding, rows, cells
+_FLOAT = 1
+
+
+def float_tile(values: NDArray[np.float64]) -> bytes:
+    """A tile of values that are decoded already, one row a field."""
+    rows, cells = values.shape
+    return b"".join((_HEADER.pack(_FLOAT, rows, cells), np.ascontiguousarray(values, "<f8").data))
+
+
+def decode_tile(tile: Buffer, out: NDArray[np.float64], spans: ArrayLike) -> None:
+    """Write a tile's rows to `out`, at `spans`: pairs of first row and count.
+
+    Threads may fill different rows of one matrix at once.
+    """
+    if out.ndim != 2 or out.dtype != np.float64 or not out.flags.carray:
+        raise ValueError("out must be a writable, C-contiguous float64 matrix")
+    pairs = np.require(spans, np.int64, "CA").reshape(-1, 2)
+    try:
+        _native.decode_tile(tile, out, out.shape[0], out.shape[1], pairs)
+    except ValueError as error:
+        raise CubelakeError(f"a tile of values cannot be read: {error}") from error
