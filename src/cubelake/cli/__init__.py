@@ -13,6 +13,7 @@ COMMANDS = {
     "up": "cluster:up",
     "down": "cluster:down",
     "status": "status:status",
+    "link": "link:link",
     "serve": "serve:serve",
 }
 

@@ -7,12 +7,9 @@ from typing import Any
 
 import click
 
-from cubelake.cli.options import assignments
+from cubelake.cli.link import condition_options, take_conditions
+from cubelake.cli.options import assignments, folder_argument
 from cubelake.local import LocalCluster
-
-folder_argument = click.argument(
-    "folder", metavar="DIR", type=click.Path(file_okay=False, path_type=Path)
-)
 
 
 @click.command()
@@ -24,15 +21,17 @@ folder_argument = click.argument(
 @click.option("--sites", metavar="A,B,...", help="[default: kestrel,orca,lynx]")
 @click.option("--tls", is_flag=True, default=None, help="Encrypt, with generated certificates.")
 @click.option("--setting", "settings", multiple=True, metavar="NAME=VALUE", callback=assignments)
+@condition_options
 @click.option("--detach", is_flag=True, help="Return, and leave the cluster running.")
-def up(folder: Path, sites: str | None, detach: bool, **shape: Any) -> None:
+def up(folder: Path, sites: str | None, detach: bool, **options: Any) -> None:
     """Start a federation on this machine.
 
     Run again on DIR, it restarts what is down and adds what is new.
     """
     interrupt_on_termination()
     cluster = LocalCluster(folder)
-    cluster.up(sites=None if sites is None else sites.split(","), **shape)
+    links = take_conditions(options)
+    cluster.up(sites=None if sites is None else sites.split(","), links=links, **options)
     if detach:
         announce(cluster)
         return

@@ -13,6 +13,7 @@ from cubelake.config import GatewayConfig, LakeConfig, load_config, save_config
 from cubelake.errors import BadRequest, CubelakeError, NotFound, Unavailable
 from cubelake.local.control import call_gateway
 from cubelake.local.layout import Shape, lay_out
+from cubelake.local.links.manager import Links
 from cubelake.local.ports import is_listening
 from cubelake.local.processes import ProcessTable
 from cubelake.security.private_files import write_private
@@ -31,6 +32,7 @@ class LocalCluster:
         self.folder = Path(folder).resolve()
         self.config_path = self.folder / "lake.yaml"
         self.processes = ProcessTable(self.folder)
+        self.links = Links(self)
 
     def __fspath__(self) -> str:
         return str(self.folder)
@@ -101,18 +103,22 @@ class LocalCluster:
             save_config(config, self.config_path)
         return self
 
-    def up(self, *, timeout: float = START_TIMEOUT, **shape: Any) -> Self:
+    def up(
+        self, *, links: Mapping[str, Any] = {}, timeout: float = START_TIMEOUT, **shape: Any
+    ) -> Self:
         """Start whatever is down or new, and return once every gateway is healthy.
 
-        Takes the fields of `Shape`. A new cluster that fails to start is stopped again.
+        Takes the fields of `Shape`, and in `links` those of `Conditions`, for every pair of sites.
+        If nothing ran before and the start fails, everything is stopped again.
         """
-        with self._locked():
+        with self.locked():
             before = self.config if self.config_path.exists() else None
             self.configure(**shape)
             old_gateways = self._running_gateways()
             names = self.names()
             down = [name for name in names if self.pid(name) is None]
             try:
+                self.links.restore(dict(links))
                 for name in down:
                     self._spawn(name)
                 if self.config != before:
@@ -127,7 +133,7 @@ class LocalCluster:
     def down(self) -> None:
         """Stop every process, paused ones too. The data stays."""
         gateways, members = self.names(role="gateway"), self.names(role="catalog")
-        with self._locked():
+        with self.locked():
             # Gateways first and the catalog last, so that nobody waits on what is already gone.
             self.processes.end(gateways)
             self.processes.end(name for name in self.processes.names() if name not in members)
@@ -243,7 +249,7 @@ class LocalCluster:
             certificates.issue_federation(config, Path(config.tls.folder))
 
     @contextlib.contextmanager
-    def _locked(self) -> Iterator[None]:
+    def locked(self) -> Iterator[None]:
         """Two commands at once must not both start the same process."""
         (self.folder / "run").mkdir(parents=True, exist_ok=True)
         with (self.folder / "run" / "lock").open("w") as lock:

@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import msgspec
+
 from cubelake.local.cluster import LocalCluster
 
 
@@ -21,7 +23,17 @@ def process_report(cluster: LocalCluster) -> dict[str, Any]:
         "sites": {
             site: {"url": cluster.url(site), "processes": list(map(describe, cluster.names(site)))}
             for site in config.sites
-        }
+        },
+        "link_processes": [
+            {
+                "name": spec.name,
+                "sites": list(spec.sites),
+                **liveness(cluster, spec.name),
+                **msgspec.structs.asdict(spec.conditions),
+                "cut_from": sorted(spec.cut_from),
+            }
+            for spec in cluster.links.specs()
+        ],
     }
 
 

@@ -1,0 +1,1 @@
+"""Slow, lossy and cut links between local sites, without root: a proxy for each pair of sites."""
