@@ -1,6 +1,21 @@
 """Turns a feature and a grid into the cells to extract."""
 
 from cubelake.geometry.features import Circles, Feature, Points, Polygons, Trajectory, is_points
+from cubelake.geometry.grids.cache import needs_coordinates
 from cubelake.geometry.parsing.polytope import parse_feature
+from cubelake.geometry.selection import Selection, select
+from cubelake.geometry.trajectory import on_path
 
-__all__ = ["Circles", "Feature", "Points", "Polygons", "Trajectory", "is_points", "parse_feature"]
+__all__ = [
+    "Circles",
+    "Feature",
+    "Points",
+    "Polygons",
+    "Selection",
+    "Trajectory",
+    "is_points",
+    "needs_coordinates",
+    "on_path",
+    "parse_feature",
+    "select",
+]

@@ -2,9 +2,8 @@
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
-Floats = NDArray[np.float64]
+from cubelake.geometry.arrays import Floats
 
 
 class Points(msgspec.Struct, frozen=True, tag="points"):

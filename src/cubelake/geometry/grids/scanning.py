@@ -1,9 +1,8 @@
 """GRIB's scanning modes: where the cell of a given row and column is stored."""
 
 import numpy as np
-from numpy.typing import NDArray
 
-Integers = NDArray[np.int64]
+from cubelake.geometry.arrays import Integers
 
 WESTWARD = 128
 NORTHWARD = 64

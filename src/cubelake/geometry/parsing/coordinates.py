@@ -10,7 +10,8 @@ from typing import Any
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.geometry.features import Floats, Polygons
+from cubelake.geometry.arrays import Floats
+from cubelake.geometry.features import Polygons
 from cubelake.geometry.limits import MAX_LONGITUDE, MAX_VERTICES, check_limit
 
 LAT_LON = ("latitude", "longitude")

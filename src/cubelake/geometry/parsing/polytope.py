@@ -8,7 +8,8 @@ from typing import Any
 import msgspec
 
 from cubelake.errors import BadRequest
-from cubelake.geometry.features import Circles, Feature, Floats, Points, Polygons, Trajectory
+from cubelake.geometry.arrays import Floats
+from cubelake.geometry.features import Circles, Feature, Points, Polygons, Trajectory
 from cubelake.geometry.limits import MAX_POINTS, check_limit
 from cubelake.geometry.parsing.axes import TIME_AXES, read_axes, read_range, span_text
 from cubelake.geometry.parsing.coordinates import (

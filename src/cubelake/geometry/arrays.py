@@ -1,0 +1,47 @@
+"""Array types, and operations on runs of integers."""
+
+from collections.abc import Iterator
+
+import numpy as np
+from numpy.typing import NDArray
+
+Floats = NDArray[np.float64]
+Integers = NDArray[np.int64]
+Flags = NDArray[np.bool_]
+
+
+def expand(first: Integers, counts: Integers) -> Integers:
+    """The runs first, first + 1, ... of `counts` values each, end to end."""
+    values = (first + counts - counts.cumsum()).repeat(counts)
+    values += np.arange(len(values))
+    return values
+
+
+def owners(counts: Integers) -> Integers:
+    """For each value of `expand`, the run that it belongs to."""
+    return np.arange(len(counts)).repeat(counts)
+
+
+def merge(starts: Integers, stops: Integers) -> tuple[Integers, Integers]:
+    """The union of [start, stop) runs, ascending and disjoint. Sorts its arguments."""
+    starts.sort()
+    stops.sort()
+    opens = np.ones(len(starts) + 1, dtype=bool)
+    opens[1:-1] = starts[1:] > stops[:-1]
+    return starts[opens[:-1]], stops[opens[1:]]
+
+
+def to_ranges(index: Integers) -> Integers:
+    """Ascending distinct integers as rows of [start, stop)."""
+    if len(index) == 1:  # the most common request
+        return np.array([[index[0], index[0] + 1]])
+    opens = np.ones(len(index) + 1, dtype=bool)
+    opens[1:-1] = index[1:] - index[:-1] > 1
+    ranges = np.empty((np.count_nonzero(opens) - 1, 2), dtype=np.int64)
+    ranges[:, 0] = index[opens[:-1]]
+    ranges[:, 1] = index[opens[1:]] + 1
+    return ranges
+
+
+def batches(count: int, size: int) -> Iterator[slice]:
+    return (slice(start, start + size) for start in range(0, count, size))

@@ -1,0 +1,99 @@
+"""Latitude-longitude and Gaussian grids, regular and reduced, as tables of rows."""
+
+from collections.abc import Iterator, Mapping
+from functools import lru_cache
+from typing import Any
+
+import numpy as np
+
+from cubelake.geometry.areas import Box
+from cubelake.geometry.arrays import Floats, Integers
+from cubelake.geometry.grids.rows import RowGrid
+from cubelake.geometry.grids.scanning import NORTHWARD, Scan
+
+_HEADER_ROUNDING = 1.001e-3  # degrees, in GRIB1
+_LONE_STEP = 1.0  # degrees taken as the size of a grid's only cell
+
+
+def parallels_grid(parameters: Mapping[str, Any], size: int) -> RowGrid:
+    west, width = parameters["west"], parameters["width"]
+    latitude, edges = _latitudes(parameters)
+    rows = len(latitude)
+    if "ni" in parameters:
+        count = np.full(rows, parameters["ni"])
+        lone_step = edges[1] - edges[0] if rows > 1 else _LONE_STEP
+        step = np.full(rows, width / (count[0] - 1) if count[0] > 1 else lone_step)
+        first = np.full(rows, float(west))
+    else:
+        count = _row_lengths(parameters)
+        step = 360 / np.maximum(count, 1)
+        first = np.full(rows, float(west))
+        if count.sum() != size:
+            first, count = _cut_circles(count, west, width, size)
+        elif width + step.min() < 360 - _HEADER_ROUNDING:  # each row spans the sub-area
+            step = width / np.maximum(count - 1, 1)
+    if width + step.min() >= 360 - 2 * _HEADER_ROUNDING:
+        width = 360
+    whole = width == 360 and edges[0] == -90 and edges[-1] == 90
+    extent = None if whole else Box(edges[0], edges[-1], west, west + width)
+    weight = np.diff(np.sin(np.radians(edges))) * np.radians(step)
+    return RowGrid(latitude, count, first, step, Scan(parameters["scan"], count), weight, extent)
+
+
+def _latitudes(parameters: Mapping[str, Any]) -> tuple[Floats, Floats]:
+    """The rows from south to north, and the edges between and around them."""
+    rows = parameters.get("nj") or len(parameters["pl"])
+    if "n" in parameters:
+        every = _gaussian_latitudes(parameters["n"])
+        edges = np.concatenate([[-90], (every[1:] + every[:-1]) / 2, [90]])
+        stop = len(every) - parameters["top_row"]
+        if stop < rows:
+            raise ValueError(f"{rows} rows do not fit on the Gaussian grid")
+        return every[stop - rows : stop], edges[stop - rows : stop + 1]
+    south, north = parameters["south"], parameters["north"]
+    if rows > 1:
+        step = (north - south) / (rows - 1)
+    else:
+        columns = parameters.get("ni", 1)
+        step = parameters["width"] / (columns - 1) if columns > 1 else _LONE_STEP
+    if step <= 0:
+        raise ValueError("all its rows have the same latitude")
+    edges = np.linspace(south - step / 2, north + step / 2, rows + 1)
+    if parameters["width"] > 180:  # a grid that stops one row short of a pole is still global
+        edges[0] = -90 if south - step < _HEADER_ROUNDING - 90 else edges[0]
+        edges[-1] = 90 if north + step > 90 - _HEADER_ROUNDING else edges[-1]
+    return np.linspace(south, north, rows), edges.clip(-90, 90)
+
+
+@lru_cache(maxsize=16)
+def _gaussian_latitudes(n: int) -> Floats:
+    import eccodes
+
+    return np.array(list(eccodes.codes_get_gaussian_latitudes(n)))[::-1].copy()
+
+
+def _row_lengths(parameters: Mapping[str, Any]) -> Integers:
+    if parameters.get("octahedral"):
+        row = parameters["top_row"] + np.arange(parameters["nj"])[::-1]
+        return 20 + 4 * np.minimum(row, 2 * parameters["n"] - 1 - row)
+    stored = np.array(parameters["pl"], dtype=np.int64)
+    return stored if parameters["scan"] & NORTHWARD else stored[::-1]
+
+
+def _cut_circles(circle: Integers, west: float, width: float, size: int) -> tuple[Floats, Integers]:
+    """Each row's first longitude and length, where the header counts whole circles."""
+    step = 360 / np.maximum(circle, 1)
+    for first, count in _cutting_rules(step, west, width):
+        count = np.clip(count, 0, circle).astype(np.int64)
+        if count.sum() == size:
+            return first * step, count
+    raise ValueError(f"its rows do not add up to its {size:,} cells")
+
+
+def _cutting_rules(step: Floats, west: float, width: float) -> Iterator[tuple[Floats, Floats]]:
+    """Producers disagree on the cells at a sub-area's edge. The cell count tells which rule."""
+    for slack in (1e-9, 1e-6, _HEADER_ROUNDING / 2, _HEADER_ROUNDING):
+        first = np.ceil((west - slack) / step)
+        yield first, np.floor((west + width + slack) / step) - first + 1
+    # Older software counted the steps in the width, wherever the first cell fell.
+    yield np.ceil((west - 1e-9) / step), np.floor((width + 1e-9) / step) + 1

@@ -1,0 +1,65 @@
+"""A rectangle of cells on a map projection."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+import pyproj
+
+from cubelake.geometry.arrays import Flags, Floats, Integers, batches
+from cubelake.geometry.grids.base import Found
+from cubelake.geometry.grids.scanning import NORTHWARD, WESTWARD, Scan
+from cubelake.geometry.grids.scattered import ScatteredGrid
+from cubelake.geometry.sphere import fold, separation, tidy
+
+_METRES_PER_DEGREE = 111_195
+_CORNERS = np.array([[0, 0, 1, 1], [0, 1, 0, 1]])
+_EDGE = 0.5 + 1e-6  # cells beyond the outermost centres that are still on the grid
+
+
+class ProjectedGrid(ScatteredGrid):
+    def __init__(self, parameters: Mapping[str, Any]) -> None:
+        self._columns, self._rows = parameters["ni"], parameters["nj"]
+        self._dx, self._dy = parameters["dx"], parameters["dy"]
+        if min(self._dx, self._dy) <= 0:
+            raise ValueError("its cells have no size")
+        super().__init__(self._columns * self._rows, min(self._dx, self._dy) / _METRES_PER_DEGREE)
+        try:
+            self._map = pyproj.Proj(parameters["projection"])
+        except pyproj.exceptions.ProjError as error:
+            raise ValueError(str(error)) from error
+        mode = parameters["scan"]
+        self._storage = Scan(mode, np.full(self._rows, self._columns))
+        x, y = parameters.get("origin") or self._map(*parameters["first"][::-1])
+        if not np.isfinite(x + y):
+            raise ValueError("its first point is off its projection")
+        self._left = x - (self._columns - 1) * self._dx if mode & WESTWARD else x
+        self._bottom = y if mode & NORTHWARD else y - (self._rows - 1) * self._dy
+
+    def _cells(self, row: Integers, column: Integers) -> Found:
+        x, y = self._left + column * self._dx, self._bottom + row * self._dy
+        longitude, latitude = self._map(x, y, inverse=True)
+        return Found(self._storage(row, column), tidy(latitude), fold(longitude))
+
+    def everything(self) -> Found:
+        ordinals = np.arange(self.size)
+        parts = batches(self.size, 1 << 18)
+        return Found.joined([self._cells(*divmod(ordinals[p], self._columns)) for p in parts])
+
+    def nearest(self, latitude: Floats, longitude: Floats) -> tuple[Found, Flags | None]:
+        # As lists, since pyproj mistakes an array of one element for a scalar.
+        x, y = self._map(((longitude + 180) % 360 - 180).tolist(), latitude.tolist())
+        column = np.nan_to_num((np.array(x) - self._left) / self._dx, nan=-1)
+        row = np.nan_to_num((np.array(y) - self._bottom) / self._dy, nan=-1)
+        outside = (np.minimum(column, row) < -_EDGE) | (column > self._columns - 1 + _EDGE)
+        outside |= row > self._rows - 1 + _EDGE
+        # The map keeps shapes closely enough that the nearest is one of the four around a point.
+        rows = (np.floor(row)[:, None] + _CORNERS[0]).clip(0, self._rows - 1)
+        columns = (np.floor(column)[:, None] + _CORNERS[1]).clip(0, self._columns - 1)
+        around = self._cells(rows.astype(np.int64).ravel(), columns.astype(np.int64).ravel())
+        apart = separation(latitude.repeat(4), longitude.repeat(4), *around[1:])
+        return around.take(np.arange(0, len(apart), 4) + apart.reshape(-1, 4).argmin(1)), outside
+
+    def areas(self, cells: Found) -> Floats:
+        factors = self._map.get_factors(cells.longitude.tolist(), cells.latitude.tolist())
+        return 1 / np.array(factors.areal_scale)

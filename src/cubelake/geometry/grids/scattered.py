@@ -1,0 +1,81 @@
+"""Grids whose cells follow no parallel. Cutting an area needs all their coordinates."""
+
+import threading
+from abc import abstractmethod
+from collections.abc import Callable
+from typing import Any, Generic, TypeVar
+
+import numpy as np
+
+from cubelake.errors import TooLarge
+from cubelake.geometry.areas import TOLERANCE, Area, TooManyCrossings
+from cubelake.geometry.arrays import Flags, Floats, Integers
+from cubelake.geometry.grids.base import Found, Grid
+from cubelake.geometry.limits import MAX_CELLS, MAX_PLACED_CELLS, check_limit
+
+_BATCH = 1 << 15
+_SMALLEST_BATCH = 1 << 11
+_Value = TypeVar("_Value")
+
+
+class Once(Generic[_Value]):
+    """A costly value, made on first use by one thread while the others wait."""
+
+    def __init__(self, make: Callable[[], _Value]) -> None:
+        self._make = make
+        self._lock = threading.Lock()
+        self._value: Any = None
+
+    def __call__(self) -> _Value:
+        with self._lock:
+            if self._value is None:
+                self._value = self._make()
+            return self._value
+
+
+class ScatteredGrid(Grid):
+    def __init__(self, size: int, spacing: float) -> None:
+        self.size, self.spacing = size, spacing
+        self._by_latitude = Once(self._sorted)
+
+    @abstractmethod
+    def everything(self) -> Found:
+        """All cells, in any order."""
+
+    def _sorted(self) -> Found:
+        if self.size > MAX_PLACED_CELLS:
+            raise TooLarge(
+                f"areas can be cut from grids of this type up to {MAX_PLACED_CELLS:,} cells, "
+                f"and this one has {self.size:,}"
+            )
+        cells = self.everything()
+        return cells.take(cells.latitude.argsort())
+
+    def inside(self, area: Area) -> Found:
+        cells = self._by_latitude()
+        south, north, west, east = area.bounds()
+        margin = 4 * TOLERANCE
+        start, stop = cells.latitude.searchsorted([south - margin, north + margin])
+        along = (cells.longitude[start:stop] - (west - margin)) % 360
+        near = start + np.flatnonzero(along <= east - west + 2 * margin)
+        held = _covered(area, cells.latitude[near], cells.longitude[near])
+        check_limit(int(held.sum()), MAX_CELLS, "cells on this grid")
+        return cells.take(near[held])
+
+
+def _covered(area: Area, latitude: Floats, longitude: Floats) -> Flags:
+    """Each cell is a row of its own, so the edge rule is the same as on any grid."""
+    held = np.zeros(len(latitude), dtype=bool)
+    start, size = 0, _BATCH
+    while start < len(latitude):
+        try:
+            row, west, east = area.spans(latitude[start : start + size])
+        except TooManyCrossings:
+            if size <= _SMALLEST_BATCH:
+                raise
+            size //= 4
+            continue
+        cell: Integers = start + row
+        held[cell[(longitude[cell] - west + TOLERANCE) % 360 <= east - west + 2 * TOLERANCE]] = True
+        start += size
+    return held

@@ -1,0 +1,56 @@
+"""A grid that is only a list of cells, from a grid file."""
+
+from typing import Any
+
+import numpy as np
+
+from cubelake.errors import BadRequest
+from cubelake.geometry.arrays import Flags, Floats
+from cubelake.geometry.grids.base import Found
+from cubelake.geometry.grids.scattered import ScatteredGrid
+from cubelake.geometry.sphere import fold, to_vectors
+
+# A point is off the grid when its nearest cell is further from it than from that cell's
+# sixth neighbour. Six is the first ring of a hexagonal mesh, and more than that of the others.
+_NEIGHBOURS = 6
+
+
+class UnstructuredGrid(ScatteredGrid):
+    def __init__(self, size: int, latitude: Any, longitude: Any, area: Any = None) -> None:
+        from scipy.spatial import KDTree
+
+        self._cells = Found(
+            np.arange(size),
+            _column(latitude, size, "latitudes"),
+            fold(_column(longitude, size, "longitudes")),
+        )
+        if np.abs(self._cells.latitude).max() > 90 + 1e-4:  # files hold float32 radians
+            raise BadRequest("the grid file has latitudes outside -90 to 90")
+        self._cells.latitude.clip(-90, 90, out=self._cells.latitude)
+        self._area = np.ones(size) if area is None else _column(area, size, "cell areas")
+        self._tree = KDTree(to_vectors(*self._cells[1:]), balanced_tree=False)
+        sample = np.arange(0, size, max(size // 256, 1))
+        super().__init__(size, float(np.degrees(np.median(self._reach(sample)))) / 2)
+
+    def _reach(self, index: Any) -> Floats:
+        rank = min(_NEIGHBOURS + 1, max(self._tree.n, 2))
+        return np.minimum(self._tree.query(self._tree.data[index], k=[rank])[0][:, 0], 2)
+
+    def everything(self) -> Found:
+        return self._cells
+
+    def nearest(self, latitude: Floats, longitude: Floats) -> tuple[Found, Flags | None]:
+        chord, index = self._tree.query(to_vectors(latitude, longitude))
+        return self._cells.take(index), chord > self._reach(index)
+
+    def areas(self, cells: Found) -> Floats:
+        return self._area[cells.index]
+
+
+def _column(values: Any, size: int, what: str) -> Floats:
+    column = np.array(values, dtype=np.float64).ravel()
+    if len(column) != size:
+        raise BadRequest(f"the grid file has {len(column):,} {what}, but the field {size:,} cells")
+    if not np.isfinite(column).all():
+        raise BadRequest(f"the grid file's {what} hold NaN or infinity")
+    return column

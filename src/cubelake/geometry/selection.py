@@ -1,0 +1,124 @@
+"""The cells that a feature takes from a grid."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from cubelake.errors import BadRequest
+from cubelake.geometry.areas import Area, Corridor, Discs, Outline
+from cubelake.geometry.arrays import Floats, Integers, to_ranges
+from cubelake.geometry.features import Circles, Feature, Points, Polygons, Trajectory
+from cubelake.geometry.grids.base import Found, Grid
+from cubelake.geometry.grids.cache import Coordinates, GridCache
+from cubelake.geometry.sphere import separation
+from cubelake.geometry.trajectory import sample_path
+from cubelake.model.answer import Cells
+from cubelake.model.field import GridSpec
+
+_grids = GridCache()
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Selection:
+    """Distinct cells in storage order."""
+
+    index: Integers
+    latitude: Floats
+    longitude: Floats  # in [0, 360)
+    ranges: Integers  # `index` as rows of [start, stop)
+    order: Integers | None  # for each point asked, its place in `index`; None for an area
+    grid: Grid
+
+    def weights(self) -> Floats:
+        """The cells' relative areas. They depend on the grid and the cell, never the feature."""
+        return self.grid.areas(Found(self.index, self.latitude, self.longitude))
+
+    def cells(self) -> Cells:
+        return Cells(
+            len(self.index),
+            self.index.tobytes(),
+            self.latitude.tobytes(),
+            self.longitude.tobytes(),
+            None if self.order is None else self.order.tobytes(),
+        )
+
+
+def select(grid: GridSpec, feature: Feature, coordinates: Coordinates | None = None) -> Selection:
+    """The cells of `grid` that `feature` takes. Thread-safe.
+
+    A grid that `needs_coordinates` takes them as (latitude, longitude), with cell areas as an
+    optional third array. Its search tree is kept while the same array objects are passed.
+    """
+    placed = _grids.get(grid, coordinates)
+    order = None
+    if isinstance(feature, Points):
+        cells, order = _distinct(_stations(placed, grid.name, feature))
+    elif isinstance(feature, Trajectory) and feature.inflation is None:
+        passed, outside = placed.nearest(*sample_path(feature, placed.spacing).T)
+        cells, _ = _distinct(passed if outside is None else passed.take(~outside))
+    else:
+        cells = placed.inside(_area(feature))
+        cells = cells.take(cells.index.argsort())
+    if not len(cells.index):
+        raise _nothing_inside(placed, grid.name, feature)
+    return Selection(*cells, to_ranges(cells.index), order, placed)
+
+
+def _distinct(cells: Found) -> tuple[Found, Integers]:
+    if len(cells.index) == 1:
+        return cells, np.zeros(1, dtype=np.int64)
+    _, first, order = np.unique(cells.index, return_index=True, return_inverse=True)
+    return cells.take(first), order
+
+
+def _area(feature: Polygons | Circles | Trajectory) -> Area:
+    if isinstance(feature, Circles):
+        return Discs(feature.coordinates, feature.radius)
+    if isinstance(feature, Polygons):
+        lengths = np.frombuffer(feature.ring_lengths, np.int32).astype(np.int64)
+        parts = np.frombuffer(feature.ring_parts, np.int32).astype(np.int64)
+        return Outline(feature.coordinates, lengths, parts)
+    starts, ends = feature.segments()
+    half = np.array(feature.inflation)[:2]
+    return Corridor(starts[:, :2], ends[:, :2], half, feature.inflate == "round")
+
+
+def _stations(grid: Grid, name: str, feature: Points) -> Found:
+    points = feature.coordinates
+    cells, outside = grid.nearest(points[:, 0], points[:, 1])
+    if outside is None or not outside.any():
+        return cells
+    first, others = int(outside.argmax()), int(outside.sum()) - 1
+    label = repr(feature.names[first]) if feature.names else str(first + 1)
+    raise BadRequest(
+        f"point {label} ({_place(*points[first])}) is outside the regional grid {name}"
+        + (f", as are {others:,} more" if others else "")
+        + f"; the nearest cell is at {_place(cells.latitude[first], cells.longitude[first])}"
+        + _swap_hint(grid, points)
+    )
+
+
+def _nothing_inside(grid: Grid, name: str, feature: Feature) -> BadRequest:
+    vertices = feature.coordinates[:, :2]
+    vertices = vertices[:: max(len(vertices) // 1024, 1)]
+    # The vertex closest to a cell, for a shape of many parts has nothing at its middle.
+    cells, outside = grid.nearest(*vertices.T)
+    best = separation(*vertices.T, cells.latitude, cells.longitude).argmin()
+    off_grid = outside is not None and outside.all()
+    return BadRequest(
+        f"the {feature.kind} holds no cell centre of grid {name}; the nearest is cell "
+        f"{cells.index[best]} at {_place(cells.latitude[best], cells.longitude[best])}"
+        + (_swap_hint(grid, vertices) if off_grid else ", which a point feature would take")
+    )
+
+
+def _swap_hint(grid: Grid, points: Floats) -> str:
+    if np.abs(points[:, 1]).max() > 90:
+        return ""
+    _, outside = grid.nearest(points[:, 1], points[:, 0])
+    fits = outside is None or not outside.any()
+    return "; are latitude and longitude swapped? That would be on the grid" if fits else ""
+
+
+def _place(latitude: float, longitude: float) -> str:
+    return f"latitude {round(latitude, 6):.10g}, longitude {round(longitude, 6):.10g}"
