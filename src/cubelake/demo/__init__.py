@@ -1,0 +1,1 @@
+"""The main job from start to finish, on synthetic data and a cluster of its own."""
