@@ -1,0 +1,86 @@
+"""Turns the frames of an extraction into a Result. Nothing here knows HTTP."""
+
+import functools
+import os
+from collections import deque
+from concurrent.futures import Future, ThreadPoolExecutor
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cubelake import kernel
+from cubelake.client.frames import FrameReader, Source
+from cubelake.client.ledger import Ledger
+from cubelake.client.memory import Budget
+from cubelake.client.progress import Progress
+from cubelake.client.result import Result
+from cubelake.model.answer import End, Share, Values
+from cubelake.model.moments import Ints
+
+THREADS = min(8, os.cpu_count() or 1)
+HAND_OVER_FROM = 1 << 16  # a smaller tile decodes faster than another thread wakes
+IN_FLIGHT = 32 << 20  # bytes of tiles that may wait for a thread
+
+
+@functools.cache
+def _threads() -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(THREADS, "cubelake-decode")
+
+
+os.register_at_fork(after_in_child=_threads.cache_clear)
+
+
+class _TileDecoder:
+    """Reads tiles into a few reused buffers, and decodes them while the next ones arrive."""
+
+    def __init__(self, reader: FrameReader) -> None:
+        self._reader = reader
+        self._running: deque[tuple[Future[None], memoryview]] = deque()
+        self._bytes_running = 0
+
+    def decode_next(self, length: int, matrix: NDArray[np.float64], spans: Ints) -> None:
+        if length < HAND_OVER_FROM:
+            kernel.decode_tile(self._reader.read(length), matrix, spans)
+            return
+        buffer = self._buffer(length)
+        tile = self._reader.fill(buffer[:length])
+        self._running.append((_threads().submit(kernel.decode_tile, tile, matrix, spans), buffer))
+        self._bytes_running += len(buffer)
+
+    def finish(self) -> None:
+        while self._running:
+            self._running.popleft()[0].result()
+
+    def _buffer(self, length: int) -> memoryview:
+        while self._running and (self._running[0][0].done() or self._bytes_running > IN_FLIGHT):
+            decoding, buffer = self._running.popleft()
+            decoding.result()
+            self._bytes_running -= len(buffer)
+            if len(buffer) >= length:
+                return buffer
+        return np.empty(length + length // 4, np.uint8).data
+
+
+def assemble(
+    source: Source, *, progress: Progress | None = None, memory_limit: int | None = None
+) -> Result:
+    """Read one answer. Raises Unavailable if it is cut short or lacks a row that it announced."""
+    budget = Budget(memory_limit)
+
+    def allocate(share: Share, grid: str) -> NDArray[np.float64]:
+        cells = share.cells.get(grid)
+        return budget.matrix(share.rows[grid], cells.count if cells else 0)
+
+    reader, ledger = FrameReader(source), Ledger(allocate)
+    decoder = _TileDecoder(reader)
+    for frame, length in reader:
+        if isinstance(frame, Values):
+            decoder.decode_next(length, *ledger.receive(frame))
+            if progress:
+                progress(*ledger.progress(frame))
+        elif isinstance(frame, Share):
+            ledger.announce(frame)
+        elif isinstance(frame, End):
+            ledger.close(frame)
+    decoder.finish()
+    return Result(ledger, reader.bytes_read, memory_limit)

@@ -1,0 +1,181 @@
+"""Kept HTTP connections to one gateway, which notice when it has stopped."""
+
+import contextlib
+import http.client
+import io
+import ipaddress
+import os
+import select
+import socket
+import ssl
+import time
+import urllib.request
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import SplitResult, urlsplit
+
+from cubelake.errors import BadRequest
+
+NETWORK_ERRORS = (OSError, http.client.HTTPException)
+READ_BUFFER = 1 << 16
+
+
+@dataclass(frozen=True)
+class Timeouts:
+    """In seconds."""
+
+    connect: float = 3.0  # to connect, and for the answer to a health check
+    quiet: float = 2.0  # a gateway that is quiet for this long gets a health check
+    silence: float = 120.0  # one that passes its health checks may be quiet for this long
+    retry: float = 20.0  # after its first failure, a call is tried again for this long
+
+
+class _WatchedSocket:
+    """What http.client needs of a socket. It waits on a quiet peer only while that peer lives."""
+
+    def __init__(self, sock: socket.socket, is_alive: Callable[[], bool], silence: float) -> None:
+        self._is_alive, self._silence = is_alive, silence
+        self.sock = sock
+
+    def patiently(self, transfer: Callable[[Any], int], buffer: Any) -> int:
+        deadline = time.monotonic() + self._silence
+        while True:
+            try:
+                return transfer(buffer)
+            except TimeoutError:
+                if time.monotonic() > deadline or not self._is_alive():
+                    raise TimeoutError("it stopped answering") from None
+
+    def sendall(self, data: Any) -> None:
+        rest = memoryview(data)
+        while rest:
+            rest = rest[self.patiently(self.sock.send, rest) :]
+
+    def makefile(self, mode: str) -> io.BufferedReader:
+        return io.BufferedReader(_Reader(self), READ_BUFFER)
+
+    def close(self) -> None:
+        """http.client closes early when a reply says `Connection: close`; `Connection` decides."""
+
+
+class _Reader(io.RawIOBase):
+    def __init__(self, watched: _WatchedSocket) -> None:
+        self._watched = watched
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        return self._watched.patiently(self._watched.sock.recv_into, buffer)
+
+
+class Connection:
+    """One open connection. It never reconnects: a failure is the caller's to handle."""
+
+    def __init__(self, opened: http.client.HTTPConnection, watched: _WatchedSocket) -> None:
+        self.http = opened
+        self.http.sock, self.http.auto_open = watched, 0
+        self._sock = watched.sock
+        self._pid = os.getpid()
+
+    def is_reusable(self) -> bool:
+        if self._pid != os.getpid() or self.http.sock is None:
+            return False
+        # An idle connection is readable only once the gateway has closed it.
+        poller = select.poll()
+        poller.register(self._sock, select.POLLIN)
+        return not poller.poll(0)
+
+    def close(self) -> None:
+        self.http.close()
+        self._sock.close()
+
+    __del__ = close
+
+
+class Endpoint:
+    """One gateway's address, with its idle connections."""
+
+    def __init__(self, url: str, tls: Callable[[], ssl.SSLContext], timeouts: Timeouts) -> None:
+        self._address = parse_url(url)
+        self._tls, self._timeouts = tls, timeouts
+        self._idle: deque[Connection] = deque()
+        self.url = url
+        self.prefix = self._address.path.rstrip("/")
+
+    def take(self) -> Connection:
+        while True:
+            try:
+                connection = self._idle.pop()
+            except IndexError:
+                break
+            if connection.is_reusable():
+                return connection
+            connection.close()
+        opened = self._open()
+        opened.sock.settimeout(self._timeouts.quiet)
+        watched = _WatchedSocket(opened.sock, self.is_alive, self._timeouts.silence)
+        return Connection(opened, watched)
+
+    def give_back(self, connection: Connection) -> None:
+        self._idle.append(connection)
+
+    def health(self) -> int | None:
+        """The status of a health check on a new connection; None without an answer."""
+        try:
+            with contextlib.closing(self._open()) as probe:
+                probe.request("GET", self.prefix + "/v1/health")
+                return probe.getresponse().status
+        except NETWORK_ERRORS:
+            return None
+
+    def is_alive(self) -> bool:
+        return self.health() is not None
+
+    def close(self) -> None:
+        with contextlib.suppress(IndexError):
+            while True:
+                self._idle.pop().close()
+
+    def _open(self) -> http.client.HTTPConnection:
+        host, port, timeout = (
+            self._address.hostname or "",
+            self._address.port,
+            self._timeouts.connect,
+        )
+        opened: http.client.HTTPConnection
+        if self._address.scheme == "http":  # never by proxy, which would see the token
+            opened = http.client.HTTPConnection(host, port, timeout)
+        else:
+            proxy = proxy_for(host)
+            first_hop = (proxy.hostname or "", proxy.port or 80) if proxy else (host, port)
+            opened = http.client.HTTPSConnection(*first_hop, timeout=timeout, context=self._tls())
+            if proxy:
+                opened.set_tunnel(host, port or 443)
+        opened.connect()
+        return opened
+
+
+def parse_url(url: str) -> SplitResult:
+    try:
+        address = urlsplit(url)
+        valid = address.scheme in ("http", "https") and address.hostname and address.port != 0
+    except ValueError as error:
+        raise BadRequest(f"not a gateway's URL: {error}") from error
+    if not valid or address.username or address.query:
+        raise BadRequest("a gateway's URL is http(s)://HOST:PORT; give the token as token=")
+    return address
+
+
+def proxy_for(host: str) -> SplitResult | None:
+    """The environment's HTTPS proxy, unless the host is loopback or exempt."""
+    try:
+        loopback = ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        loopback = host == "localhost"
+    proxy = urllib.request.getproxies().get("https")
+    if loopback or not proxy or urllib.request.proxy_bypass(host):
+        return None
+    return urlsplit(proxy if "//" in proxy else f"//{proxy}")

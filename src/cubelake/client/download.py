@@ -1,0 +1,111 @@
+"""Turns the frames of a download into original messages in key order."""
+
+import io
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import BinaryIO
+
+import numpy as np
+
+from cubelake.client.frames import FrameReader, Source
+from cubelake.client.ledger import Ledger, rows_of
+from cubelake.client.progress import Progress
+from cubelake.client.series import merge
+from cubelake.errors import CubelakeError, Missing
+from cubelake.model.answer import End, Messages, Share
+from cubelake.model.moments import Ints
+
+COPY_BYTES = 4 << 20
+
+
+@dataclass(frozen=True)
+class Download:
+    """What was written to a file."""
+
+    path: Path
+    fields: int
+    bytes: int
+    missing: list[Missing]
+
+    @property
+    def partial(self) -> bool:
+        return bool(self.missing)
+
+    def __fspath__(self) -> str:
+        return os.fspath(self.path)
+
+
+class GribBytes(bytes):
+    """Messages end to end, as bytes that also carry the partial mark."""
+
+    lengths: list[int]
+    missing: list[Missing]
+
+    @property
+    def partial(self) -> bool:
+        return bool(self.missing)
+
+    def messages(self) -> list[bytes]:
+        stream = io.BytesIO(self)
+        return [stream.read(length) for length in self.lengths]
+
+
+def download_bytes(source: Source, progress: Progress | None) -> GribBytes:
+    spool = io.BytesIO()
+    places, missing = _spool(source, spool, progress)
+    arrived = spool.getbuffer()
+    grib = GribBytes(b"".join(arrived[start:stop] for start, stop in _runs(places)))
+    grib.lengths, grib.missing = places[:, 1].tolist(), missing
+    return grib
+
+
+def download_file(source: Source, path: Path, draft: Path, progress: Progress | None) -> Download:
+    """Writes `draft`, for the caller to rename to `path`."""
+    arrivals = draft.with_name(draft.name + ".unsorted")
+    with arrivals.open("w+b") as spool:
+        places, missing = _spool(source, spool, progress)
+        runs = _runs(places)
+        if runs == [[0, spool.tell()]]:
+            arrivals.replace(draft)
+        else:
+            with draft.open("wb") as ordered:
+                for start, stop in runs:
+                    spool.seek(start)
+                    for at in range(start, stop, COPY_BYTES):
+                        ordered.write(spool.read(min(COPY_BYTES, stop - at)))
+    return Download(path, len(places), int(places[:, 1].sum()), missing)
+
+
+def _spool(
+    source: Source, spool: BinaryIO, progress: Progress | None
+) -> tuple[Ints, list[Missing]]:
+    """Write messages as they arrive. Returns each one's offset and length, in key order."""
+    reader = FrameReader(source)
+    ledger = Ledger(lambda share, grid: np.zeros((share.rows[grid], 2), np.int64))
+    buffer = np.empty(COPY_BYTES, np.uint8).data
+    for frame, length in reader:
+        if isinstance(frame, Messages):
+            places, spans = ledger.receive(frame)
+            lengths, rows = np.frombuffer(frame.lengths, "<i8"), rows_of(spans)
+            if len(lengths) != len(rows) or lengths.sum() != length:
+                raise CubelakeError(f"the messages from {frame.site} do not fit their frame")
+            places[rows] = np.stack([spool.tell() + np.cumsum(lengths) - lengths, lengths], axis=1)
+            for at in range(0, length, COPY_BYTES):
+                spool.write(reader.fill(buffer[: length - at]))
+            if progress:
+                progress(*ledger.progress(frame))
+        elif isinstance(frame, Share):
+            ledger.announce(frame)
+        elif isinstance(frame, End):
+            ledger.close(frame)
+    ordered = [series.read(0, len(series)) for series in merge(ledger.pieces())]
+    return np.concatenate([np.empty((0, 2), np.int64), *ordered]), ledger.end.missing
+
+
+def _runs(places: Ints) -> list[list[int]]:
+    """[start, stop) of the spool, joined where messages already follow each other."""
+    starts, stops = places[:, 0], places.sum(axis=1)
+    begins = np.ones(len(places), bool)
+    begins[1:] = starts[1:] != stops[:-1]
+    return np.stack([starts[begins], stops[np.roll(begins, -1)]], axis=1).tolist()

@@ -1,0 +1,137 @@
+"""One HTTP request and its reply. Every failure leaves here as a typed error."""
+
+import contextlib
+import ssl
+from collections.abc import Mapping, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from cubelake.client.connection import NETWORK_ERRORS, Endpoint
+from cubelake.errors import CubelakeError, Overloaded, Problem, Unauthorized, Unavailable
+from cubelake.model.answer import Buffer
+
+T = TypeVar("T")
+JOIN_BELOW = 1 << 18  # copying a chunk this small is cheaper than two more system calls
+
+
+class Exchange:
+    """Without `body`, the body is streamed with `send_chunk` and ended with `end_chunks`."""
+
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        method: str,
+        target: str,
+        headers: Mapping[str, str],
+        body: bytes | None,
+    ) -> None:
+        self._endpoint = endpoint
+        self._read_to_end = False
+        try:
+            self._connection = endpoint.take()
+        except ssl.SSLCertVerificationError as error:
+            raise Unauthorized(
+                f"cannot trust {endpoint.url}: {error.verify_message}; give its authority as ca="
+            ) from error
+        except NETWORK_ERRORS as error:
+            raise self._lost(error) from error
+        http = self._connection.http
+        http.putrequest(method, endpoint.prefix + target)
+        for name, value in headers.items():
+            http.putheader(name, value)
+        if body is None:
+            http.putheader("Transfer-Encoding", "chunked")
+        else:
+            http.putheader("Content-Length", str(len(body)))
+        try:
+            http.endheaders(body or None)
+        except NETWORK_ERRORS as error:
+            raise self._refusal(error) from error
+
+    def __enter__(self) -> "Exchange":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Keep the connection if the reply was read to its end. Dropping it aborts the call."""
+        if self._read_to_end:
+            self._endpoint.give_back(self._connection)
+        else:
+            self._connection.close()
+
+    def send_chunk(self, data: Buffer) -> None:
+        if size := len(data):
+            pieces = (b"%x\r\n" % size, data, b"\r\n")
+            self._send([b"".join(pieces)] if size < JOIN_BELOW else pieces)
+
+    def end_chunks(self) -> None:
+        self._send([b"0\r\n\r\n"])
+
+    def await_reply(self) -> None:
+        """Read the reply's head, and raise the error that it holds, if any."""
+        try:
+            self._reply = self._connection.http.getresponse()
+        except NETWORK_ERRORS as error:
+            raise self._lost(error) from error
+        if self._reply.status != 200:
+            raise self._problem(self.read_rest())
+
+    def read_json(self, kind: type[T]) -> T:
+        self.await_reply()
+        try:
+            return msgspec.json.decode(self.read_rest(), type=kind)
+        except msgspec.MsgspecError as error:
+            raise CubelakeError(f"{self._endpoint.url} is no cubelake gateway: {error}") from error
+
+    def readinto(self, buffer: memoryview) -> int:
+        try:
+            return self._reply.readinto(buffer)
+        except NETWORK_ERRORS as error:
+            raise self._lost(error) from error
+
+    def read_rest(self) -> bytes:
+        try:
+            rest = self._reply.read()
+        except NETWORK_ERRORS as error:
+            raise self._lost(error) from error
+        self._read_to_end = True
+        return rest
+
+    def _send(self, pieces: Sequence[Buffer]) -> None:
+        try:
+            for piece in pieces:
+                self._connection.http.send(piece)
+        except NETWORK_ERRORS as error:
+            raise self._refusal(error) from error
+
+    def _refusal(self, error: Exception) -> CubelakeError:
+        """A gateway that hangs up on a body may have said why first."""
+        with contextlib.closing(self._connection):
+            if not isinstance(error, TimeoutError):
+                try:
+                    self.await_reply()
+                except CubelakeError as reason:
+                    return reason
+                finally:
+                    self._read_to_end = False
+            return self._lost(error)
+
+    def _lost(self, error: Exception) -> Unavailable:
+        return Unavailable(
+            f"lost the gateway {self._endpoint.url}: {error or type(error).__name__}"
+        )
+
+    def _problem(self, body: bytes) -> CubelakeError:
+        status, wait = self._reply.status, self._reply.getheader("Retry-After", "")
+        try:
+            error = CubelakeError.from_problem(msgspec.json.decode(body, type=Problem))
+        except msgspec.MsgspecError:  # from a proxy, say
+            kinds = {429: Overloaded, 502: Unavailable, 503: Unavailable, 504: Unavailable}
+            message = f"{self._endpoint.url} answered {status} {self._reply.reason}"
+            error = kinds.get(status, CubelakeError)(message)
+        if error.retry_after is None and wait.isdecimal():
+            error.retry_after = float(wait)
+        return error

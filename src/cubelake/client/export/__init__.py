@@ -1,0 +1,34 @@
+"""A Result as xarray, as pandas, as a file or as a picture. Each loads its library when used."""
+
+from pathlib import Path
+
+from cubelake.client.files import drafting
+from cubelake.client.progress import Progress
+from cubelake.client.result import Result
+from cubelake.errors import BadRequest
+
+SUFFIXES = (".nc", ".zarr", ".csv", ".parquet", ".json")
+
+
+def check_suffix(path: Path) -> str:
+    suffix = path.suffix.lower()
+    if suffix not in SUFFIXES:
+        raise BadRequest(f"cannot tell the format of {path}: end it in {', '.join(SUFFIXES)}")
+    return suffix
+
+
+def save(result: Result, path: Path, progress: Progress | None) -> Path:
+    match check_suffix(path):
+        case ".nc":
+            from cubelake.client.export.dataset import write_netcdf as write
+        case ".zarr":
+            from cubelake.client.export.dataset import write_zarr as write
+        case ".csv":
+            from cubelake.client.export.table import write_csv as write
+        case ".parquet":
+            from cubelake.client.export.table import write_parquet as write
+        case _:
+            from cubelake.client.export.document import write_json as write
+    with drafting(path) as draft:
+        write(result, draft, progress)
+    return path

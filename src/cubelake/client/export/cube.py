@@ -1,0 +1,124 @@
+"""Lays series out on shared axes: the keys that vary, time, and cells."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cubelake.client.export.labels import ABSENT, is_forecast, varying_keys
+from cubelake.client.series import Series, natural
+from cubelake.model.field import SOFT_KEYS
+from cubelake.model.moments import Ints
+
+# These are always dimensions when they vary, in this order. Any other key that
+# follows from one of the dimensions, as `activity` does from `experiment`, only labels it.
+PRINCIPAL_KEYS = ("model", "experiment", "realization", "number", "levelist")
+
+
+@dataclass(frozen=True)
+class KeyAxis:
+    name: str
+    labels: dict[str, int]  # each value's position
+    followers: dict[str, list[str]]  # other keys' values along this axis
+
+    def position(self, series: Series) -> int:
+        return self.labels[series.key.get(self.name, ABSENT)]
+
+
+class TimeAxes:
+    """One axis of valid times, or for several runs with several steps, one for each."""
+
+    def __init__(self, series: list[Series]) -> None:
+        self.forecast = is_forecast(series)
+        self.bases = np.unique(np.concatenate([each.moments.base for each in series]))
+        self.leads = np.unique(np.concatenate([each.moments.lead for each in series]))
+        square = len(self.bases) > 1 and len(self.leads) > 1
+        self.dimensions = ("reference_time", "step") if square else ("time",)
+        self.size = len(self.bases) * len(self.leads)
+        self.shape = (len(self.bases), len(self.leads)) if square else (self.size,)
+
+    @property
+    def valid(self) -> NDArray[np.datetime64]:
+        return np.add.outer(self.bases, self.leads).reshape(self.shape).astype("datetime64[s]")
+
+    def positions(self, series: Series) -> Ints:
+        """In the flattened axes."""
+        runs = np.searchsorted(self.bases, series.moments.base)
+        return runs * len(self.leads) + np.searchsorted(self.leads, series.moments.lead)
+
+
+class CellAxis:
+    """The cells of every grid, one grid after another."""
+
+    def __init__(self, series: list[Series]) -> None:
+        self.grids: dict[str, Series] = {}
+        for each in series:
+            self.grids.setdefault(each.key["gridspec"], each)
+        self.counts = [len(each.latitude) for each in self.grids.values()]
+        self.size = sum(self.counts)
+
+    def grid_of(self, series: Series) -> int:
+        return list(self.grids).index(series.key["gridspec"])
+
+    def columns(self, series: Series) -> slice:
+        grid = self.grid_of(series)
+        return slice(sum(self.counts[:grid]), sum(self.counts[: grid + 1]))
+
+    def joined(self, name: str) -> NDArray:
+        return np.concatenate([getattr(each, name) for each in self.grids.values()])
+
+
+class Cube:
+    def __init__(self, series: list[Series]) -> None:
+        by_param: dict[str, list[Series]] = {}
+        for each in series:
+            by_param.setdefault(each.key["param"], []).append(each)
+        self.time, self.cells = TimeAxes(series), CellAxis(series)
+        self.variables = list(by_param.values())
+        self.key_axes = self._key_axes()
+
+    def axes_of(self, variable: list[Series]) -> list[KeyAxis]:
+        return [axis for axis in self.key_axes if _has(variable, axis.name)]
+
+    def _key_axes(self) -> list[KeyAxis]:
+        names = {name for own in self.variables for name in varying_keys(own)} - set(SOFT_KEYS)
+        if any(map(self._periods_overlap, self.variables)):
+            names.add("timespan")
+        axes: list[KeyAxis] = []
+        for name in [
+            *filter(names.__contains__, PRINCIPAL_KEYS),
+            *sorted(names - {*PRINCIPAL_KEYS}),
+        ]:
+            if name in PRINCIPAL_KEYS or not any(self._follows(name, axis) for axis in axes):
+                labels = sorted(
+                    {each.key.get(name, ABSENT) for each in self._with(name)}, key=natural
+                )
+                axes.append(KeyAxis(name, {label: at for at, label in enumerate(labels)}, {}))
+        return sorted(axes, key=lambda axis: axis.name == "levelist")
+
+    def _with(self, name: str) -> list[Series]:
+        """The series of every variable that has this key."""
+        return [each for own in self.variables if _has(own, name) for each in own]
+
+    def _follows(self, name: str, axis: KeyAxis) -> bool:
+        """If the axis decides the key, the key is added to its followers."""
+        if any(_has(own, name) and not _has(own, axis.name) for own in self.variables):
+            return False
+        pairs = {(axis.position(s), s.key.get(name, ABSENT)) for s in self._with(axis.name)}
+        if len(pairs) > len(axis.labels):
+            return False
+        axis.followers[name] = [label for _, label in sorted(pairs)]
+        return True
+
+    def _periods_overlap(self, variable: list[Series]) -> bool:
+        """Whether two fields differ in nothing but `timespan`."""
+        moments: dict[frozenset, list[Ints]] = {}
+        for each in variable:
+            rest = frozenset((each.key | {"timespan": ABSENT}).items())
+            moments.setdefault(rest, []).append(self.time.positions(each))
+        joined = (np.concatenate(own) for own in moments.values() if len(own) > 1)
+        return any(len(np.unique(positions)) < len(positions) for positions in joined)
+
+
+def _has(variable: list[Series], name: str) -> bool:
+    return any(name in each.key for each in variable)

@@ -1,0 +1,206 @@
+"""A Result as a CF-labelled xarray Dataset, and as NetCDF and Zarr."""
+
+import math
+import warnings
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+
+from cubelake.client.export.cube import Cube, KeyAxis
+from cubelake.client.export.labels import Tally, partial_mark, shared_keys
+from cubelake.client.export.periods import period_bounds
+from cubelake.client.memory import Budget
+from cubelake.client.progress import Progress
+from cubelake.client.result import Result
+from cubelake.client.series import Floats, Series, natural
+from cubelake.geometry import is_points
+
+WHILE_SAVING = 128 << 20  # bytes of values that may be rearranged in memory
+CHUNK_VALUES = 1 << 19
+CELL_METHODS = {"accum": "sum", "avg": "mean", "max": "maximum", "min": "minimum"}
+NOT_A_TIME = np.datetime64("NaT", "s")
+
+Coordinates = dict[str, tuple[Any, ...]]
+
+
+def to_dataset(
+    result: Result, budget: Budget | None = None, tally: Tally | None = None
+) -> xr.Dataset:
+    series = result.series()
+    attributes = {"Conventions": "CF-1.11"} | shared_keys(series) | partial_mark(result)
+    if not series:
+        return xr.Dataset(attrs=attributes)
+    cube = Cube(series)
+    across = "point" if result.feature is not None and is_points(result.feature) else "cell"
+    coordinates = _key_coordinates(cube) | _time_coordinates(cube)
+    coordinates |= _cell_coordinates(cube, across, result.stations)
+    budget, tally = budget or Budget(result.memory_limit), tally or Tally(result, None)
+    variables: Coordinates = {}
+    for own in cube.variables:
+        name = own[0].name.replace("/", "_")
+        if name in variables or name in coordinates or name in (across, "grid", "bounds"):
+            name = f"{name}_{own[0].key['param']}"
+        axes = cube.axes_of(own)
+        dimensions = (*(axis.name for axis in axes), *cube.time.dimensions)
+        labels = _attributes(own)
+        if (present := _presence(cube, axes, own)) is not None:
+            by_grid = ("grid",) * (present.ndim - len(dimensions))
+            meaning = {"long_name": f"whether the answer holds this field of {name}"}
+            coordinates[f"{name}_present"] = ((*dimensions, *by_grid), present, meaning)
+        if (bounds := _bounds(cube, axes, own)) is not None:
+            along = dimensions[len(dimensions) + 1 - bounds.ndim :]
+            coordinates[f"{name}_bounds"] = ((*along, "bounds"), bounds)
+            labels["time_bounds"] = f"{name}_bounds"
+        variables[name] = ((*dimensions, across), _values(cube, axes, own, budget, tally), labels)
+    return _with_shared_bounds(xr.Dataset(variables, coordinates, attributes))
+
+
+def write_netcdf(result: Result, path: Path, progress: Progress | None) -> None:
+    _for_saving(result, progress).to_netcdf(path, engine="netcdf4")
+
+
+def write_zarr(result: Result, path: Path, progress: Progress | None) -> None:
+    dataset = _for_saving(result, progress)
+    for variable in dataset.data_vars.values():
+        room, chunks = CHUNK_VALUES, []
+        for size in reversed(variable.shape):
+            chunks.append(max(1, min(size, room)))
+            room //= chunks[-1]
+        variable.encoding["chunks"] = tuple(reversed(chunks))
+    with warnings.catch_warnings():  # about parts of format 3 that are still settling
+        warnings.filterwarnings("ignore", message=".*(Zarr V3|Zarr format 3).*")
+        dataset.to_zarr(path)
+
+
+def _for_saving(result: Result, progress: Progress | None) -> xr.Dataset:
+    limit = WHILE_SAVING if result.memory_limit is None else min(WHILE_SAVING, result.memory_limit)
+    dataset = to_dataset(result, Budget(limit), Tally(result, progress))
+    for variable in dataset.variables.values():
+        if variable.dtype.kind == "M":  # the same units everywhere, as CF asks of bounds
+            variable.encoding |= {"units": "seconds since 1970-01-01", "dtype": "int64"}
+            if np.isnat(variable.values).any():
+                variable.encoding["_FillValue"] = np.iinfo(np.int64).min
+    return dataset
+
+
+def _values(
+    cube: Cube, axes: list[KeyAxis], variable: list[Series], budget: Budget, tally: Tally
+) -> Floats:
+    outer = [len(axis.labels) for axis in axes]
+    rows = math.prod(outer) * cube.time.size
+    dense = budget.matrix(rows, cube.cells.size)
+    if sum(len(each) * len(each.latitude) for each in variable) < dense.size:
+        dense.fill(np.nan)
+    flat = dense.reshape(*outer, cube.time.size, cube.cells.size)
+    for each in variable:
+        plane, positions = flat[_slot(axes, each)], cube.time.positions(each)
+        for some, block in tally.blocks(each):
+            plane[positions[some], cube.cells.columns(each)] = block
+    return dense.reshape(*outer, *cube.time.shape, cube.cells.size)
+
+
+def _slot(axes: list[KeyAxis], series: Series) -> tuple[int, ...]:
+    return tuple(axis.position(series) for axis in axes)
+
+
+def _presence(cube: Cube, axes: list[KeyAxis], variable: list[Series]) -> NDArray[np.bool_] | None:
+    """Tells a field that is not in the answer from one whose cells are missing. None if all are."""
+    outer, grids = [len(axis.labels) for axis in axes], len(cube.cells.grids)
+    present = np.zeros((*outer, cube.time.size, grids), bool)
+    for each in variable:
+        present[_slot(axes, each)][cube.time.positions(each), cube.cells.grid_of(each)] = True
+    by_grid = [grids] if grids > 1 else []
+    return None if present.all() else present.reshape(*outer, *cube.time.shape, *by_grid)
+
+
+def _bounds(cube: Cube, axes: list[KeyAxis], variable: list[Series]) -> NDArray | None:
+    """By time alone, unless the periods differ along the variable's other axes."""
+    periods = [(each, own) for each in variable if (own := period_bounds(each)) is not None]
+    if not periods:
+        return None
+    outer = [len(axis.labels) for axis in axes]
+    full = np.full((*outer, cube.time.size, 2), NOT_A_TIME)
+    shared = np.full((cube.time.size, 2), NOT_A_TIME)
+    for each, own in periods:
+        full[_slot(axes, each)][cube.time.positions(each)] = own
+        shared[cube.time.positions(each)] = own
+    if ((full == shared) | np.isnat(full)).all():
+        return shared.reshape(*cube.time.shape, 2)
+    return full.reshape(*outer, *cube.time.shape, 2)
+
+
+def _with_shared_bounds(dataset: xr.Dataset) -> xr.Dataset:
+    """CF gives a time axis one set of bounds, which fits when all variables have the same."""
+    names = [variable.attrs.get("time_bounds") for variable in dataset.data_vars.values()]
+    if None in names:
+        return dataset
+    bounds = dataset[names[0]].variable
+    by_time_alone = bounds.ndim == dataset["time"].ndim + 1
+    if not by_time_alone or not all(bounds.equals(dataset[name].variable) for name in names):
+        return dataset
+    dataset = dataset.drop_vars(names).assign_coords(time_bounds=bounds)
+    dataset["time"].attrs["bounds"] = "time_bounds"
+    for variable in dataset.data_vars.values():
+        variable.attrs["time_bounds"] = "time_bounds"
+    return dataset
+
+
+def _attributes(variable: list[Series]) -> dict[str, str]:
+    about = variable[0].variable
+    method = CELL_METHODS.get(about.step_type)
+    labels = {
+        "long_name": about.long_name,
+        "standard_name": about.standard_name,
+        "units": about.units.replace("**", ""),
+        "cell_methods": f"time: {method}" if method else "",
+    }
+    return shared_keys(variable) | {name: text for name, text in labels.items() if text}
+
+
+def _key_coordinates(cube: Cube) -> Coordinates:
+    coordinates: Coordinates = {}
+    for axis in cube.key_axes:
+        for name, labels in {axis.name: list(axis.labels), **axis.followers}.items():
+            coordinates[name] = (axis.name, _typed(labels))
+    return coordinates
+
+
+def _typed(labels: list[str]) -> NDArray:
+    """Numbers where that loses nothing: levels and members, but not `expver` 0001."""
+    if all(natural(label)[0] == 0 and f"{float(label):.15g}" == label for label in labels):
+        return np.array(labels, np.float64 if any("." in label for label in labels) else np.int64)
+    return np.array(labels, object)
+
+
+def _time_coordinates(cube: Cube) -> Coordinates:
+    time = cube.time
+    coordinates: Coordinates = {"time": (time.dimensions, time.valid, {"standard_name": "time"})}
+    if time.forecast:
+        for name, seconds, dtype, standard_name in (
+            ("reference_time", time.bases, "datetime64[s]", "forecast_reference_time"),
+            ("step", time.leads, "timedelta64[s]", "forecast_period"),
+        ):
+            along = name if name in time.dimensions else "time"
+            values = seconds.astype(dtype)
+            placed = (along, values) if len(values) > 1 else ((), values[0])
+            coordinates[name] = (*placed, {"standard_name": standard_name})
+    return coordinates
+
+
+def _cell_coordinates(cube: Cube, across: str, stations: list[str] | None) -> Coordinates:
+    cells = cube.cells
+    coordinates: Coordinates = {
+        name: (across, cells.joined(name), {"standard_name": name, "units": units})
+        for name, units in (("latitude", "degrees_north"), ("longitude", "degrees_east"))
+    }
+    place = {"long_name": "the cell's place in the whole field"}
+    coordinates["cell_index"] = (across, cells.joined("index"), place)
+    if stations:
+        coordinates["station"] = (across, np.array(stations * len(cells.grids), object))
+    if len(cells.grids) > 1:
+        grids = np.array(list(cells.grids), object)
+        coordinates |= {"grid": ("grid", grids), "gridspec": (across, grids.repeat(cells.counts))}
+    return coordinates

@@ -1,0 +1,49 @@
+"""Labels that every format shares."""
+
+from collections.abc import Iterable, Iterator
+
+import msgspec
+
+from cubelake.client.progress import Progress
+from cubelake.client.result import Result
+from cubelake.client.series import Floats, Series
+
+ABSENT = ""  # the label of a key that a series does not have
+
+
+def partial_mark(result: Result) -> dict[str, str]:
+    """As text, which every format can hold: `missing` is a JSON list."""
+    return {
+        "partial": "true" if result.partial else "false",
+        "missing": msgspec.json.encode(result.missing).decode(),
+    }
+
+
+def varying_keys(series: Iterable[Series]) -> list[str]:
+    """The keys other than `param` that tell these series apart."""
+    keys = [each.key for each in series]
+    names = dict.fromkeys(name for key in keys for name in key if name != "param")
+    return [name for name in names if len({key.get(name) for key in keys}) > 1]
+
+
+def shared_keys(series: list[Series]) -> dict[str, str]:
+    first = series[0].key if series else {}
+    return {k: v for k, v in first.items() if all(each.key.get(k) == v for each in series)}
+
+
+def is_forecast(series: Iterable[Series]) -> bool:
+    return any(each.moments.lead.any() for each in series)
+
+
+class Tally:
+    """Counts a result's fields as they are written."""
+
+    def __init__(self, result: Result, progress: Progress | None) -> None:
+        self._progress, self._done, self._total = progress, 0, len(result)
+
+    def blocks(self, series: Series) -> Iterator[tuple[slice, Floats]]:
+        for rows, block in series.blocks():
+            yield rows, block
+            self._done += len(block)
+            if self._progress:
+                self._progress(self._done, self._total)

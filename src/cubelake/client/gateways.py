@@ -1,0 +1,180 @@
+"""Which gateway gets a call, and which one next when it fails."""
+
+import copy
+import functools
+import itertools
+import random
+import ssl
+import threading
+import time
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import Any, TypeVar
+from urllib.parse import urlencode
+
+import msgspec
+
+from cubelake.client.connection import Endpoint, Timeouts
+from cubelake.client.exchange import Exchange
+from cubelake.errors import BadRequest, CubelakeError, Unavailable
+from cubelake.model.api import Sites
+
+T = TypeVar("T")
+RECHECK_EVERY = 1.0  # seconds between health checks of a gateway that failed
+LONGEST_PAUSE = 1.0  # between rounds of tries
+
+
+def target(path: str, **parameters: Any) -> str:
+    query = urlencode({k: v for k, v in parameters.items() if v is not None}, doseq=True)
+    return f"{path}?{query}" if query else path
+
+
+class Gateways:
+    def __init__(self, token: str, ca: Path | None, timeouts: Timeouts) -> None:
+        self._authorization = {"Authorization": f"Bearer {token}"}
+        self._tls = functools.cache(lambda: _trusting(ca))
+        self._timeouts = timeouts
+        self._endpoints: dict[str, Endpoint] = {}
+        self._suspects: dict[Endpoint, float] = {}  # when each is next checked
+        self._turns = itertools.count(random.SystemRandom().randrange(1 << 20))
+        self.sites: dict[str, list[Endpoint]] = {}
+        self.entry = ""
+
+    def with_token(self, token: str) -> "Gateways":
+        other = copy.copy(self)
+        other._authorization = {"Authorization": f"Bearer {token}"}
+        return other
+
+    def adopt(self, sites: Mapping[str, list[str]]) -> None:
+        self.sites = {site: [self._endpoint(url) for url in urls] for site, urls in sites.items()}
+
+    def discover(self, url: str) -> str:
+        """Learn every gateway from one, and return that one's site."""
+        found = self._ask_for_sites(self._endpoint(url))
+        # The URL may be a tunnel or a load balancer, and the only way in.
+        own = list(dict.fromkeys([*found.sites.get(found.site, []), url]))
+        self.adopt(found.sites | {found.site: own})
+        return found.site
+
+    def site_named(self, site: str | None) -> str:
+        if site is None:
+            return self.entry
+        if site not in self.sites:
+            self._relearn()
+        for name in (site, site.lower()):
+            if name in self.sites:
+                return name
+        raise BadRequest(f"no site is named {site!r}; there are {', '.join(self.sites)}")
+
+    def open(self, endpoint: Endpoint, method: str, path: str, body: bytes | None) -> Exchange:
+        kind = "application/octet-stream" if body is None else "application/json"
+        return Exchange(endpoint, method, path, self._authorization | {"Content-Type": kind}, body)
+
+    def json(
+        self, kind: type[T], method: str, path: str, body: Any = None, site: str | None = None
+    ) -> T:
+        encoded = b"" if body is None else msgspec.json.encode(body)
+
+        def attempt(endpoint: Endpoint) -> T:
+            with self.open(endpoint, method, path, encoded) as exchange:
+                return exchange.read_json(kind)
+
+        return self.call(attempt, site=site)
+
+    def call(
+        self,
+        attempt: Callable[[Endpoint], T],
+        *,
+        site: str | None = None,
+        affinity: int | None = None,
+        retry: float | None = None,
+    ) -> T:
+        """Try gateways until one is not Unavailable.
+
+        With `site`, only that site's. Otherwise the entry site's, then all others.
+        Calls with the same `affinity` go to the same gateway while it works.
+        """
+        turn = next(self._turns) if affinity is None else affinity
+        deadline, pause = None, 0.05
+        while True:
+            for endpoint in self._in_order(site, turn):
+                try:
+                    outcome = attempt(endpoint)
+                except Unavailable as error:
+                    failure = error
+                    self.suspect(endpoint)
+                    patience = self._timeouts.retry if retry is None else retry
+                    deadline = deadline or time.monotonic() + patience
+                else:
+                    self._suspects.pop(endpoint, None)
+                    return outcome
+            if deadline is None:
+                raise Unavailable(f"the site {site or self.entry} has no gateway")
+            if time.monotonic() + pause > deadline:
+                raise failure
+            time.sleep(pause * random.uniform(0.5, 1))
+            if pause < LONGEST_PAUSE <= 2 * pause:
+                self._relearn()
+            pause = min(2 * pause, LONGEST_PAUSE)
+
+    def suspect(self, endpoint: Endpoint) -> None:
+        """Try this gateway last, until it passes a health check."""
+        self._suspects.setdefault(endpoint, time.monotonic() + RECHECK_EVERY)
+
+    def close(self) -> None:
+        for endpoint in list(self._endpoints.values()):
+            endpoint.close()
+
+    def _in_order(self, site: str | None, turn: int) -> list[Endpoint]:
+        sites = self.sites
+        names = [site] if site else sorted(sites, key=lambda name: name != self.entry)
+        order = []
+        for own in (sites.get(name, []) for name in names):
+            first = turn % len(own) if own else 0
+            order += own[first:] + own[:first]
+        if self._suspects:
+            self._recheck_suspects()
+            order.sort(key=lambda endpoint: endpoint in self._suspects)
+        return order
+
+    def _recheck_suspects(self) -> None:
+        """In the background, so that no call waits on a gateway that is still paused."""
+        now = time.monotonic()
+        for endpoint, due in self._suspects.copy().items():
+            if due <= now:
+                self._suspects[endpoint] = now + RECHECK_EVERY + self._timeouts.connect
+                threading.Thread(target=self._recheck, args=[endpoint], daemon=True).start()
+
+    def _recheck(self, endpoint: Endpoint) -> None:
+        if endpoint.health() == 200:
+            self._suspects.pop(endpoint, None)
+        else:
+            self._suspects[endpoint] = time.monotonic() + RECHECK_EVERY
+
+    def _relearn(self) -> None:
+        """Add the sites and gateways that have joined, if a healthy gateway can tell."""
+        healthy = [each for each in self._in_order(None, 0) if each not in self._suspects]
+        for endpoint in healthy:
+            try:
+                found = self._ask_for_sites(endpoint).sites
+            except CubelakeError:
+                self.suspect(endpoint)
+                continue
+            known = {site: [each.url for each in own] for site, own in self.sites.items()}
+            for site, urls in found.items():
+                known[site] = list(dict.fromkeys(known.get(site, []) + urls))
+            return self.adopt(known)
+
+    def _ask_for_sites(self, endpoint: Endpoint) -> Sites:
+        with self.open(endpoint, "GET", "/v1/sites", b"") as exchange:
+            return exchange.read_json(Sites)
+
+    def _endpoint(self, url: str) -> Endpoint:
+        return self._endpoints.setdefault(url, Endpoint(url, self._tls, self._timeouts))
+
+
+def _trusting(ca: Path | None) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=ca)
+    except OSError as error:
+        raise BadRequest(f"cannot read the certificate authority {ca}: {error}") from error

@@ -1,0 +1,180 @@
+"""Sorts GRIB into whole steps, and sends them in batches."""
+
+import os
+import threading
+import zlib
+from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from cubelake import grib
+from cubelake.client.connection import Endpoint
+from cubelake.client.gateways import Gateways
+from cubelake.client.progress import Progress
+from cubelake.client.spool import Extent, Kept, Spool, chunks, size_of
+from cubelake.errors import BadGrib, BadRequest
+from cubelake.model.answer import Buffer
+from cubelake.model.api import Receipt
+
+BATCH_BYTES = 64 << 20
+BATCH_FIELDS = 2000
+PARALLEL_STREAMS = 8
+SIDECARS = (".idx", ".index")  # what GRIB readers leave beside the files of a folder
+
+Steps = dict[tuple[int, int], list[Kept]]  # fields by (base, lead)
+
+
+def ingest(
+    gateways: Gateways,
+    site: str,
+    target: str,
+    sources: Any,
+    stream: str | None,
+    overrides: Mapping[str, str],
+    progress: Progress | None,
+) -> Receipt:
+    spool = Spool()
+    try:
+        streams: dict[str, Steps] = {}
+        for source in _flatten(sources):
+            for (name, base, lead), field in _fields(source, overrides, spool):
+                steps = streams.setdefault(stream or name, {})
+                steps.setdefault((base, lead), []).append(field)
+        if not streams:
+            raise BadGrib("nothing to ingest: no file or message was given")
+        return _Upload(gateways, site, target, streams, progress).run()
+    finally:
+        spool.close()
+
+
+def _flatten(sources: Any) -> Iterator[Path | Buffer]:
+    if isinstance(sources, bytes | bytearray | memoryview):
+        yield sources
+    elif isinstance(sources, str | os.PathLike):
+        path = Path(sources).expanduser()
+        yield from _files_in(path) if path.is_dir() else [path]
+    elif hasattr(sources, "read"):
+        yield _binary(sources.read())
+    elif isinstance(sources, Iterable):
+        for source in sources:
+            yield from _flatten(source)
+    else:
+        raise BadRequest(f"ingest takes paths or GRIB bytes, not {type(sources).__name__}")
+
+
+def _binary(content: Any) -> bytes:
+    if not isinstance(content, bytes):
+        raise BadRequest("open the GRIB file in binary mode, or give its path")
+    return content
+
+
+def _files_in(folder: Path) -> Iterator[Path]:
+    for path in sorted(folder.iterdir()):
+        if not path.name.startswith(".") and path.suffix not in SIDECARS:
+            yield from _files_in(path) if path.is_dir() else [path]
+
+
+def _fields(
+    source: Path | Buffer, overrides: Mapping[str, str], spool: Spool
+) -> Iterator[tuple[tuple[str, int, int], Kept]]:
+    """Each field's step, and where to find its bytes again."""
+    try:
+        rereadable = isinstance(source, Path) and source.is_file()  # a pipe is not
+        for offset, length, fields in grib.locate(source):
+            for field in fields:
+                try:
+                    step = _step_of(field, overrides)
+                except BadGrib as error:
+                    name = f"{source}: " if isinstance(source, Path) else ""
+                    raise BadGrib(f"{name}at byte {offset}: {error}") from error
+                if isinstance(source, Path) and rereadable and len(field) == length:
+                    yield step, Extent(source, offset, length)
+                else:
+                    yield step, spool.keep(field)
+    except OSError as error:
+        raise BadRequest(f"cannot read {error.filename}: {error.strerror}") from error
+
+
+def _step_of(field: Buffer, overrides: Mapping[str, str]) -> tuple[str, int, int]:
+    header = grib.describe(field, overrides)
+    return header.stream, header.base, header.lead
+
+
+def batches(steps: Steps) -> Iterator[list[Kept]]:
+    """Whole steps in time order. Only a batch of one step passes the limits."""
+    batch: list[Kept] = []
+    size = 0
+    for moment in sorted(steps):
+        fields = steps[moment]
+        step_size = sum(map(size_of, fields))
+        if batch and (size + step_size > BATCH_BYTES or len(batch) + len(fields) > BATCH_FIELDS):
+            yield batch
+            batch, size = [], 0
+        batch += fields
+        size += step_size
+    yield batch
+
+
+class _Upload:
+    """A stream's batches go one after another; streams go side by side."""
+
+    def __init__(
+        self,
+        gateways: Gateways,
+        site: str,
+        target: str,
+        streams: dict[str, Steps],
+        progress: Progress | None,
+    ) -> None:
+        self._gateways, self._site, self._target = gateways, site, target
+        self._streams, self._progress = streams, progress
+        self._total = sum(len(fields) for steps in streams.values() for fields in steps.values())
+        self._saved = 0
+        self._lock = threading.Lock()
+        self._stopped = threading.Event()
+
+    def run(self) -> Receipt:
+        self._report(0)
+        with ThreadPoolExecutor(PARALLEL_STREAMS, "cubelake-ingest") as threads:
+            try:
+                by_stream = list(threads.map(self._send_stream, sorted(self._streams)))
+            finally:
+                self._stopped.set()
+        receipts = [receipt for own in by_stream for receipt in own]
+        return Receipt(
+            self._site,
+            [step for receipt in receipts for step in receipt.steps],
+            list(dict.fromkeys(name for receipt in receipts for name in receipt.side_streams)),
+            sum(receipt.fields for receipt in receipts),
+            sum(receipt.bytes for receipt in receipts),
+        )
+
+    def _send_stream(self, name: str) -> list[Receipt]:
+        receipts = []
+        for batch in batches(self._streams[name]):
+            if self._stopped.is_set():
+                break
+            try:
+                receipts.append(self._send_batch(batch, zlib.crc32(name.encode())))
+            except BaseException:
+                self._stopped.set()
+                raise
+            self._report(len(batch))
+        return receipts
+
+    def _send_batch(self, batch: list[Kept], affinity: int) -> Receipt:
+        def attempt(endpoint: Endpoint) -> Receipt:
+            with self._gateways.open(endpoint, "POST", self._target, None) as exchange:
+                for chunk in chunks(batch):
+                    exchange.send_chunk(chunk)
+                exchange.end_chunks()
+                return exchange.read_json(Receipt)
+
+        return self._gateways.call(attempt, site=self._site, affinity=affinity)
+
+    def _report(self, saved: int) -> None:
+        with self._lock:
+            self._saved += saved
+            if self._progress:
+                self._progress(self._saved, self._total)

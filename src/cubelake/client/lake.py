@@ -1,0 +1,302 @@
+"""`connect`, and the Lake that it returns."""
+
+import os
+import random
+import time
+import zlib
+from collections.abc import Callable, Mapping
+from datetime import UTC, date, datetime, timedelta
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from cubelake.client.assembly import assemble
+from cubelake.client.connection import Endpoint, Timeouts
+from cubelake.client.download import Download, GribBytes, download_bytes, download_file
+from cubelake.client.exchange import Exchange
+from cubelake.client.files import drafting
+from cubelake.client.gateways import Gateways, target
+from cubelake.client.listing import Keys
+from cubelake.client.progress import Progress, reporting
+from cubelake.client.requests import RequestLike, prepare
+from cubelake.client.result import Result
+from cubelake.client.step import Step
+from cubelake.client.subscription import Subscription
+from cubelake.config import load_config
+from cubelake.errors import BadRequest, Unauthorized
+from cubelake.model.api import Extended, Extension, Listing, Query, Receipt
+
+T = TypeVar("T")
+Expiry = str | date | timedelta
+PathLike = str | os.PathLike[str]
+
+
+def connect(
+    lake: PathLike,
+    site: str | None = None,
+    token: str | None = None,
+    ca: PathLike | None = None,
+    *,
+    timeouts: Timeouts | None = None,
+    memory_limit: int | None = None,
+) -> "Lake":
+    """Open a lake by a gateway's URL, or by the folder of a local cluster.
+
+    `site` is the site to enter by. An answer of more than `memory_limit` bytes (a
+    quarter of the machine's memory by default) is backed by a temporary file.
+    """
+    address, timeouts = os.fspath(lake), timeouts or Timeouts()
+    authority = Path(ca) if ca else None
+    if "://" in address:
+        gateways = Gateways(
+            _checked(token or os.environ.get("CUBELAKE_TOKEN")), authority, timeouts
+        )
+        gateways.entry = gateways.discover(address.rstrip("/"))
+    else:
+        folder = Path(address).expanduser()
+        if not (folder / "lake.yaml").is_file():
+            raise BadRequest(f"{address} is neither an http(s):// URL nor a local cluster's folder")
+        config = load_config(folder / "lake.yaml")
+        if not token and os.access(folder / "token", os.R_OK):
+            token = (folder / "token").read_text()
+        if not authority and config.tls:
+            authority = folder / config.tls.folder / "ca.pem"
+        gateways = Gateways(
+            _checked(token or os.environ.get("CUBELAKE_TOKEN")), authority, timeouts
+        )
+        gateways.adopt(
+            {name: list(map(config.url, s.gateways)) for name, s in config.sites.items()}
+        )
+        gateways.entry = next(iter(config.sites))
+    gateways.entry = gateways.site_named(site)
+    return Lake(gateways, memory_limit)
+
+
+class Lake:
+    """Safe to share between threads. Wherever `site` is optional, it is the entry site."""
+
+    def __init__(self, gateways: Gateways, memory_limit: int | None = None) -> None:
+        self._gateways, self._memory_limit = gateways, memory_limit
+        self._own_affinity = random.SystemRandom().getrandbits(32)
+
+    @property
+    def site(self) -> str:
+        return self._gateways.entry
+
+    @property
+    def sites(self) -> dict[str, list[str]]:
+        """Each site's gateway URLs."""
+        return {name: [each.url for each in own] for name, own in self._gateways.sites.items()}
+
+    def __repr__(self) -> str:
+        return f"<Lake of {', '.join(self.sites)}, entered by {self.site}>"
+
+    def __enter__(self) -> "Lake":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close idle connections."""
+        self._gateways.close()
+
+    def with_token(self, token: str) -> "Lake":
+        """The same lake under another identity, sharing this one's connections."""
+        return Lake(self._gateways.with_token(_checked(token)), self._memory_limit)
+
+    def call(self, method: str, path: str, body: Any = None, site: str | None = None) -> Any:
+        """Any JSON call of the HTTP API, tried again like all others. `site` picks its gateways."""
+        site = site and self._gateways.site_named(site)
+        return self._gateways.json(object, method, path, body, site)
+
+    def extract(
+        self,
+        request: RequestLike,
+        partial: bool = False,
+        *,
+        feature: Any = None,
+        progress: Progress | bool | None = None,
+    ) -> Result:
+        """Cut a feature out of every field that the request names."""
+        began = time.perf_counter()
+        query = Query(prepare(request, feature), partial)
+        with reporting(progress, "extracting") as report:
+            result = self._ask(
+                "/v1/extract",
+                query,
+                lambda answer: assemble(answer, progress=report, memory_limit=self._memory_limit),
+            )
+        result.request = query.request
+        result.seconds = time.perf_counter() - began
+        return result
+
+    def download(
+        self,
+        request: RequestLike,
+        path: PathLike | None = None,
+        partial: bool = False,
+        *,
+        progress: Progress | bool | None = None,
+    ) -> Download | GribBytes:
+        """The original messages in key order: written to `path`, or else returned as bytes."""
+        query = Query(prepare(request), partial)
+        with reporting(progress, "downloading") as report:
+            if path is None:
+                return self._ask("/v1/download", query, lambda got: download_bytes(got, report))
+            file = Path(path)
+            with drafting(file) as draft:
+                return self._ask(
+                    "/v1/download", query, lambda got: download_file(got, file, draft, report)
+                )
+
+    def keys(self, selector: RequestLike | None = None, partial: bool = False) -> Keys:
+        """Every stored key that matches. A key left out of the selector matches anything."""
+        return self._ask("/v1/keys", Query(prepare(selector or {}), partial), Keys)
+
+    def ls(self) -> Listing:
+        """What exists, where, and until when."""
+        return self._gateways.json(Listing, "GET", "/v1/streams")
+
+    def status(self, site: str | None = None) -> dict[str, Any]:
+        """What a gateway of the site reports for operators."""
+        return self.call("GET", "/v1/status", site=site or self.site)
+
+    def ingest(
+        self,
+        paths_or_bytes: Any,
+        site: str | None = None,
+        expires: Expiry | None = None,
+        stream: str | None = None,
+        set: Mapping[str, Any] | None = None,
+        *,
+        progress: Progress | bool | None = None,
+    ) -> Receipt:
+        """Save files, folders or bytes, or an iterable of them. Returns once every step is saved."""
+        from cubelake.client.ingest import ingest
+
+        site, overrides = self._gateways.site_named(site), _texts(set)
+        path = _ingest_target(site, "files", stream, expires, overrides)
+        with reporting(progress, "ingesting") as report:
+            return ingest(self._gateways, site, path, paths_or_bytes, stream, overrides, report)
+
+    def step(
+        self,
+        site: str | None = None,
+        stream: str | None = None,
+        expires: Expiry | None = None,
+        set: Mapping[str, Any] | None = None,
+        part: int | None = None,
+        of: int | None = None,
+    ) -> Step:
+        """A step to `put` messages in. It commits on a clean exit from `with`, and only then."""
+        if (part is None) != (of is None):
+            raise BadRequest("part= and of= go together")
+        site = self._gateways.site_named(site)
+        path = _ingest_target(site, "step", stream, expires, _texts(set), part=part, of=of)
+        if stream or part is not None:
+            affinity = zlib.crc32((stream or "").encode()) + (part or 0)
+        else:  # only the gateway will know the stream's name
+            affinity = self._own_affinity
+        return Step(self._gateways, site, path, affinity)
+
+    def extend(
+        self,
+        stream: str,
+        expires: Expiry,
+        site: str | None = None,
+        first: int = 1,
+        last: int | None = None,
+    ) -> Extended:
+        """Lengthen the expiry of a stream's steps `first` to `last`, both included."""
+        site = self._gateways.site_named(site)
+        extension = Extension(stream, _expiry_text(expires), first, last)
+        return self._gateways.json(
+            Extended, "POST", target("/v1/expiry", site=site), extension, site
+        )
+
+    def drain(self, node: str, site: str | None = None, drain: bool = True) -> dict[str, Any]:
+        """Have a node's copies moved elsewhere. `drain=False` puts it back in service."""
+        return self.call(
+            "POST", "/v1/admin/drain", {"node": node, "drain": drain}, site or self.site
+        )
+
+    def issue_token(
+        self, subject: str, role: str, site: str | None = None, lifetime: str = "30d"
+    ) -> dict[str, Any]:
+        """A new token, as an admin. A `site` limits what it may change to that site."""
+        order = {"subject": subject, "role": role, "site": site, "lifetime": lifetime}
+        return self.call("POST", "/v1/admin/tokens", order, self.site)
+
+    def revoke(self, id: str | None = None, subject: str | None = None) -> dict[str, Any]:
+        """Refuse one token, or every token issued to a subject so far."""
+        order = {name: value for name, value in (("id", id), ("subject", subject)) if value}
+        return self.call("POST", "/v1/admin/revocations", order, self.site)
+
+    def subscribe(
+        self,
+        stream: str,
+        site: str | None = None,
+        after: int | None = None,
+        cursor: str | None = None,
+        timeout: float | None = None,
+    ) -> Subscription:
+        """Each step after the sequence `after` (0 by default), or after the named cursor."""
+        if cursor is not None and after:
+            raise BadRequest("start from after= or from cursor=, not both")
+        start = None if cursor is not None else after or 0
+        site = self._gateways.site_named(site)
+        return Subscription(self._gateways, site, stream, start, cursor, timeout)
+
+    def _ask(self, path: str, query: Query, read: Callable[[Exchange], T]) -> T:
+        body = msgspec.json.encode(query)
+
+        def attempt(endpoint: Endpoint) -> T:
+            with self._gateways.open(endpoint, "POST", path, body) as exchange:
+                exchange.await_reply()
+                answer = read(exchange)
+                exchange.read_rest()
+                return answer
+
+        return self._gateways.call(attempt)
+
+
+def _checked(token: str | None) -> str:
+    token = (token or "").strip()
+    if not token:
+        raise Unauthorized("no token: pass token=, or set CUBELAKE_TOKEN")
+    if not (token.isascii() and token.isprintable()):  # http.client's own error would quote it
+        raise Unauthorized("the token holds characters that no token has")
+    return token
+
+
+def _texts(overrides: Mapping[str, Any] | None) -> dict[str, str]:
+    return {str(key): str(value) for key, value in (overrides or {}).items()}
+
+
+def _expiry_text(expires: Expiry) -> str:
+    if isinstance(expires, timedelta):
+        return f"{round(expires.total_seconds())}s"
+    if isinstance(expires, datetime):  # a naive one is local time, as datetime.now() gives
+        return expires.astimezone(UTC).isoformat()
+    return str(expires)
+
+
+def _ingest_target(
+    site: str,
+    mode: str,
+    stream: str | None,
+    expires: Expiry | None,
+    overrides: Mapping[str, str],
+    **parts: int | None,
+) -> str:
+    return target(
+        "/v1/ingest",
+        site=site,
+        mode=mode,
+        stream=stream,
+        expires=None if expires is None else _expiry_text(expires),
+        set=[f"{key}={value}" for key, value in overrides.items()],
+        **parts,
+    )

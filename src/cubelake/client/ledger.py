@@ -1,0 +1,124 @@
+"""Which rows of which Shares make up an answer, and whether all of them arrived."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cubelake.errors import CubelakeError, Unavailable
+from cubelake.model.answer import Cells, End, Messages, Share, Values
+from cubelake.model.field import Variable
+from cubelake.model.moments import Ints, Moments, ramps
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Piece:
+    """The delivered fields of one variable, from one stream of one site."""
+
+    variable: Variable
+    site: str
+    moments: Moments
+    rows: Ints  # in `matrix`, one for each moment
+    matrix: NDArray
+    cells: Cells | None
+
+
+@dataclass(slots=True)
+class _Account:
+    share: Share
+    matrices: dict[str, NDArray]
+    spans: dict[str, list[bytes]] = field(default_factory=dict)
+    rows_received: int = 0
+
+
+def rows_of(spans: Ints) -> Ints:
+    return np.repeat(spans[:, 0], spans[:, 1]) + ramps(spans[:, 1])
+
+
+class Ledger:
+    """Holds a matrix for each site and grid. `allocate` makes it from the Share and grid name."""
+
+    def __init__(self, allocate: Callable[[Share, str], NDArray]) -> None:
+        self._allocate = allocate
+        self._accounts: dict[str, _Account] = {}
+        self.end = End([])
+
+    def announce(self, share: Share) -> None:
+        self._accounts.pop(share.site, None)  # frees a replaced Share's memory first
+        matrices = {grid: self._allocate(share, grid) for grid in share.rows}
+        self._accounts[share.site] = _Account(share, matrices)
+
+    def receive(self, frame: Values | Messages) -> tuple[NDArray, Ints]:
+        """Note a frame's rows as arrived, and return the matrix and spans that they go to."""
+        account = self._accounts.get(frame.site)
+        if account is None or frame.grid not in account.matrices:
+            raise CubelakeError(f"{frame.site} sent rows of {frame.grid} that it never announced")
+        account.spans.setdefault(frame.grid, []).append(frame.spans)
+        return account.matrices[frame.grid], np.frombuffer(frame.spans, "<i8").reshape(-1, 2)
+
+    def progress(self, frame: Values | Messages) -> tuple[int, int]:
+        """Count a frame in, and return the fields received and announced so far."""
+        self._accounts[frame.site].rows_received += int(
+            np.frombuffer(frame.spans, "<i8")[1::2].sum()
+        )
+        accounts = self._accounts.values()
+        total = sum(sum(account.share.rows.values()) for account in accounts)
+        return min(total, sum(account.rows_received for account in accounts)), total
+
+    def close(self, end: End, *, expect_rows: bool = True) -> None:
+        if unheard := set(end.sites) - set(self._accounts):
+            raise Unavailable(f"the answer lacks the share of {', '.join(sorted(unheard))}")
+        self._accounts = {site: self._accounts[site] for site in end.sites}
+        self.end = end
+        if expect_rows and not all(map(_is_covered, self._accounts.values())):
+            self._check_row_by_row()
+
+    @property
+    def whole_bytes(self) -> int:
+        return sum(account.share.whole_bytes for account in self._accounts.values())
+
+    def pieces(self) -> Iterator[Piece]:
+        omitted: dict[tuple[str, int], list[bytes | None]] = {}
+        for omission in self.end.omitted:
+            omitted.setdefault((omission.site, omission.series), []).append(omission.rows)
+        for site, account in self._accounts.items():
+            share = account.share
+            timelines = [Moments.unpack(packed) for packed in share.timelines]
+            for number, series in enumerate(share.series):
+                moments = timelines[series.timeline]
+                rows = np.arange(series.row, series.row + len(moments))
+                if cuts := omitted.get((site, number)):
+                    kept = np.ones(len(moments), bool)
+                    for cut in cuts:
+                        kept[slice(None) if cut is None else np.frombuffer(cut, "<i8")] = False
+                    moments, rows = moments[kept], rows[kept]
+                if len(rows):
+                    grid = series.variable.key["gridspec"]
+                    matrix, cells = account.matrices[grid], share.cells.get(grid)
+                    yield Piece(series.variable, site, moments, rows, matrix, cells)
+
+    def _check_row_by_row(self) -> None:
+        """Rows that are omitted from the answer need not have been sent."""
+        arrived = {}
+        for site, account in self._accounts.items():
+            for grid, count in account.share.rows.items():
+                arrived[site, grid] = np.zeros(count, bool)
+                arrived[site, grid][rows_of(_spans(account, grid))] = True
+        for piece in self.pieces():
+            if not arrived[piece.site, piece.variable.key["gridspec"]][piece.rows].all():
+                raise Unavailable(f"the answer lacks fields that {piece.site} announced")
+
+
+def _spans(account: _Account, grid: str) -> Ints:
+    return np.frombuffer(b"".join(account.spans.get(grid, [])), "<i8").reshape(-1, 2)
+
+
+def _is_covered(account: _Account) -> bool:
+    """The usual case, at a cost that follows the spans: they tile each matrix exactly."""
+    for grid, count in account.share.rows.items():
+        spans = _spans(account, grid)
+        first, length = spans[np.argsort(spans[:, 0])].T
+        if not np.array_equal(np.append(first, count), np.append(0, first + length)):
+            return False
+    return True

@@ -1,0 +1,28 @@
+"""Turns the frames of a listing into keys."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from cubelake.client.frames import FrameReader, Source
+from cubelake.client.ledger import Ledger
+from cubelake.client.series import merge
+from cubelake.model.answer import End, Share
+
+
+class Keys(Iterator[dict[str, str]]):
+    """Stored keys in key order. They travel as ranges, and are spelled out one at a time."""
+
+    def __init__(self, source: Source) -> None:
+        ledger = Ledger(lambda share, grid: np.empty((share.rows[grid], 0)))
+        for frame, _ in FrameReader(source):
+            if isinstance(frame, Share):
+                ledger.announce(frame)
+            elif isinstance(frame, End):
+                ledger.close(frame, expect_rows=False)
+        self.missing = ledger.end.missing
+        self.partial = bool(self.missing)
+        self._keys = (key for series in merge(ledger.pieces()) for key in series.keys())  # noqa: SIM118
+
+    def __next__(self) -> dict[str, str]:
+        return next(self._keys)

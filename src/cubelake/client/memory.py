@@ -1,0 +1,53 @@
+"""Where an answer's matrices live: in memory, or past a share of it in a temporary file."""
+
+import contextlib
+import functools
+import mmap
+import os
+import tempfile
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cubelake.errors import TooLarge
+
+MEMORY_SHARE = 0.25
+
+
+@functools.cache
+def default_memory_limit() -> int:
+    memory = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
+    with contextlib.suppress(OSError, ValueError):  # no control group, or "max"
+        memory = min(memory, int(Path("/sys/fs/cgroup/memory.max").read_text()))
+    return int(memory * MEMORY_SHARE)
+
+
+class Budget:
+    """The bytes of one answer that may still be put in memory."""
+
+    def __init__(self, limit: int | None) -> None:
+        self._left = default_memory_limit() if limit is None else limit
+
+    def matrix(self, rows: int, cells: int) -> NDArray[np.float64]:
+        size = rows * cells * 8
+        if size <= max(self._left, 0):
+            self._left -= size
+            return np.empty((rows, cells))  # NumPy asks for huge pages from 4 MB up
+        with tempfile.TemporaryFile(prefix="cubelake-") as file:
+            try:
+                _reserve(file.fileno(), size)
+            except OSError as error:
+                raise TooLarge(
+                    f"no room for {size:,} bytes of values in {tempfile.gettempdir()} "
+                    f"({error.strerror}); point TMPDIR at a larger disk, or ask for less"
+                ) from error
+            return np.ndarray((rows, cells), np.float64, mmap.mmap(file.fileno(), size))
+
+
+def _reserve(descriptor: int, size: int) -> None:
+    # Writing to a hole of a mapped file on a full disk kills the process, so leave no holes.
+    if hasattr(os, "posix_fallocate"):
+        os.posix_fallocate(descriptor, 0, size)
+    else:
+        os.ftruncate(descriptor, size)

@@ -1,0 +1,91 @@
+"""An extraction's values, with labels that are worked out only when asked for."""
+
+import os
+from collections.abc import Iterator
+from functools import cached_property
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from cubelake.client.ledger import Ledger
+from cubelake.client.progress import Progress, reporting
+from cubelake.client.series import Field, Series, merge
+from cubelake.errors import Missing
+
+if TYPE_CHECKING:
+    import pandas
+    import xarray
+
+    from cubelake.geometry import Feature
+
+
+class Result:
+    def __init__(self, ledger: Ledger, bytes_moved: int, memory_limit: int | None = None) -> None:
+        self._ledger = ledger
+        self.missing: list[Missing] = ledger.end.missing
+        self.bytes_moved = bytes_moved  # from the gateway to this client
+        self.whole_bytes = ledger.whole_bytes  # about the size of the same fields as GRIB
+        self.site_bytes = ledger.end.site_bytes  # between sites
+        self.read_bytes = ledger.end.read_bytes  # by storage nodes
+        self.seconds = 0.0
+        self.memory_limit = memory_limit
+        self.request: dict[str, Any] | str = {}  # as it was sent
+
+    @property
+    def partial(self) -> bool:
+        return bool(self.missing)
+
+    @cached_property
+    def feature(self) -> "Feature | None":
+        from cubelake.query import parse_request
+
+        return parse_request(self.request).feature if self.request else None
+
+    @property
+    def stations(self) -> list[str] | None:
+        """The points' names in the order asked, if they have any."""
+        return getattr(self.feature, "names", None)
+
+    def __len__(self) -> int:
+        """The number of fields."""
+        return sum(map(len, self._series))
+
+    def __repr__(self) -> str:
+        mark = f", PARTIAL with {len(self.missing)} missing ranges" if self.partial else ""
+        return f"<Result: {len(self):,} fields in {len(self._series):,} series{mark}>"
+
+    def series(self) -> list[Series]:
+        """One for each variable and grid, in key order."""
+        return list(self._series)
+
+    def fields(self) -> Iterator[Field]:
+        """Sorted by variable, then time."""
+        for series in self._series:
+            yield from series.fields()
+
+    def to_xarray(self) -> "xarray.Dataset":
+        from cubelake.client.export.dataset import to_dataset
+
+        return to_dataset(self)
+
+    def to_pandas(self) -> "pandas.DataFrame":
+        """A row for each value."""
+        from cubelake.client.export.table import to_frame
+
+        return to_frame(self)
+
+    def save(self, path: str | os.PathLike[str], progress: Progress | bool | None = None) -> Path:
+        """Write .nc, .csv, .parquet, .zarr or .json, as the suffix says."""
+        from cubelake.client.export import save
+
+        with reporting(progress, "saving") as report:
+            return save(self, Path(path), report)
+
+    def plot(self, path: str | os.PathLike[str]) -> Path:
+        """Draw series, profiles or maps into a .png, .svg or .pdf file."""
+        from cubelake.client.export.plot import plot
+
+        return plot(self, Path(path))
+
+    @cached_property
+    def _series(self) -> list[Series]:
+        return merge(self._ledger.pieces())

@@ -1,0 +1,149 @@
+"""One variable of an answer, merged over streams and sites and sorted by time."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cubelake.client.ledger import Piece
+from cubelake.model.field import SOFT_KEYS, Identity, key_text
+from cubelake.model.moments import Ints, Moments
+
+Floats = NDArray[np.float64]
+BLOCK_VALUES = 1 << 18
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Field:
+    key: dict[str, str]
+    values: Floats
+    latitude: Floats
+    longitude: Floats
+    short_name: str = ""
+
+
+class Series:
+    """`values[time, cell]`, with `times` down and `latitude` and `longitude` across."""
+
+    def __init__(self, pieces: list[Piece]) -> None:
+        self._pieces = sorted(pieces, key=lambda p: (p.moments.base[0], p.moments.lead[0]))
+        self.variable = pieces[0].variable
+        self.key = self.variable.key
+        self.sites = sorted({piece.site for piece in pieces})
+
+    def __len__(self) -> int:
+        return sum(len(piece.rows) for piece in self._pieces)
+
+    def __repr__(self) -> str:
+        return f"<Series {key_text(self.key)}: {len(self)} fields>"
+
+    @property
+    def name(self) -> str:
+        short_name = self.variable.short_name
+        return short_name if short_name not in ("", "unknown", "~") else f"param{self.key['param']}"
+
+    @property
+    def moments(self) -> Moments:
+        return self._timeline[0]
+
+    @property
+    def times(self) -> NDArray[np.datetime64]:
+        """Valid times."""
+        return (self.moments.base + self.moments.lead).astype("datetime64[s]")
+
+    @cached_property
+    def values(self) -> Floats:
+        """A view of the answer where its rows lie in order; else a copy."""
+        return self.read(0, len(self))
+
+    @cached_property
+    def latitude(self) -> Floats:
+        return self._per_cell("latitude", "<f8")
+
+    @cached_property
+    def longitude(self) -> Floats:
+        return self._per_cell("longitude", "<f8")
+
+    @cached_property
+    def index(self) -> Ints:
+        """Each cell's place in the whole field."""
+        return self._per_cell("index", "<i8")
+
+    def keys(self) -> Iterator[dict[str, str]]:
+        for base, lead in zip(self.moments.base.tolist(), self.moments.lead.tolist(), strict=True):
+            yield self.variable.key_at(base, lead)
+
+    def fields(self) -> Iterator[Field]:
+        rows = (row for _, block in self.blocks() for row in block)
+        for key, values in zip(self.keys(), rows, strict=True):
+            yield Field(key, values, self.latitude, self.longitude, self.name)
+
+    def blocks(self, values: int = BLOCK_VALUES) -> Iterator[tuple[slice, Floats]]:
+        """`values` in pieces of about this many numbers, each with its slice of `times`."""
+        width = self._pieces[0].matrix.shape[1] if self._order is None else len(self._order)
+        step, count = max(1, values // max(1, width)), len(self)
+        for start in range(0, count, step):
+            stop = min(start + step, count)
+            yield slice(start, stop), self.read(start, stop)
+
+    def read(self, start: int, stop: int) -> NDArray:
+        """`values[start:stop]`, without touching the rest."""
+        _, sources, rows = self._timeline
+        sources, rows = sources[start:stop], rows[start:stop]
+        matrix = self._pieces[sources[0] if len(rows) else 0].matrix
+        if len(rows) and (sources == sources[0]).all() and rows[-1] - rows[0] == len(rows) - 1:
+            block = matrix[rows[0] : rows[-1] + 1]
+        else:
+            block = np.empty((len(rows), matrix.shape[1]), matrix.dtype)
+            for source in np.unique(sources):
+                own = sources == source
+                block[own] = self._pieces[source].matrix[rows[own]]
+        return block if self._order is None else block.take(self._order, axis=1)
+
+    @cached_property
+    def _timeline(self) -> tuple[Moments, Ints, Ints]:
+        """The moments in order, and for each the piece and the row that holds it."""
+        pieces = self._pieces
+        if len(pieces) == 1:
+            return pieces[0].moments, np.zeros(len(self), np.int64), pieces[0].rows
+        base = np.concatenate([piece.moments.base for piece in pieces])
+        lead = np.concatenate([piece.moments.lead for piece in pieces])
+        sources = np.repeat(np.arange(len(pieces)), [len(piece.rows) for piece in pieces])
+        rows = np.concatenate([piece.rows for piece in pieces])
+        order = np.lexsort((lead, base))
+        return Moments(base, lead)[order], sources[order], rows[order]
+
+    @cached_property
+    def _order(self) -> Ints | None:
+        cells = self._pieces[0].cells
+        if cells is None or cells.order is None:
+            return None
+        order = np.frombuffer(cells.order, "<i8")
+        return None if np.array_equal(order, np.arange(cells.count)) else order
+
+    def _per_cell(self, name: str, dtype: str) -> NDArray:
+        column = np.frombuffer(getattr(self._pieces[0].cells, name), dtype)
+        return column if self._order is None else column[self._order]
+
+
+def natural(value: str) -> tuple[int, float, str]:
+    """Sorts numbers by size, before words."""
+    digits = value.removeprefix("-").replace(".", "", 1)
+    return (0, float(value), value) if digits.isdecimal() else (1, 0.0, value)
+
+
+def merge(pieces: Iterable[Piece]) -> list[Series]:
+    """One Series for each variable, in key order."""
+    groups: dict[Identity, list[Piece]] = {}
+    for piece in pieces:
+        groups.setdefault(piece.variable.identity, []).append(piece)
+
+    def rank(series: Series) -> tuple:
+        # The parts of a series whose grid changes follow each other in time.
+        firm = [(k, natural(v)) for k, v in sorted(series.key.items()) if k not in SOFT_KEYS]
+        first = series._pieces[0].moments
+        return firm, first.base[0], first.lead[0], series.variable.identity
+
+    return sorted(map(Series, groups.values()), key=rank)

@@ -1,0 +1,89 @@
+"""Messages that are kept to be sent, or sent again: in memory up to a limit, then on disk."""
+
+import contextlib
+import os
+import tempfile
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import IO, NamedTuple, cast
+
+from cubelake.errors import BadGrib, TooLarge
+from cubelake.model.answer import Buffer
+
+IN_MEMORY = 256 << 20
+READ_BYTES = 1 << 20
+
+
+class Extent(NamedTuple):
+    file: Path | int  # a user's file, or the spool's descriptor
+    offset: int
+    length: int
+
+
+Kept = Buffer | Extent
+
+
+def size_of(message: Kept) -> int:
+    return message.length if isinstance(message, Extent) else len(message)
+
+
+class Spool:
+    def __init__(self) -> None:
+        self._room = IN_MEMORY
+        self._file: IO[bytes] | None = None
+
+    def keep(self, message: Buffer) -> Kept:
+        """The caller may reuse its buffer afterwards."""
+        if isinstance(message, memoryview) and message.obj.__class__ is bytes:
+            whole = cast(bytes, message.obj)
+            message = whole if len(whole) == len(message) else message  # needs no copy
+        if len(message) <= self._room:
+            self._room -= len(message)
+            return bytes(message)
+        try:
+            self._file = self._file or tempfile.TemporaryFile(prefix="cubelake-")  # noqa: SIM115
+            offset = self._file.tell()
+            self._file.write(message)
+            self._file.flush()
+        except OSError as error:
+            raise TooLarge(
+                f"cannot keep messages in {tempfile.gettempdir()}: {error.strerror}"
+            ) from error
+        return Extent(self._file.fileno(), offset, len(message))
+
+    def close(self) -> None:
+        if self._file:
+            self._file.close()
+
+
+def chunks(messages: Iterable[Kept]) -> Iterator[Buffer]:
+    """The messages' bytes. Neighbours in a file are read together, a megabyte at a time."""
+    run: Extent | None = None
+    for message in messages:
+        if run and isinstance(message, Extent) and message[:2] == (run.file, sum(run[1:])):
+            run = Extent(run.file, run.offset, run.length + message.length)
+            continue
+        if run:
+            yield from _read(run)
+        if isinstance(message, Extent):
+            run = message
+        else:
+            run = None
+            yield message
+    if run:
+        yield from _read(run)
+
+
+def _read(extent: Extent) -> Iterator[bytes]:
+    file, offset, stop = extent.file, extent.offset, extent.offset + extent.length
+    try:
+        with contextlib.ExitStack() as stack:
+            fd = file if isinstance(file, int) else stack.enter_context(file.open("rb", 0)).fileno()
+            while offset < stop:
+                data = os.pread(fd, min(READ_BYTES, stop - offset), offset)
+                if not data:
+                    raise BadGrib(f"{file} was cut while it was being sent")
+                offset += len(data)
+                yield data
+    except OSError as error:
+        raise BadGrib(f"cannot read {file} again: {error.strerror}") from error

@@ -1,0 +1,142 @@
+"""Reads a CSV of named stations, as spreadsheets save them."""
+
+import csv
+import io
+import re
+import unicodedata
+from typing import Any, NamedTuple
+
+from cubelake.errors import BadRequest
+
+_DELIMITERS = ",;\t|"
+_LATITUDE = {"lat", "latitude", "latitud", "latitudine", "breite", "breitengrad"}
+_LONGITUDE = {"lon", "long", "lng", "longitude", "longitud", "longitudine", "lange", "langengrad"}
+_NAME = ("name", "nom", "nombre", "station", "site", "city", "location", "place", "label", "id")
+_NUMBER = r"\d+(?:[.,]\d*)?|[.,]\d+"
+_ANGLE = re.compile(
+    rf"""(?P<before>[NSEW])?\s*(?P<sign>[-+])?\s*(?P<degrees>(?:{_NUMBER})(?:E[-+]?\d+)?)
+    (?:\s*[°O](?:\s*(?P<minutes>{_NUMBER})\s*'(?:\s*(?P<seconds>{_NUMBER})\s*(?:"|''))?)?)?
+    \s*(?P<after>[NSEW])?""",
+    re.VERBOSE,
+)
+_TYPOGRAPHY = str.maketrans("\u2212\u2013\u2032\u2019\u201d\u00ba", "--''\"°")
+
+
+class _Header(NamedTuple):
+    cells: list[str]
+    latitude: int
+    longitude: int
+    name: int | None
+
+
+def read_stations(text: str, source: str) -> dict[str, Any]:
+    """A timeseries feature with the stations in the file's order."""
+    header, rows = _table(text, source)
+    points, names = [], []
+    for line, cells in rows:
+        where = f"{source}, line {line}"
+        if any(cells[len(header.cells) :]):
+            raise BadRequest(
+                f"{where}: more columns than the header has; "
+                "quote any name or number that holds the separator"
+            )
+        cells += [""] * (len(header.cells) - len(cells))
+        latitude = _degrees(cells[header.latitude], header.cells[header.latitude], "NS", where)
+        longitude = _degrees(cells[header.longitude], header.cells[header.longitude], "EW", where)
+        if abs(latitude) > 90:
+            swapped = abs(longitude) <= 90 and abs(latitude) <= 360
+            hint = "; are latitude and longitude swapped?" if swapped else ""
+            raise BadRequest(f"{where}: latitude {latitude:g} is outside -90 to 90{hint}")
+        if abs(longitude) > 360:
+            raise BadRequest(f"{where}: longitude {longitude:g} is outside -360 to 360")
+        points.append([latitude, longitude])
+        names.append("" if header.name is None else cells[header.name])
+    if not points:
+        raise BadRequest(f"{source} has a header and no stations")
+    return {"type": "timeseries", "points": points} | ({"names": names} if any(names) else {})
+
+
+def _table(text: str, source: str) -> tuple[_Header, list[tuple[int, list[str]]]]:
+    """The separator is the one under which some row names a latitude and a longitude."""
+    for delimiter in _DELIMITERS:
+        reader = csv.reader(io.StringIO(text, None), delimiter=delimiter, skipinitialspace=True)
+        try:
+            rows = [(reader.line_num, [cell.strip() for cell in row]) for row in reader]
+        except csv.Error as error:
+            raise BadRequest(f"{source}, line {reader.line_num}: {error}") from error
+        rows = [(line, cells) for line, cells in rows if any(cells)]
+        for at, (_, cells) in enumerate(rows):
+            if header := _header(cells, source):
+                body = [
+                    row for row in rows[at + 1 :] if row[1] != cells and not _is_comment(row[1])
+                ]
+                return header, body
+    raise BadRequest(
+        f"{source} needs a header row that names its columns, such as: name,latitude,longitude"
+    )
+
+
+def _is_comment(cells: list[str]) -> bool:
+    return cells[0].startswith("#") and not any(_ANGLE.fullmatch(cell) for cell in cells[1:])
+
+
+def _words(title: str) -> list[str]:
+    spaced = re.sub(r"(?<=[a-z])(?=[A-Z])", " ", title)
+    plain = unicodedata.normalize("NFKD", spaced).encode("ascii", "ignore").decode()
+    return re.findall("[a-z]+", plain.lower())
+
+
+def _header(cells: list[str], source: str) -> _Header | None:
+    titles = [_words(cell) for cell in cells]
+
+    def columns(spellings: set[str], letter: str) -> list[int]:
+        exact = [at for at, words in enumerate(titles) if len(words) == 1 and words[0] in spellings]
+        within = [
+            at
+            for at, words in enumerate(titles)
+            if spellings & set(words) and not set(_NAME[:1]) & set(words) and len(words) <= 4
+        ]
+        return exact or within or [at for at, words in enumerate(titles) if words == [letter]]
+
+    latitudes, longitudes = columns(_LATITUDE, "y"), columns(_LONGITUDE, "x")
+    if not latitudes or not longitudes or set(latitudes) & set(longitudes):
+        return None
+    for found in (latitudes, longitudes):
+        if len(found) > 1:
+            rivals = " and ".join(repr(cells[at]) for at in found)
+            raise BadRequest(f"{source}: the columns {rivals} name one coordinate; keep one")
+    others = [at for at in range(len(cells)) if at not in latitudes + longitudes]
+    named = (at for word in _NAME for at in others if word in titles[at])
+    first = next((at for at in others if cells[at]), None)
+    return _Header(cells, latitudes[0], longitudes[0], next(named, first))
+
+
+def _degrees(cell: str, title: str, hemispheres: str, where: str) -> float:
+    """48.86, 48,86, 48.86°N or 48°51'36"N. No coordinate has thousands, so a comma is decimal."""
+    match = _ANGLE.fullmatch(
+        unicodedata.normalize("NFKC", cell.translate(_TYPOGRAPHY))
+        .upper()
+        .translate(_TYPOGRAPHY)
+        .removeprefix("'")
+    )
+    if not match:
+        problem = f"is {cell!r}, which is not a number of degrees" if cell else "is empty"
+        raise BadRequest(f"{where}: {title!r} {problem}")
+    degrees, minutes, seconds = (
+        float((match[part] or "0").replace(",", ".")) for part in ("degrees", "minutes", "seconds")
+    )
+    letter = (match["before"] or "") + (match["after"] or "")
+    if len(letter) > 1 or (letter and match["sign"] == "-") or max(minutes, seconds) >= 60:
+        raise BadRequest(f"{where}: {title!r} is {cell!r}, which is not a number of degrees")
+    if letter not in hemispheres:
+        raise BadRequest(f"{where}: {title!r} is {cell!r}; are latitude and longitude swapped?")
+    backwards = {"NS": {"s", "south"}, "EW": {"w", "west"}}[hemispheres]
+    counted_backwards = bool(backwards & set(_words(title))) and not _both_ways(title)
+    negative = letter == hemispheres[1] if letter else (match["sign"] == "-") != counted_backwards
+    value = degrees + minutes / 60 + seconds / 3600
+    return -value if negative else value
+
+
+def _both_ways(title: str) -> bool:
+    """As in "Longitude (E/W)", which says nothing of the sign."""
+    return bool({"n", "north", "e", "east"} & set(_words(title)))

@@ -1,0 +1,102 @@
+"""One step of a running simulation, streamed as it is written."""
+
+from types import TracebackType
+
+from cubelake.client.connection import Endpoint
+from cubelake.client.exchange import Exchange
+from cubelake.client.gateways import Gateways
+from cubelake.client.spool import Kept, Spool, chunks
+from cubelake.errors import BadGrib, BadRequest, CubelakeError, Unavailable
+from cubelake.model.answer import Buffer
+from cubelake.model.api import Receipt
+
+
+class Step:
+    """One HTTP call, of which each `put` is a chunk. Only a clean exit ends its body."""
+
+    def __init__(self, gateways: Gateways, site: str, target: str, affinity: int) -> None:
+        self._gateways, self._site, self._target, self._affinity = gateways, site, target, affinity
+        self._spool = Spool()
+        self._kept: list[Kept] = []
+        self._call: tuple[Endpoint, Exchange] | None = None
+        self._failure: BaseException | None = None
+        self._open = False
+        self.receipt: Receipt | None = None  # set by the commit
+
+    def __enter__(self) -> "Step":
+        self._open = True
+        return self
+
+    def put(self, message: Buffer) -> None:
+        """Send one or more whole GRIB messages."""
+        if not self._open:
+            raise BadRequest("put() belongs inside `with lake.step(...) as step:`")
+        if self._failure:
+            raise self._failure
+        try:
+            self._send(_as_bytes(message))
+        except BaseException as error:
+            self._failure = error  # a writer that swallows it must not commit the rest
+            raise
+
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, _: TracebackType | None
+    ) -> None:
+        self._open = False
+        try:
+            if kind is None:
+                self.receipt = self._commit()
+        finally:
+            self._hang_up()
+            self._spool.close()
+            self._kept = []
+
+    def _send(self, message: memoryview | bytes) -> None:
+        self._kept.append(self._spool.keep(message))
+        if self._call:
+            try:
+                return self._call[1].send_chunk(message)
+            except Unavailable:
+                self._hang_up(failed=True)
+        self._gateways.call(self._send_all, site=self._site, affinity=self._affinity)
+
+    def _commit(self) -> Receipt:
+        if self._failure:
+            raise CubelakeError("the step was not committed: a put() failed") from self._failure
+        if self._call:
+            try:
+                return _finish(self._call[1])
+            except Unavailable:
+                self._hang_up(failed=True)
+        return self._gateways.call(
+            lambda endpoint: _finish(self._send_all(endpoint)),
+            site=self._site,
+            affinity=self._affinity,
+        )
+
+    def _send_all(self, endpoint: Endpoint) -> Exchange:
+        self._hang_up()
+        exchange = self._gateways.open(endpoint, "POST", self._target, None)
+        self._call = endpoint, exchange
+        for chunk in chunks(self._kept):
+            exchange.send_chunk(chunk)
+        return exchange
+
+    def _hang_up(self, failed: bool = False) -> None:
+        if self._call:
+            (endpoint, exchange), self._call = self._call, None
+            exchange.close()
+            if failed:
+                self._gateways.suspect(endpoint)
+
+
+def _finish(exchange: Exchange) -> Receipt:
+    exchange.end_chunks()
+    return exchange.read_json(Receipt)
+
+
+def _as_bytes(message: Buffer) -> memoryview | bytes:
+    try:
+        return message if isinstance(message, bytes) else memoryview(message).cast("B")
+    except TypeError as error:
+        raise BadGrib(f"put() takes GRIB bytes, not {type(message).__name__}") from error
