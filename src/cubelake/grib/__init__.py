@@ -1,7 +1,19 @@
 """Reading GRIB: cutting files into fields, naming each field, and decoding it whole."""
 
 from cubelake.grib.codes import decode
+from cubelake.grib.headers import describe, peek
 from cubelake.grib.sections import MAX_MESSAGE_BYTES, Buffer
 from cubelake.grib.splitting import Splitter, locate, scan
+from cubelake.grib.validation import validate
 
-__all__ = ["MAX_MESSAGE_BYTES", "Buffer", "Splitter", "decode", "locate", "scan"]
+__all__ = [
+    "MAX_MESSAGE_BYTES",
+    "Buffer",
+    "Splitter",
+    "decode",
+    "describe",
+    "locate",
+    "peek",
+    "scan",
+    "validate",
+]

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
+from decimal import Decimal
 from functools import cache
 from typing import Any
 
@@ -11,6 +12,8 @@ from numpy.typing import NDArray
 
 from cubelake.errors import BadGrib
 from cubelake.grib.sections import Buffer, only_field
+
+_SIGN_BIT = 1 << 31
 
 
 @cache
@@ -46,6 +49,25 @@ class Handle:
 
     def integers(self, key: str) -> list[int]:
         return self._codes.codes_get_long_array(self.raw, key).tolist() if self.has(key) else []
+
+    def scaled(self, quantity: str) -> Decimal | None:
+        """GRIB2's pair of scaledValueOf... and scaleFactorOf... keys, exactly."""
+        value = self.integer(f"scaledValueOf{quantity}")
+        if value is None:
+            return None
+        if value > _SIGN_BIT:  # ecCodes reads some as unsigned, though centres write a sign
+            value = _SIGN_BIT - value
+        return Decimal(value).scaleb(-(self.integer(f"scaleFactorOf{quantity}") or 0))
+
+    def param_fixes(self, key: str) -> bool:
+        """Whether the parameter's definition includes `key`, as that of 2t includes its height."""
+        param, value = self.integer("paramId"), self.integer(key)
+        if not param or value is None:
+            return False
+        self.set(key, 190 if value != 190 else 191)  # reserved in the code tables
+        changed = self.integer("paramId") != param
+        self.set(key, value)
+        return changed
 
     def offset(self, key: str) -> int | None:
         return self._codes.codes_get_offset(self.raw, key) if self.has(key) else None

@@ -1,5 +1,6 @@
 """Cuts a stream of bytes into whole single-field messages, and never skips a damaged one."""
 
+import logging
 import mmap
 import os
 import re
@@ -11,6 +12,8 @@ import numpy as np
 
 from cubelake.errors import BadGrib
 from cubelake.grib.sections import END, Buffer, message_length, standalone
+
+_log = logging.getLogger(__name__)
 
 Source = str | os.PathLike[str] | Buffer
 
@@ -28,6 +31,12 @@ _OTHER_FORMATS = {
     rb"(?i)\s*<(!doc|html|head|\?xml)": "HTML or XML (a failed download?)",
     rb"version https": "a Git LFS pointer",
 }
+# What a header looks like without its 'GRIB': the edition and first section of either
+# edition, or GRIB2's sections 6 and 7.
+_HEADER_TRACES = re.compile(
+    rb"\x01\0\0[\x1c-\xff].{4}[\0\x40\x80\xc0]|\x02\0{4}.{4}\0\0\0.\x01|\0\0\0\x06\x06\xff", re.S
+)
+_LOST_START = "a message's end has no 'GRIB' before it: its start is damaged"
 _SIGNATURE_BYTES = 16
 _FILLER = bytes(range(0x20, 0x7F)) + b"\0\x01\x03\t\n\r"
 _READ_BYTES = 4 << 20
@@ -40,20 +49,27 @@ class _Gap:
     """
 
     MARKER_BYTES = 8  # two Fortran record markers
+    KEPT_BYTES = 1 << 16
 
     def __init__(self) -> None:
+        self.length = 0
+        self.holds_an_end = False
         self._binary = 0
-        self._tail = b""
+        self._start = self._tail = b""
 
     def skip(self, skipped: memoryview) -> None:
-        for start in range(0, len(skipped), _READ_BYTES):
-            piece = bytes(skipped[start : start + _READ_BYTES])
+        self.length += len(skipped)
+        self._start += bytes(skipped[: self.KEPT_BYTES - len(self._start)])
+        for at in range(0, len(skipped), _READ_BYTES):
+            piece = bytes(skipped[at : at + _READ_BYTES])
             before, found, _ = (self._tail + piece).rpartition(END)
-            before = before[len(self._tail) :]
-            if found and self._binary + len(before.translate(None, _FILLER)) > self.MARKER_BYTES:
-                raise BadGrib("the end of a message has no 'GRIB' before it: its start is damaged")
+            binary_before = self._binary + len(before[len(self._tail) :].translate(None, _FILLER))
+            self.holds_an_end |= bool(found) and binary_before > self.MARKER_BYTES
             self._binary += len(piece.translate(None, _FILLER))
             self._tail = (self._tail + piece)[-3:]
+
+    def holds_headers(self) -> bool:
+        return self.holds_an_end and bool(_HEADER_TRACES.search(self._start))
 
 
 class Splitter:
@@ -96,7 +112,14 @@ class Splitter:
             had = f"after {self._filled} of its {len(self._body)} bytes"
             raise self._error(f"at byte {self._offset}: the message is cut {had}")
         if self._head and (self._found or len(self._head) == self._fed or len(self._head) >= 4):
-            raise self._error(f"at byte {self._offset}: the message is cut inside its header")
+            start = self._fed - len(self._head)
+            raise self._error(f"at byte {start}: the message is cut inside its header")
+        if self._gap.holds_headers():
+            raise self._error(f"at byte {self._offset}: {_LOST_START}")
+        if self._gap.holds_an_end and self._found:
+            # Writing over a longer file without truncating it leaves just this.
+            leftover = f"ignored {self._gap.length} bytes of an older message after the last one"
+            _log.warning("%s", self._error(leftover))
         if not self._found:
             raise self._error(
                 f"not GRIB: no message in {self._fed} bytes" if self._fed else "empty: no GRIB"
@@ -120,9 +143,10 @@ class Splitter:
             start = match.start() if match else len(view)
             if start:
                 self._gap.skip(view[:start])
-                self._offset = self._fed - len(view) + start if match else self._offset
                 view = view[start:]
-            elif match:
+            if len(view) >= 16 and self._gap.holds_an_end:
+                raise BadGrib(_LOST_START)
+            if len(view) >= 16:
                 self._offset = self._fed - len(view)
             length = message_length(view)
             if length is None:

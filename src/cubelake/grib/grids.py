@@ -1,0 +1,69 @@
+"""A field's grid, under a short name that only grids with the same cells share."""
+
+from hashlib import sha256
+from typing import Any
+
+import msgspec
+
+from cubelake.errors import BadGrib
+from cubelake.grib.codes import Handle
+from cubelake.grib.sections import Buffer, Sections
+from cubelake.model.field import GridSpec
+
+
+def short_hash(content: Buffer) -> str:
+    return sha256(content).hexdigest()[:8]
+
+
+def read_grid(handle: Handle, field: Sections) -> GridSpec:
+    from cubelake.geometry.header import grid_parameters  # it loads ecCodes
+
+    kind = handle.text("gridType") or "unknown"
+    if kind.split("_")[-1] == "sh" or "bifourier" in kind or kind.endswith("_bf"):
+        return GridSpec(f"sh{handle.integer('J') or ''}-{short_hash(_encoding(field))}", kind, 0)
+    size = handle.integer("numberOfDataPoints")
+    if not size or size < 0:
+        raise BadGrib(f"the {kind} grid has no cells, or the message does not describe it")
+    parameters = grid_parameters(kind, handle.raw)
+    name = _whole_globe(kind, size, parameters)
+    if name is None:
+        content = msgspec.msgpack.encode([kind, size, parameters], order="sorted")
+        name = (
+            f"{_family(kind, parameters)}-{short_hash(content if parameters else _encoding(field))}"
+        )
+    return GridSpec(name, kind, size, parameters)
+
+
+def _encoding(field: Sections) -> Buffer:
+    if field.edition == 2:
+        return field.grid
+    if not field.grid:
+        return field.product[4:7:2].tobytes()  # the centre, and its number for the grid
+    coordinates_start = field.grid[4] - 1 if field.grid[3] else None
+    return field.grid[5:coordinates_start]
+
+
+def _whole_globe(kind: str, size: int, grid: dict[str, Any]) -> str | None:
+    """The usual name, where it leaves nothing about the grid unsaid."""
+    if kind == "healpix" and grid:
+        if size != 12 * grid["nside"] ** 2:
+            raise BadGrib(f"a HEALPix grid of nside {grid['nside']} cannot have {size} cells")
+        return f"h{grid['nside']}-{grid['order']}"
+    n = grid.get("n", 0)
+    if not n or grid["nj"] != 2 * n or grid["scan"] or grid["west"]:
+        return None
+    if kind == "reduced_gg" and grid.get("octahedral") and size == 4 * n * (n + 9):
+        return f"o{n}"
+    if kind == "regular_gg" and size == 8 * n * n and grid["width"] == 360 - 360 / (4 * n):
+        return f"f{n}"
+    return None
+
+
+def _family(kind: str, grid: dict[str, Any]) -> str:
+    rotated = "rotated-" if "rotated" in kind else ""
+    if kind.endswith("_gg") and grid:
+        return rotated + ("f" if "ni" in grid else "n" if "pl" in grid else "o") + str(grid["n"])
+    if kind in ("regular_ll", "rotated_ll") and grid.get("ni", 0) > 1:
+        spacing = f"{grid['width'] / (grid['ni'] - 1):.4f}".rstrip("0").rstrip(".")
+        return f"{rotated}ll-{spacing.replace('.', 'p')}"
+    return kind.removesuffix("_grid").replace("_", "-").lower()

@@ -1,0 +1,72 @@
+"""A field's identity, asked of ecCodes. `headers` keeps the answers."""
+
+import re
+from typing import NamedTuple
+
+from cubelake.grib.codes import Handle, opened
+from cubelake.grib.grids import read_grid
+from cubelake.grib.levels import level_keys
+from cubelake.grib.products import param_id, product_keys
+from cubelake.grib.sections import Sections, without_values
+from cubelake.grib.time_octets import Layout
+from cubelake.grib.times import read_timing
+from cubelake.model.field import GridSpec, Variable
+from cubelake.model.moments import TIME_AXES
+
+RESERVED_KEYS = ("site", "source", "feature", "reduce", "format")
+
+_SEPARATORS = re.compile(r"[^a-z0-9._+:-]+")
+_READ_APART = (*TIME_AXES, "timespan", "param", "levtype", "levelist")
+
+
+class Reading(NamedTuple):
+    variable: Variable
+    base: int
+    lead: int
+    grid: GridSpec
+    layout: Layout
+
+
+def read_identity(field: Sections) -> Reading:
+    with opened(without_values(field)) as handle:
+        mars = _mars_keys(handle)
+        timing = read_timing(handle, mars)
+        grid = read_grid(handle, field)
+        key = {name: value for name, value in mars.items() if name not in _READ_APART}
+        key |= product_keys(handle, field, mars) | level_keys(handle, mars)
+        key |= {"param": param_id(handle, field), **timing.keys, "gridspec": grid.name}
+        variable = Variable(
+            {name: _plain(value) for name, value in key.items()},
+            timing.axes,
+            **param_names(handle, key["param"]),
+            step_type=handle.text("stepType") or "instant",
+        )
+        return Reading(variable, timing.base, timing.lead, grid, Layout.of(handle, field))
+
+
+def param_names(handle: Handle, param: str) -> dict[str, str]:
+    def known(key: str) -> str:
+        text = handle.text(key) or ""
+        return "" if text in ("unknown", "~") else text
+
+    return {
+        "short_name": known("shortName") or param,
+        "long_name": known("name"),
+        "units": known("units"),
+        "standard_name": known("cfName"),
+    }
+
+
+def _mars_keys(handle: Handle) -> dict[str, str]:
+    keys = {}
+    for name in handle.names("mars"):
+        if not name.startswith("_"):
+            ours = f"mars{name}" if name in RESERVED_KEYS else name.lower()
+            # ecCodes raises on a step that it cannot spell, and we do not need its spelling.
+            unread = name in ("step", "timespan", "param")
+            keys[ours] = "" if unread else _plain(handle.text(f"mars.{name}") or "")
+    return keys
+
+
+def _plain(value: str) -> str:
+    return _SEPARATORS.sub("_", value.strip().lower()) or "none"

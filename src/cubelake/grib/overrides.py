@@ -1,0 +1,83 @@
+"""Applies `--set KEY=VALUE` to a field's key. The message is never changed."""
+
+import re
+from collections.abc import Iterable
+from datetime import timedelta
+from functools import lru_cache
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from cubelake.errors import BadRequest
+from cubelake.grib.codes import library, new_message
+from cubelake.grib.keys import RESERVED_KEYS, param_names
+from cubelake.model.field import Variable
+from cubelake.model.moments import EPOCH, TIME_AXES
+from cubelake.query.spelling import AXIS_PARSERS, DAY, bad_value, canonical_key, canonical_value
+
+_NAME = re.compile(r"[a-z][a-z0-9_]{0,63}")
+_VALUE = re.compile(r"[^/,=\x00-\x1f\x7f]{1,128}")
+
+
+class Overrides(NamedTuple):
+    keys: dict[str, str]
+    times: dict[str, int]  # by axis, as AXIS_PARSERS gives them
+
+    @classmethod
+    def parse(cls, pairs: Iterable[tuple[str, object]]) -> "Overrides":
+        keys, times = {}, {}
+        for typed, value in pairs:
+            name = canonical_key(typed)
+            if name in (*RESERVED_KEYS, "gridspec") or not _NAME.fullmatch(name):
+                raise bad_value(typed, value, "this key cannot be set")
+            text = canonical_value(name, value)
+            if not _VALUE.fullmatch(text) or text in ("all", "to", "by"):
+                raise bad_value(name, value, "give one value, without '/', ',' or '='")
+            if name in TIME_AXES:
+                times[name] = AXIS_PARSERS[name](text)
+            else:
+                keys[name] = text
+        if "date" in times and times.keys() & {"year", "month"}:
+            raise BadRequest("set either date, or year and month")
+        return cls(keys, times)
+
+    def variable(self, variable: Variable) -> Variable:
+        key, axes = variable.key | self.keys, {*variable.axes, *self.times}
+        if "date" in self.times:
+            key.pop("climdate", None)
+        if "date" in axes:
+            axes -= {"year", "month"}
+        names = {}
+        if key["param"] != variable.key["param"]:
+            key["param"], names = _look_up(key["param"])
+        ordered = tuple(axis for axis in TIME_AXES if axis in axes)
+        return replace(variable, key=key, axes=ordered, **names)
+
+    def moment(self, base: int, lead: int) -> tuple[int, int]:
+        day, time = divmod(base, DAY)
+        if calendar := {axis: self.times[axis] for axis in self.times.keys() & {"year", "month"}}:
+            when = EPOCH + timedelta(days=day)
+            year, month = calendar.get("year", when.year), calendar.get("month", when.month)
+            try:
+                day = (when.replace(year=year, month=month) - EPOCH).days
+            except ValueError:
+                raise BadRequest(f"{year}-{month:02} has no day {when.day}") from None
+        day, time = self.times.get("date", day), self.times.get("time", time)
+        return day * DAY + time, self.times.get("step", lead)
+
+
+@lru_cache(maxsize=256)
+def _look_up(param: str) -> tuple[str, dict[str, str]]:
+    """The id and names of a parameter given by id or short name. An unknown one names itself."""
+    codes = library()
+    with new_message() as handle:
+        handle.set("tablesVersion", handle.integer("tablesVersionLatest") or 4)
+        try:
+            if param.isascii() and param.isdigit():
+                handle.set("paramId", int(param))
+            else:
+                handle.set("shortName", param)
+        except (codes.CodesInternalError, OverflowError, UnicodeError):
+            return param, {"short_name": param, "long_name": "", "standard_name": ""}
+        found = param if param.isdigit() else str(handle.integer("paramId"))
+        return found, param_names(handle, found)

@@ -1,0 +1,113 @@
+"""How a field's values are packed, read from its sections the way ecCodes reads them."""
+
+import math
+from struct import Struct
+
+import numpy as np
+
+from cubelake.errors import BadGrib
+from cubelake.grib.sections import NO_BITMAP, Sections, signed, unsigned
+from cubelake.model.field import Packing
+
+_SIMPLE, _CCSDS = 0, 42
+_WIDEST = 32  # bits a value that the kernel reads
+_COUNT_AND_TEMPLATE = Struct(">5xIH")
+_CCSDS_OPTIONS = Struct(">21xBBH")
+_GRIB1_NOT_SIMPLE = 0xD0  # spectral, second order, or with further flags
+
+
+def read_packing(field: Sections, cells: int) -> Packing:
+    packing = _grib2(field, cells) if field.edition == 2 else _grib1(field, cells)
+    if packing.kind == "simple" and packing.count * packing.bits > 8 * packing.data_length:
+        raise BadGrib(
+            f"{packing.data_length} bytes of data cannot hold "
+            f"{packing.count} values of {packing.bits} bits"
+        )
+    return packing
+
+
+def _grib2(field: Sections, cells: int) -> Packing:
+    section = field.representation
+    count, template = _COUNT_AND_TEMPLATE.unpack_from(section)
+    if not cells:
+        return Packing("other", 0)
+    has_bitmap = field.bitmap[5] != NO_BITMAP
+    if has_bitmap and field.bitmap[5]:
+        raise BadGrib(f"the field uses its centre's bitmap {field.bitmap[5]} without holding it")
+    present = _present(field.bitmap, cells) if has_bitmap else cells
+    if template not in (_SIMPLE, _CCSDS):
+        return Packing("other", cells)
+    if len(section) < (25 if template == _CCSDS else 21):
+        raise BadGrib("section 5 is too short for its packing")
+    bits = section[19]
+    if bits > _WIDEST:
+        return Packing("other", cells)
+    if count != present and (bits or not has_bitmap):
+        raise BadGrib(f"the field packs {count} values for {present} cells that are present")
+    flags, block, rsi = _CCSDS_OPTIONS.unpack_from(section) if template == _CCSDS else (0, 0, 0)
+    return Packing(
+        kind="ccsds" if template == _CCSDS else "simple",
+        cells=cells,
+        count=present,
+        bits=bits,
+        reference=_ieee(unsigned(section[11:15])),
+        binary_scale=signed(section[15:17]),
+        decimal_scale=signed(section[17:19]),
+        data_offset=field.data_offset + 5,
+        data_length=len(field.data) - 5,
+        bitmap_offset=_bitmap_offset(field) if has_bitmap else -1,
+        ccsds_flags=flags,
+        ccsds_block_size=block,
+        ccsds_rsi=rsi,
+    )
+
+
+def _grib1(field: Sections, cells: int) -> Packing:
+    section = field.data
+    if field.bitmap and (number := unsigned(field.bitmap[4:6])):
+        raise BadGrib(f"the field uses its centre's bitmap {number} without holding it")
+    if not cells or section[3] & _GRIB1_NOT_SIMPLE or section[10] > _WIDEST:
+        return Packing("other", cells)
+    return Packing(
+        kind="simple",
+        cells=cells,
+        count=_present(field.bitmap, cells) if field.bitmap else cells,
+        bits=section[10],
+        reference=_ibm(unsigned(section[6:10])),
+        binary_scale=signed(section[4:6]),
+        decimal_scale=signed(field.product[26:28]),
+        data_offset=field.data_offset + 11,
+        data_length=len(section) - 11,
+        bitmap_offset=_bitmap_offset(field) if field.bitmap else -1,
+    )
+
+
+def _bitmap_offset(field: Sections) -> int:
+    return field.data_offset - len(field.bitmap) + 6
+
+
+def _present(section: memoryview, cells: int) -> int:
+    bitmap = section[6:]
+    if 8 * len(bitmap) < cells:
+        raise BadGrib(f"the bitmap has {8 * len(bitmap)} bits for {cells} cells")
+    words = cells // 64
+    ones = int(np.bitwise_count(np.frombuffer(bitmap, np.uint64, words)).sum())
+    rest = unsigned(bitmap[8 * words : (cells + 7) // 8]) >> (-cells % 8)
+    return ones + rest.bit_count()
+
+
+def _ieee(word: int) -> float:
+    """Unlike IEEE, ecCodes gives subnormals a leading 1, and reads -0, NaN and infinity as 0."""
+    exponent, mantissa = (word >> 23) & 0xFF, word & 0x7FFFFF
+    if exponent == 0xFF or not (exponent or mantissa):
+        return 0.0
+    magnitude = math.ldexp(mantissa | 0x800000, max(exponent, 1) - 150)
+    return -magnitude if word >> 31 else magnitude
+
+
+def _ibm(word: int) -> float:
+    exponent, mantissa = (word >> 24) & 0x7F, word & 0xFFFFFF
+    if exponent == 0 and mantissa <= 1:
+        return 0.0
+    magnitude = math.ldexp(mantissa, 4 * (exponent - 70))
+    return -magnitude if word >> 31 else magnitude

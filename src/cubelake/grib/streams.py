@@ -1,0 +1,47 @@
+"""The default name of the stream that a field belongs to."""
+
+import re
+
+from cubelake.model.field import Variable
+
+_SIMULATION_KEYS = {
+    "class": "{}",
+    "dataset": "{}",
+    "centre": "{}",
+    "subcentre": "sub{}",
+    "generator": "p{}",
+    "origin": "{}",
+    "activity": "{}",
+    "experiment": "{}",
+    "generation": "g{}",
+    "model": "{}",
+    "realization": "r{}",
+    "system": "system{}",
+    "method": "method{}",
+    "domain": "{}",
+    "stream": "{}",
+    "type": "{}",
+    "expver": "{}",
+}
+_OPERATIONAL_CLASSES = ("od", "ai")
+_ANALYSES = ("an", "4v", "ia", "oi", "3v", "ea", "cl", "ob")
+_UNSAFE = re.compile(r"[^A-Za-z0-9.-]+")
+
+
+def is_operational_forecast(variable: Variable) -> bool:
+    """Each run of one is a simulation of its own, named by its date and time."""
+    return (
+        variable.key.get("class") in _OPERATIONAL_CLASSES
+        and variable.key.get("type") not in _ANALYSES
+        and variable.axes == ("date", "time", "step")
+    )
+
+
+def simulation_name(variable: Variable) -> str:
+    key = dict(variable.key)
+    if key.get("domain") == "g":
+        del key["domain"]
+    if is_operational_forecast(variable) or ("dataset" in key and key.get("type") == "fc"):
+        key.pop("type", None)  # a run's control and members share their steps
+    parts = (form.format(key[name]) for name, form in _SIMULATION_KEYS.items() if name in key)
+    return "_".join(_UNSAFE.sub("-", part) for part in parts)

@@ -1,0 +1,97 @@
+"""Reads a field's time straight from its bytes, and blanks it to leave what names the variable."""
+
+from collections.abc import Iterable
+from hashlib import sha256
+from struct import Struct
+from typing import NamedTuple
+
+from cubelake.grib.codes import Handle
+from cubelake.grib.sections import Buffer, Sections, only_field, signed, without_values
+from cubelake.grib.times import GRIB1_INSTANTS, grib1_steps, seconds
+
+Span = tuple[int, int]  # offset and length
+
+_REFERENCE_TIME = Struct(">H5B")
+_GRIB1_BLANKS = ((12, 8), (21, 4), (26, 2))  # time and step, counts and century, decimal scale
+_GRIB2_BLANKS = {
+    "hoursAfterDataCutoff": 3,
+    "indicatorOfUnitForForecastTime": 5,
+    "yearOfEndOfOverallTimeInterval": 7,
+    "numberOfMissingInStatisticalProcess": 4,
+}
+_TWO_OCTET_STEP = 44  # the one product template whose forecastTime may be short
+
+
+class Clock(NamedTuple):
+    when: tuple[int, ...]  # year, month, day, hour, minute, second
+    start: int  # the step, or the start of the period, in seconds
+    signature: bytes  # equal for fields that differ only in their time and values
+
+
+class Layout(NamedTuple):
+    """Where a product section keeps its time."""
+
+    blanks: tuple[Span, ...]
+    step_at: int | None = None  # of GRIB2's unit of time, which the amount follows
+
+    @classmethod
+    def of(cls, handle: Handle, field: Sections) -> "Layout":
+        if field.edition == 1:
+            return cls(_GRIB1_BLANKS)
+        widths = dict(_GRIB2_BLANKS)
+        if handle.integer("productDefinitionTemplateNumber") == _TWO_OCTET_STEP:
+            del widths["indicatorOfUnitForForecastTime"]
+        blanks = cls.spans(handle, field, widths)
+        return cls(blanks, next((at for at, width in blanks if width == 5), None))
+
+    @staticmethod
+    def spans(handle: Handle, field: Sections, widths: dict[str, int]) -> tuple[Span, ...]:
+        """Where those of the keys lie that this GRIB2 product section has."""
+        start = handle.integer("offsetSection4") or 0
+        found = (((handle.offset(key) or 0) - start, width) for key, width in widths.items())
+        return tuple((at, width) for at, width in found if 9 <= at <= len(field.product) - width)
+
+    def read(self, field: Sections) -> Clock:
+        product = field.product
+        if field.edition == 1:
+            when = (100 * (product[24] - 1) + product[12], *product[13:17], 0)
+            unit, _, second, indicator = product[17:21]
+            start, end, length = grib1_steps(*product[17:21])
+            plain = length is not None or indicator in GRIB1_INSTANTS
+            traits = (end - start if plain else seconds(1, second, unit), product[12] == 255)
+            header: tuple[Buffer, ...] = (repr(traits).encode(),)
+        else:
+            when = _REFERENCE_TIME.unpack_from(field.identification, 12)
+            at, start = self.step_at, 0
+            if at is not None and product[at + 1 : at + 5] != b"\xff\xff\xff\xff":
+                start = seconds(2, signed(product[at + 1 : at + 5]), product[at])
+            rest = field.identification
+            yearless = b"y" if when[0] in (0, 65535) else b"-"
+            header = (yearless, field.indicator[6:8], rest[:12], rest[19:], field.local)
+        parts = (b"+" if start else b"0", *header, blanked(product, self.blanks), field.grid)
+        return Clock(when, start, sha256(b"".join(parts)).digest())
+
+    def at_another_time(self, field: Sections) -> Sections:
+        """The field's header with every part of its date changed, and its step unless that is 0."""
+        moved = only_field(bytearray(without_values(field)))
+        clock = self.read(field)
+        year, month, day, hour, minute, _ = clock.when
+        other = month % 12 + 1, day % 27 + 2, (hour + 5) % 24, (minute + 7) % 60
+        product = moved.product
+        if field.edition == 1:
+            product[12:17] = bytes([year % 99 + 1, *other])
+            if clock.start and max(product[18:20]) < 255:
+                product[18] += product[20] != 10
+                product[19] += product[20] in (2, 3, 4, 5, 10)
+        else:
+            _REFERENCE_TIME.pack_into(moved.identification, 12, year % 9000 + 1, *other, 11)
+            if clock.start and self.step_at is not None:
+                product[self.step_at + 4] = product[self.step_at + 4] % 255 + 1
+        return moved
+
+
+def blanked(section: Buffer, spans: Iterable[Span]) -> bytearray:
+    copy = bytearray(section)
+    for at, width in spans:
+        copy[at : at + width] = bytes(width)
+    return copy
