@@ -32,11 +32,11 @@ def extract(
     followed by its index.
     """
     fields = (
-        np.require(fds, np.int32, "CA"),
-        np.require(offsets, np.int64, "CA"),
-        np.require(message_lengths, np.int64, "CA"),
-        np.require(index_lengths, np.int64, "CA"),
-        np.require(seals, np.uint32, "CA"),
+        np.require(fds, np.int32, ("C", "A")),
+        np.require(offsets, np.int64, ("C", "A")),
+        np.require(message_lengths, np.int64, ("C", "A")),
+        np.require(index_lengths, np.int64, ("C", "A")),
+        np.require(seals, np.uint32, ("C", "A")),
     )
     if len({column.size for column in fields}) != 1:
         raise ValueError("the arrays that describe the fields differ in length")

@@ -26,7 +26,7 @@ def decode_tile(tile: Buffer, out: NDArray[np.float64], spans: ArrayLike) -> Non
     """
     if out.ndim != 2 or out.dtype != np.float64 or not out.flags.carray:
         raise ValueError("out must be a writable, C-contiguous float64 matrix")
-    pairs = np.require(spans, np.int64, "CA").reshape(-1, 2)
+    pairs = np.require(spans, np.int64, ("C", "A")).reshape(-1, 2)
     try:
         _native.decode_tile(tile, out, out.shape[0], out.shape[1], pairs)
     except ValueError as error:

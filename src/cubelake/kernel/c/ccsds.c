@@ -133,8 +133,7 @@ INLINE bool take_zero_run(Stream *stream, const CcsdsOptions *options, CcsdsStat
 
 /* Samples code the step from the last value as 0, -1, +1, -2, ... until one side runs out of
  * room; larger samples count from that end of the range. */
-INLINE uint32_t undo_prediction(uint32_t value, uint32_t largest, unsigned count,
-                                uint32_t *samples) {
+INLINE uint32_t add_steps(uint32_t value, uint32_t largest, unsigned count, uint32_t *samples) {
     for (size_t i = 0; i < count; i++) {
         uint32_t sample = samples[i], room = MIN(value, largest - value);
         if (__builtin_expect(sample <= 2 * room, 1))
@@ -144,6 +143,42 @@ INLINE uint32_t undo_prediction(uint32_t value, uint32_t largest, unsigned count
         samples[i] = value;
     }
     return value;
+}
+
+#ifdef X86_DISPATCH
+/* Takes eight samples for plain steps and sums them, then checks that each had room. */
+__attribute__((target("avx2")))
+static uint32_t add_steps_by_eights(uint32_t value, uint32_t largest, unsigned count,
+                                    uint32_t *samples) {
+    __m256i last = _mm256_set1_epi32(value);
+    for (uint32_t *at = samples; at < samples + count; at += 8) {
+        Eight codes = (Eight)_mm256_loadu_si256((__m256i *)at), steps = codes >> 1 ^ -(codes & 1);
+        __m256i sums = _mm256_add_epi32((__m256i)steps, _mm256_slli_si256((__m256i)steps, 4));
+        sums = _mm256_add_epi32(sums, _mm256_slli_si256(sums, 8));
+        __m256i half_totals = _mm256_shuffle_epi32(sums, 0xFF);
+        sums = _mm256_add_epi32(sums, _mm256_permute2x128_si256(half_totals, half_totals, 0x08));
+
+        __m256i values = _mm256_add_epi32(sums, last);
+        Eight before = (Eight)values - steps;
+        Eight room = (Eight)_mm256_min_epu32((__m256i)before, (__m256i)(largest - before));
+        if (_mm256_movemask_epi8((__m256i)(codes > 2 * room))) {
+            last = _mm256_set1_epi32(add_steps(_mm256_extract_epi32(last, 0), largest, 8, at));
+        } else {
+            _mm256_storeu_si256((__m256i *)at, values);
+            last = _mm256_add_epi32(last, _mm256_permutevar8x32_epi32(sums, _mm256_set1_epi32(7)));
+        }
+    }
+    return _mm256_extract_epi32(last, 0);
+}
+#endif
+
+INLINE uint32_t undo_prediction(uint32_t value, uint32_t largest, unsigned count,
+                                uint32_t *samples) {
+#ifdef X86_DISPATCH
+    if (count % 8 == 0 && __builtin_cpu_supports("avx2"))
+        return add_steps_by_eights(value, largest, count, samples);
+#endif
+    return add_steps(value, largest, count, samples);
 }
 
 INLINE bool decode_block(Stream *stream, const CcsdsOptions *options, CcsdsState *state,
