@@ -4,7 +4,7 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from decimal import Decimal
-from functools import cache
+from functools import cache, cached_property
 from typing import Any
 
 import numpy as np
@@ -37,6 +37,11 @@ class Handle:
         self.raw = raw
         self._codes = library()
 
+    @cached_property
+    def param(self) -> int:
+        """`paramId`, 0 if unknown. Each search of the parameter tables takes most of 1 ms."""
+        return self.integer("paramId") or 0
+
     def has(self, key: str) -> bool:
         return bool(self._codes.codes_is_defined(self.raw, key))
 
@@ -61,7 +66,7 @@ class Handle:
 
     def param_fixes(self, key: str) -> bool:
         """Whether the parameter's definition includes `key`, as that of 2t includes its height."""
-        param, value = self.integer("paramId"), self.integer(key)
+        param, value = self.param, self.integer(key)
         if not param or value is None:
             return False
         self.set(key, 190 if value != 190 else 191)  # reserved in the code tables

@@ -19,7 +19,8 @@ def read_grid(handle: Handle, field: Sections) -> GridSpec:
     from cubelake.geometry.header import grid_parameters  # it loads ecCodes
 
     kind = handle.text("gridType") or "unknown"
-    if kind.split("_")[-1] == "sh" or "bifourier" in kind or kind.endswith("_bf"):
+    if handle.has("J") or "bifourier" in kind or kind.endswith("_bf"):  # J is the truncation
+        kind = "sh" if kind == "unknown" else kind  # GRIB1 tells it by the data that we left out
         return GridSpec(f"sh{handle.integer('J') or ''}-{short_hash(_encoding(field))}", kind, 0)
     size = handle.integer("numberOfDataPoints")
     if not size or size < 0:

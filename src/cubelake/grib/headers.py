@@ -6,7 +6,7 @@ from threading import Lock
 from typing import Any, NamedTuple, TypeVar
 
 from cubelake.errors import BadGrib
-from cubelake.grib.keys import Reading, read_identity
+from cubelake.grib.keys import Reading, read_identity, read_time_only
 from cubelake.grib.overrides import Overrides
 from cubelake.grib.packing import read_packing
 from cubelake.grib.sections import Buffer, Sections, only_field
@@ -70,7 +70,7 @@ class HeaderCache:
             lead = 0 if series.lead_after_start is None else clock.start + series.lead_after_start
         else:
             reading = read_identity(field)
-            base, lead = reading.base, reading.lead
+            base, lead = reading.timing.base, reading.timing.lead
             series = self._learn(field, reading, pairs, worth_testing=series is None)
         if series.overrides.times:
             base, lead = series.overrides.moment(base, lead)
@@ -97,7 +97,7 @@ class HeaderCache:
             simulation=simulation_name(variable),
             named_by_run=is_operational_forecast(variable),
             overrides=overrides,
-            lead_after_start=reading.lead - clock.start if "step" in axes else None,
+            lead_after_start=reading.timing.lead - clock.start if "step" in axes else None,
             clock_axes=_clock_axes(field, reading) if worth_testing else None,
         )
         self._keep(self._series, (clock.signature, layout.step_at, pairs), series)
@@ -129,14 +129,15 @@ def _clock_axes(field: Sections, reading: Reading) -> Axes | None:
     by_month = ("year", "month", *(axis for axis in axes if axis == "time"))  # dated the 1st
     with suppress(BadGrib):
         moved = layout.at_another_time(field)
-        other, clock, other_clock = read_identity(moved), layout.read(field), layout.read(moved)
-        if other.variable != reading.variable:
+        now, (then, dated) = reading.timing, read_time_only(moved)
+        clock, other_clock = layout.read(field), layout.read(moved)
+        if dated != reading.dated:
             return None
-        if "step" in axes and other.lead - reading.lead != other_clock.start - clock.start:
+        if "step" in axes and then.lead - now.lead != other_clock.start - clock.start:
             return None
         for guess in axes, by_month:
             bases = base_of(guess, clock.when), base_of(guess, other_clock.when)
-            if bases == (reading.base, other.base):
+            if bases == (now.base, then.base):
                 return guess
     return None
 

@@ -9,7 +9,7 @@ from cubelake.grib.levels import level_keys
 from cubelake.grib.products import param_id, product_keys
 from cubelake.grib.sections import Sections, without_values
 from cubelake.grib.time_octets import Layout
-from cubelake.grib.times import read_timing
+from cubelake.grib.times import Timing, read_timing
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import TIME_AXES
 
@@ -21,8 +21,8 @@ _READ_APART = (*TIME_AXES, "timespan", "param", "levtype", "levelist")
 
 class Reading(NamedTuple):
     variable: Variable
-    base: int
-    lead: int
+    timing: Timing
+    dated: tuple[object, ...]  # the parts of the variable that ecCodes may work out from the time
     grid: GridSpec
     layout: Layout
 
@@ -41,7 +41,21 @@ def read_identity(field: Sections) -> Reading:
             **param_names(handle, key["param"]),
             step_type=handle.text("stepType") or "instant",
         )
-        return Reading(variable, timing.base, timing.lead, grid, Layout.of(handle, field))
+        layout = Layout.of(handle, field)
+        return Reading(variable, timing, _dated_keys(handle, mars, timing), grid, layout)
+
+
+def read_time_only(field: Sections) -> tuple[Timing, tuple[object, ...]]:
+    """A Reading's `timing` and `dated`, for a fraction of the cost."""
+    with opened(without_values(field)) as handle:
+        mars = _mars_keys(handle)
+        timing = read_timing(handle, mars)
+        return timing, _dated_keys(handle, mars, timing)
+
+
+def _dated_keys(handle: Handle, mars: dict[str, str], timing: Timing) -> tuple[object, ...]:
+    others = {name: value for name, value in mars.items() if name not in TIME_AXES}
+    return others, handle.param, timing.axes, timing.keys
 
 
 def param_names(handle: Handle, param: str) -> dict[str, str]:

@@ -88,8 +88,8 @@ def _grib1_level(handle: Handle) -> Level:
 
 def _named_by_param(handle: Handle, first: Decimal | None, filed: bool) -> bool:
     """Whether the parameter already says the kind of level and its values, as 2t does."""
-    kind, name = handle.text("typeOfLevel"), str(handle.text("shortName"))
-    if kind == "meanSea" and (filed or "msl" in name):
+    kind = handle.text("typeOfLevel")
+    if kind == "meanSea" and (filed or "msl" in str(handle.text("shortName"))):
         return True
     if handle.integer("edition") == 2:
         values = zip(("First", "Second"), _grib2_level(handle), strict=True)
@@ -99,5 +99,5 @@ def _named_by_param(handle: Handle, first: Decimal | None, filed: bool) -> bool:
         )
     # GRIB1's parameter tables seldom state the level, so go by the name.
     if kind == "heightAboveGround":
-        return re.findall(r"\d+", name)[:1] == [str(first)]
-    return handle.integer("paramId") in _ECMWF_SOIL_LAYERS and "depthBelowLand" in str(kind)
+        return re.findall(r"\d+", str(handle.text("shortName")))[:1] == [str(first)]
+    return handle.param in _ECMWF_SOIL_LAYERS and "depthBelowLand" in str(kind)

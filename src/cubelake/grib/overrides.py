@@ -79,5 +79,5 @@ def _look_up(param: str) -> tuple[str, dict[str, str]]:
                 handle.set("shortName", param)
         except (codes.CodesInternalError, OverflowError, UnicodeError):
             return param, {"short_name": param, "long_name": "", "standard_name": ""}
-        found = param if param.isdigit() else str(handle.integer("paramId"))
+        found = param if param.isdigit() else str(handle.param)
         return found, param_names(handle, found)

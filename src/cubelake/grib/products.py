@@ -46,7 +46,7 @@ _WAVE_SPECTRA = range(99, 103)
 
 def param_id(handle: Handle, field: Sections) -> str:
     """ecCodes' id, or for a parameter that it does not know, the code from the message."""
-    return str(handle.integer("paramId") or _param_code(field))
+    return str(handle.param or _param_code(field))
 
 
 def product_keys(handle: Handle, field: Sections, mars: dict[str, str]) -> dict[str, str]:
@@ -122,7 +122,7 @@ def _unfiled(handle: Handle, field: Sections) -> Pairs:
         yield "process", process
     if (role := handle.integer("typeOfEnsembleForecast")) in _ENSEMBLE_ROLES:
         yield "ensemble", _ENSEMBLE_ROLES[role]
-    if max(field.product[9:11]) >= _FIRST_LOCAL_CODE and handle.integer("paramId"):
+    if max(field.product[9:11]) >= _FIRST_LOCAL_CODE and handle.param:
         yield "code", _param_code(field)  # a local code can share its id with the WMO's
 
 

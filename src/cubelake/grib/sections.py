@@ -16,7 +16,6 @@ _SECTION_START = Struct(">IB")
 _SHORTEST = {1: 21, 2: 5, 3: 14, 4: 11, 5: 11, 6: 6, 7: 5}
 _MAY_FOLLOW = {0: (1,), 1: (2, 3), 2: (3,), 3: (4,), 4: (5,), 5: (6,), 6: (7,), 7: (2, 3, 4)}
 _HAS_GRID, _HAS_BITMAP = 0x80, 0x40
-_SPECTRAL = 0x80
 _LARGE = 0x800000
 _ABSENT = memoryview(b"")
 
@@ -111,8 +110,7 @@ def without_values(field: Sections) -> bytes:
         return join_grib2(*field[1:6], rest)
     product = bytearray(field.product)
     product[7] &= ~_HAS_BITMAP
-    flags = field.data[3] & _SPECTRAL | 8  # 8 unused bits pad the section to an even length
-    body = b"".join([product, field.grid, bytes([0, 0, 16, flags]) + bytes(12), END])
+    body = b"".join([product, field.grid, b"\0\0\x0c\x08" + bytes(8), END])
     return b"GRIB" + (len(body) + 8).to_bytes(3, "big") + b"\x01" + body
 
 

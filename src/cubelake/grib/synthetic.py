@@ -2,13 +2,14 @@
 
 from collections.abc import Mapping
 from datetime import datetime, timedelta
-from functools import lru_cache
+from functools import cache, lru_cache
 from struct import pack_into
+from threading import Lock
 
 from cubelake.errors import BadRequest
 from cubelake.grib import weather
-from cubelake.grib.codes import Handle, library, new_message, opened
-from cubelake.grib.sections import only_field
+from cubelake.grib.codes import Handle, library, new_message
+from cubelake.grib.sections import join_grib2, only_field
 
 MODELS = tuple(weather.WARMING_PER_CENTURY)
 PARAMS = {
@@ -38,6 +39,7 @@ _SIMULATION = {
     "expver": "0001",
 }
 _SPELLED_BY_TABLE = ("activity", "experiment", "model")
+_packing = Lock()
 
 
 def climate_field(
@@ -75,10 +77,19 @@ def climate_field(
         pack_into(">I", field.product, 49, (end - when) // timedelta(hours=1))
     level = float(mars.get("levelist", 0))
     values = weather.values(model, name, when, nside, level, repr((seed, labels)))
-    with opened(message) as handle:
-        handle.set("bitsPerValue", 16)
-        library().codes_set_values(handle.raw, values)
-        return library().codes_get_message(handle.raw)
+    with _packing:
+        packer = _packer(nside)
+        packer.set("bitsPerValue", 16)
+        library().codes_set_values(packer.raw, values)
+        packed = only_field(library().codes_get_message(packer.raw))
+    return join_grib2(*field[1:6], packed.representation, packed.bitmap, packed.data)
+
+
+@cache
+def _packer(nside: int) -> Handle:
+    """Kept open, because opening a handle costs more than packing a small field."""
+    template = _template("2t", nside, tuple((_SIMULATION | {"model": MODELS[0]}).items()))
+    return Handle(library().codes_new_from_message(template))
 
 
 def _short_name(param: str | int) -> str:

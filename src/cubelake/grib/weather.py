@@ -71,12 +71,12 @@ def values(
 
 def _storms(at: _Patterns, days: float, series: str) -> Floats:
     """Travelling waves of about unit variance, so neighbours in space and time are alike."""
-    field = np.zeros_like(at.sine)
-    for wave, (speed, phase, swell) in enumerate(_wave_motions(series)):
-        strength = 0.8 + 0.4 * math.sin(swell * days + phase)
-        field += strength * math.cos(speed * days + phase) * at.waves[2 * wave]
-        field += strength * math.sin(speed * days + phase) * at.waves[2 * wave + 1]
-    return field
+    weights = [
+        (0.8 + 0.4 * math.sin(swell * days + phase)) * part(speed * days + phase)
+        for speed, phase, swell in _wave_motions(series)
+        for part in (math.cos, math.sin)
+    ]
+    return np.einsum("w,wc->c", np.array(weights, np.float32), at.waves)  # BLAS would use threads
 
 
 @lru_cache(maxsize=1024)
