@@ -2,19 +2,29 @@
 
 import importlib
 import os
-import sys
 
 import click
 
-from cubelake.errors import CubelakeError
+from cubelake.errors import CubelakeError, Incomplete
 
 # Each is "module:function", imported only when it is run or listed.
 COMMANDS = {
+    "demo": "demo:demo",
     "up": "cluster:up",
     "down": "cluster:down",
     "status": "status:status",
     "link": "link:link",
+    "ingest": "ingest:ingest",
+    "ls": "ls:ls",
+    "extract": "extract:extract",
+    "download": "extract:download",
+    "subscribe": "subscribe:subscribe",
+    "extend": "ingest:extend",
+    "drain": "drain:drain",
     "serve": "serve:serve",
+    "federation": "federation:federation",
+    "token": "federation:token",
+    "bench": "bench:bench",
 }
 
 # Left alone, each of these libraries starts a thread for every core in every process.
@@ -37,7 +47,10 @@ class Commands(click.Group):
         except BrokenPipeError:
             raise  # click ends quietly, as `| head` expects
         except (CubelakeError, OSError) as error:
-            raise click.ClickException(str(error)) from error
+            from cubelake.cli.display import printable
+
+            hint = "\n--partial returns the rest." if isinstance(error, Incomplete) else ""
+            raise click.ClickException(printable(str(error)) + hint) from error
 
 
 @click.group(cls=Commands, context_settings={"help_option_names": ["-h", "--help"]})
@@ -52,4 +65,4 @@ def cli() -> None:
 def main() -> None:
     for name in THREAD_POOLS:
         os.environ.setdefault(name, "1")
-    cli(sys.argv[1:], prog_name="cubelake")
+    cli(prog_name="cubelake")

@@ -1,0 +1,93 @@
+"""The design's request mix, with whatever is to run beside it."""
+
+import math
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+import msgspec
+
+from cubelake.bench import machine
+from cubelake.bench.analysts import Analysts, BasinReader
+from cubelake.bench.crew import Crew, Job, sleep_until
+from cubelake.bench.oracle import Oracle
+from cubelake.bench.records import Run
+from cubelake.bench.schedule import Arrival, Traffic, draw_arrivals
+from cubelake.bench.simulation import Writer
+from cubelake.bench.target import Target
+from cubelake.errors import BadRequest
+
+# Requests a second that one process carries with time to spare, answer checks included.
+PROCESS_RATE = {"point": 25.0, "small": 3.0, "full": 0.3}
+MOST_PROCESSES = 16  # for one class
+TOKEN_LIFETIME = "1d"
+
+
+class SideLoad(msgspec.Struct, frozen=True):
+    ingest: float = 0  # fields a second at each site
+    expires: str = "20s"
+    greedy: int = 0  # full basins that one analyst keeps in flight
+    slow_readers: int = 0
+    slow_pace: float = 60  # seconds that a slow reader takes over a full basin
+
+
+def run_mix(
+    target: Target,
+    oracles: list[Oracle],
+    traffic: Traffic,
+    side: SideLoad,
+    *,
+    patience: float,
+    processes: int | None = None,
+    start_at: float | None = None,
+) -> Run:
+    """A request still unanswered `patience` seconds after the run's end is a miss."""
+    fields = oracles[0].fields
+    arrivals = draw_arrivals(traffic, oracles[0].atlas(), len(oracles))
+    tokens = _issue_tokens(target, sorted({arrival.identity for arrival in arrivals}))
+    hands = _deal(arrivals, traffic.seconds, processes)
+    jobs: list[Job] = [Analysts(target, oracles, hand, tokens) for hand in hands]
+    with Crew(jobs + _side_jobs(target, oracles[0], traffic, side)) as crew:
+        start = start_at or time.time() + 0.2
+        if start < time.time():
+            raise BadRequest(f"the generator was ready {time.time() - start:.0f} s after its start")
+        sleep_until(start - 0.1)
+        with machine.Meter(target.cluster()) as meter:
+            records, client_seconds = crew.run(start, start + traffic.seconds, patience)
+    usage = meter.usage(client_seconds)
+    return Run(traffic.rate, start, traffic.seconds, traffic.seed, fields, records, usage)
+
+
+def _issue_tokens(target: Target, identities: list[int]) -> dict[int, str]:
+    def issue(identity: int) -> str:
+        return admin.issue_token(f"bench-{identity}", "read", lifetime=TOKEN_LIFETIME)["token"]
+
+    with target.connect() as admin, ThreadPoolExecutor(4) as pool:
+        return dict(zip(identities, pool.map(issue, identities), strict=True))
+
+
+def _deal(arrivals: list[Arrival], seconds: float, processes: int | None) -> list[list[Arrival]]:
+    """A process serves one class, so that no small answer waits behind a big one in a client."""
+    hands = []
+    for kind, rate in PROCESS_RATE.items():
+        own = [arrival for arrival in arrivals if arrival.kind == kind]
+        count = processes or min(MOST_PROCESSES, 1 + math.ceil(len(own) / seconds / rate))
+        hands += [own[turn::count] for turn in range(min(count, len(own)))]
+    return hands
+
+
+def _side_jobs(target: Target, oracle: Oracle, traffic: Traffic, side: SideLoad) -> list[Job]:
+    """The generators of one run share the side load between them."""
+    sites = target.sites()
+
+    def reader(subject: str, number: int, pace: float) -> BasinReader:
+        with target.connect() as admin:
+            token = admin.issue_token(subject, "read", lifetime=TOKEN_LIFETIME)["token"]
+        site, seed = sites[number % len(sites)], [traffic.seed, number, bool(pace), 1]
+        return BasinReader(replace(target, token=token), site, oracle, seed, pace)
+
+    nside, written = oracle.archive.nside, sites if side.ingest else []
+    jobs: list[Job] = [Writer(target, site, nside, side.ingest, side.expires) for site in written]
+    jobs += [reader("bench-greedy", n, 0) for n in range(side.greedy)]
+    jobs += [reader(f"bench-slow-{n}", n, side.slow_pace) for n in range(side.slow_readers)]
+    return jobs[traffic.generator :: traffic.generators]

@@ -1,0 +1,63 @@
+"""Single requests on a quiet lake, each at a new place."""
+
+import time
+
+import msgspec
+import numpy as np
+
+from cubelake.bench import machine
+from cubelake.bench.asking import ask
+from cubelake.bench.classes import CLASSES
+from cubelake.bench.oracle import Oracle
+from cubelake.bench.places import Atlas, Place
+from cubelake.bench.records import Usage
+from cubelake.bench.summary import Waits, commonest_causes, waits_of
+from cubelake.bench.target import Target
+
+
+class Timing(msgspec.Struct):
+    kind: str
+    page_cache: str
+    waits: Waits
+    usage: Usage  # over all its runs
+    causes: dict[str, int]
+
+
+class Timings(msgspec.Struct):
+    fields: int
+    seed: int
+    timings: list[Timing]
+
+
+def time_single_requests(
+    target: Target, oracle: Oracle, kinds: list[str], caches: list[str], runs: int, seed: int
+) -> Timings:
+    rng, atlas = np.random.default_rng(seed), oracle.atlas()
+    cluster = target.local_cluster("a cold run") if "cold" in caches else target.cluster()
+    lakes = [target.connect(site) for site in target.sites()]
+    for lake in lakes:  # opens the connections
+        ask(lake, oracle, "point", _new_places(atlas, "point", 1, rng)[0])
+
+    timings = []
+    for cache in caches:
+        if cluster and cache == "warm":
+            machine.warm_page_cache(cluster)
+        for kind in kinds:
+            records, client_seconds = [], 0.0
+            with machine.Meter(cluster) as meter:
+                for turn, place in enumerate(_new_places(atlas, kind, runs, rng)):
+                    if cluster and cache == "cold":
+                        machine.evict_page_cache(cluster)
+                    before = time.process_time()
+                    records.append(ask(lakes[turn % len(lakes)], oracle, kind, place))
+                    client_seconds += time.process_time() - before
+            usage = meter.usage(client_seconds)
+            timings.append(Timing(kind, cache, waits_of(records), usage, commonest_causes(records)))
+    return Timings(oracle.fields, seed, timings)
+
+
+def _new_places(atlas: Atlas, kind: str, count: int, rng: np.random.Generator) -> list[Place]:
+    if kind == "point":
+        cells = rng.choice(len(atlas), count, replace=count > len(atlas))
+        return [atlas.point_near(cell, rng) for cell in cells]
+    return [atlas.basin(CLASSES[kind].cells, rng) for _ in range(count)]

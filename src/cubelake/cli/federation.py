@@ -1,0 +1,80 @@
+"""`federation` and `token`: setting up real machines, and letting people in."""
+
+from datetime import UTC, datetime
+from pathlib import Path
+
+import click
+
+import cubelake
+from cubelake.cli.options import token_option
+
+
+@click.group()
+def federation() -> None:
+    """Set up a federation on real machines."""
+
+
+@federation.command()
+@click.argument("hosts", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.argument("folder", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
+def init(hosts: Path, folder: Path) -> None:
+    """Write the secret, certificates, config, admin token and systemd units into DIR.
+
+    HOSTS is a YAML file like this one. After a change, run the command again on the same DIR.
+
+    \b
+        sites:
+          kestrel:
+            gateways: [k1.example.org]
+            catalog: [k1.example.org, k2.example.org, k3.example.org]
+            nodes: [k1.example.org, k2.example.org, {host: k3.example.org, data: /mnt/lake}]
+    """
+    from cubelake.security.federation import init_federation, read_description
+
+    description = read_description(hosts)
+    made = init_federation(description, folder)
+    click.echo(
+        f"Sites: {len(made.config.sites)}, machines: {len(made.bundles)},"
+        f" processes: {len(made.config.processes())}, new certificates: {len(made.issued)}.\n"
+        f"On each machine, install {folder / 'machines' / 'HOST'} as {description.config},"
+        f" owned by {description.user}, and enable the units in its systemd folder.\n"
+        f"Keep {folder} private: it holds the authority's key and an admin token."
+        f" Analysts need only {folder / 'tls' / 'ca.pem'} and a token of their own."
+    )
+
+
+@click.group()
+def token() -> None:
+    """Issue and revoke tokens. Needs an admin's."""
+
+
+@token.command()
+@click.argument("lake")
+@click.argument("subject")
+@click.option("--role", type=click.Choice(["read", "write", "admin"]), default="read")
+@click.option("--site", help="The one site that the bearer may change. A writer needs it.")
+@click.option("--lifetime", default="30d", show_default=True)
+@token_option
+def issue(
+    lake: str, subject: str, role: str, site: str | None, lifetime: str, token: str | None
+) -> None:
+    """Print a token for SUBJECT. Its id and expiry go to standard error."""
+    with cubelake.connect(lake, token=token) as admin:
+        issued = admin.issue_token(subject, role, site=site, lifetime=lifetime)
+    expires = datetime.fromtimestamp(issued["expires"], UTC)
+    click.echo(f"Token {issued['id']} expires on {expires:%Y-%m-%d at %H:%M} UTC.", err=True)
+    click.echo(issued["token"])
+
+
+@token.command()
+@click.argument("lake")
+@click.option("--id", "token_id", help="One token, by the id that `issue` printed.")
+@click.option("--subject", help="Every token issued so far to this subject.")
+@token_option
+def revoke(lake: str, token_id: str | None, subject: str | None, token: str | None) -> None:
+    """Withdraw tokens before they expire."""
+    if (token_id is None) == (subject is None):
+        raise click.UsageError("give either --id or --subject")
+    with cubelake.connect(lake, token=token) as admin:
+        admin.revoke(id=token_id, subject=subject)
+    click.echo("Revoked.")
