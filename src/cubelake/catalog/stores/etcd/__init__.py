@@ -1,0 +1,1 @@
+"""The catalog store of a cluster: etcd, reached through its JSON gateway."""

@@ -1,0 +1,194 @@
+"""Calls to a site's etcd members: credentials, hedging across members, and the rollback guard."""
+
+import asyncio
+import hmac
+import ssl
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from cubelake.catalog.stores.etcd.wire import ErrorReply, Header, Json, Reply, TokenReply
+from cubelake.config import LakeConfig
+from cubelake.errors import Unavailable
+
+R = TypeVar("R", bound=Reply)
+
+USER = "root"
+HEDGE_AFTER = 0.2  # seconds without an answer before the next member is asked too
+HEDGE_GROWTH = 1.2  # so that an overloaded cluster is not buried in copies
+RETRY_PAUSE = 0.03
+# gRPC's invalid argument (which covers a token of an earlier cluster) and unauthenticated.
+TOKEN_TROUBLE = (3, 16)
+
+
+class Refused(Unavailable):
+    """A member answered with an error."""
+
+
+def derive_credential(config: LakeConfig, site: str, purpose: str) -> str:
+    return hmac.new(config.secret(), f"etcd {purpose} {site}".encode(), "sha256").hexdigest()
+
+
+def member_url(config: LakeConfig, host: str, port: int) -> str:
+    host = f"[{host}]" if ":" in host else host
+    return f"{'https' if config.tls else 'http'}://{host}:{port}"
+
+
+class EtcdClient:
+    def __init__(
+        self,
+        urls: Sequence[str],
+        *,
+        password: str | None = None,
+        tls: ssl.SSLContext | None = None,
+        patience: float = 5.0,
+    ) -> None:
+        self.urls = list(urls)
+        self.password = password
+        self._tls = tls
+        self._patience = patience
+        self._session: aiohttp.ClientSession | None = None
+        self._closed = False
+        self._token = ""
+        self._preferred = 0
+        self._revisions: dict[int, int] = {}  # the highest seen, by cluster
+
+    @classmethod
+    def for_site(cls, config: LakeConfig, site: str, process_name: str) -> "EtcdClient":
+        urls = [member_url(config, m.host, m.port) for m in config.sites[site].members]
+        if config.tls is None:
+            return cls(urls, password=derive_credential(config, site, "password"))
+        from cubelake.security import tls
+
+        # No password here: with etcd's users on, its gateway refuses any certificate with a name.
+        return cls(urls, tls=tls.client_context(config, process_name))
+
+    async def call(
+        self,
+        path: str,
+        body: Json,
+        kind: type[R],
+        *,
+        check: Callable[[R], object] | None = None,
+        bulky: bool = False,
+    ) -> R:
+        """The first good answer of any member. The request may run more than once.
+
+        `check` raises Unavailable to reject one member's answer.
+        """
+        payload = msgspec.json.encode(body)
+        floors = dict(self._revisions)
+
+        async def attempt(member: int) -> tuple[int, R]:
+            reply = await self._ask(self.urls[member], path, payload, kind)
+            self._refuse_rollback(reply.header, floors)
+            if check:
+                check(reply)
+            return member, reply
+
+        clock = asyncio.get_running_loop().time
+        stretch = 4 if bulky else 1
+        deadline = clock() + self._patience * stretch
+        hedge_after = HEDGE_AFTER * stretch
+        member, sent = self._preferred, 0
+        running: set[asyncio.Task[tuple[int, R]]] = set()
+        trouble: BaseException | str = "no answer in time"
+        try:
+            while (left := deadline - clock()) > 0:
+                running.add(asyncio.create_task(attempt(member)))
+                sent += 1
+                done, _ = await asyncio.wait(
+                    running, timeout=min(left, hedge_after), return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in done:
+                    if task.exception() is None:
+                        self._preferred, reply = task.result()
+                        reply.repeated = sent > 1
+                        return reply
+                for task in done:
+                    trouble = task.exception() or trouble
+                    running.remove(task)
+                if done:
+                    await asyncio.sleep(RETRY_PAUSE)
+                else:
+                    hedge_after *= HEDGE_GROWTH
+                member = (member + 1) % len(self.urls)
+        finally:
+            for task in running:
+                if not task.cancel() and not task.cancelled():
+                    task.exception()  # seen, so that asyncio does not log it
+        raise Unavailable(f"the site's etcd cannot be used: {trouble}")
+
+    async def call_member(
+        self,
+        url: str,
+        path: str,
+        body: Json,
+        kind: type[R],
+        *,
+        timeout: float | None = None,
+        anonymous: bool = False,
+    ) -> R:
+        """Ask one member, once."""
+        send = self._post if anonymous else self._ask
+        try:
+            async with asyncio.timeout(timeout or self._patience):
+                return await send(url, path, msgspec.json.encode(body), kind)
+        except TimeoutError as error:
+            raise Unavailable(f"{url} did not answer in time") from error
+
+    async def close(self) -> None:
+        self._closed = True
+        if self._session:
+            await self._session.close()
+
+    def _refuse_rollback(self, header: Header, floors: dict[int, int]) -> None:
+        # Kept by cluster: one that is formed anew starts empty, and counts from 1 again.
+        cluster, revision = header.cluster_id, header.revision
+        if revision < floors.get(cluster, 0):
+            raise Unavailable(f"etcd went back from revision {floors[cluster]} to {revision}")
+        self._revisions[cluster] = max(revision, self._revisions.get(cluster, 0))
+
+    async def _ask(self, url: str, path: str, payload: bytes, kind: type[R]) -> R:
+        if self.password is None:
+            return await self._post(url, path, payload, kind)
+        if self._token:
+            try:
+                return await self._post(url, path, payload, kind, self._token)
+            except Refused:
+                if self._token:
+                    raise
+        login = msgspec.json.encode({"name": USER, "password": self.password})
+        self._token = (await self._post(url, "auth/authenticate", login, TokenReply)).token
+        return await self._post(url, path, payload, kind, self._token)
+
+    async def _post(self, url: str, path: str, payload: bytes, kind: type[R], token: str = "") -> R:
+        headers = {"Authorization": token} if token else None
+        try:
+            async with self._connect().post(
+                f"{url}/v3/{path}", data=payload, headers=headers, allow_redirects=False
+            ) as response:
+                content = await response.read()
+            if response.ok:
+                return msgspec.json.decode(content, type=kind, strict=False)
+            problem = msgspec.json.decode(content, type=ErrorReply)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise Unavailable(f"{url}: {error or type(error).__name__}") from error
+        if problem.code in TOKEN_TROUBLE and token == self._token:
+            self._token = ""
+        raise Refused(f"{url}: {problem.message}")
+
+    def _connect(self) -> aiohttp.ClientSession:
+        if self._closed:
+            raise Unavailable("the etcd client is closed")
+        if self._session is None:
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(limit=0, ssl=self._tls or True),
+                # A member without a leader then refuses at once, instead of waiting for one.
+                headers={"Grpc-Metadata-Hasleader": "true"},
+                timeout=aiohttp.ClientTimeout(),
+                cookie_jar=aiohttp.DummyCookieJar(),
+            )
+        return self._session

@@ -1,0 +1,88 @@
+"""How the log and its checkpoint lie in etcd's keys.
+
+Numbers are big-endian, so etcd's byte order is their order, in keys and in values.
+
+    head, shown            generation, index
+    checkpoint             upload, size
+    origin                 the upload that began this generation
+    entry/INDEX PIECE      the entry's tag and length, then its bytes, cut into pieces
+    chunk/UPLOAD NUMBER    the bytes of a checkpoint
+    upload/UPLOAD          rewritten with every chunk, until the upload becomes the checkpoint
+
+An UPLOAD is a generation, an index and a random tag.
+"""
+
+import struct
+
+import xxhash
+
+from cubelake.catalog.stores.etcd.wire import Json, Pair, put
+from cubelake.errors import Unavailable
+
+ROOT = b"cubelake/1/"  # with the format's version
+HEAD = ROOT + b"head"
+SHOWN = ROOT + b"shown"
+CHECKPOINT = ROOT + b"checkpoint"
+ORIGIN = ROOT + b"origin"
+ENTRIES = ROOT + b"entry/"
+CHUNKS = ROOT + b"chunk/"
+UPLOADS = ROOT + b"upload/"
+
+TAG_BYTES = 8
+PIECE_BYTES = 64 << 10  # a range is limited in keys, so small pieces bound a page's bytes
+CHUNK_BYTES = 512 << 10  # small enough for commits to slip in between chunks
+CHECKSUM_BYTES = 8
+
+POSITION = struct.Struct(">QQ")
+ENTRY_HEADER = struct.Struct(f">{TAG_BYTES}sI")
+CHECKPOINT_RECORD = struct.Struct(f">{POSITION.size + TAG_BYTES}sQ")
+
+
+def entry_key(index: int, piece: int = 0) -> bytes:
+    return ENTRIES + struct.pack(">QH", index, piece)
+
+
+def chunk_key(upload: bytes, number: int) -> bytes:
+    return CHUNKS + upload + struct.pack(">I", number)
+
+
+def seal(key: bytes, content: bytes) -> bytes:
+    """Append a checksum, since etcd's database file has none for its values."""
+    return content + xxhash.xxh3_64_digest(content, xxhash.xxh3_64_intdigest(key))
+
+
+def is_intact(pair: Pair) -> bool:
+    return seal(pair.key, pair.value[:-CHECKSUM_BYTES]) == pair.value
+
+
+def unseal(pair: Pair) -> bytes:
+    if not is_intact(pair):
+        raise Unavailable(f"an etcd member holds damaged bytes under {pair.key!r}")
+    return pair.value[:-CHECKSUM_BYTES]
+
+
+def put_sealed(key: bytes, content: bytes) -> Json:
+    return put(key, seal(key, content))
+
+
+def put_entry(index: int, tag: bytes, entry: bytes) -> list[Json]:
+    framed = ENTRY_HEADER.pack(tag, len(entry)) + entry
+    return [
+        put_sealed(entry_key(index, piece), framed[at : at + PIECE_BYTES])
+        for piece, at in enumerate(range(0, len(framed), PIECE_BYTES))
+    ]
+
+
+def join_entries(first: int, pieces: list[Pair]) -> list[bytes]:
+    """The whole entries that the pieces hold, consecutive from index `first`."""
+    entries: list[bytes] = []
+    parts: list[bytes] = []
+    for pair in pieces:
+        if pair.key != entry_key(first + len(entries), len(parts)):
+            break
+        parts.append(pair.value[:-CHECKSUM_BYTES])
+        _, length = ENTRY_HEADER.unpack_from(parts[0])
+        if len(parts) * PIECE_BYTES >= ENTRY_HEADER.size + length:
+            entries.append(b"".join(parts)[ENTRY_HEADER.size :])
+            parts = []
+    return entries

@@ -1,0 +1,244 @@
+"""The log store on etcd.
+
+The client may send a transaction to several members, so each one is safe to run
+twice, and carries a random tag by which it recognises its own earlier effect.
+"""
+
+import asyncio
+import os
+
+from cubelake.catalog.stores.base import PAGE_BYTES, Checkpoint, LogStore, Page, check_entry
+from cubelake.catalog.stores.etcd import layout
+from cubelake.catalog.stores.etcd.client import EtcdClient
+from cubelake.catalog.stores.etcd.layout import (
+    CHECKPOINT,
+    CHECKPOINT_RECORD,
+    CHUNK_BYTES,
+    CHUNKS,
+    ENTRIES,
+    HEAD,
+    ORIGIN,
+    POSITION,
+    SHOWN,
+    TAG_BYTES,
+    UPLOADS,
+    chunk_key,
+    entry_key,
+    put_sealed,
+    seal,
+    unseal,
+)
+from cubelake.catalog.stores.etcd.wire import (
+    Json,
+    Pair,
+    RangeReply,
+    TxnReply,
+    changed_at,
+    delete,
+    exists,
+    get,
+    logged_read,
+    prefix_end,
+    txn,
+    value_is,
+)
+from cubelake.errors import Unavailable
+
+PAGE_PIECES = PAGE_BYTES // layout.PIECE_BYTES
+CHUNKS_A_CALL = 4
+GET_STATE = [get(HEAD), get(SHOWN), get(CHECKPOINT), get(ORIGIN)]
+
+
+class EtcdStore(LogStore):
+    guards_against_rollback = True  # the supervisors keep old directories from voting
+
+    def __init__(self, client: EtcdClient) -> None:
+        self._client = client
+
+    async def read(self, after: int) -> Page:
+        pieces = get(entry_key(after + 1), entry_key(after + 1 + PAGE_PIECES), PAGE_PIECES)
+        reply = await self._txn(logged_read(*GET_STATE, pieces))
+        *state, found = reply.ranges
+        page = _State(state).page
+        page.entries.extend(layout.join_entries(after + 1, found))
+        return page
+
+    async def append(self, generation: int, index: int, entry: bytes) -> bool:
+        check_entry(entry)
+        if index < 1:
+            return False
+        tag = os.urandom(TAG_BYTES)
+        reply = await self._txn(
+            txn(
+                [value_is(HEAD, "EQUAL", seal(HEAD, POSITION.pack(generation, index - 1)))],
+                [
+                    put_sealed(HEAD, POSITION.pack(generation, index)),
+                    *layout.put_entry(index, tag, entry),
+                ],
+                [get(entry_key(index))],
+            ),
+            bulky=len(entry) > CHUNK_BYTES,
+        )
+        if reply.succeeded:
+            return True
+        if found := reply.ranges[0]:
+            return found[0].value.startswith(tag)
+        if reply.repeated:
+            raise Unavailable(f"entry {index} is not in the log, but may have been, or may yet be")
+        return False
+
+    async def show(self, generation: int, index: int) -> bool:
+        position = POSITION.pack(generation, index)
+        reply = await self._txn(
+            txn(_behind(SHOWN, generation, index), [put_sealed(SHOWN, position)], GET_STATE)
+        )
+        return reply.succeeded or 0 != generation == _State(reply.ranges).page.generation
+
+    async def load_checkpoint(self) -> Checkpoint:
+        reply = await self._txn(logged_read(*GET_STATE))
+        state = _State(reply.ranges)
+        count = -(-state.size // CHUNK_BYTES)
+        chunks: list[bytes] = []
+        for first in range(0, count, CHUNKS_A_CALL):
+            stop = min(count, first + CHUNKS_A_CALL)
+            chunks += await self._chunks(state.upload, first, stop, reply.header.revision)
+        content = await asyncio.to_thread(b"".join, chunks)
+        return Checkpoint(state.page.generation, state.page.checkpoint, content)
+
+    async def save_checkpoint(self, checkpoint: Checkpoint) -> None:
+        generation, index = checkpoint.generation, checkpoint.index
+        state = await self._state()
+        while state.page.accepts(checkpoint):
+            wanted = [state.unrestored, *_behind(CHECKPOINT, generation, index)]
+            upload, whole = await self._upload(checkpoint, wanted)
+            # Rivals with this index or a lower one have lost. Later ones may go on.
+            beaten = prefix_end(POSITION.pack(generation, index))
+            while whole and state.page.accepts(checkpoint):
+                trim = delete(ENTRIES, entry_key(state.page.checkpoint + 1))
+                switch = _switch(checkpoint, upload, beaten)
+                reply = await self._txn(
+                    txn([whole, state.same_checkpoint], [*switch, trim], GET_STATE)
+                )
+                if reply.succeeded:
+                    return
+                tried, state = state, _State(reply.ranges)
+                if state.upload == tried.upload:
+                    break  # so it is our upload that was swept away
+            state = await self._state()
+
+    async def restore(self, replaces: int, checkpoint: Checkpoint) -> bool:
+        position = POSITION.pack(checkpoint.generation, checkpoint.index)
+        state = await self._state()
+        while state.page.generation == replaces:
+            upload, whole = await self._upload(checkpoint, [state.unrestored])
+            if whole:
+                changes = [
+                    *_switch(checkpoint, upload, None),
+                    delete(ENTRIES, prefix_end(ENTRIES)),
+                    put_sealed(HEAD, position),
+                    put_sealed(SHOWN, position),
+                    put_sealed(ORIGIN, upload),
+                ]
+                if (await self._txn(txn([whole, state.unrestored], changes))).succeeded:
+                    return True
+            state = await self._state()
+            if state.origin == upload:
+                return True
+        return False
+
+    async def close(self) -> None:
+        await self._client.close()
+
+    async def _txn(self, body: Json, *, bulky: bool = False) -> TxnReply:
+        def check(reply: TxnReply) -> None:
+            for pairs in reply.ranges:
+                for pair in pairs:
+                    unseal(pair)
+
+        return await self._client.call("kv/txn", body, TxnReply, check=check, bulky=bulky)
+
+    async def _state(self) -> "_State":
+        return _State((await self._txn(logged_read(*GET_STATE))).ranges)
+
+    async def _upload(
+        self, checkpoint: Checkpoint, wanted: list[Json]
+    ) -> tuple[bytes, Json | None]:
+        """Write the chunks while `wanted` holds. Gives a guard that all are there, if they were.
+
+        An upload is only ever deleted whole, and each chunk requires the one
+        before it, so the last chunk vouches for them all.
+        """
+        upload = POSITION.pack(checkpoint.generation, checkpoint.index) + os.urandom(TAG_BYTES)
+        so_far: list[Json] = []
+        for number, at in enumerate(range(0, len(checkpoint.state) or 1, CHUNK_BYTES)):
+            key = chunk_key(upload, number)
+            chunk = checkpoint.state[at : at + CHUNK_BYTES]
+            changes = [put_sealed(key, chunk), put_sealed(UPLOADS + upload, b"")]
+            reply = await self._txn(
+                txn([*wanted, *so_far], changes), bulky=len(chunk) == CHUNK_BYTES
+            )
+            if not reply.succeeded:
+                return upload, None
+            so_far = [exists(key)]
+        return upload, so_far[0]
+
+    async def _chunks(self, upload: bytes, first: int, stop: int, revision: int) -> list[bytes]:
+        """Read at a fixed revision, which outlives a newer checkpoint until it is compacted."""
+
+        def check(reply: RangeReply) -> None:
+            if len([unseal(pair) for pair in reply.kvs]) != stop - first:
+                raise Unavailable("an etcd member lacks part of the checkpoint")
+
+        body = {
+            "key": chunk_key(upload, first),
+            "range_end": chunk_key(upload, stop),
+            "revision": revision,
+        }
+        reply = await self._client.call("kv/range", body, RangeReply, check=check, bulky=True)
+        return [unseal(pair) for pair in reply.kvs]
+
+
+class _State:
+    """What GET_STATE found."""
+
+    def __init__(self, ranges: list[list[Pair]]) -> None:
+        self.page, self.upload, self.origin, self.size = Page(), b"", b"", 0
+        self.unrestored, self.same_checkpoint = changed_at(ORIGIN, 0), changed_at(CHECKPOINT, 0)
+        if not any(ranges):
+            return
+        if not all(ranges):
+            raise Unavailable("an etcd member lacks part of the catalog's state")
+        (head,), (shown,), (checkpoint,), (origin,) = ranges
+        self.upload, self.size = CHECKPOINT_RECORD.unpack_from(checkpoint.value)
+        self.origin = unseal(origin)
+        generation, last = POSITION.unpack_from(head.value)
+        self.page = Page(
+            generation,
+            last,
+            POSITION.unpack_from(shown.value)[1],
+            POSITION.unpack_from(self.upload)[1],
+        )
+        self.unrestored = changed_at(ORIGIN, origin.mod_revision)
+        self.same_checkpoint = changed_at(CHECKPOINT, checkpoint.mod_revision)
+
+
+def _behind(key: bytes, generation: int, index: int) -> list[Json]:
+    """Guards that the key's value starts with this generation and a lower index."""
+    return [
+        value_is(key, "GREATER", POSITION.pack(generation, 0)),
+        value_is(key, "LESS", POSITION.pack(generation, index)),
+    ]
+
+
+def _switch(checkpoint: Checkpoint, upload: bytes, beaten: bytes | None) -> list[Json]:
+    """Make the upload the checkpoint, and delete the others below `beaten`, or all of them."""
+
+    def end(folder: bytes) -> bytes:
+        return folder + beaten if beaten else prefix_end(folder)
+
+    return [
+        put_sealed(CHECKPOINT, CHECKPOINT_RECORD.pack(upload, len(checkpoint.state))),
+        delete(CHUNKS, CHUNKS + upload),
+        delete(prefix_end(CHUNKS + upload), end(CHUNKS)),
+        delete(UPLOADS, end(UPLOADS)),
+    ]

@@ -1,0 +1,47 @@
+"""What supervisors ask each other."""
+
+from typing import Literal
+
+import msgspec
+
+from cubelake.catalog.supervisor.raft_log import RaftLog
+from cubelake.transport import Call
+
+Phase = Literal["waiting", "joining", "voting"]
+
+
+class Status(msgspec.Struct):
+    phase: Phase
+    serving: bool  # its last read through the Raft log succeeded
+    audited: bool  # its database has been checked since etcd started
+    etcd_pid: int | None
+    note: str  # for operators: what it last did, or waits for
+
+
+class Survey(msgspec.Struct):
+    """A halted member's directory."""
+
+    turn: str  # lapses as soon as the member does anything else
+    log: RaftLog | None  # None: empty or unreadable
+    obstacle: str | None = None  # why etcd cannot run here now, whatever the directory holds
+
+
+class GetStatus(Call[Status]):
+    pass
+
+
+class Halt(Call[Survey]):
+    pass
+
+
+class Resume(Call[None]):
+    """Start etcd on the directory that was surveyed."""
+
+    turn: str
+
+
+class Found(Call[None]):
+    """Put the directory aside, and start as a first member of a new, empty cluster."""
+
+    turn: str
+    cluster_token: str

@@ -1,0 +1,82 @@
+"""Restarts a cluster that has no quorum.
+
+That needs every supervisor, so the first in the config can do it without being
+elected. It keeps no state that matters: a round cut short is simply begun again.
+"""
+
+import asyncio
+import logging
+import secrets
+import time
+
+from cubelake.catalog.supervisor.calls import Found, GetStatus, Halt, Resume, Status
+from cubelake.catalog.supervisor.member import Member
+from cubelake.catalog.supervisor.plan import FoundCluster, ResumeCluster, Wait, majority, make_plan
+from cubelake.errors import Unavailable
+from cubelake.transport import Peer
+
+STATUS_WAIT = 1.0
+ORDER_WAIT = 30.0
+STALL_LIMIT = 20.0  # seconds for running members to form a quorum; longer with each attempt
+ROUND_PAUSE = 0.3
+
+
+async def statuses(peers: list[Peer]) -> list[Status | None]:
+    async def ask(peer: Peer) -> Status | None:
+        try:
+            return await peer.ask(GetStatus(), timeout=STATUS_WAIT)
+        except Unavailable:
+            peer.close()  # after a power loss, the old connection would only hang
+            return None
+
+    return await asyncio.gather(*map(ask, peers))
+
+
+class Coordinator:
+    def __init__(self, member: Member, peers: list[Peer]) -> None:
+        """`peers` includes this supervisor."""
+        self._member = member
+        self._peers = {peer.name: peer for peer in peers}
+        self._stalled_since = time.monotonic()
+        self._stalls = 0
+
+    async def run_once(self) -> None:
+        if await self._needs_restart():
+            await self._restart()
+            self._stalled_since = time.monotonic()
+            await asyncio.sleep(ROUND_PAUSE)
+
+    async def _needs_restart(self) -> bool:
+        if self._member.status().serving:
+            self._stalled_since, self._stalls = time.monotonic(), 0
+            return False
+        answers = await statuses(list(self._peers.values()))
+        heard = [status for status in answers if status]
+        if len(heard) < len(answers) or any(status.serving for status in heard):
+            self._stalled_since = time.monotonic()
+            return False
+        if sum(status.phase == "voting" for status in heard) >= majority(len(heard)):
+            if time.monotonic() - self._stalled_since < STALL_LIMIT * (1 + self._stalls):
+                return False
+            self._stalls += 1
+        membership = self._member.membership
+        return not await membership.serving(membership.client.urls)
+
+    async def _restart(self) -> None:
+        halted = await asyncio.gather(*(p.ask(Halt(), ORDER_WAIT) for p in self._peers.values()))
+        surveys = dict(zip(self._peers, halted, strict=True))
+        match make_plan(surveys, self._stalls):
+            case ResumeCluster(names):
+                for name in names:
+                    await self._peers[name].ask(Resume(surveys[name].turn), ORDER_WAIT)
+            case FoundCluster(names):
+                if any(survey.log for survey in halted):
+                    self._member.note(
+                        "no safe quorum is left: the catalog starts empty", logging.ERROR
+                    )
+                token = secrets.token_hex(16)
+                for name in names:
+                    await self._peers[name].ask(Found(surveys[name].turn, token), ORDER_WAIT)
+            case Wait(reason):
+                self._member.note(f"too few members can run: {reason}", logging.ERROR)
+                await asyncio.sleep(1)

@@ -1,0 +1,53 @@
+"""A member's data folder: etcd's directory, and the few that were put aside."""
+
+import asyncio
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+ASIDE_KEPT = 2
+ROOM_NEEDED = 80 << 20  # etcd sets aside 64 MB for its next log segment as it starts
+
+
+class Directory:
+    def __init__(self, folder: Path, member_name: str) -> None:
+        self.folder = folder
+        # Named for the member, so that a copy of another member's folder counts as empty.
+        self.etcd = folder / f"{member_name}.etcd"
+
+    def prepare(self) -> None:
+        self.folder.mkdir(parents=True, exist_ok=True, mode=0o700)
+
+    def obstacle(self) -> str | None:
+        try:
+            self.prepare()
+            with tempfile.TemporaryFile(dir=self.folder) as probe:
+                os.posix_fallocate(probe.fileno(), 0, ROOM_NEEDED)
+        except OSError as error:
+            return f"cannot write {ROOM_NEEDED >> 20} MB in {self.folder}: {error.strerror}"
+        return None
+
+    def put_aside(self) -> None:
+        self._rename("aside")
+
+    async def discard(self) -> None:
+        self._rename("discarded")  # first, so that a crash cannot leave half a directory
+        await asyncio.to_thread(self._remove, self._numbered("discarded"))
+
+    async def prune(self) -> None:
+        stale = self._numbered("aside")[:-ASIDE_KEPT] + self._numbered("discarded")
+        await asyncio.to_thread(self._remove, stale)
+
+    def _rename(self, kind: str) -> None:
+        if self.etcd.exists():
+            last = max((int(path.suffix[1:]) for path in self._numbered(kind)), default=0)
+            self.etcd.rename(self.folder / f"{kind}.{last + 1:06}")
+
+    def _numbered(self, kind: str) -> list[Path]:
+        return sorted(self.folder.glob(f"{kind}.{'[0-9]' * 6}"))
+
+    @staticmethod
+    def _remove(paths: list[Path]) -> None:
+        for path in paths:
+            shutil.rmtree(path, ignore_errors=True)

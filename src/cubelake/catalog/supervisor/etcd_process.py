@@ -1,0 +1,147 @@
+"""Finding etcd, its flags, and running it as a child that cannot outlive its supervisor."""
+
+import asyncio
+import ctypes
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+from cubelake.catalog.stores.etcd.client import derive_credential, member_url
+from cubelake.catalog.supervisor.directory import Directory
+from cubelake.config import LakeConfig, MemberConfig
+from cubelake.errors import BadRequest
+from cubelake.security import tls
+from cubelake.security.private_files import write_private
+
+QUOTA_BYTES = 4 << 30
+PR_SET_PDEATHSIG = 1
+TUNING = {
+    "pre-vote": "true",
+    "heartbeat-interval": 100,
+    "election-timeout": 700,
+    # The check makes every replacement wait 5 s, and a supervisor has just proved a quorum.
+    "strict-reconfig-check": "false",
+    "max-request-bytes": 5 << 20,  # the largest entry, with its keys
+    "quota-backend-bytes": QUOTA_BYTES,
+    "auto-compaction-mode": "periodic",
+    "auto-compaction-retention": "30s",
+    "snapshot-count": 5000,  # entries, which etcd also keeps in memory
+    "max-wals": 2,
+    "logger": "zap",
+    "log-level": "error",
+}
+
+
+def find_etcd() -> Path:
+    """By $CUBELAKE_ETCD, then on the PATH, then beside this Python."""
+    if chosen := os.environ.get("CUBELAKE_ETCD"):
+        if found := shutil.which(chosen):
+            return Path(found).absolute()
+        raise BadRequest(f"CUBELAKE_ETCD is {chosen!r}, which is not a program")
+    if found := shutil.which("etcd") or shutil.which("etcd", path=Path(sys.executable).parent):
+        return Path(found).absolute()
+    raise BadRequest(
+        "etcd is not installed: get it with `apt install etcd-server` or"
+        " `conda install -c conda-forge etcd`, or set CUBELAKE_ETCD to its path"
+    )
+
+
+class EtcdProcess:
+    def __init__(
+        self, config: LakeConfig, site: str, member: MemberConfig, directory: Directory
+    ) -> None:
+        self._config, self._site, self._member = config, site, member
+        self._directory = directory
+        self._program = find_etcd()
+        # etcd listens on addresses only, not on names.
+        self._address = str(
+            socket.getaddrinfo(tls.listen_address(config, member), None, type=socket.SOCK_STREAM)[
+                0
+            ][4][0]
+        )
+        self._child: subprocess.Popen[bytes] | None = None
+
+    @property
+    def pid(self) -> int | None:
+        return self._child.pid if self._child and self._child.poll() is None else None
+
+    def obstacle(self) -> str | None:
+        family = socket.AF_INET6 if ":" in self._address else socket.AF_INET
+        for port in (self._member.port, self._member.peer_port):
+            try:
+                socket.create_server((self._address, port), family=family).close()
+            except OSError as error:
+                return f"cannot listen on port {port}: {error.strerror}"
+        return self._directory.obstacle()
+
+    def command(self, members: list[MemberConfig], cluster_token: str | None = None) -> list[str]:
+        """With a token, found a cluster. Without, resume the directory or join as was announced."""
+        config, me = self._config, self._member
+        flags = {
+            "name": me.name,
+            "data-dir": self._directory.etcd,
+            "listen-client-urls": member_url(config, self._address, me.port),
+            "listen-peer-urls": member_url(config, self._address, me.peer_port),
+            "advertise-client-urls": member_url(config, me.host, me.port),
+            "initial-advertise-peer-urls": member_url(config, me.host, me.peer_port),
+            "initial-cluster": ",".join(
+                f"{m.name}={member_url(config, m.host, m.peer_port)}" for m in members
+            ),
+            "initial-cluster-state": "new" if cluster_token else "existing",
+            "initial-cluster-token": cluster_token or "unused",
+            **TUNING,
+            **self._security(),
+        }
+        return [str(self._program), *(f"--{flag}={value}" for flag, value in flags.items())]
+
+    def start(self, members: list[MemberConfig], cluster_token: str | None = None) -> None:
+        prctl, supervisor = ctypes.CDLL(None).prctl, os.getpid()
+
+        def die_with_supervisor() -> None:
+            prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+            if os.getppid() != supervisor:
+                os._exit(1)
+
+        self._directory.prepare()
+        inherited = {k: v for k, v in os.environ.items() if not k.startswith("ETCD_")}
+        self._child = subprocess.Popen(
+            self.command(members, cluster_token),
+            stdin=subprocess.DEVNULL,
+            env={"GOMAXPROCS": str(self._config.settings.threads), **inherited},
+            preexec_fn=die_with_supervisor,
+        )
+
+    async def exited(self) -> int:
+        while self._child and self._child.poll() is None:
+            await asyncio.sleep(0.02)
+        return self._child.returncode if self._child else 0
+
+    def signal(self, number: int) -> None:
+        if self._child:
+            self._child.send_signal(number)
+
+    async def kill(self) -> None:
+        self.signal(signal.SIGKILL)
+        await self.exited()
+
+    def _security(self) -> dict[str, object]:
+        if self._config.tls is None:
+            # Signed tokens hold at every member and across restarts, unlike etcd's default kind.
+            key = self._directory.folder / "token.key"
+            content = derive_credential(self._config, self._site, "token key").encode()
+            if not key.exists() or key.read_bytes() != content:
+                write_private(key, content)
+            # The password is 256 random bits, so slow hashing would add nothing.
+            return {"auth-token": f"jwt,sign-method=HS256,priv-key={key},ttl=24h", "bcrypt-cost": 4}
+        files = tls.Credentials.of(self._config.tls.folder, self._member.name)
+        flags = {
+            "cert-file": files.certificate,
+            "key-file": files.key,
+            "trusted-ca-file": files.authority,
+            "client-cert-auth": "true",
+        }
+        return {side + flag: value for flag, value in flags.items() for side in ("", "peer-")}

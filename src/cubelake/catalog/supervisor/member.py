@@ -1,0 +1,208 @@
+"""The life of one member: waiting, joining as a learner, voting, and waiting again."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import signal
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+from cubelake.catalog.supervisor import audit
+from cubelake.catalog.supervisor.calls import Phase, Status, Survey
+from cubelake.catalog.supervisor.directory import Directory
+from cubelake.catalog.supervisor.etcd_process import EtcdProcess
+from cubelake.catalog.supervisor.membership import Membership
+from cubelake.catalog.supervisor.raft_log import read_raft_log
+from cubelake.catalog.supervisor.upkeep import Upkeep
+from cubelake.config import LakeConfig, MemberConfig
+from cubelake.errors import Unavailable
+from cubelake.process import Background
+
+log = logging.getLogger(__name__)
+
+POLL = 0.1  # all times are in seconds
+PROBE_EVERY = 1.0
+AUDIT_EVERY = 120.0
+UPKEEP_EVERY = 30.0
+LAG_LIMIT = 20.0  # a voter that alone fails to serve for this long is replaced
+CATCH_UP_LIMIT = 180.0
+JOIN_PAUSE_LIMIT = 5.0
+HANDOVER_WAIT = 0.5
+FAILED_STARTS = 2  # on one directory, before it counts as damaged
+DISAGREEMENTS = 3  # a member whose own checksums fail has time to stand down first
+
+
+class Member:
+    def __init__(
+        self,
+        config: LakeConfig,
+        site: str,
+        me: MemberConfig,
+        others: Callable[[], Awaitable[list[Status | None]]],
+    ) -> None:
+        self.membership = Membership(config, site, me)
+        self._members = config.sites[site].members
+        self._others = others
+        self._directory = Directory(Path(me.data), me.name)
+        self._etcd = EtcdProcess(config, site, me, self._directory)
+        self._background = Background()
+        self._phase: Phase = "waiting"
+        self._turn = self._note = ""
+        self._serving = self._audited = False
+        self._on_trial = False  # etcd runs on a directory that it did not make, and is not audited
+        self._failed_starts = 0
+
+    def status(self) -> Status:
+        return Status(self._phase, self._serving, self._audited, self._etcd.pid, self._note)
+
+    def note(self, text: str, level: int = logging.INFO) -> None:
+        if text != self._note:
+            log.log(level, text)
+        self._note = text
+
+    def doubt(self) -> None:
+        """Drop whatever is going on. The directory has no vote until it is proved or replaced."""
+        self._begin("waiting")
+        self._etcd.signal(signal.SIGKILL)
+        self._background.spawn(self._rejoin())
+
+    async def halt(self) -> Survey:
+        self.doubt()
+        turn = self._turn
+        await self._etcd.exited()
+        found = await asyncio.to_thread(read_raft_log, self._directory.etcd)
+        return Survey(turn, found, await asyncio.to_thread(self._etcd.obstacle))
+
+    def resume(self, turn: str) -> None:
+        self._check(turn)
+        self._etcd.start(self._members)
+        self._vote("resumed with the most advanced log", on_trial=True)
+
+    def found(self, turn: str, cluster_token: str) -> None:
+        self._check(turn)
+        self._directory.put_aside()
+        self._failed_starts = 0
+        self._etcd.start(self._members, cluster_token)
+        self._vote("founded a new, empty cluster")
+
+    async def close(self) -> None:
+        self._begin("waiting")
+        self._etcd.signal(signal.SIGTERM)  # a leader hands over, which spares an election
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._etcd.exited(), HANDOVER_WAIT)
+        await self._etcd.kill()
+        await self.membership.client.close()
+
+    def _check(self, turn: str) -> None:
+        if turn != self._turn:
+            raise Unavailable("the member has moved on since it was halted")
+
+    def _enter(self, phase: Phase) -> None:
+        self._phase, self._turn = phase, secrets.token_hex(8)
+        self._serving = self._audited = False
+
+    def _begin(self, phase: Phase) -> None:
+        self._background.cancel()
+        self._enter(phase)
+
+    async def _rejoin(self) -> None:
+        await self._etcd.exited()
+        pause = POLL
+        while True:
+            if url := await self._sound_quorum():
+                self._enter("joining")
+                try:
+                    await self._join(url)
+                    break
+                except (Unavailable, OSError) as error:
+                    self.note(f"could not join: {error or 'too slow'}", logging.WARNING)
+                await self._etcd.kill()
+                self._enter("waiting")
+                pause = min(pause * 2, JOIN_PAUSE_LIMIT)
+            await asyncio.sleep(pause)
+        self._vote("caught up as a learner, and was promoted")
+
+    async def _sound_quorum(self) -> str | None:
+        """A member to join through, unless one whose database we might copy is yet unchecked."""
+        serving = await self.membership.serving(self.membership.other_urls)
+        if not serving:
+            return None
+        unchecked = any(s and s.phase == "voting" and not s.audited for s in await self._others())
+        return None if unchecked else serving[0]
+
+    async def _join(self, url: str) -> None:
+        member_id, members = await self.membership.enrol_as_learner(url)
+        await self._directory.discard()  # only now: until its id was retired, it might be needed
+        self._failed_starts = 0
+        if obstacle := await asyncio.to_thread(self._etcd.obstacle):
+            raise Unavailable(obstacle)
+        self._etcd.start(members)
+        async with asyncio.timeout(CATCH_UP_LIMIT):
+            while not await self.membership.promote(member_id):
+                if self._etcd.pid is None:
+                    raise Unavailable("etcd exited")
+                await asyncio.sleep(POLL)
+
+    def _vote(self, how: str, *, on_trial: bool = False) -> None:
+        self._begin("voting")
+        self.note(how)
+        self._on_trial = on_trial
+        for work in (self._watch_process(), self._watch_service(), self._watch_database()):
+            self._background.spawn(work)
+        upkeep = Upkeep(self.membership.client, self.membership.own_url)
+        for chore in (upkeep.sweep_uploads, upkeep.reclaim_space):
+            self._background.repeat(chore, UPKEEP_EVERY)
+
+    async def _watch_process(self) -> None:
+        code = await self._etcd.exited()
+        self.note(f"etcd exited with status {code}", logging.WARNING)
+        killed = -code in (signal.SIGKILL, signal.SIGTERM, signal.SIGINT)
+        if self._on_trial and not killed and self._etcd.obstacle() is None:
+            self._failed_starts += 1
+        if self._failed_starts >= FAILED_STARTS:
+            self._condemn("etcd cannot run on it")
+        else:
+            self.doubt()
+
+    async def _watch_service(self) -> None:
+        membership = self.membership
+        in_step = time.monotonic()
+        while True:
+            self._serving = await membership.serves(membership.own_url)
+            if not self._serving:
+                await membership.require_password()
+            others = membership.other_urls
+            if self._serving or not others or await membership.serving(others) != others:
+                in_step = time.monotonic()
+            elif time.monotonic() - in_step > LAG_LIMIT:
+                self.note("the others serve and this member does not", logging.WARNING)
+                return self.doubt()
+            await asyncio.sleep(PROBE_EVERY if self._serving else POLL)
+
+    async def _watch_database(self) -> None:
+        client, url = self.membership.client, self.membership.own_url
+        disagreements = 0
+        while True:
+            await asyncio.sleep(POLL)
+            if not self._serving:
+                continue
+            with contextlib.suppress(Unavailable):
+                if await audit.holds_damaged_values(client, url):
+                    return self._condemn("a value fails its checksum")
+                odd = await audit.is_odd_one_out(client, url, self.membership.other_urls)
+                disagreements = disagreements + 1 if odd else 0
+                if disagreements >= DISAGREEMENTS:
+                    return self._condemn("its keys differ from the other members'")
+                if not odd:
+                    self._audited, self._on_trial, self._failed_starts = True, False, 0
+                    await self._directory.prune()
+                    await asyncio.sleep(AUDIT_EVERY)
+            await asyncio.sleep(PROBE_EVERY)
+
+    def _condemn(self, reason: str) -> None:
+        self.note(f"putting the directory aside: {reason}", logging.ERROR)
+        self.doubt()
+        self._directory.put_aside()
+        self._failed_starts = 0
