@@ -64,7 +64,7 @@ def _read_file(path: Path) -> Any:
     if suffix in (".geojson", ".json"):
         return _document(read_text(path), str(path))
     raise BadRequest(
-        f"cannot read a feature from {str(path)[:200]!r}: give a .geojson, .json, .csv, .shp or .zip"
+        f"cannot read a feature from {str(path)[:200]!r}: give a .geojson, .csv, .shp or .zip"
     )
 
 

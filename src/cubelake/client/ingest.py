@@ -84,7 +84,7 @@ def _fields(
         for offset, length, fields in grib.locate(source):
             for field in fields:
                 try:
-                    step = _step_of(field, overrides)
+                    step = grib.peek(field, overrides)
                 except BadGrib as error:
                     name = f"{source}: " if isinstance(source, Path) else ""
                     raise BadGrib(f"{name}at byte {offset}: {error}") from error
@@ -94,11 +94,6 @@ def _fields(
                     yield step, spool.keep(field)
     except OSError as error:
         raise BadRequest(f"cannot read {error.filename}: {error.strerror}") from error
-
-
-def _step_of(field: Buffer, overrides: Mapping[str, str]) -> tuple[str, int, int]:
-    header = grib.describe(field, overrides)
-    return header.stream, header.base, header.lead
 
 
 def batches(steps: Steps) -> Iterator[list[Kept]]:

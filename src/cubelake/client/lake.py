@@ -9,8 +9,6 @@ from datetime import UTC, date, datetime, timedelta
 from pathlib import Path
 from typing import Any, TypeVar
 
-import msgspec
-
 from cubelake.client.assembly import assemble
 from cubelake.client.connection import Endpoint, Timeouts
 from cubelake.client.download import Download, GribBytes, download_bytes, download_file
@@ -19,13 +17,13 @@ from cubelake.client.files import drafting
 from cubelake.client.gateways import Gateways, target
 from cubelake.client.listing import Keys
 from cubelake.client.progress import Progress, reporting
-from cubelake.client.requests import RequestLike, prepare
+from cubelake.client.requests import RequestLike, encode_query
 from cubelake.client.result import Result
 from cubelake.client.step import Step
 from cubelake.client.subscription import Subscription
 from cubelake.config import load_config
 from cubelake.errors import BadRequest, Unauthorized
-from cubelake.model.api import Extended, Extension, Listing, Query, Receipt
+from cubelake.model.api import Extended, Extension, Listing, Receipt
 
 T = TypeVar("T")
 Expiry = str | date | timedelta
@@ -121,14 +119,14 @@ class Lake:
     ) -> Result:
         """Cut a feature out of every field that the request names."""
         began = time.perf_counter()
-        query = Query(prepare(request, feature), partial)
+        query = encode_query(request, partial, feature)
         with reporting(progress, "extracting") as report:
             result = self._ask(
                 "/v1/extract",
                 query,
                 lambda answer: assemble(answer, progress=report, memory_limit=self._memory_limit),
             )
-        result.request = query.request
+        result.query = query
         result.seconds = time.perf_counter() - began
         return result
 
@@ -141,7 +139,7 @@ class Lake:
         progress: Progress | bool | None = None,
     ) -> Download | GribBytes:
         """The original messages in key order: written to `path`, or else returned as bytes."""
-        query = Query(prepare(request), partial)
+        query = encode_query(request, partial)
         with reporting(progress, "downloading") as report:
             if path is None:
                 return self._ask("/v1/download", query, lambda got: download_bytes(got, report))
@@ -153,7 +151,7 @@ class Lake:
 
     def keys(self, selector: RequestLike | None = None, partial: bool = False) -> Keys:
         """Every stored key that matches. A key left out of the selector matches anything."""
-        return self._ask("/v1/keys", Query(prepare(selector or {}), partial), Keys)
+        return self._ask("/v1/keys", encode_query(selector or {}, partial), Keys)
 
     def ls(self) -> Listing:
         """What exists, where, and until when."""
@@ -173,7 +171,7 @@ class Lake:
         *,
         progress: Progress | bool | None = None,
     ) -> Receipt:
-        """Save files, folders or bytes, or an iterable of them. Returns once every step is saved."""
+        """Save files, folders or bytes, or an iterable of them. Returns once all are saved."""
         from cubelake.client.ingest import ingest
 
         site, overrides = self._gateways.site_named(site), _texts(set)
@@ -249,11 +247,9 @@ class Lake:
         site = self._gateways.site_named(site)
         return Subscription(self._gateways, site, stream, start, cursor, timeout)
 
-    def _ask(self, path: str, query: Query, read: Callable[[Exchange], T]) -> T:
-        body = msgspec.json.encode(query)
-
+    def _ask(self, path: str, query: bytes, read: Callable[[Exchange], T]) -> T:
         def attempt(endpoint: Endpoint) -> T:
-            with self._gateways.open(endpoint, "POST", path, body) as exchange:
+            with self._gateways.open(endpoint, "POST", path, query) as exchange:
                 exchange.await_reply()
                 answer = read(exchange)
                 exchange.read_rest()

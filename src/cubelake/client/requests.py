@@ -5,26 +5,31 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-from cubelake import query
+import msgspec
+
 from cubelake.client.features import load_feature, read_text
 from cubelake.errors import BadRequest
+from cubelake.model.api import Query
+from cubelake.query import jsonable
+from cubelake.query.native import plain_value
 
 RequestLike = Mapping[str, Any] | str | os.PathLike[str]
 
 
-def prepare(request: RequestLike, feature: Any = None) -> dict[str, Any]:
+def encode_query(request: RequestLike, partial: bool, feature: Any = None) -> bytes:
     """From a mapping, from MARS, JSON or YAML text, or from a Path to such text."""
     if isinstance(request, os.PathLike):
         request = read_text(Path(request))
-    keys = query.jsonable(request) if isinstance(request, str) else request
-    if not isinstance(keys, Mapping):
-        raise BadRequest(f"a request is a mapping or text, not {type(request).__name__}")
-    keys = dict(keys)
-    for name in [name for name in keys if str(name).lower() == "feature"]:
-        own = keys.pop(name)
+    given = dict(request) if isinstance(request, Mapping) else jsonable(request)
+    for name in [name for name in given if str(name).lower() == "feature"]:
+        own = given.pop(name)
         if own is not None and feature is not None:
             raise BadRequest("the request has a feature already; give only one")
         feature = feature if own is None else own
+    keys = jsonable(given)
     if feature is not None:
-        keys["feature"] = load_feature(feature)
-    return query.jsonable(keys)
+        keys["feature"] = load_feature(feature)  # its many vertices are left to the encoder
+    try:
+        return msgspec.json.encode(Query(keys, bool(partial)), enc_hook=plain_value)
+    except (TypeError, ValueError, RecursionError) as error:
+        raise BadRequest(f"the request cannot be sent as JSON: {error}") from error

@@ -6,6 +6,8 @@ from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+import msgspec
+
 from cubelake.client.ledger import Ledger
 from cubelake.client.progress import Progress, reporting
 from cubelake.client.series import Field, Series, merge
@@ -15,7 +17,7 @@ if TYPE_CHECKING:
     import pandas
     import xarray
 
-    from cubelake.geometry import Feature
+    from cubelake.geometry import Feature, Trajectory
 
 
 class Result:
@@ -28,17 +30,21 @@ class Result:
         self.read_bytes = ledger.end.read_bytes  # by storage nodes
         self.seconds = 0.0
         self.memory_limit = memory_limit
-        self.request: dict[str, Any] | str = {}  # as it was sent
+        self.query = b'{"request": {}}'  # the JSON that was sent
 
     @property
     def partial(self) -> bool:
         return bool(self.missing)
 
     @cached_property
-    def feature(self) -> "Feature | None":
-        from cubelake.query import parse_request
+    def request(self) -> dict[str, Any]:
+        return msgspec.json.decode(self.query)["request"]
 
-        return parse_request(self.request).feature if self.request else None
+    @cached_property
+    def feature(self) -> "Feature | None":
+        from cubelake.geometry import parse_feature
+
+        return parse_feature(self.request["feature"])[0] if "feature" in self.request else None
 
     @property
     def stations(self) -> list[str] | None:
@@ -88,4 +94,13 @@ class Result:
 
     @cached_property
     def _series(self) -> list[Series]:
-        return merge(self._ledger.pieces())
+        return merge(self._ledger.pieces(), self._path_through_fields())
+
+    def _path_through_fields(self) -> "Trajectory | None":
+        """A trajectory whose cells differ by level or step. Only such a one has an inflation."""
+        if not {"inflation", "radius"} & set(map(str.lower, self.request.get("feature", ()))):
+            return None
+        from cubelake.geometry import Trajectory
+
+        path = self.feature
+        return path if isinstance(path, Trajectory) and len(path.axes) > 2 else None

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
+from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,6 +11,9 @@ from numpy.typing import NDArray
 from cubelake.client.ledger import Piece
 from cubelake.model.field import SOFT_KEYS, Identity, key_text
 from cubelake.model.moments import Ints, Moments
+
+if TYPE_CHECKING:
+    from cubelake.geometry import Trajectory
 
 Floats = NDArray[np.float64]
 BLOCK_VALUES = 1 << 18
@@ -27,7 +31,8 @@ class Field:
 class Series:
     """`values[time, cell]`, with `times` down and `latitude` and `longitude` across."""
 
-    def __init__(self, pieces: list[Piece]) -> None:
+    def __init__(self, pieces: list[Piece], path: "Trajectory | None" = None) -> None:
+        self._path = path
         self._pieces = sorted(pieces, key=lambda p: (p.moments.base[0], p.moments.lead[0]))
         self.variable = pieces[0].variable
         self.key = self.variable.key
@@ -71,14 +76,31 @@ class Series:
         """Each cell's place in the whole field."""
         return self._per_cell("index", "<i8")
 
+    @cached_property
+    def on_path(self) -> NDArray[np.bool_] | None:
+        """[time, cell] that a trajectory through levels or steps sweeps. The rest is NaN."""
+        if self._path is None:
+            return None
+        from cubelake.geometry import on_path
+
+        kind, level, _ = natural(self.key.get("levelist", ""))
+        leads, which = np.unique(self.moments.lead, return_inverse=True)
+        place = self._path, self.latitude, self.longitude
+        swept = [on_path(*place, levelist=None if kind else level, step=s / 3600) for s in leads]
+        return np.array(swept)[which]
+
     def keys(self) -> Iterator[dict[str, str]]:
         for base, lead in zip(self.moments.base.tolist(), self.moments.lead.tolist(), strict=True):
             yield self.variable.key_at(base, lead)
 
     def fields(self) -> Iterator[Field]:
         rows = (row for _, block in self.blocks() for row in block)
-        for key, values in zip(self.keys(), rows, strict=True):
-            yield Field(key, values, self.latitude, self.longitude, self.name)
+        latitude, longitude, name, swept = self.latitude, self.longitude, self.name, self.on_path
+        for row, (key, values) in enumerate(zip(self.keys(), rows, strict=True)):
+            if swept is None:
+                yield Field(key, values, latitude, longitude, name)
+            elif (own := swept[row]).any():
+                yield Field(key, values[own], latitude[own], longitude[own], name)
 
     def blocks(self, values: int = BLOCK_VALUES) -> Iterator[tuple[slice, Floats]]:
         """`values` in pieces of about this many numbers, each with its slice of `times`."""
@@ -100,7 +122,9 @@ class Series:
             for source in np.unique(sources):
                 own = sources == source
                 block[own] = self._pieces[source].matrix[rows[own]]
-        return block if self._order is None else block.take(self._order, axis=1)
+        if self._order is not None:
+            block = block.take(self._order, axis=1)
+        return block if self.on_path is None else np.where(self.on_path[start:stop], block, np.nan)
 
     @cached_property
     def _timeline(self) -> tuple[Moments, Ints, Ints]:
@@ -134,7 +158,7 @@ def natural(value: str) -> tuple[int, float, str]:
     return (0, float(value), value) if digits.isdecimal() else (1, 0.0, value)
 
 
-def merge(pieces: Iterable[Piece]) -> list[Series]:
+def merge(pieces: Iterable[Piece], path: "Trajectory | None" = None) -> list[Series]:
     """One Series for each variable, in key order."""
     groups: dict[Identity, list[Piece]] = {}
     for piece in pieces:
@@ -146,4 +170,4 @@ def merge(pieces: Iterable[Piece]) -> list[Series]:
         first = series._pieces[0].moments
         return firm, first.base[0], first.lead[0], series.variable.identity
 
-    return sorted(map(Series, groups.values()), key=rank)
+    return sorted((Series(own, path) for own in groups.values()), key=rank)

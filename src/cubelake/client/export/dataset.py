@@ -50,6 +50,8 @@ def to_dataset(
             by_grid = ("grid",) * (present.ndim - len(dimensions))
             meaning = {"long_name": f"whether the answer holds this field of {name}"}
             coordinates[f"{name}_present"] = ((*dimensions, *by_grid), present, meaning)
+        if own[0].on_path is not None:
+            coordinates[f"{name}_on_path"] = ((*dimensions, across), _on_path(cube, axes, own))
         if (bounds := _bounds(cube, axes, own)) is not None:
             along = dimensions[len(dimensions) + 1 - bounds.ndim :]
             coordinates[f"{name}_bounds"] = ((*along, "bounds"), bounds)
@@ -114,6 +116,14 @@ def _presence(cube: Cube, axes: list[KeyAxis], variable: list[Series]) -> NDArra
         present[_slot(axes, each)][cube.time.positions(each), cube.cells.grid_of(each)] = True
     by_grid = [grids] if grids > 1 else []
     return None if present.all() else present.reshape(*outer, *cube.time.shape, *by_grid)
+
+
+def _on_path(cube: Cube, axes: list[KeyAxis], variable: list[Series]) -> NDArray[np.bool_]:
+    outer = [len(axis.labels) for axis in axes]
+    swept = np.zeros((*outer, cube.time.size, cube.cells.size), bool)
+    for each in variable:
+        swept[_slot(axes, each)][cube.time.positions(each), cube.cells.columns(each)] = each.on_path
+    return swept.reshape(*outer, *cube.time.shape, cube.cells.size)
 
 
 def _bounds(cube: Cube, axes: list[KeyAxis], variable: list[Series]) -> NDArray | None:

@@ -70,7 +70,9 @@ class _Table:
                 columns["latitude"] = series.latitude[cells]
                 columns["longitude"] = series.longitude[cells]
                 columns["value"] = pa.array(block.ravel(), from_pandas=True)  # NaN is null
-                yield pa.RecordBatch.from_pydict(columns, self.schema)
+                batch = pa.RecordBatch.from_pydict(columns, self.schema)
+                swept = series.on_path
+                yield batch if swept is None else batch.filter(swept[rows].ravel())
 
 
 def _by_time(series: Series) -> dict[str, np.ndarray]:
