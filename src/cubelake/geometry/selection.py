@@ -103,7 +103,7 @@ def _nothing_inside(grid: Grid, name: str, feature: Feature) -> BadRequest:
     vertices = vertices[:: max(len(vertices) // 1024, 1)]
     # The vertex closest to a cell, for a shape of many parts has nothing at its middle.
     cells, outside = grid.nearest(*vertices.T)
-    best = separation(*vertices.T, cells.latitude, cells.longitude).argmin()
+    best = separation(vertices[:, 0], vertices[:, 1], cells.latitude, cells.longitude).argmin()
     off_grid = outside is not None and outside.all()
     return BadRequest(
         f"the {feature.kind} holds no cell centre of grid {name}; the nearest is cell "

@@ -59,7 +59,7 @@ def on_path(
 
 
 def _within_ball(offsets: Floats, leg: Floats) -> Flags:
-    share = np.clip(offsets @ leg / max(leg @ leg, 1e-300), 0, 1)
+    share = np.clip(offsets @ leg / max(float(leg @ leg), 1e-300), 0, 1)
     return ((offsets - share[:, None] * leg) ** 2).sum(axis=1) <= 1
 
 

@@ -10,7 +10,7 @@ from cubelake.geometry.arrays import Flags, Floats, Integers
 
 
 class Found(NamedTuple):
-    index: Integers
+    index: Integers  # type: ignore[assignment]  # hides tuple.index
     latitude: Floats
     longitude: Floats  # in [0, 360)
 

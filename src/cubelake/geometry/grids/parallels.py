@@ -12,6 +12,7 @@ from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.grids.scanning import NORTHWARD, Scan
 
 _HEADER_ROUNDING = 1.001e-3  # degrees, in GRIB1
+_MAX_GAUSSIAN_N = 16_000  # the latitudes cost N squared
 _LONE_STEP = 1.0  # degrees taken as the size of a grid's only cell
 
 
@@ -69,6 +70,8 @@ def _latitudes(parameters: Mapping[str, Any]) -> tuple[Floats, Floats]:
 def _gaussian_latitudes(n: int) -> Floats:
     import eccodes
 
+    if not 1 <= n <= _MAX_GAUSSIAN_N:
+        raise ValueError(f"its Gaussian number {n} is not within 1 to {_MAX_GAUSSIAN_N}")
     return np.array(list(eccodes.codes_get_gaussian_latitudes(n)))[::-1].copy()
 
 
@@ -84,9 +87,9 @@ def _cut_circles(circle: Integers, west: float, width: float, size: int) -> tupl
     """Each row's first longitude and length, where the header counts whole circles."""
     step = 360 / np.maximum(circle, 1)
     for first, count in _cutting_rules(step, west, width):
-        count = np.clip(count, 0, circle).astype(np.int64)
-        if count.sum() == size:
-            return first * step, count
+        kept = np.clip(count, 0, circle).astype(np.int64)
+        if kept.sum() == size:
+            return first * step, kept
     raise ValueError(f"its rows do not add up to its {size:,} cells")
 
 

@@ -11,10 +11,11 @@ from cubelake.errors import TooLarge
 from cubelake.geometry.areas import TOLERANCE, Area, TooManyCrossings
 from cubelake.geometry.arrays import Flags, Floats, Integers
 from cubelake.geometry.grids.base import Found, Grid
-from cubelake.geometry.limits import MAX_CELLS, MAX_PLACED_CELLS, check_limit
+from cubelake.geometry.limits import MAX_CELLS, MAX_PLACED_CELLS, MAX_SCATTERED_SPANS, check_limit
 
 _BATCH = 1 << 15
 _SMALLEST_BATCH = 1 << 11
+_PROBES = 128  # parallels tried first, to refuse a hopeless outline at once
 _Value = TypeVar("_Value")
 
 
@@ -65,6 +66,10 @@ class ScatteredGrid(Grid):
 
 def _covered(area: Area, latitude: Floats, longitude: Floats) -> Flags:
     """Each cell is a row of its own, so the edge rule is the same as on any grid."""
+    if len(latitude) > _SMALLEST_BATCH:
+        stride = len(latitude) // _PROBES
+        expected = len(area.spans(latitude[::stride]).row) * stride
+        check_limit(expected, MAX_SCATTERED_SPANS, "spans to test against this grid's cells")
     held = np.zeros(len(latitude), dtype=bool)
     start, size = 0, _BATCH
     while start < len(latitude):

@@ -10,6 +10,7 @@ from cubelake.errors import BadRequest
 from cubelake.geometry.parsing.coordinates import LAT_LON, is_list, read_number, shown
 
 TIME_AXES = ("step", "date", "month", "year", "hdate", "time")
+_MAX_LEVEL_OR_STEP = 10_000_000
 _SPELLINGS = {
     "lat": "latitude",
     "lon": "longitude",
@@ -45,8 +46,17 @@ def read_range(given: Any) -> str:
     return text if given.get("interval") is None else f"{text}/by/{_bound(given['interval'])}"
 
 
-def span_text(low: float, high: float) -> str:
-    return _bound(low) if low == high else f"{_bound(low)}/to/{_bound(high)}"
+def span_text(axis: str, low: float, high: float, margin: float) -> str:
+    """The MARS value for levels or steps from `low` to `high`, widened by `margin`."""
+    if low < 0 or high + margin > _MAX_LEVEL_OR_STEP:
+        raise BadRequest(f"a feature's {axis} must be within 0 to {_MAX_LEVEL_OR_STEP:,}")
+    first, last = map(_step if axis == "step" else _bound, (max(low - margin, 0), high + margin))
+    return first if first == last else f"{first}/to/{last}"
+
+
+def _step(hours: float) -> str:
+    minutes = round(hours * 60)
+    return f"{minutes}m" if minutes % 60 else str(minutes // 60)
 
 
 def _bound(value: Any) -> str:

@@ -90,10 +90,14 @@ def _path_axes(raw: Raw, rows: Any, further: tuple[str, ...]) -> tuple[str, ...]
     return (*LAT_LON, *further[: max(width - 2, 0)])
 
 
-def _spanned_keys(table: Floats, axes: tuple[str, ...]) -> dict[str, str]:
+def _spanned_keys(
+    table: Floats, axes: tuple[str, ...], margins: tuple[float, ...] = (0, 0, 0, 0)
+) -> dict[str, str]:
+    """The levels and steps that the points reach."""
+    further = zip(canonical_axes(axes)[2:], table.T[2:], margins[2:], strict=False)
     return {
-        axis: span_text(column.min(), column.max())
-        for axis, column in zip(canonical_axes(axes)[2:], table.T[2:], strict=True)
+        axis: span_text(axis, column.min(), column.max(), margin)
+        for axis, column, margin in further
     }
 
 
@@ -184,7 +188,7 @@ def _circle(kind: str, raw: Raw) -> Parsed:
 def _trajectory(kind: str, raw: Raw) -> Parsed:
     given = _field(kind, raw, "points", "geojson")
     if isinstance(given, Mapping):
-        axes, implied = tuple(LAT_LON), {}
+        axes = tuple(LAT_LON)
         path = _from_geojson(kind, given, Trajectory, "lines")
     else:
         axes = _path_axes(raw, given, ("levelist", "step"))
@@ -192,13 +196,13 @@ def _trajectory(kind: str, raw: Raw) -> Parsed:
         if len(table) < 2:
             raise BadRequest("a trajectory needs at least 2 points")
         path = Trajectory(kind, table.tobytes(), canonical_axes(axes), None)
-        implied = _spanned_keys(table, axes)
     inflate = str(raw.get("inflate", "round")).lower()
     if inflate not in ("round", "box"):
         raise BadRequest(f"`inflate` must be round or box, not {shown(inflate)}")
     if len(axes) == 2 and "inflation" not in raw and "radius" not in raw:
-        return path, implied
+        return path, {}
     inflation = _inflation(_field(kind, raw, "inflation", "radius"), axes)
+    implied = _spanned_keys(path.coordinates, axes, inflation)
     return msgspec.structs.replace(path, inflation=inflation, inflate=inflate), implied
 
 
@@ -209,6 +213,8 @@ def _inflation(given: Any, axes: tuple[str, ...]) -> tuple[float, ...]:
     widths = dict(zip(axes, (read_number(value, "`inflation`") for value in values), strict=True))
     if min(widths.values()) < 0:
         raise BadRequest("`inflation` cannot be negative")
+    if max(widths[axis] for axis in LAT_LON) > 360:
+        raise BadRequest("`inflation` is in degrees on the map, and cannot pass 360")
     return tuple(widths[axis] for axis in canonical_axes(axes))
 
 
