@@ -5,6 +5,7 @@ import re
 from collections.abc import Callable
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
+from functools import lru_cache
 
 from cubelake.errors import BadRequest
 from cubelake.model.moments import duration_text, time_key
@@ -60,7 +61,9 @@ NUMERIC_KEYS = frozenset(
 _CASED_KEYS = ("expver", "gridspec")
 _MONTHS = "january february march april may june july august september october november december"
 _MONTH_NUMBERS = {
-    spelled: number for number, name in enumerate(_MONTHS.split(), 1) for spelled in (name, name[:3])
+    spelled: number
+    for number, name in enumerate(_MONTHS.split(), 1)
+    for spelled in (name, name[:3])
 }
 _UNITS = {"w": 7 * DAY, "d": DAY, "h": 3600, "m": 60, "s": 1}
 _AMOUNT = r"[0-9]{1,12}(?:\.[0-9]{1,9})?"
@@ -204,6 +207,15 @@ def canonical_value(key: str, value: object) -> str:
     if key in NUMERIC_KEYS and (number := parse_number(text)) is not None:
         return number_text(number)
     return LONG_NAMES[key].get(text, text) if key in LONG_NAMES else text
+
+
+@lru_cache(maxsize=65536)
+def fold(key: str, stored: str) -> str:
+    """The form in which values are compared, whichever way ingest spelled them."""
+    if not stored.strip():
+        return stored
+    value = canonical_value(key, stored)
+    return value if key == "expver" else value.lower()
 
 
 def parse_expiry(text: str, now: float) -> float:

@@ -1,0 +1,169 @@
+"""The rhythm of a series: which values a range without `by` stands for."""
+
+from math import gcd
+
+import msgspec
+import numpy as np
+
+from cubelake.model.moments import Ints, Moments
+from cubelake.query.limits import MAX_MOMENTS, check_limit
+from cubelake.query.selection import distinct, first_days, months_of
+from cubelake.query.spelling import DAY
+
+
+class Cadence(msgspec.Struct, frozen=True, array_like=True):
+    """A summary of moments that does not depend on the order in which they were merged.
+
+    Each stride is the greatest that divides every distance, and 0 while there is one value.
+    """
+
+    first: int = 0  # base
+    last: int = -1
+    stride: int = 0  # seconds
+    day_stride: int = 0
+    month_stride: int = 0
+    day_of_month: int = 0  # if every date has the same, else 0
+    month_ends: bool = False  # every date is the last of its month
+    packed_times: bytes = b""
+    packed_leads: bytes = b""
+
+    @classmethod
+    def of(cls, moments: Moments) -> "Cadence":
+        if not len(moments):
+            return cls()
+        bases = distinct(np.asarray(moments.base, np.int64))
+        days = distinct(bases // DAY)
+        months = months_of(days)
+        into_month = days - first_days(months)
+        return cls(
+            int(bases[0]),
+            int(bases[-1]),
+            _stride(bases),
+            _stride(days),
+            _stride(months),
+            int(into_month[0]) + 1 if (into_month == into_month[0]).all() else 0,
+            bool((first_days(months + 1) - 1 == days).all()),
+            _pack_set(bases % DAY),
+            _pack_set(np.asarray(moments.lead, np.int64)),
+        )
+
+    def merge(self, other: "Cadence") -> "Cadence":
+        if self.empty or other.empty:
+            return other if self.empty else self
+        return Cadence(
+            min(self.first, other.first),
+            max(self.last, other.last),
+            gcd(self.stride, other.stride, self.first - other.first),
+            gcd(self.day_stride, other.day_stride, self.first // DAY - other.first // DAY),
+            gcd(self.month_stride, other.month_stride, self._first_month - other._first_month),
+            self.day_of_month if self.day_of_month == other.day_of_month else 0,
+            self.month_ends and other.month_ends,
+            _unite(self.packed_times, other.packed_times),
+            _unite(self.packed_leads, other.packed_leads),
+        )
+
+    def pack(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    @classmethod
+    def unpack(cls, packed: bytes) -> "Cadence":
+        return _decode(packed) if packed else cls()
+
+    @property
+    def empty(self) -> bool:
+        return self.last < self.first
+
+    @property
+    def times(self) -> Ints:
+        return _unpack_set(self.packed_times)
+
+    @property
+    def leads(self) -> Ints:
+        return _unpack_set(self.packed_leads)
+
+    @property
+    def _first_month(self) -> int:
+        return int(months_of(np.array([self.first // DAY]))[0])
+
+    def due(self, axis: str, low: int, high: int, axes: tuple[str, ...]) -> Ints:
+        """The values from `low` to `high` that a variable with `axes` would have, without gaps."""
+        if axis == "date":
+            return self._due_days(low, high, axes)
+        if axis == "time":
+            stride = self.stride if self.day_stride == 0 < self.stride else gcd(self.stride, DAY)
+            return _lattice(self.first % DAY, stride, low, high)
+        if axis == "step":
+            return _due_leads(self.leads, low, high)
+        year, month = divmod(self._first_month, 12)
+        if axis == "month":
+            return _lattice(month + 1, gcd(self.month_stride or 1, 12), low, high)
+        years = self.month_stride // 12 if self.month_stride % 12 == 0 else 1
+        return _lattice(year + 1970, years or 1, low, high)
+
+    def _due_days(self, low: int, high: int, axes: tuple[str, ...]) -> Ints:
+        on_one_day = self.day_of_month or self.month_ends
+        # One date shows no rhythm. Then only a variable without times of day counts as monthly.
+        monthly = self.month_stride or ("time" not in axes and self.day_of_month == 1)
+        if not (on_one_day and monthly):
+            return _lattice(self.first // DAY, self.day_stride or 1, low, high)
+        first, last = months_of(np.array([low, high])).tolist()
+        months = _lattice(self._first_month, self.month_stride or 1, first, last)
+        days = first_days(months + 1) - 1
+        if not self.month_ends:
+            days = np.minimum(days, first_days(months) + self.day_of_month - 1)
+        return days[(days >= low) & (days <= high)]
+
+
+_decode = msgspec.msgpack.Decoder(Cadence).decode
+
+
+def _stride(ascending: Ints) -> int:
+    return int(np.gcd.reduce(np.diff(ascending)))
+
+
+def _pack_set(values: Ints) -> bytes:
+    values = distinct(values)
+    if len(values) == 1:
+        return values.astype("<i8").tobytes()
+    return Moments(values, np.zeros_like(values)).pack()
+
+
+def _unpack_set(packed: bytes) -> Ints:
+    return np.frombuffer(packed, "<i8") if len(packed) <= 8 else Moments.unpack(packed).base
+
+
+def _unite(a: bytes, b: bytes) -> bytes:
+    return a if a == b else _pack_set(np.concatenate([_unpack_set(a), _unpack_set(b)]))
+
+
+def _lattice(anchor: int, stride: int, low: int, high: int) -> Ints:
+    start = low + (anchor - low) % stride
+    check_limit((high - start) // stride + 1, MAX_MOMENTS, "times for each variable")
+    return np.arange(start, high + 1, stride)
+
+
+def _due_leads(leads: Ints, low: int, high: int) -> Ints:
+    """Forecasts thin out with lead: hourly, then 3-hourly, then 6-hourly.
+
+    So a distance is a gap if a narrower one comes later, or if it is wider than the one
+    before and is not repeated.
+    """
+    if len(leads) < 2:
+        return distinct(np.concatenate([[low], leads[(leads > low) & (leads < high)], [high]]))
+    distances = np.diff(leads)
+    strides = np.minimum.accumulate(distances[::-1])[::-1].copy()
+    repeated = np.append(distances[1:] == distances[:-1], False)
+    for at in np.flatnonzero(~repeated & (strides == distances)):
+        if at and distances[at] != distances[at - 1]:
+            strides[at] = strides[at - 1]
+    strides = np.where(distances % strides, distances, strides)
+    first, last = int(leads[0]), int(leads[-1])
+    pieces = [
+        leads[(leads >= low) & (leads <= high)],
+        _lattice(first, int(strides[0]), low, min(high, first)),
+        _lattice(last, int(strides[-1]), max(low, last), high),
+    ]
+    for at in np.flatnonzero(strides < distances):
+        start, stop = int(leads[at]), int(leads[at + 1])
+        pieces.append(_lattice(start, int(strides[at]), max(low, start), min(high, stop)))
+    return distinct(np.concatenate(pieces))

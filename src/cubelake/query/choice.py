@@ -1,0 +1,89 @@
+"""Which variable a request means, where its keys fit several."""
+
+import numpy as np
+
+from cubelake.model.field import SOFT_KEYS
+from cubelake.query.candidates import Candidate, Holding
+from cubelake.query.explain import ambiguity
+from cubelake.query.request import Part, Request
+from cubelake.query.rows import series_rows
+from cubelake.query.selection import Bools
+from cubelake.query.spelling import FROM_START, fold, parse_duration
+from cubelake.query.timelines import Timelines
+
+
+def delivers(candidate: Candidate) -> bool:
+    return any(holding.timeline for holding in candidate.holdings)
+
+
+def has_expired(candidate: Candidate) -> bool:
+    return any(holding.expired for holding in candidate.holdings)
+
+
+def choose(rivals: list[Candidate]) -> list[Candidate]:
+    """The likeliest meanings among candidates that differ in keys left out.
+
+    One whose keys are exactly the request's comes first, so that every stored key is a request.
+    """
+    rivals = [rival for rival in rivals if rival.layout.exact] or rivals
+    return list(filter(delivers, rivals)) or list(filter(has_expired, rivals)) or rivals
+
+
+def narrow(holding: Holding, part: Part, timelines: Timelines) -> Holding | None:
+    """What a holding has of one part. Sites send the steps of all parts, whatever the timespan."""
+    lead = None
+    if part.timespan:
+        stored = fold("timespan", holding.variable.key.get("timespan", ""))
+        if stored != part.timespan:
+            lead = parse_duration(part.timespan)
+            if stored != FROM_START or lead is None:
+                return None
+    if lead is None and part.step is None:
+        return holding
+
+    def wanted(packed: bytes) -> Bools:
+        leads = timelines.moments(packed).lead
+        mask = part.step.contains(leads) if part.step else np.ones(len(leads), bool)
+        return mask if lead is None else mask & (leads == lead)
+
+    expired = timelines.moments(holding.expired)[wanted(holding.expired)].pack()
+    return _only_rows(holding._replace(expired=expired), wanted(holding.timeline), timelines)
+
+
+def _only_rows(holding: Holding, mask: Bools, timelines: Timelines) -> Holding:
+    if mask.all():
+        return holding
+    timeline = timelines.moments(holding.timeline)[mask].pack()
+    return holding._replace(timeline=timeline, rows=series_rows(holding, np.flatnonzero(mask)))
+
+
+def settle_soft_keys(
+    holdings: list[Holding], request: Request, part: Part, timelines: Timelines
+) -> list[Holding]:
+    """One series may change its soft keys along the way, but may not have two for one moment.
+
+    Unless the request says `all` for them, or spells one of the two exactly.
+    """
+    free = [name in request.keys and request.keys[name].every for name in SOFT_KEYS]
+
+    def rank(holding: Holding) -> tuple[bool, bool]:
+        key = holding.variable.key
+        given = {*request.keys, *(["timespan"] if part.timespan else [])}
+        stand_in = bool(part.timespan) and fold("timespan", key["timespan"]) != part.timespan
+        return any(name in key and name not in given for name in SOFT_KEYS), stand_in
+
+    contests: dict[tuple[str | None, ...], list[Holding]] = {}
+    for holding in sorted(holdings, key=rank):
+        apart = tuple(value for value, is_free in zip(holding.soft, free, strict=True) if is_free)
+        contests.setdefault(apart, []).append(holding)
+    settled = []
+    for rivals in contests.values():
+        kept = [np.ones(len(timelines.moments(rival.timeline)), bool) for rival in rivals]
+        for a, _, b, rows in timelines.overlaps(tuple(rival.timeline for rival in rivals)):
+            if rivals[a].soft == rivals[b].soft:
+                continue
+            if rank(rivals[a]) == rank(rivals[b]):
+                raise ambiguity([rival.variable for rival in rivals if rival.timeline], soft=True)
+            kept[b][rows] = False
+        settled += [_only_rows(r, mask, timelines) for r, mask in zip(rivals, kept, strict=True)]
+    return settled

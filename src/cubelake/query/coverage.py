@@ -1,0 +1,179 @@
+"""One series against the times asked: what is due, and which of that was not delivered.
+
+The times due are a cross product, with one dimension for each time axis. A dimension that
+says `all` drops out: any one value of it will do.
+"""
+
+from dataclasses import dataclass, field
+from math import prod
+
+import numpy as np
+
+from cubelake.errors import BadRequest
+from cubelake.model.moments import Ints, Moments
+from cubelake.query.cadence import Cadence
+from cubelake.query.compact import Box, boxes, spell_product
+from cubelake.query.limits import MAX_MOMENTS, check_limit
+from cubelake.query.selection import (
+    ALL,
+    Axis,
+    Bools,
+    column,
+    day_column,
+    distinct,
+    first_days,
+    months_of,
+)
+from cubelake.query.spelling import DAY, shorten
+
+
+@dataclass(slots=True)
+class Coverage:
+    lacking: list[Box] = field(default_factory=list)  # neither delivered nor expired
+    expired: list[Box] = field(default_factory=list)
+    spelled: bool = True  # nothing stored elsewhere could have added to the times due
+
+
+@dataclass(frozen=True, slots=True)
+class History:
+    """All that is known of one series' times."""
+
+    axes: tuple[str, ...]
+    delivered: Moments
+    expired: Moments
+    held: Cadence  # at the sites that answered
+    cadence: Cadence  # with what the silent sites held when last heard
+
+
+def cover(asked: dict[str, Axis], history: History) -> Coverage:
+    """Raises BadRequest if a time axis was left out and has several values."""
+    coverage = Coverage()
+    dimensions = {
+        name: _due(name, asked, history, coverage) for name in _dimensions(asked, history.axes)
+    }
+    due = {name: values for name, values in dimensions.items() if values is not None}
+    shape = tuple(map(len, due.values()))
+    check_limit(prod(shape), MAX_MOMENTS, "times for each variable")
+    if not prod(shape):
+        return coverage
+    lacking = np.ones(prod(shape), bool)
+    places, inside = _locate(due, history.delivered)
+    lacking[places if inside is None else places[inside]] = False
+    if not lacking.any():
+        return coverage
+    _excuse_off_beat(lacking.reshape(shape), due, asked, history.cadence)
+
+    places, inside = _locate(due, history.expired)
+    gone = lacking[places] if inside is None else inside & lacking[np.where(inside, places, 0)]
+    if gone.any():
+        moments = history.expired[gone]
+        coverage.expired = _spell({name: column(name, moments) for name in dimensions}, history)
+        lacking[places[gone]] = False
+    if lacking.all() and ("date" not in due or "date" in history.axes):
+        coverage.lacking = spell_product(due)
+    elif lacking.any():
+        at = np.nonzero(lacking.reshape(shape))
+        columns = {name: values[i] for (name, values), i in zip(due.items(), at, strict=True)}
+        coverage.lacking = _spell(columns, history)
+    if unfixed := {name: ALL for name in dimensions if name not in due}:
+        if "date" in unfixed and "month" in asked:
+            unfixed["month"] = asked["month"].text("month")
+        coverage.lacking = [Box(box.key | unfixed, None) for box in coverage.lacking]
+    return coverage
+
+
+def _dimensions(asked: dict[str, Axis], axes: tuple[str, ...]) -> tuple[str, ...]:
+    if "year" in axes and "date" in asked:
+        return ("date", *(name for name in axes if name in ("time", "step")))
+    return axes
+
+
+def _due(name: str, asked: dict[str, Axis], history: History, coverage: Coverage) -> Ints | None:
+    """The values due on one dimension, ascending; None if any will do."""
+    axis = asked.get(name)
+    filters = {k: asked[k] for k in ("year", "month") if k in asked} if name == "date" else {}
+    if filters and (axis is None or axis.every):
+        axis = _days_of_years(filters.get("year"))
+    if axis is None or axis.every:
+        coverage.spelled = False
+        return None if axis else _only_value(name, history)
+    values = axis.listed if axis.runs else None
+    if axis.spans:
+        pieces = [history.cadence.due(name, low, high, history.axes) for low, high in axis.spans]
+        # A cadence is only known to be whole if it could not be finer.
+        if sum(map(len, pieces)) < sum(high - low + 1 for low, high in axis.spans):
+            monthly = name == "date" and "month" in history.axes
+            coverage.spelled &= monthly and history.cadence.month_stride <= 1
+        pieces += [] if values is None else [values]
+        values = pieces[0] if len(pieces) == 1 else distinct(np.concatenate(pieces))
+    assert values is not None
+    for key, wanted in filters.items():
+        values = values[wanted.contains(day_column(key, values))]
+    return values
+
+
+def _days_of_years(years: Axis | None) -> Axis:
+    if years is None or years.every:
+        return Axis()
+    first, last = years.bounds
+    start, stop = first_days((np.array([first, last + 1]) - 1970) * 12).tolist()
+    return Axis(spans=((start, stop - 1),))
+
+
+def _only_value(name: str, history: History) -> Ints | None:
+    """The one value of an axis that was left out; None if that is not known."""
+    if name in ("time", "step"):
+        stored = history.held.times if name == "time" else history.held.leads
+    else:
+        stored = distinct(column(name, history.delivered))
+    if len(stored) > 1:
+        choices = shorten(spell_product({name: stored})[0].key[name], 200)
+        raise BadRequest(
+            f"the request leaves out {name}, which has several values: {choices}."
+            f" Choose among them, or say {name}=all"
+        )
+    if len(stored):
+        return stored
+    cadence = history.cadence
+    if name in ("time", "step"):
+        stored = cadence.times if name == "time" else cadence.leads
+    elif cadence.day_stride == 0:
+        stored = day_column(name, np.array([cadence.first // DAY]))
+    return stored if len(stored) == 1 else None
+
+
+def _locate(due: dict[str, Ints], moments: Moments) -> tuple[Ints, Bools | None]:
+    """Each moment's place in the flattened product, and whether it has one (None: all do)."""
+    places = np.zeros(len(moments), np.int64)
+    inside = np.ones(len(moments), bool)
+    for name, values in due.items():
+        wanted, count = column(name, moments), len(values)
+        if values[-1] - values[0] == count - 1:
+            at = wanted - values[0]
+            inside &= at.view(np.uint64) < count
+        else:
+            at = np.minimum(np.searchsorted(values, wanted), count - 1)
+            inside &= values[at] == wanted
+        if count > 1:
+            places = places * count + at
+    return places, None if inside.all() else inside
+
+
+def _excuse_off_beat(
+    lacking: Bools, due: dict[str, Ints], asked: dict[str, Axis], cadence: Cadence
+) -> None:
+    """A series written every 5 or 36 hours has different times on different dates."""
+    if not (cadence.day_stride and DAY % cadence.stride and cadence.stride % DAY):
+        return
+    if list(due)[:2] == ["date", "time"] and "time" in asked and asked["time"].spans:
+        off_beat = (due["date"][:, None] * DAY + due["time"] - cadence.first) % cadence.stride != 0
+        lacking[off_beat & ~np.isin(due["time"], asked["time"].listed)] = False
+
+
+def _spell(columns: dict[str, Ints], history: History) -> list[Box]:
+    days = columns.get("date")
+    if days is not None and "year" in history.axes and (first_days(months_of(days)) == days).all():
+        rest = {name: values for name, values in columns.items() if name != "date"}
+        own = [name for name in ("year", "month") if name in history.axes]
+        columns = {name: day_column(name, days) for name in own} | rest
+    return boxes(columns)

@@ -1,0 +1,90 @@
+"""The words of a refusal: what was wrong, and what would work."""
+
+from collections.abc import Sequence
+from difflib import get_close_matches
+
+from cubelake.errors import BadRequest, Incomplete, Missing
+from cubelake.model.answer import Share
+from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.model.moments import TIME_AXES
+from cubelake.query.index import KEY_NAMES
+from cubelake.query.request import Request
+from cubelake.query.spelling import KEY_ALIASES, NUMERIC_KEYS, shorten
+
+_MARS_KEYS = NUMERIC_KEYS | {
+    *("class", "dataset", "activity", "experiment", "model", "expver", "stream", "type"),
+    *("resolution", "levtype", "param", "domain", "origin", "hdate", *SOFT_KEYS),
+}
+_OTHER_KEYS = (*TIME_AXES, "feature", "area", "site", "source", "reduce", "format", *KEY_ALIASES)
+_MOST_SHOWN = 8
+
+
+def _listing(values: Sequence[str], most: int = 20) -> str:
+    more = f" and {len(values) - most:,} more" if len(values) > most else ""
+    return ", ".join(values[:most]) + more
+
+
+def check_keys_known(request: Request, shares: list[Share]) -> None:
+    """Refuse a key that no site has. Only sound when every site has answered."""
+    if not shares or not all(KEY_NAMES in share.alternatives for share in shares):
+        return
+    stored = {name for share in shares for name in share.alternatives[KEY_NAMES]}
+    for name, values in request.keys.items():
+        if name in stored:
+            continue
+        optional = values.every or (name == "levelist" and request.surface_level_types())
+        if name in _MARS_KEYS and (optional or not stored or name == "timespan"):
+            continue
+        near = get_close_matches(name[:80], (stored | {*_OTHER_KEYS, *_MARS_KEYS}) - {name}, 1)
+        message = f"unknown key {shorten(name)!r}: no stored field has it."
+        if near and name not in _MARS_KEYS:
+            message += f" Did you mean {KEY_ALIASES.get(near[0], near[0])!r}?"
+        if stored:
+            message += f" Besides time, the stored keys are {_listing(sorted(stored), 40)}"
+        raise BadRequest(message)
+
+
+def near_misses(request: Request, shares: list[Share]) -> list[str]:
+    """A sentence for each asked value that no answering site has."""
+    hints = []
+    for name, values in request.keys.items():
+        if not all(name in share.alternatives for share in shares):
+            continue
+        stored = dict.fromkeys(value for share in shares for value in share.alternatives[name])
+        unmet = [value for value in values.listed if value not in stored] if stored else []
+        for value in unmet[:3]:
+            near = get_close_matches(value[:80], stored, 1)
+            advice = f"did you mean {near[0]}?" if near else f"stored: {_listing(list(stored))}."
+            hints.append(f"Nothing has {name}={shorten(value)}; {advice}")
+    return hints
+
+
+def ambiguity(variables: list[Variable], *, soft: bool = False) -> BadRequest:
+    """`variables` all meet the same asked values."""
+    keys = [v.key | dict.fromkeys(v.axes, "(several)") for v in variables]
+    names = dict.fromkeys(name for key in keys for name in key if soft == (name in SOFT_KEYS))
+    choices = {name: sorted({key.get(name, "(none)") for key in keys}) for name in names}
+    choices = {name: values for name, values in choices.items() if len(values) > 1}
+    listed = "; ".join(f"{name}: {_listing(values)}" for name, values in choices.items())
+    message = (
+        f"the request is ambiguous. Choose among the stored values, or say `all`, for {listed}"
+    )
+    if any("(none)" in values for values in choices.values()):
+        message += ". To choose (none), give every key that such a field does have"
+    return BadRequest(message)
+
+
+def incomplete(missing: list[Missing], hints: Sequence[str] = ()) -> Incomplete:
+    """The refusal for an answer with missing keys. `hints` are the verdict's."""
+    known = sum(entry.count or 0 for entry in missing)
+    amount = f"{known:,} field{'s' * (known != 1)}" if known else "some fields"
+    if known and any(entry.count is None for entry in missing):
+        amount = f"at least {amount}"
+    lines = [" ".join([f"{amount} asked for cannot be delivered.", *hints])]
+    for entry in missing[:_MOST_SHOWN]:
+        key = {name: shorten(value, 120) for name, value in entry.key.items()}
+        lines.append(f"  {Missing(key, entry.reason, entry.count, entry.site)}")
+    if len(missing) > _MOST_SHOWN:
+        lines.append(f"  and {len(missing) - _MOST_SHOWN:,} more entries")
+    lines.append("Ask for a partial answer (partial=True, --partial) to get the rest.")
+    return Incomplete("\n".join(lines), missing=missing)

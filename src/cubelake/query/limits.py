@@ -1,0 +1,16 @@
+"""How large a request may be. Past any of these it is refused before any work is done."""
+
+from cubelake.errors import TooLarge
+
+MAX_TEXT = 32 * 2**20  # characters, a feature's coordinates included
+MAX_KEYS = 64
+MAX_VALUES = 100_000  # listed for one key
+MAX_PERIODS = 1_000  # different timespans
+MAX_COMBINATIONS = 200_000  # of the keys other than time
+MAX_MOMENTS = 5_000_000  # of one series; a century of hours is 876,600
+MAX_FIELDS = 1_000_000_000
+
+
+def check_limit(count: int, limit: int, what: str) -> None:
+    if count > limit:
+        raise TooLarge(f"the request has {count:,} {what}; the limit is {limit:,}. Split it up")

@@ -1,0 +1,224 @@
+"""The lists and ranges of one key, read into a selection."""
+
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from datetime import UTC, date, datetime
+from typing import Any
+
+from cubelake.query.limits import MAX_VALUES, check_limit
+from cubelake.query.native import plain_value
+from cubelake.query.selection import ALL, Axis, Values
+from cubelake.query.spelling import (
+    AXIS_PARSERS,
+    DAY,
+    axis_text,
+    bad_value,
+    canonical_value,
+    fold,
+    number_text,
+    parse_date,
+    parse_duration,
+    parse_integer,
+    parse_number,
+    parse_step,
+    parse_time,
+)
+
+# Numbered one by one, so a range without `by` names each number, stored or not.
+COUNTED_KEYS = ("number", "realization", "generation", "param", "expver", "fcmonth")
+_DATE_TIME = re.compile(r"[0-9]{4}-?[0-9]{2}-?[0-9]{2}[t ][0-9].*", re.I)
+
+
+@dataclass(frozen=True, slots=True)
+class Term:
+    """One value, or `first/to/last[/by/by]`."""
+
+    first: str
+    last: str | None = None
+    by: str | None = None
+
+    def __str__(self) -> str:
+        ranged = f"{self.first}/to/{self.last}" if self.last else self.first
+        return f"{ranged}/by/{self.by}" if self.by else ranged
+
+
+def split_items(key: str, value: Any) -> list[str]:
+    items = list(_items(key, value))
+    check_limit(len(items), MAX_VALUES, f"values of {key}")
+    if not items or not all(items):
+        raise bad_value(key, "/".join(items), "a value is empty")
+    return items
+
+
+def _items(key: str, value: Any) -> Iterator[str]:
+    if isinstance(value, str):
+        yield from (item.strip() for item in value.split("/"))
+    elif isinstance(value := plain_value(value), list):
+        for item in value:
+            yield from _items(key, item)
+    elif isinstance(value, bool | dict):
+        raise bad_value(key, value, "expected a value, a list or a range")
+    else:
+        yield "" if value is None else str(value).removesuffix(".0" * isinstance(value, float))
+
+
+def read_terms(key: str, value: Any) -> list[Term]:
+    """An empty list stands for `all`."""
+    items = split_items(key, value)
+    words = [item.lower() for item in items]
+    if ALL in words:
+        if len(items) > 1:
+            raise bad_value(key, "/".join(items), "`all` cannot be part of a list or range")
+        return []
+    terms: list[Term] = []
+    at = 0
+    while at < len(items):
+        if words[at] not in ("to", "by"):
+            terms.append(Term(items[at]))
+            at += 1
+            continue
+        before = terms[-1] if terms else None
+        if not before or at + 1 == len(items) or words[at + 1] in ("to", "by"):
+            raise bad_value(key, "/".join(items), "write a range as a/to/b or a/to/b/by/n")
+        if words[at] == "by":
+            if not before.last or before.by:
+                raise bad_value(key, "/".join(items), "`by` must follow a/to/b")
+            terms[-1] = Term(before.first, before.last, items[at + 1])
+        elif before.last:  # a/to/b/to/c goes on from b
+            terms.append(Term(before.last, items[at + 1]))
+        else:
+            terms[-1] = Term(before.first, items[at + 1])
+        at += 2
+    return terms
+
+
+def read_values(key: str, terms: list[Term]) -> Values:
+    listed: list[str] = []
+    spans = []
+    for term in terms:
+        if term.last is None:
+            listed.append(fold(key, canonical_value(key, term.first)))
+            continue
+        first, last = (parse_number(canonical_value(key, end)) for end in (term.first, term.last))
+        by = parse_number(term.by or "1")
+        if first is None or last is None or by is None:
+            raise bad_value(key, term, "only numbers make a range")
+        if term.by is None and key not in COUNTED_KEYS and first != last:
+            spans.append((number_text(min(first, last)), number_text(max(first, last))))
+            continue
+        _check_stride(key, term, float(by), float(last - first))
+        count = int(abs(last - first) / abs(by)) + 1
+        check_limit(len(listed) + count, MAX_VALUES, f"values of {key}")
+        by = abs(by) if last >= first else -abs(by)
+        listed += [fold(key, number_text(first + by * n)) for n in range(count)]
+    return Values(tuple(dict.fromkeys(listed)), tuple(dict.fromkeys(spans)))
+
+
+def _check_stride(key: str, term: Term, stride: float, distance: float) -> None:
+    if stride == 0:
+        raise bad_value(key, term, "`by` cannot be 0")
+    if stride < 0 < distance:
+        raise bad_value(key, term, "a negative `by` needs a descending range")
+
+
+def read_axis(name: str, terms: list[Term], today: date | None = None) -> Axis:
+    def parse(text: str) -> int:
+        return parse_date(text, today) if name == "date" else AXIS_PARSERS[name](text.lower())
+
+    runs, spans = [], []
+    for term in terms:
+        first = parse(term.first)
+        last = parse(term.last) if term.last else first
+        if term.by:
+            stride = _read_stride(name, term)
+            _check_stride(name, term, stride, last - first)
+            stride = abs(stride)
+            reach = abs(last - first) // stride * stride
+            start = first if last >= first else first - reach
+            runs.append((start, start + reach, stride if reach else 1))
+        elif first == last:
+            runs.append((first, first, 1))
+        else:
+            spans.append((min(first, last), max(first, last)))
+    merged: list[tuple[int, int]] = []
+    for low, high in sorted(spans):
+        if merged and low <= merged[-1][1]:
+            merged[-1] = (merged[-1][0], max(high, merged[-1][1]))
+        else:
+            merged.append((low, high))
+    return Axis(tuple(sorted(set(runs))), tuple(merged))
+
+
+def _read_stride(name: str, term: Term) -> int:
+    signed = (term.by or "").lower()
+    text = signed.removeprefix("-")
+    if name == "time" and re.fullmatch(r"[0-9]{3,6}|[0-9:]+:[0-9]+", text):
+        stride: int | None = parse_time(text)
+    elif name in ("time", "step"):
+        stride = parse_duration(text)
+    elif name == "date" and text[-1:].isalpha():
+        seconds = parse_duration(text)
+        stride = None if seconds is None or seconds % DAY else seconds // DAY
+    else:
+        stride = parse_integer(text)
+    if stride is None:
+        unit = {"date": "whole days", "time": "hours or HHMM", "step": "hours, or as 30m"}
+        raise bad_value(name, term, f"give `by` in {unit.get(name, f'whole {name}s')}")
+    return stride if text == signed else -stride
+
+
+def split_date_times(terms: list[Term]) -> tuple[list[Term], list[Term]]:
+    """Dates, and the times of day that came with them unless all are midnight."""
+
+    def split(text: str) -> tuple[str, int]:
+        if not _DATE_TIME.fullmatch(text):
+            return text, 0
+        try:
+            when = datetime.fromisoformat(text.upper())
+            when = when.astimezone(UTC) if when.tzinfo else when
+        except (ValueError, OverflowError) as error:
+            raise bad_value("date", text, f"not a date: {error}") from None
+        return when.date().isoformat(), parse_time(when.time().isoformat())
+
+    times: dict[Term, set[int]] = {}
+    for term in terms:
+        (first, at), (last, last_at) = split(term.first), split(term.last or term.first)
+        if at != last_at:
+            raise bad_value("date", term, "the ends differ in time of day: use `time` for that")
+        times.setdefault(Term(first, term.last and last, term.by), set()).add(at)
+    shared = set().union(*times.values())
+    if any(own != shared for own in times.values()):
+        why = "every date needs the same times of day, as a request is a cross product"
+        raise bad_value("date", "/".join(map(str, terms[:4])), why)
+    return list(times), [Term(axis_text("time", at)) for at in shared if shared != {0}]
+
+
+def split_periods(terms: list[Term]) -> tuple[list[Term], dict[int, list[Term]]]:
+    """Plain steps, and the ends of periods such as `0-24` by their length in seconds."""
+    plain = []
+    periods: dict[int, list[Term]] = {}
+    for term in terms:
+        if "-" not in term.first[1:]:
+            plain.append(term)
+            continue
+        start, end = _read_period(term.first)
+        last_start, last_end = _read_period(term.last or term.first)
+        ends = Term(f"{end}s", f"{last_end}s", term.by or f"{end - start or 1}s")
+        if last_end - last_start == end - start:
+            periods.setdefault(end - start, []).append(ends)
+        elif last_start == start:
+            axis = read_axis("step", [ends])
+            check_limit(axis.listed_count, MAX_VALUES, "values of step")
+            for lead in axis.listed.tolist():
+                periods.setdefault(lead - start, []).append(Term(f"{lead}s"))
+        else:
+            raise bad_value("step", term, "the periods of a range share a start or a length")
+    return plain + periods.pop(0, []), periods
+
+
+def _read_period(text: str) -> tuple[int, int]:
+    start, _, end = text.lower().partition("-")
+    if not start or not end or parse_step(start) > parse_step(end):
+        raise bad_value("step", text, "write a period as start-end, as in 0-24")
+    return parse_step(start), parse_step(end)

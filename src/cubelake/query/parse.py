@@ -1,0 +1,154 @@
+"""From what people type to a Request."""
+
+from collections.abc import Mapping
+from datetime import date
+from math import prod
+from typing import Any
+
+from cubelake.errors import BadRequest
+from cubelake.geometry import Feature, parse_feature
+from cubelake.model.moments import TIME_AXES
+from cubelake.query import limits
+from cubelake.query.limits import check_limit
+from cubelake.query.lists import (
+    Term,
+    read_axis,
+    read_terms,
+    read_values,
+    split_date_times,
+    split_items,
+    split_periods,
+)
+from cubelake.query.native import plain_value
+from cubelake.query.request import Part, Request
+from cubelake.query.selection import ALL, Values
+from cubelake.query.spelling import bad_value, canonical_key, shorten, timespan_text
+from cubelake.query.text import read_structure, read_text
+
+_IGNORED_KEYS = ("target", "expect")  # they speak to a MARS client
+_REFUSED_KEYS = ("grid", "interpolation", "rotation", "resol", "truncation")
+
+
+def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) -> Request:
+    """`today` is what relative dates count from; by default the date in UTC."""
+    given = _read_keys(raw)
+    for key in _REFUSED_KEYS:
+        if key in given:
+            why = "values are never interpolated; they come on the stored grid (see `gridspec`)"
+            raise bad_value(key, given[key], why)
+    for key in _IGNORED_KEYS:
+        given.pop(key, None)
+    request = Request(
+        feature=_take_feature(given),
+        sites=_take_names(given, "site"),
+        streams=_take_names(given, "source"),
+        reduce=plain_value(given.pop("reduce", None)),
+    )
+    if request.sites:
+        request.sites = list(dict.fromkeys(site.lower() for site in request.sites))
+    if "format" in given:
+        request.format = "/".join(split_items("format", given.pop("format"))).lower()
+
+    terms = {key: read_terms(key, value) for key, value in given.items()}
+    if terms.get("date"):
+        terms["date"], times = split_date_times(terms["date"])
+        if times and "time" in terms:
+            raise BadRequest("date holds a time of day, and so does `time`: give it once")
+        if times:
+            terms["time"] = times
+    plain_steps, periods = split_periods(terms.get("step", []))
+    if "step" in terms:
+        terms["step"] = plain_steps + [end for ends in periods.values() for end in ends]
+    request.keys = {k: read_values(k, v) for k, v in terms.items() if k not in TIME_AXES}
+    request.axes = {k: read_axis(k, terms[k], today) for k in TIME_AXES if k in terms}
+    _divide_into_parts(request, plain_steps, periods)
+    _check_size(request)
+    return request
+
+
+def jsonable(raw: Mapping[str, Any] | str) -> dict[str, Any]:
+    """The same request as a mapping that JSON can carry. Values are not checked."""
+    return plain_value(_read_keys(raw))
+
+
+def _read_keys(raw: Mapping[str, Any] | str) -> dict[str, Any]:
+    if not isinstance(raw, str | Mapping):
+        raise BadRequest(f"a request is a mapping or text, not {type(raw).__name__}")
+    pairs = read_text(raw) if isinstance(raw, str) else list(raw.items())
+    check_limit(len(pairs), limits.MAX_KEYS, "keys")
+    given = {}
+    for name, value in pairs:
+        key = canonical_key(str(name))
+        if not key:
+            raise bad_value("", value, "the key is empty")
+        if key in given:
+            raise BadRequest(f"the key {shorten(key)} is given twice")
+        given[key] = value
+    return given
+
+
+def _take_names(given: dict[str, Any], key: str) -> list[str] | None:
+    value = given.pop(key, None)
+    names = [ALL] if value is None else list(dict.fromkeys(split_items(key, value)))
+    return None if [name.lower() for name in names] == [ALL] else names
+
+
+def _take_feature(given: dict[str, Any]) -> Feature | None:
+    raw, area = given.pop("feature", None), given.pop("area", None)
+    if area is not None:
+        if raw is not None:
+            raise BadRequest("give `area` or `feature`, not both")
+        raw = _bounding_box(split_items("area", area))
+    if raw is None:
+        return None
+    if isinstance(raw, str):
+        raw = read_structure("feature", raw)
+    raw = plain_value(raw)
+    if not isinstance(raw, dict):
+        raise bad_value("feature", raw, "expected a mapping with a `type`")
+    feature, implied = parse_feature(raw)
+    for name, value in implied.items():
+        key = canonical_key(name)
+        if key in given:
+            raise BadRequest(f"{key} is given both in the request and in the feature: give it once")
+        given[key] = value
+    return feature
+
+
+def _bounding_box(edges: list[str]) -> dict[str, Any]:
+    try:
+        north, west, south, east = map(float, edges)
+    except ValueError:
+        raise bad_value("area", "/".join(edges), "write north/west/south/east") from None
+    # An area runs eastwards from its west edge, across the date line if need be.
+    east += 360 * (east < west)
+    return {"type": "boundingbox", "points": [[south, west], [north, east]]}
+
+
+def _divide_into_parts(request: Request, plain: list[Term], periods: dict[int, list[Term]]) -> None:
+    timespans = request.keys.get("timespan")
+    if timespans and timespans.spans:
+        raise bad_value("timespan", "/".join(timespans.terms), "list the lengths one by one")
+    if periods:
+        if timespans:
+            raise BadRequest("step holds a period, which sets `timespan`: give it once")
+        parts = [Part(timespan_text(n), read_axis("step", ends)) for n, ends in periods.items()]
+        if plain:
+            parts.append(Part(None, read_axis("step", plain)))
+        else:
+            request.keys["timespan"] = Values(tuple(map(timespan_text, periods)))
+        request.parts = tuple(parts)
+    elif timespans and timespans.listed:
+        request.parts = tuple(Part(timespan) for timespan in timespans.listed)
+    check_limit(len(request.parts), limits.MAX_PERIODS, "lengths of period")
+
+
+def _check_size(request: Request) -> None:
+    """A range without `by` counts once here; the judge knows its cadence, and checks again."""
+    combinations = prod(len(values.terms) for values in request.keys.values())
+    check_limit(combinations, limits.MAX_COMBINATIONS, "combinations of keys other than time")
+    counts = {k: axis.listed_count + len(axis.spans) or 1 for k, axis in request.axes.items()}
+    filters = ("year", "month") if "date" in counts else ()
+    moments = prod(count for name, count in counts.items() if name not in filters)
+    check_limit(max([moments, *counts.values()]), limits.MAX_MOMENTS, "times for each variable")
+    check_limit(combinations * moments, limits.MAX_FIELDS, "fields")

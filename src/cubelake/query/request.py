@@ -1,0 +1,80 @@
+"""A parsed request: what crosses sites."""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from cubelake.geometry import Feature
+from cubelake.model.moments import Moments
+from cubelake.query.selection import Axis, Bools, Values, column, first_days
+from cubelake.query.spelling import DAY, FIRST_DAY, LAST_DAY
+
+SURFACE_LEVEL_TYPES = ("sfc", "o2d")
+
+
+class Part(msgspec.Struct, frozen=True, array_like=True):
+    """Steps that go with one timespan. `step=0-24/18-24` is two parts, not a cross product."""
+
+    timespan: str | None = None
+    step: Axis | None = None  # None: the request's
+
+
+class Request(msgspec.Struct, omit_defaults=True):
+    keys: dict[str, Values] = {}
+    axes: dict[str, Axis] = {}
+    parts: tuple[Part, ...] = (Part(),)
+    feature: Feature | None = None
+    sites: list[str] | None = None
+    streams: list[str] | None = None
+    reduce: Any = None
+    format: str | None = None
+
+    def mask(self, axes: tuple[str, ...], moments: Moments) -> Bools | None:
+        """Which moments of a matching variable are asked for; None for all of them."""
+        mask = None
+        for name, axis in self.axes.items():
+            if axis.every or (name in ("time", "step") and name not in axes):
+                continue
+            inside = axis.contains(column(name, moments))
+            mask = inside if mask is None else mask & inside
+        return None if mask is None or mask.all() else mask
+
+    def base_bounds(self) -> tuple[int, int]:
+        """No moment whose base is outside these, both included, is asked for."""
+        low, high = FIRST_DAY, LAST_DAY
+        if (dates := self.axes.get("date")) and not dates.every:
+            low, high = dates.bounds
+        if (years := self.axes.get("year")) and not years.every:
+            first, last = years.bounds
+            start, stop = first_days((np.array([first, last + 1]) - 1970) * 12).tolist()
+            low, high = max(low, start), min(high, stop - 1)
+        return low * DAY, (high + 1) * DAY - 1
+
+    def fits(self, axes: tuple[str, ...]) -> bool:
+        """Whether a variable with these time axes can meet the time keys asked."""
+        for name, axis in self.axes.items():
+            if name in axes or axis.every:
+                continue
+            if name in ("time", "step"):
+                # Such a variable sits at time 0000 and step 0, and at no other.
+                if axis.bounds != (0, 0):
+                    return False
+            elif ("year" if name == "date" else "date") not in axes:
+                return False
+        return True
+
+    def surface_level_types(self) -> list[str]:
+        """The level types asked for whose variables need no `levelist`."""
+        asked = self.keys.get("levtype", Values()).listed
+        return [levtype for levtype in SURFACE_LEVEL_TYPES if levtype in asked]
+
+    def axes_of(self, part: Part) -> dict[str, Axis]:
+        return self.axes if part.step is None else self.axes | {"step": part.step}
+
+    def selector(self, part: Part) -> dict[str, str]:
+        """One part's selecting keys as MARS strings."""
+        key = {name: "/".join(values.terms) for name, values in self.keys.items()}
+        if part.timespan:
+            key["timespan"] = part.timespan
+        return key | {name: axis.text(name) for name, axis in self.axes_of(part).items()}

@@ -1,0 +1,134 @@
+"""What a request asks of one key."""
+
+from functools import cached_property
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from cubelake.model.moments import Ints, Moments, ramps
+from cubelake.query.spelling import DAY, axis_text, parse_number
+
+ALL = "all"
+Bools = NDArray[np.bool_]
+
+
+class Values(msgspec.Struct, frozen=True, array_like=True, dict=True):
+    """Of a key that is not a time axis. With neither field, `all`."""
+
+    listed: tuple[str, ...] = ()  # folded
+    spans: tuple[tuple[str, str], ...] = ()  # ranges without `by`, both ends included
+
+    @property
+    def every(self) -> bool:
+        return not (self.listed or self.spans)
+
+    @cached_property
+    def terms(self) -> tuple[str, ...]:
+        """The things asked for, each of which some stored value has to meet."""
+        return self.listed + tuple(f"{low}/to/{high}" for low, high in self.spans) or (ALL,)
+
+    @cached_property
+    def _listed(self) -> frozenset[str]:
+        return frozenset(self.listed)
+
+    def terms_met(self, folded: str) -> tuple[str, ...]:
+        if self.every:
+            return (ALL,)
+        met: tuple[str, ...] = (folded,) if folded in self._listed else ()
+        if self.spans and (number := parse_number(folded)) is not None:
+            at = float(number)
+            met += tuple(f"{a}/to/{b}" for a, b in self.spans if float(a) <= at <= float(b))
+        return met
+
+
+class Axis(msgspec.Struct, frozen=True, array_like=True, dict=True):
+    """Of a time axis, in the units of `column`. With neither field, `all`."""
+
+    runs: tuple[tuple[int, int, int], ...] = ()  # (first, last, stride), ascending
+    spans: tuple[tuple[int, int], ...] = ()  # ranges without `by`: ascending, disjoint
+
+    @property
+    def every(self) -> bool:
+        return not (self.runs or self.spans)
+
+    @property
+    def listed_count(self) -> int:
+        """At least the number of listed values, without expanding them."""
+        return sum((last - first) // stride + 1 for first, last, stride in self.runs)
+
+    @cached_property
+    def listed(self) -> Ints:
+        if len(self.runs) == 1:
+            first, last, stride = self.runs[0]
+            return np.arange(first, last + 1, stride)
+        firsts, lasts, strides = np.array(self.runs, np.int64).reshape(-1, 3).T
+        counts = (lasts - firsts) // strides + 1
+        return distinct(np.repeat(firsts, counts) + ramps(counts) * np.repeat(strides, counts))
+
+    @cached_property
+    def bounds(self) -> tuple[int, int]:
+        pieces = self.runs + self.spans
+        return min(piece[0] for piece in pieces), max(piece[1] for piece in pieces)
+
+    def contains(self, values: Ints) -> Bools:
+        if self.every:
+            return np.ones(len(values), bool)
+        low, high = self.bounds
+        if low == high:
+            return values == low
+        if len(self.runs) + len(self.spans) == 1 and (self.spans or self.runs[0][2] == 1):
+            return (values >= low) & (values <= high)
+        found = np.isin(values, self.listed)
+        if self.spans:
+            edges = (np.array(self.spans) + np.array([0, 1])).ravel()
+            found |= np.searchsorted(edges, values, "right") % 2 == 1
+        return found
+
+    def text(self, name: str) -> str:
+        pieces = [
+            axis_text(name, first) if first == last else range_text(name, first, last, stride)
+            for first, last, stride in self.runs
+        ]
+        pieces += [f"{axis_text(name, a)}/to/{axis_text(name, b)}" for a, b in self.spans]
+        return "/".join(pieces) or ALL
+
+
+def range_text(axis: str, first: int, last: int, stride: int) -> str:
+    return f"{axis_text(axis, first)}/to/{axis_text(axis, last)}/by/{stride_text(axis, stride)}"
+
+
+def stride_text(axis: str, stride: int) -> str:
+    return axis_text(axis, stride) if axis in ("time", "step") else str(stride)
+
+
+def distinct(values: Ints) -> Ints:
+    """Ascending. Much quicker than np.unique on values that are nearly in order."""
+    if len(values) < 2:
+        return values
+    values = np.sort(values, kind="stable")
+    return values[np.concatenate([[True], values[1:] != values[:-1]])]
+
+
+def months_of(days: Ints) -> Ints:
+    """Months since January 1970."""
+    return days.view("M8[D]").astype("M8[M]").view(np.int64)
+
+
+def first_days(months: Ints) -> Ints:
+    return months.view("M8[M]").astype("M8[D]").view(np.int64)
+
+
+def day_column(axis: str, days: Ints) -> Ints:
+    if axis == "date":
+        return days
+    months = months_of(days)
+    return months // 12 + 1970 if axis == "year" else months % 12 + 1
+
+
+def column(axis: str, moments: Moments) -> Ints:
+    """Each moment's value on an axis: days since 1970, seconds, or the year's or month's number."""
+    if axis == "step":
+        return moments.lead
+    days = moments.base // DAY
+    return moments.base - days * DAY if axis == "time" else day_column(axis, days)

@@ -1,0 +1,132 @@
+"""A request written as MARS text, JSON or YAML, read into (key, value) pairs."""
+
+import json
+import re
+from typing import Any
+
+from cubelake.errors import BadRequest
+from cubelake.query.limits import MAX_TEXT, check_limit
+from cubelake.query.spelling import shorten
+
+Pairs = list[tuple[str, Any]]
+STRUCTURED_KEYS = ("feature", "reduce")
+
+_GAP = r"(?:\s|#[^\n]*+)*+"
+_VERB = re.compile(rf"{_GAP}(?:retrieve|read|extract|list)\b(?!{_GAP}[=:]){_GAP},?", re.I)
+_KEY = re.compile(rf"{_GAP}([\w.-]++){_GAP}={_GAP}")
+_WORDS = r"""[^\s,/=#"']++(?:[ \t]++[^\s,/=#"']++(?![ \t]*+=))*+"""
+_ITEM = re.compile(rf"""{_GAP}(?:"([^"]*+)"|'([^']*+)'|({_WORDS}))?{_GAP}(/?)""")
+_COMMA = re.compile(rf"{_GAP},?{_GAP}")
+
+
+def read_text(text: str) -> Pairs:
+    check_limit(len(text), MAX_TEXT, "characters")
+    text = text.removeprefix("\ufeff")
+    try:
+        if _VERB.match(text) or _KEY.match(text):
+            return _read_mars(text)
+        return _read_json(text) or _read_yaml(text)
+    except RecursionError:
+        raise BadRequest("the request is nested too deeply") from None
+
+
+def read_structure(key: str, text: str) -> Any:
+    """A feature that was itself given as JSON text."""
+    try:
+        return json.loads(text)
+    except (ValueError, RecursionError) as error:
+        raise BadRequest(f"{key}={shorten(text)}: not valid JSON: {error}") from None
+
+
+def _read_mars(text: str) -> Pairs:
+    verb = _VERB.match(text)
+    at = _skip_comma(text, verb.end() if verb else 0)
+    pairs: Pairs = []
+    while at < len(text):
+        key = _KEY.match(text, at)
+        if not key:
+            if _VERB.match(text, at):
+                raise BadRequest("the text holds a second request: send one at a time")
+            line, rest = (
+                text.count("\n", 0, at) + 1,
+                shorten(text[at : at + 99].splitlines()[0], 40),
+            )
+            raise BadRequest(f"line {line} of the request: expected key=value at {rest!r}")
+        value, at = _read_mars_value(key[1], text, key.end())
+        pairs.append((key[1], value))
+        at = _skip_comma(text, at)
+    return pairs
+
+
+def _skip_comma(text: str, at: int) -> int:
+    comma = _COMMA.match(text, at)
+    return comma.end() if comma else at
+
+
+def _read_mars_value(key: str, text: str, at: int) -> tuple[Any, int]:
+    if text.startswith("{", at):
+        try:
+            return json.JSONDecoder().raw_decode(text, at)
+        except ValueError as error:
+            raise BadRequest(f"{key} is not valid JSON: {error}") from None
+    items = []
+    while item := _ITEM.match(text, at):
+        items.append(item[1] or item[2] or item[3] or "")
+        at = item.end()
+        if not item[4]:
+            break
+    return "/".join(items), at
+
+
+def _read_json(text: str) -> Pairs | None:
+    """None if it is not a JSON object; it may still be YAML's flow style."""
+    objects: list[Pairs] = []
+
+    def remember(pairs: Pairs) -> dict[str, Any]:
+        objects[:] = [pairs]  # the outermost closes last; its repeated keys must not vanish
+        return dict(pairs)
+
+    try:
+        return (
+            objects[0] if isinstance(json.loads(text, object_pairs_hook=remember), dict) else None
+        )
+    except ValueError:
+        return None
+
+
+def _read_yaml(text: str) -> Pairs:
+    """Values stay as typed: YAML's own rules read 0600 as 384, 06:00 as 360 and `no` as false."""
+    import yaml
+
+    def plain(node: yaml.Node, numbers: bool) -> Any:
+        if id(node) in seen:
+            raise BadRequest("the request repeats a YAML anchor: write the value out")
+        seen.add(id(node))
+        if isinstance(node, yaml.MappingNode):
+            return {str(plain(k, False)): plain(v, numbers) for k, v in node.value}
+        if isinstance(node, yaml.SequenceNode):
+            return [plain(item, numbers) for item in node.value]
+        quoted = getattr(node, "style", None)
+        return _yaml_scalar(node.value) if numbers and not quoted else node.value
+
+    seen: set[int] = set()
+    try:
+        root = yaml.compose(text, yaml.BaseLoader)
+    except yaml.YAMLError as error:
+        why = shorten(" ".join(str(error).split()), 300)
+        raise BadRequest(f"the request is not valid MARS text, JSON or YAML: {why}") from None
+    if not isinstance(root, yaml.MappingNode):
+        raise BadRequest(
+            f"{shorten(text.strip())!r} is not a request: write keys and values,"
+            " as in 'param=2t, date=20200131'"
+        )
+    named = [(str(plain(key, False)), value) for key, value in root.value]
+    return [(key, plain(value, key.lower() in STRUCTURED_KEYS)) for key, value in named]
+
+
+def _yaml_scalar(text: str) -> Any:
+    if re.fullmatch(r"[+-]?(0|[1-9][0-9]{0,17})", text):
+        return int(text)
+    if re.fullmatch(r"[+-]?([0-9]+\.[0-9]*|\.[0-9]+|[0-9]+(?=[eE]))([eE][+-]?[0-9]+)?", text):
+        return float(text)
+    return {"true": True, "false": False, "null": None, "~": None}.get(text.lower(), text)

@@ -1,0 +1,77 @@
+"""Set operations on the packed timelines of one answer, each worked out once."""
+
+from functools import cache, reduce
+from itertools import pairwise
+
+import numpy as np
+
+from cubelake.model.moments import Ints, Moments
+from cubelake.query.cadence import Cadence
+
+# For timelines a < b: the rows of b that a was first to hold, and where a holds them.
+Overlap = tuple[int, Ints, int, Ints]
+_EMPTY = Moments(np.zeros(0, np.int64), np.zeros(0, np.int64))
+
+
+class Timelines:
+    """Thousands of variables share a handful of timelines, so results are kept by their bytes."""
+
+    def __init__(self) -> None:
+        self.moments = cache(_unpack)
+        self.overlaps = cache(self._overlaps)
+        self.cadence = cache(_merge_cadences)
+
+    def union(self, packed: tuple[bytes, ...]) -> Moments:
+        """Ascending and distinct."""
+        parts = sorted((self.moments(p) for p in set(packed) if p), key=_start)
+        if len(parts) < 2:
+            return parts[0] if parts else _EMPTY
+        joined = _concatenate(parts)
+        if _follow_each_other(parts):
+            return joined
+        order, fresh = _sort(joined)
+        return joined[order[fresh]]
+
+    def _overlaps(self, packed: tuple[bytes, ...]) -> list[Overlap]:
+        parts = [self.moments(p) for p in packed]
+        if _follow_each_other(sorted(filter(len, parts), key=_start)):
+            return []
+        order, fresh = _sort(_concatenate(parts))
+        counts = [len(part) for part in parts]
+        owner = np.repeat(np.arange(len(parts)), counts)
+        row = np.arange(len(owner)) - np.repeat(np.cumsum(counts) - counts, counts)
+        copies = order[~fresh]
+        originals = order[fresh][np.cumsum(fresh) - 1][~fresh]
+        pairs = owner[originals] * len(parts) + owner[copies]
+        found = []
+        for pair in np.unique(pairs).tolist():
+            (a, b), these = divmod(pair, len(parts)), pairs == pair
+            found.append((a, row[originals[these]], b, row[copies[these]]))
+        return found
+
+
+def _unpack(packed: bytes) -> Moments:
+    return Moments.unpack(packed) if packed else _EMPTY
+
+
+def _merge_cadences(packed: tuple[bytes, ...]) -> Cadence:
+    return reduce(Cadence.merge, map(Cadence.unpack, set(packed)), Cadence())
+
+
+def _start(moments: Moments) -> int:
+    return int(moments.base[0])
+
+
+def _follow_each_other(parts: list[Moments]) -> bool:
+    return all(a.base[-1] < b.base[0] for a, b in pairwise(parts))
+
+
+def _concatenate(parts: list[Moments]) -> Moments:
+    return Moments(np.concatenate([p.base for p in parts]), np.concatenate([p.lead for p in parts]))
+
+
+def _sort(moments: Moments) -> tuple[Ints, np.ndarray]:
+    """A stable order, and in that order which moments differ from the one before."""
+    order = np.lexsort((moments.lead, moments.base))
+    base, lead = moments.base[order], moments.lead[order]
+    return order, np.concatenate([[True], (base[1:] != base[:-1]) | (lead[1:] != lead[:-1])])

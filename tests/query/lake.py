@@ -1,0 +1,102 @@
+"""A lake with no storage: sites answer requests from lists of moments, as a gateway would."""
+
+from dataclasses import dataclass, field
+from datetime import datetime, timedelta
+
+import msgspec
+import numpy as np
+
+from cubelake.model.answer import Series, Share
+from cubelake.model.api import Sighting
+from cubelake.model.field import Variable
+from cubelake.model.moments import EPOCH, Moments
+from cubelake.query import Cadence, Request, VariableIndex, judge, parse_request
+
+NAMES = {"167": "2t", "130": "t", "228": "tp", "228228": "tp", "151": "msl"}
+
+
+def variable(axes="date time", **key):
+    key = {"param": "167", "gridspec": "h64"} | {k: str(v) for k, v in key.items()}
+    return Variable(key, tuple(axes.split()), NAMES.get(key["param"], ""))
+
+
+def seconds(text):
+    return int((datetime.fromisoformat(text) - EPOCH).total_seconds())
+
+
+def every(start, count, **stride):
+    step = int(timedelta(**stride or {"days": 1}).total_seconds())
+    return [(seconds(start) + n * step, 0) for n in range(count)]
+
+
+def monthly(first_year, years):
+    span = range(first_year, first_year + years)
+    return [(seconds(f"{year}-{month:02}-01"), 0) for year in span for month in range(1, 13)]
+
+
+def forecast(start, hours):
+    return [(seconds(start), hour * 3600) for hour in hours]
+
+
+def as_moments(pairs):
+    base, lead = np.array(sorted(pairs), np.int64).reshape(-1, 2).T
+    return Moments(base.copy(), lead.copy())
+
+
+@dataclass
+class Site:
+    name: str
+    index: VariableIndex = field(default_factory=VariableIndex)
+    held: list = field(default_factory=list)
+
+    def add(self, variable, live, expired=()):
+        self.index.add(len(self.held), variable)
+        cadence = Cadence.of(as_moments([*live, *expired])).pack()
+        self.held.append((variable, as_moments(live), as_moments(expired), cadence))
+
+    def share(self, request):
+        share = Share(self.name, alternatives=self.index.alternatives(request))
+        low, high = request.base_bounds()
+        for number in self.index.match(request):
+            variable, live, expired, cadence = self.held[number]
+            at = len(share.timelines)
+            for moments in (live, expired):
+                moments = moments[(moments.base >= low) & (moments.base <= high)]
+                mask = request.mask(variable.axes, moments)
+                share.timelines.append((moments if mask is None else moments[mask]).pack())
+            share.series.append(Series(variable, f"s{number}", at, at + 1, at // 2, 0))
+            share.cadences.append(cadence)
+        return share
+
+    def sightings(self):
+        return [Sighting(variable, cadence) for variable, _, _, cadence in self.held]
+
+
+class Lake:
+    def __init__(self):
+        self.sites = {name: Site(name) for name in ("kestrel", "orca", "lynx")}
+
+    def add(self, variable, live, expired=(), site="kestrel"):
+        self.sites[site].add(variable, live, expired)
+        return self
+
+    def ask(self, raw, down=(), *, heard=True, listing=False):
+        """The keys delivered, and the verdict."""
+        packed = msgspec.msgpack.encode(parse_request(raw))
+        request = msgspec.msgpack.decode(packed, type=Request)
+        shares = {n: site.share(request) for n, site in self.sites.items() if n not in down}
+        silent = {name: self.sites[name].sightings() if heard else [] for name in down}
+        verdict = judge(request, list(shares.values()), silent, listing=listing)
+        omitted = {(o.site, o.series): o.rows for o in verdict.omitted}
+        keys = []
+        for name, share in shares.items():
+            for number, series in enumerate(share.series):
+                rows = omitted.get((name, number), b"")
+                if rows is not None:
+                    moments = Moments.unpack(share.timelines[series.timeline])
+                    kept = np.delete(np.arange(len(moments)), np.frombuffer(rows, "<i8"))
+                    pairs = zip(
+                        moments.base[kept].tolist(), moments.lead[kept].tolist(), strict=True
+                    )
+                    keys += [series.variable.key_at(*pair) for pair in pairs]
+        return keys, verdict
