@@ -31,11 +31,13 @@ def load_feature(feature: Any) -> Any:
         if not isinstance(given.get("file"), str | os.PathLike):
             raise BadRequest("a shapefile feature needs `file`, a path on this machine")
         return load_feature(given["file"])
-    for name in ("points", "shape", "geojson"):
+    for name in ("points", "center", "shape", "geojson"):
         if isinstance(given.get(name), str | os.PathLike):
             inner = load_feature(given[name])
-            if inner.get("type") == "timeseries":  # stations, for a profile or a circle
-                return inner | given | {name: inner["points"]}
+            if inner.get("type") == "timeseries":  # stations, for another kind of feature
+                kind = str(given.get("type")).lower()
+                named = kind in ("timeseries", "position", "verticalprofile")
+                return (inner if named else {}) | given | {name: inner["points"]}
             return given | {name: inner}
     return feature
 

@@ -12,6 +12,8 @@ import shapefile
 
 from cubelake.errors import BadRequest
 
+_MAGIC = (9994).to_bytes(4)
+
 Part = Callable[[str], bytes | None]  # the content of the file with this suffix, if there is one
 
 
@@ -46,7 +48,11 @@ def _parts_of(archive: zipfile.ZipFile, path: Path) -> Part:
 
 def _read(part: Part, path: Path) -> dict[str, Any]:
     _check_projection((part(".prj") or b"").decode("latin-1"), path)
-    shapes = shapefile.Reader(shp=io.BytesIO(part(".shp") or b"")).shapes()
+    content = part(".shp") or b""
+    # The header counts 16-bit words. pyshp would only warn, and read a basin without its end.
+    if content[:4] != _MAGIC or 2 * int.from_bytes(content[24:28]) > len(content):
+        raise BadRequest(f"{path} is cut short, or is no shapefile")
+    shapes = shapefile.Reader(shp=io.BytesIO(content)).shapes()
     geometries = [shape.__geo_interface__ if len(shape.points) else None for shape in shapes]
     has_points = any("Point" in geometry["type"] for geometry in geometries if geometry)
     names = _names(part) if has_points else []

@@ -1,0 +1,61 @@
+"""Builds the frames of an answer by hand, as a gateway would send them."""
+
+import io
+
+import numpy as np
+
+from cubelake.client.assembly import assemble
+from cubelake.client.requests import encode_query
+from cubelake.kernel import float_tile
+from cubelake.model.answer import Cells, End, Series, Share, Values, frame_head
+from cubelake.model.field import Variable
+from cubelake.model.moments import Moments
+
+DAY = 86400
+NAMES = {"167": ("2t", "K"), "130": ("t", "K"), "228": ("tp", "m")}
+
+
+def variable(param="167", axes=("date", "time"), step_type="instant", **keys):
+    name, units = NAMES[param]
+    key = {"param": param, "gridspec": "h4"} | keys
+    return Variable(key, axes, name, f"long {name}", units, "", step_type)
+
+
+def days(*numbers, start="1990-01-01"):
+    base = np.datetime64(start, "s").astype(np.int64) + DAY * np.array(numbers, np.int64)
+    return Moments(base, np.zeros_like(base))
+
+
+def cells(latitude, longitude, order=None):
+    columns = np.arange(len(latitude)), np.array(latitude, float), np.array(longitude, float)
+    order = None if order is None else np.array(order).tobytes()
+    return Cells(len(latitude), *(column.tobytes() for column in columns), order)
+
+
+TWO_CELLS = cells([10, 20], [30, 40])
+
+
+def site_frames(site, held, grids=None):
+    """A Share, then a frame for each (variable, moments, values) of `held`, last first."""
+    share, frames = Share(site, cells=grids or {"h4": TWO_CELLS}), []
+    for own, moments, values in held:
+        grid = own.key["gridspec"]
+        row = share.rows.get(grid, 0)
+        share.series.append(Series(own, "stream", len(share.timelines), 0, 0, row))
+        share.timelines.append(moments.pack())
+        share.rows[grid] = row + len(moments)
+        tile = float_tile(np.array(values, float))
+        spans = np.array([row, len(moments)]).tobytes()
+        frames.insert(0, frame_head(Values(site, grid, spans), len(tile)) + tile)
+    return [frame_head(share), *frames]
+
+
+def read(frames, end, feature=None, **options):
+    result = assemble(io.BytesIO(b"".join([*frames, frame_head(end)])), **options)
+    result.query = encode_query({}, False, feature)
+    return result
+
+
+def result_of(held, grids=None, missing=(), feature=None, **options):
+    frames = site_frames("orca", held, grids)
+    return read(frames, End(["orca"], list(missing)), feature, **options)

@@ -1,0 +1,135 @@
+"""Features and requests in the forms that users hold them."""
+
+import json
+import zipfile
+from datetime import date
+
+import numpy as np
+import pytest
+import shapefile
+import shapely
+
+from cubelake import BadRequest
+from cubelake.client.requests import encode_query
+from cubelake.geometry import parse_feature
+
+WGS84 = 'GEOGCS["GCS_WGS_1984",PRIMEM["Greenwich",0.0],UNIT["Degree",0.0174532925199433]]'
+HOLED = shapely.box(0, 40, 10, 50).difference(shapely.box(2, 42, 4, 44))
+
+
+def sent(request, feature=None):
+    return json.loads(encode_query(request, False, feature))["request"]
+
+
+def parsed(feature):
+    return parse_feature(sent({}, feature)["feature"])[0]
+
+
+def stations(tmp_path, text):
+    (tmp_path / "stations.csv").write_bytes(text.encode())
+    return parsed(tmp_path / "stations.csv")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "name,lat,lon\nZürich,47.5,8.25\nLima,-12,-77.5\n",
+        "\ufeffStation;Latitude;Longitude\r\nZürich;47,5;8,25\r\n;;\r\nLima;-12;-77,5\r\n;;\r\n",
+        "sep=;\nStations, by lat and lon\n\nName;Breite;Länge\nZürich;47,5;8,25\nLima;-12;-77,5",
+        "ID\tLon (°E)\tLat (°N)\tStation Name\n1\t8.25\t47.5\tZürich\n2\t\u221277.5\t-12\tLima\n",
+        'name, lat, lng,\rZürich, "47,5", "8,25",\r# checked\rLima, -1.2E+01, -77.50,\r',
+        "name;lat;lon\nZürich;47°30'N;8°15\u20320\u2033E\nname;lat;lon\nLima;12 S;77.5°W\n",
+        "X,Y,city\n8.25,47.5,Zürich\n-77.5,-12,Lima\n",
+        "name,decimalLatitude,Longitude (deg W)\nZürich,47.5,-8.25\nLima,-12,77.5\n",
+    ],
+)
+def test_spreadsheet_forms_read_like_a_clean_file(tmp_path, text):
+    points = stations(tmp_path, text)
+    assert points.names == ["Zürich", "Lima"]
+    assert points.coordinates.tolist() == [[47.5, 8.25], [-12, -77.5]]
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("name,lat,lon\nParis,48,2\nTokyo,139.7,35.7\n", "line 3.*swapped"),
+        ("name,lat,lon\nParis,2E,48N\n", "line 2.*swapped"),
+        ("name,lat,lon\nParis,48,86,2,35\n", "line 2: more columns"),
+        ("name,lat,lon\nParis,,2\n", "line 2: 'lat' is empty"),
+        ("name,lat,lon\nParis,n/a,2\n", "'n/a'"),
+        ("Paris,48,2\n", "header row"),
+        ("name,lat,lon\n", "no stations"),
+        ("lat,lon,latitude\n1,2,3\n", "'lat' and 'latitude'"),
+    ],
+)
+def test_doubtful_station_files_are_refused_by_line(tmp_path, text, cause):
+    with pytest.raises(BadRequest, match=cause):
+        stations(tmp_path, text)
+
+
+def test_stations_serve_other_point_features(tmp_path):
+    stations(tmp_path, "name,lat,lon\nLima,-12,-77\n")
+    profile = parsed({"type": "verticalprofile", "points": tmp_path / "stations.csv"})
+    assert (profile.kind, profile.names) == ("verticalprofile", ["Lima"])
+    circle = parsed({"type": "circle", "center": tmp_path / "stations.csv", "radius": 1})
+    assert circle.coordinates.tolist() == [[-12, -77]]
+
+
+def write_shapefile(path, projection=WGS84):
+    with shapefile.Writer(path) as writer:
+        writer.field("NAME", "C")
+        writer.shape(HOLED)
+        writer.record("basin")
+    path.with_suffix(".prj").write_text(projection)
+    return path.with_suffix(".shp")
+
+
+def test_a_polygon_reads_the_same_from_every_source(tmp_path):
+    shp = write_shapefile(tmp_path / "basin")
+    with zipfile.ZipFile(tmp_path / "basin.zip", "w") as archive:
+        for suffix in ("shp", "dbf", "prj"):
+            archive.write(tmp_path / f"basin.{suffix}", f"data/BASIN.{suffix.upper()}")
+    (tmp_path / "basin.geojson").write_text(shapely.to_geojson(HOLED))
+    files = [str(shp), tmp_path / "basin.zip", tmp_path / "basin.geojson"]
+    wrapped = [{"type": "shapefile", "file": shp}, {"type": "polygon", "shape": HOLED}]
+    for source in [HOLED, shapely.to_geojson(HOLED), *files, *wrapped]:
+        feature = parsed(source)
+        outer, hole = np.split(feature.coordinates[:, ::-1], 2)
+        assert shapely.Polygon(outer, [hole]).equals(HOLED)
+        assert feature.ring_parts == bytes(8)
+
+
+def test_a_shapefile_of_points_keeps_their_names(tmp_path):
+    with shapefile.Writer(tmp_path / "towns") as writer:
+        writer.field("Name", "C")
+        writer.point(8.5, 47.4)
+        writer.record("Zürich")
+    assert parsed(tmp_path / "towns.shp").names == ["Zürich"]
+
+
+def test_projected_or_damaged_files_are_refused(tmp_path):
+    with pytest.raises(BadRequest, match=r"UTM_32N.*reproject"):
+        parsed(write_shapefile(tmp_path / "utm", f'PROJCS["UTM_32N",{WGS84},UNIT["Meter",1]]'))
+    shp = write_shapefile(tmp_path / "cut")
+    shp.write_bytes(shp.read_bytes()[:150])
+    for path in (shp, tmp_path / "absent.shp", tmp_path / "absent.geojson"):
+        with pytest.raises(BadRequest, match=path.name):
+            parsed(path)
+
+
+def test_requests_as_text_files_and_python_values(tmp_path):
+    (tmp_path / "request.yaml").write_text("param: 2t\ndate: 2020-01-31\n")
+    for request in (
+        "retrieve, PARAM=2t, date=2020-01-31",
+        '{"param": "2t", "date": "2020-01-31"}',
+        tmp_path / "request.yaml",
+        {"param": "2t", "date": date(2020, 1, 31)},
+    ):
+        keys = sent(request, {"type": "position", "points": np.array([[1.5, 2]])})
+        assert keys.pop("feature")["points"] == [[1.5, 2]]
+        assert keys.keys() == {"param", "date"} and "2020-01-31" in str(keys["date"])
+
+
+def test_two_features_are_refused():
+    with pytest.raises(BadRequest, match="only one"):
+        sent({"Feature": HOLED}, HOLED)
