@@ -1,10 +1,17 @@
 """Arguments that several commands share."""
 
+import os
+import sys
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import click
+
+from cubelake.errors import BadRequest
+
+if TYPE_CHECKING:
+    from cubelake.client import Lake
 
 Command = TypeVar("Command", bound=Callable[..., Any])
 
@@ -17,6 +24,11 @@ token_option = click.option(
     show_envvar=True,
     help="The token, for a URL. A local cluster's folder holds its own.",
 )
+json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+partial_option = click.option(
+    "--partial", is_flag=True, help="Take what can be delivered, and list what is missing."
+)
+holder_option = click.option("--site", help="The stream's site, if several hold it or none yet.")
 
 
 def lake_options(command: Command) -> Command:
@@ -32,3 +44,26 @@ def assignments(_: click.Context, __: click.Parameter, texts: tuple[str, ...]) -
         if not name or not value:
             raise click.BadParameter(f"{text!r} is not NAME=VALUE")
     return {name: value for name, _sign, value in pairs}
+
+
+def request_text(_: click.Context, __: click.Parameter, given: str | None) -> str | None:
+    """The callback of a REQUEST: MARS or JSON text, a file that holds it, or - for the input."""
+    if given is None or (given != "-" and not os.path.exists(given)):
+        if given is not None and "=" not in given and "{" not in given:
+            raise click.BadParameter(f"{given!r} is neither a file nor a request like param=2t")
+        return given
+    content = sys.stdin.buffer.read() if given == "-" else Path(given).read_bytes()
+    try:
+        return content.decode("utf-8-sig")
+    except UnicodeDecodeError as error:
+        raise click.BadParameter(f"{given} is not UTF-8 text (byte {error.start})") from error
+
+
+def holder(lake: "Lake", stream: str) -> str:
+    """The one site that holds this stream."""
+    listing = lake.ls().sites
+    sites = [site.site for site in listing if any(each.name == stream for each in site.streams)]
+    if len(sites) != 1:
+        where = " and ".join(sites) or "no site"
+        raise BadRequest(f"the stream {stream!r} is at {where}: say which with --site")
+    return sites[0]

@@ -14,7 +14,7 @@ from cubelake.errors import BadRequest
 
 PACKET = 1448  # payload bytes at MTU 1500
 WIRE_BYTES = 1538  # the same packet on Ethernet, with headers and gap
-LARGEST_BURST = 512 << 10
+LARGEST_BURST = 1 << 20
 QUEUE_TIME = 0.002  # how far ahead of the wire a flow may run; timers are no finer than 1 ms
 LEAST_PROBE_WAIT = 0.01
 

@@ -38,14 +38,21 @@ class Relay:
             while (room := flow.room()) <= 0:
                 self._acknowledged.clear()
                 await self._acknowledged.wait()
-            try:
-                burst = await asyncio.get_running_loop().sock_recv(self._source, room)
-            except OSError:
-                burst = b""
+            burst = await self._receive(room)
             arrival = flow.send(len(burst), time.monotonic(), last=len(burst) < room)
             self._bursts.put_nowait((arrival, burst))
             if not burst:
                 return
+
+    async def _receive(self, most: int) -> bytes:
+        """Empty once the source has ended, cleanly or not."""
+        await asyncio.sleep(0)  # other flows take their turn
+        try:
+            with contextlib.suppress(BlockingIOError):
+                return self._source.recv(most)  # spares registering with the loop
+            return await asyncio.get_running_loop().sock_recv(self._source, most)
+        except OSError:
+            return b""
 
     async def _deliver(self) -> None:
         loop = asyncio.get_running_loop()

@@ -1,0 +1,61 @@
+"""Numbers, times and tables for people. Whatever is shown is text, never markup."""
+
+import sys
+import time
+from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime
+
+import click
+from rich import box
+from rich.console import Console
+from rich.filesize import decimal as size_text
+from rich.table import Table
+from rich.text import Text
+
+from cubelake.errors import Missing
+
+__all__ = ["counted", "print_table", "size_text", "time_text", "warn_missing"]
+
+MISSING_SHOWN = 20
+UNWRAPPED = 10_000  # columns, for a pipe: names must stay whole for grep
+
+
+def counted(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"
+
+
+def time_text(moment: float) -> str:
+    """Such as `2027-02-02 12:00:00 UTC (in 28 days)`."""
+    gap = moment - time.time()
+    units = ((86400, "day"), (3600, "hour"), (60, "minute"))
+    unit, name = next((each for each in units if abs(gap) >= 2 * each[0]), (1, "second"))
+    span = counted(round(abs(gap) / unit), name)
+    when = datetime.fromtimestamp(moment, UTC)
+    return f"{when:%Y-%m-%d %H:%M:%S} UTC ({f'in {span}' if gap >= 0 else f'{span} ago'})"
+
+
+def print_table(
+    headers: Sequence[str], rows: Iterable[Sequence[str | Text]], title: str | None = None
+) -> None:
+    table = Table(box=box.SIMPLE_HEAD, show_edge=False, pad_edge=False)
+    for header in headers:
+        table.add_column(Text(header), overflow="fold")
+    for row in rows:
+        table.add_row(*(cell if isinstance(cell, Text) else Text(printable(cell)) for cell in row))
+    console = Console(width=None if sys.stdout.isatty() else UNWRAPPED)
+    if title:
+        console.print(Text(printable(title), "bold"))
+    console.print(table)
+
+
+def printable(text: str) -> str:
+    """Names come from other people's data, and must not steer the terminal."""
+    return "".join(c if c.isprintable() or c == "\n" else ascii(c)[1:-1] for c in text)
+
+
+def warn_missing(missing: Sequence[Missing]) -> None:
+    if missing:
+        lines = [f"  {printable(str(each))}" for each in missing[:MISSING_SHOWN]]
+        if len(missing) > MISSING_SHOWN:
+            lines.append(f"  and {len(missing) - MISSING_SHOWN:,} more ranges")
+        click.secho("\n".join(["PARTIAL answer. Missing:", *lines]), err=True, fg="yellow")

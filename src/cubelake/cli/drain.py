@@ -1,0 +1,23 @@
+"""`drain`: taking a node out of service."""
+
+import click
+
+import cubelake
+from cubelake.cli.options import token_option
+from cubelake.local import LocalCluster
+
+
+@click.command()
+@click.argument("lake")
+@click.argument("node")
+@click.option("--site", help="The node's site.  [default: found in DIR, or the URL's]")
+@click.option("--undo", is_flag=True, help="Put the node back in service.")
+@token_option
+def drain(lake: str, node: str, site: str | None, undo: bool, token: str | None) -> None:
+    """Move a node's copies to the other nodes."""
+    with cubelake.connect(lake, site=site, token=token) as connected:
+        if site is None and "://" not in lake:
+            site = LocalCluster(lake).config.locate(node)[0]
+        connected.drain(node, site, not undo)
+    state = "is back in service" if undo else "is draining; `cubelake status` shows what is left"
+    click.echo(f"{node} {state}.")
