@@ -1,4 +1,4 @@
-"""Times the kernel on one core with a warm page cache. Needs about 6 GB of temporary disk."""
+"""Times the kernel on one core with a warm page cache. Needs about 5 GB of temporary disk."""
 
 import os
 import tempfile
@@ -114,7 +114,7 @@ def report_index(name: str, messages: list[bytes], spacing: int | None) -> None:
 
 
 @click.command(help=__doc__)
-@click.option("--fields", default=80_000)
+@click.option("--fields", default=60_000)
 @click.option("--spacing", "spacings", type=int, multiple=True, help="Values between marks.")
 def main(fields: int, spacings: tuple[int, ...]) -> None:
     days = [datetime(2000, 1, 1) + timedelta(days=40 * i) for i in range(9)]
