@@ -24,6 +24,11 @@ class _Roster(Reply):
     members: list[_Listed] = []
 
 
+class _Standing(Reply):
+    leader: int = 0
+    learner: bool = msgspec.field(name="isLearner", default=False)
+
+
 class Membership:
     def __init__(self, config: LakeConfig, site: str, me: MemberConfig) -> None:
         members = config.sites[site].members
@@ -76,20 +81,22 @@ class Membership:
 
     async def promote(self, member_id: int) -> bool:
         """Make the learner a voter if it has caught up."""
-        try:
+        with contextlib.suppress(Unavailable):
             # etcd answers clients only once it has applied an entry that it proposed itself.
-            await self.client.call_member(
-                self.own_url, "maintenance/status", {}, Reply, timeout=PROBE_WAIT
-            )
-        except Unavailable:
-            # A promotion whose answer was lost shows as a member that serves.
-            return await self.serves(self.own_url)
-        # Only the leader can promote, and a follower drops our token when it passes this on.
-        for url in self.other_urls:
-            with contextlib.suppress(Unavailable):
-                await self._change(url, "promote", {"ID": member_id})
-                return True
-        return await self.serves(self.own_url)
+            standing = await self._standing(self.own_url)
+            if not standing.learner:
+                return True  # an earlier promotion, whose answer was lost
+            # A follower would pass the request on without our token, and hang.
+            for url in self.other_urls:
+                if (await self._standing(url)).header.member_id == standing.leader:
+                    await self._change(url, "promote", {"ID": member_id})
+                    return True
+        return False
+
+    async def _standing(self, url: str) -> _Standing:
+        return await self.client.call_member(
+            url, "maintenance/status", {}, _Standing, timeout=PROBE_WAIT
+        )
 
     async def _change(self, url: str, verb: str, body: Json) -> _Roster:
         return await self.client.call_member(url, f"cluster/member/{verb}", body, _Roster)
