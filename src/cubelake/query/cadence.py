@@ -90,7 +90,9 @@ class Cadence(msgspec.Struct, frozen=True, array_like=True):
         if axis == "date":
             return self._due_days(low, high, axes)
         if axis == "time":
-            stride = self.stride if self.day_stride == 0 < self.stride else gcd(self.stride, DAY)
+            if not self.stride:
+                return _with_ends(self.times, low, high)
+            stride = gcd(self.stride, DAY) if self.day_stride else self.stride
             return _lattice(self.first % DAY, stride, low, high)
         if axis == "step":
             return _due_leads(self.leads, low, high)
@@ -142,6 +144,11 @@ def _lattice(anchor: int, stride: int, low: int, high: int) -> Ints:
     return np.arange(start, high + 1, stride)
 
 
+def _with_ends(stored: Ints, low: int, high: int) -> Ints:
+    """One value shows no rhythm. The range's own ends are then all that is surely asked for."""
+    return np.concatenate([[low], stored[(stored > low) & (stored < high)], [high]])
+
+
 def _due_leads(leads: Ints, low: int, high: int) -> Ints:
     """Forecasts thin out with lead: hourly, then 3-hourly, then 6-hourly.
 
@@ -149,13 +156,12 @@ def _due_leads(leads: Ints, low: int, high: int) -> Ints:
     before and is not repeated.
     """
     if len(leads) < 2:
-        return distinct(np.concatenate([[low], leads[(leads > low) & (leads < high)], [high]]))
+        return _with_ends(leads, low, high)
     distances = np.diff(leads)
     strides = np.minimum.accumulate(distances[::-1])[::-1].copy()
-    repeated = np.append(distances[1:] == distances[:-1], False)
-    for at in np.flatnonzero(~repeated & (strides == distances)):
-        if at and distances[at] != distances[at - 1]:
-            strides[at] = strides[at - 1]
+    lone = (np.diff(strides, prepend=strides[0]) > 0) & (np.diff(strides, append=0) != 0)
+    for at in np.flatnonzero(lone):
+        strides[at] = strides[at - 1]
     strides = np.where(distances % strides, distances, strides)
     first, last = int(leads[0]), int(leads[-1])
     pieces = [

@@ -1,5 +1,7 @@
 """Which variable a request means, where its keys fit several."""
 
+from operator import attrgetter
+
 import numpy as np
 
 from cubelake.model.field import SOFT_KEYS
@@ -11,9 +13,11 @@ from cubelake.query.selection import Bools
 from cubelake.query.spelling import FROM_START, fold, parse_duration
 from cubelake.query.timelines import Timelines
 
+_TIMELINE = attrgetter("timeline")
+
 
 def delivers(candidate: Candidate) -> bool:
-    return any(holding.timeline for holding in candidate.holdings)
+    return any(map(_TIMELINE, candidate.holdings))
 
 
 def has_expired(candidate: Candidate) -> bool:

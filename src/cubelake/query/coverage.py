@@ -20,6 +20,7 @@ from cubelake.query.selection import (
     Bools,
     column,
     day_column,
+    days_of_years,
     distinct,
     first_days,
     months_of,
@@ -29,6 +30,7 @@ from cubelake.query.spelling import DAY, shorten
 
 @dataclass(slots=True)
 class Coverage:
+    delivers: bool
     lacking: list[Box] = field(default_factory=list)  # neither delivered nor expired
     expired: list[Box] = field(default_factory=list)
     spelled: bool = True  # nothing stored elsewhere could have added to the times due
@@ -47,7 +49,7 @@ class History:
 
 def cover(asked: dict[str, Axis], history: History) -> Coverage:
     """Raises BadRequest if a time axis was left out and has several values."""
-    coverage = Coverage()
+    coverage = Coverage(len(history.delivered) > 0)
     dimensions = {
         name: _due(name, asked, history, coverage) for name in _dimensions(asked, history.axes)
     }
@@ -93,7 +95,8 @@ def _due(name: str, asked: dict[str, Axis], history: History, coverage: Coverage
     axis = asked.get(name)
     filters = {k: asked[k] for k in ("year", "month") if k in asked} if name == "date" else {}
     if filters and (axis is None or axis.every):
-        axis = _days_of_years(filters.get("year"))
+        years = filters.get("year", Axis())
+        axis = years if years.every else Axis(spans=(days_of_years(years),))
     if axis is None or axis.every:
         coverage.spelled = False
         return None if axis else _only_value(name, history)
@@ -110,14 +113,6 @@ def _due(name: str, asked: dict[str, Axis], history: History, coverage: Coverage
     for key, wanted in filters.items():
         values = values[wanted.contains(day_column(key, values))]
     return values
-
-
-def _days_of_years(years: Axis | None) -> Axis:
-    if years is None or years.every:
-        return Axis()
-    first, last = years.bounds
-    start, stop = first_days((np.array([first, last + 1]) - 1970) * 12).tolist()
-    return Axis(spans=((start, stop - 1),))
 
 
 def _only_value(name: str, history: History) -> Ints | None:

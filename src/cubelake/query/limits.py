@@ -3,8 +3,10 @@
 from cubelake.errors import TooLarge
 
 MAX_TEXT = 32 * 2**20  # characters, a feature's coordinates included
+MAX_YAML = 2**18  # characters; YAML is read a hundred times slower than JSON
 MAX_KEYS = 64
 MAX_VALUES = 100_000  # listed for one key
+MAX_SPANS = 100  # ranges without `by`, for one key other than time
 MAX_PERIODS = 1_000  # different timespans
 MAX_COMBINATIONS = 200_000  # of the keys other than time
 MAX_MOMENTS = 5_000_000  # of one series; a century of hours is 876,600

@@ -4,9 +4,10 @@ import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import UTC, date, datetime
+from itertools import islice
 from typing import Any
 
-from cubelake.query.limits import MAX_VALUES, check_limit
+from cubelake.query.limits import MAX_PERIODS, MAX_SPANS, MAX_VALUES, check_limit
 from cubelake.query.native import plain_value
 from cubelake.query.selection import ALL, Axis, Values
 from cubelake.query.spelling import (
@@ -44,8 +45,8 @@ class Term:
 
 
 def split_items(key: str, value: Any) -> list[str]:
-    items = list(_items(key, value))
-    check_limit(len(items), MAX_VALUES, f"values of {key}")
+    items = list(islice(_items(key, value), MAX_VALUES + 1))
+    check_limit(len(items), MAX_VALUES, f"or more values of {key}")
     if not items or not all(items):
         raise bad_value(key, "/".join(items), "a value is empty")
     return items
@@ -53,7 +54,7 @@ def split_items(key: str, value: Any) -> list[str]:
 
 def _items(key: str, value: Any) -> Iterator[str]:
     if isinstance(value, str):
-        yield from (item.strip() for item in value.split("/"))
+        yield from (item.strip() for item in value.split("/", MAX_VALUES))
     elif isinstance(value := plain_value(value), list):
         for item in value:
             yield from _items(key, item)
@@ -112,6 +113,7 @@ def read_values(key: str, terms: list[Term]) -> Values:
         check_limit(len(listed) + count, MAX_VALUES, f"values of {key}")
         by = abs(by) if last >= first else -abs(by)
         listed += [fold(key, number_text(first + by * n)) for n in range(count)]
+    check_limit(len(spans), MAX_SPANS, f"ranges of {key}")
     return Values(tuple(dict.fromkeys(listed)), tuple(dict.fromkeys(spans)))
 
 
@@ -198,6 +200,7 @@ def split_periods(terms: list[Term]) -> tuple[list[Term], dict[int, list[Term]]]
     """Plain steps, and the ends of periods such as `0-24` by their length in seconds."""
     plain = []
     periods: dict[int, list[Term]] = {}
+    expanded = 0
     for term in terms:
         if "-" not in term.first[1:]:
             plain.append(term)
@@ -209,7 +212,8 @@ def split_periods(terms: list[Term]) -> tuple[list[Term], dict[int, list[Term]]]
             periods.setdefault(end - start, []).append(ends)
         elif last_start == start:
             axis = read_axis("step", [ends])
-            check_limit(axis.listed_count, MAX_VALUES, "values of step")
+            expanded += axis.listed_count
+            check_limit(expanded, MAX_PERIODS, "periods of different lengths")
             for lead in axis.listed.tolist():
                 periods.setdefault(lead - start, []).append(Term(f"{lead}s"))
         else:

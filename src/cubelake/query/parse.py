@@ -140,7 +140,7 @@ def _divide_into_parts(request: Request, plain: list[Term], periods: dict[int, l
         request.parts = tuple(parts)
     elif timespans and timespans.listed:
         request.parts = tuple(Part(timespan) for timespan in timespans.listed)
-    check_limit(len(request.parts), limits.MAX_PERIODS, "lengths of period")
+    check_limit(len(request.parts), limits.MAX_PERIODS, "periods of different lengths")
 
 
 def _check_size(request: Request) -> None:

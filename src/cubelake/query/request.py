@@ -3,11 +3,10 @@
 from typing import Any
 
 import msgspec
-import numpy as np
 
 from cubelake.geometry import Feature
 from cubelake.model.moments import Moments
-from cubelake.query.selection import Axis, Bools, Values, column, first_days
+from cubelake.query.selection import Axis, Bools, Values, column, days_of_years
 from cubelake.query.spelling import DAY, FIRST_DAY, LAST_DAY
 
 SURFACE_LEVEL_TYPES = ("sfc", "o2d")
@@ -46,9 +45,8 @@ class Request(msgspec.Struct, omit_defaults=True):
         if (dates := self.axes.get("date")) and not dates.every:
             low, high = dates.bounds
         if (years := self.axes.get("year")) and not years.every:
-            first, last = years.bounds
-            start, stop = first_days((np.array([first, last + 1]) - 1970) * 12).tolist()
-            low, high = max(low, start), min(high, stop - 1)
+            first, last = days_of_years(years)
+            low, high = max(low, first), min(high, last)
         return low * DAY, (high + 1) * DAY - 1
 
     def fits(self, axes: tuple[str, ...]) -> bool:

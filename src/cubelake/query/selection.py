@@ -119,6 +119,13 @@ def first_days(months: Ints) -> Ints:
     return months.view("M8[M]").astype("M8[D]").view(np.int64)
 
 
+def days_of_years(years: Axis) -> tuple[int, int]:
+    """The first day of the first year asked, and the last day of the last."""
+    first, last = years.bounds
+    start, stop = first_days((np.array([first, last + 1]) - 1970) * 12).tolist()
+    return start, stop - 1
+
+
 def day_column(axis: str, days: Ints) -> Ints:
     if axis == "date":
         return days

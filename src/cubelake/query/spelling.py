@@ -132,14 +132,18 @@ def parse_time(text: str) -> int:
     raise bad_value("time", text, "not a time of day: write 6, 0600 or 06:00, up to 2359")
 
 
-def parse_duration(text: str) -> int | None:
-    """Seconds, from hours (`6`, `1.5`) or units (`1h30m`, `28d`); None if it is neither."""
-    match = _DURATION.fullmatch(text if text[-1:].isalpha() else text + "h")
-    if not match or (not text[-1:].isalpha() and not re.fullmatch(_AMOUNT, text)):
+def _seconds_with_units(text: str) -> Decimal | None:
+    if not text or not (match := _DURATION.fullmatch(text)):
         return None
     parts = zip(match.groups(), _UNITS.values(), strict=True)
-    seconds = sum(Decimal(amount) * unit for amount, unit in parts if amount)
-    return int(seconds) if seconds == int(seconds) and seconds <= LONGEST_STEP else None
+    seconds = sum((Decimal(amount) * unit for amount, unit in parts if amount), Decimal())
+    return seconds if seconds <= LONGEST_STEP else None
+
+
+def parse_duration(text: str) -> int | None:
+    """Whole seconds, from hours (`6`, `1.5`) or units (`1h30m`, `28d`); None if it is neither."""
+    seconds = _seconds_with_units(text + "h" if re.fullmatch(_AMOUNT, text) else text)
+    return None if seconds is None or seconds % 1 else int(seconds)
 
 
 def parse_step(text: str) -> int:
@@ -221,8 +225,8 @@ def fold(key: str, stored: str) -> str:
 def parse_expiry(text: str, now: float) -> float:
     """Seconds since 1970, from a lifetime (`28d`) or an ISO date-time, UTC unless it says so."""
     text = text.strip()
-    if text[-1:].isalpha() and (seconds := parse_duration(text.lower())) is not None:
-        expiry = now + seconds
+    if (seconds := _seconds_with_units(text.lower())) is not None:
+        expiry = now + float(seconds)
     else:
         try:
             when = datetime.fromisoformat(text)

@@ -5,7 +5,7 @@ import re
 from typing import Any
 
 from cubelake.errors import BadRequest
-from cubelake.query.limits import MAX_TEXT, check_limit
+from cubelake.query.limits import MAX_KEYS, MAX_TEXT, MAX_VALUES, MAX_YAML, check_limit
 from cubelake.query.spelling import shorten
 
 Pairs = list[tuple[str, Any]]
@@ -25,7 +25,8 @@ def read_text(text: str) -> Pairs:
     try:
         if _VERB.match(text) or _KEY.match(text):
             return _read_mars(text)
-        return _read_json(text) or _read_yaml(text)
+        pairs = _read_json(text)
+        return _read_yaml(text) if pairs is None else pairs
     except RecursionError:
         raise BadRequest("the request is nested too deeply") from None
 
@@ -54,6 +55,7 @@ def _read_mars(text: str) -> Pairs:
             raise BadRequest(f"line {line} of the request: expected key=value at {rest!r}")
         value, at = _read_mars_value(key[1], text, key.end())
         pairs.append((key[1], value))
+        check_limit(len(pairs), MAX_KEYS, "or more keys")
         at = _skip_comma(text, at)
     return pairs
 
@@ -72,6 +74,7 @@ def _read_mars_value(key: str, text: str, at: int) -> tuple[Any, int]:
     items = []
     while item := _ITEM.match(text, at):
         items.append(item[1] or item[2] or item[3] or "")
+        check_limit(len(items), MAX_VALUES, f"or more values of {key}")
         at = item.end()
         if not item[4]:
             break
@@ -97,6 +100,8 @@ def _read_json(text: str) -> Pairs | None:
 def _read_yaml(text: str) -> Pairs:
     """Values stay as typed: YAML's own rules read 0600 as 384, 06:00 as 360 and `no` as false."""
     import yaml
+
+    check_limit(len(text), MAX_YAML, "characters, and is not JSON or MARS text")
 
     def plain(node: yaml.Node, numbers: bool) -> Any:
         if id(node) in seen:

@@ -6,7 +6,7 @@ Every combination of asked values needs one variable, and that variable needs ev
 
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
-from itertools import product
+from itertools import chain, product
 from math import prod
 
 from cubelake.errors import BadRequest, Missing
@@ -137,7 +137,7 @@ class _Hearing:
         idle = []
         has_all = any(v.every for k, v in self.request.keys.items() if k not in SOFT_KEYS)
         for (terms, _), slot in self.sorter.slots.items():
-            if has_all and not any(delivers(c) for rivals in slot.values() for c in rivals):
+            if has_all and not any(map(delivers, chain.from_iterable(slot.values()))):
                 idle.append((terms, slot))
             elif any([self.decide_group(rivals) for rivals in slot.values()]):
                 answered.update(product(*terms))
@@ -184,7 +184,7 @@ class _Hearing:
         if not (coverage.spelled and candidate.layout.spelled):
             self.spelled = False
         if not (coverage.lacking or coverage.expired):
-            return delivers(candidate)
+            return coverage.delivers
         key = {k: v for k, v in candidate.variable.key.items() if k not in SOFT_KEYS}
         if gridspec := self.request.keys.get("gridspec"):
             key["gridspec"] = ALL if gridspec.every else candidate.variable.key["gridspec"]
