@@ -21,7 +21,8 @@ def test_the_demo_checks_its_answers_stays_up_and_cleans_up(tmp_path):
         try:
             said = ""
             while "Ctrl-C" not in said:
-                assert (line := demo.stdout.readline()), said
+                line = demo.stdout.readline()
+                assert line, said
                 said += line
             told = dict(
                 line.split() for line in said.splitlines() if line.startswith(("Add", "Tok"))
