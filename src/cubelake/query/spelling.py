@@ -56,7 +56,7 @@ LONG_NAMES = {
 }
 NUMERIC_KEYS = frozenset(
     {"levelist", "number", "realization", "generation", "frequency", "direction", "channel"}
-    | {"method", "system", "fcmonth", "iteration", "anoffset"}
+    | {"method", "system", "fcmonth", "iteration", "anoffset", "levelend", "percentile"}
 )
 _CASED_KEYS = ("expver", "gridspec")
 _MONTHS = "january february march april may june july august september october november december"
