@@ -91,19 +91,19 @@ def test_values_without_a_share_are_an_error():
 
 @pytest.mark.parametrize("memory_limit", [None, 1000])
 def test_large_tiles_decode_on_threads_into_memory_or_a_file(memory_limit):
-    values = np.random.default_rng(0).random((40, 100, 300))
+    values = np.random.default_rng(0).random((12, 100, 1000))
     held = [(T2, days(*range(100 * n, 100 * n + 100)), own) for n, own in enumerate(values)]
     seen = []
     result = result_of(
         held,
-        {"h4": cells(np.zeros(300), np.arange(300))},
+        {"h4": cells(np.zeros(1000), np.arange(1000))},
         memory_limit=memory_limit,
         progress=lambda *counts: seen.append(counts),
     )
     (series,) = result.series()
     assert series.values.tobytes() == values.tobytes()
     assert isinstance(series.read(0, 1).base.base, mmap.mmap) == bool(memory_limit)
-    assert seen[-1] == (4000, 4000)
+    assert seen[-1] == (1200, 1200)
 
 
 def test_downloaded_messages_come_in_key_order(tmp_path):

@@ -1,9 +1,7 @@
 """Turns the frames of an extraction into a Result. Nothing here knows HTTP."""
 
-import functools
-import os
 from collections import deque
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,20 +12,12 @@ from cubelake.client.ledger import Ledger
 from cubelake.client.memory import Budget
 from cubelake.client.progress import Progress
 from cubelake.client.result import Result
+from cubelake.client.threads import pool
 from cubelake.model.answer import End, Share, Values
 from cubelake.model.moments import Ints
 
-THREADS = min(8, os.cpu_count() or 1)
-HAND_OVER_FROM = 1 << 16  # a smaller tile decodes faster than another thread wakes
+HAND_OVER_FROM = 1 << 18  # a smaller tile decodes faster than another thread wakes
 IN_FLIGHT = 32 << 20  # bytes of tiles that may wait for a thread
-
-
-@functools.cache
-def _threads() -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(THREADS, "cubelake-decode")
-
-
-os.register_at_fork(after_in_child=_threads.cache_clear)
 
 
 class _TileDecoder:
@@ -44,7 +34,7 @@ class _TileDecoder:
             return
         buffer = self._buffer(length)
         tile = self._reader.fill(buffer[:length])
-        self._running.append((_threads().submit(kernel.decode_tile, tile, matrix, spans), buffer))
+        self._running.append((pool().submit(kernel.decode_tile, tile, matrix, spans), buffer))
         self._bytes_running += len(buffer)
 
     def finish(self) -> None:

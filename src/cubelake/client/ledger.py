@@ -78,6 +78,14 @@ class Ledger:
     def whole_bytes(self) -> int:
         return sum(account.share.whole_bytes for account in self._accounts.values())
 
+    @property
+    def streams(self) -> set[tuple[str, str]]:
+        """The site and name of each stream that holds a field of the answer."""
+        shares = [account.share for account in self._accounts.values()]
+        return {
+            (s.site, own.stream) for s in shares for own in s.series if s.timelines[own.timeline]
+        }
+
     def pieces(self) -> Iterator[Piece]:
         omitted: dict[tuple[str, int], list[bytes | None]] = {}
         for omission in self.end.omitted:

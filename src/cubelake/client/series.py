@@ -3,12 +3,14 @@
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import pairwise
 from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.client.ledger import Piece
+from cubelake.client.threads import concatenate
 from cubelake.model.field import SOFT_KEYS, Identity, key_text
 from cubelake.model.moments import Ints, Moments
 
@@ -33,7 +35,7 @@ class Series:
 
     def __init__(self, pieces: list[Piece], path: "Trajectory | None" = None) -> None:
         self._path = path
-        self._pieces = sorted(pieces, key=lambda p: (p.moments.base[0], p.moments.lead[0]))
+        self._pieces = sorted(pieces, key=lambda piece: _moment(piece, 0))
         self.variable = pieces[0].variable
         self.key = self.variable.key
         self.sites = sorted({piece.site for piece in pieces})
@@ -49,9 +51,9 @@ class Series:
         short_name = self.variable.short_name
         return short_name if short_name not in ("", "unknown", "~") else f"param{self.key['param']}"
 
-    @property
+    @cached_property
     def moments(self) -> Moments:
-        return self._timeline[0]
+        return self._unsorted if self._is_end_to_end else self._unsorted[self._time_order]
 
     @property
     def times(self) -> NDArray[np.datetime64]:
@@ -112,32 +114,51 @@ class Series:
 
     def read(self, start: int, stop: int) -> NDArray:
         """`values[start:stop]`, without touching the rest."""
-        _, sources, rows = self._timeline
-        sources, rows = sources[start:stop], rows[start:stop]
-        matrix = self._pieces[sources[0] if len(rows) else 0].matrix
-        if len(rows) and (sources == sources[0]).all() and rows[-1] - rows[0] == len(rows) - 1:
-            block = matrix[rows[0] : rows[-1] + 1]
-        else:
-            block = np.empty((len(rows), matrix.shape[1]), matrix.dtype)
-            for source in np.unique(sources):
-                own = sources == source
-                block[own] = self._pieces[source].matrix[rows[own]]
+        block = self._slice(start, stop) if self._is_end_to_end else self._gather(start, stop)
         if self._order is not None:
             block = block.take(self._order, axis=1)
         return block if self.on_path is None else np.where(self.on_path[start:stop], block, np.nan)
 
     @cached_property
-    def _timeline(self) -> tuple[Moments, Ints, Ints]:
-        """The moments in order, and for each the piece and the row that holds it."""
-        pieces = self._pieces
-        if len(pieces) == 1:
-            return pieces[0].moments, np.zeros(len(self), np.int64), pieces[0].rows
-        base = np.concatenate([piece.moments.base for piece in pieces])
-        lead = np.concatenate([piece.moments.lead for piece in pieces])
+    def _is_end_to_end(self) -> bool:
+        """The usual case: each piece is one run of rows, and ends before the next begins."""
+        return all(p.rows[-1] - p.rows[0] == len(p.rows) - 1 for p in self._pieces) and all(
+            _moment(early, -1) < _moment(late, 0) for early, late in pairwise(self._pieces)
+        )
+
+    def _slice(self, start: int, stop: int) -> NDArray:
+        slabs = []
+        for piece in self._pieces:
+            own = piece.matrix[piece.rows[0] : piece.rows[-1] + 1]
+            slabs.append(own[max(start, 0) : max(stop, 0)])
+            start, stop = start - len(own), stop - len(own)
+        slabs = [slab for slab in slabs if len(slab)] or slabs[:1]
+        return slabs[0] if len(slabs) == 1 else concatenate(slabs)
+
+    def _gather(self, start: int, stop: int) -> NDArray:
+        sources, rows = (column[start:stop] for column in self._interleaving)
+        matrix = self._pieces[0].matrix
+        block = np.empty((len(rows), matrix.shape[1]), matrix.dtype)
+        for source in np.unique(sources):
+            own = sources == source
+            block[own] = self._pieces[source].matrix[rows[own]]
+        return block
+
+    @cached_property
+    def _interleaving(self) -> tuple[Ints, Ints]:
+        """For each moment in order, the piece and the row that hold it."""
+        pieces, order = self._pieces, self._time_order
         sources = np.repeat(np.arange(len(pieces)), [len(piece.rows) for piece in pieces])
-        rows = np.concatenate([piece.rows for piece in pieces])
-        order = np.lexsort((lead, base))
-        return Moments(base, lead)[order], sources[order], rows[order]
+        return sources[order], np.concatenate([piece.rows for piece in pieces])[order]
+
+    @cached_property
+    def _unsorted(self) -> Moments:
+        base = np.concatenate([piece.moments.base for piece in self._pieces])
+        return Moments(base, np.concatenate([piece.moments.lead for piece in self._pieces]))
+
+    @cached_property
+    def _time_order(self) -> Ints:
+        return np.lexsort((self._unsorted.lead, self._unsorted.base))
 
     @cached_property
     def _order(self) -> Ints | None:
@@ -150,6 +171,10 @@ class Series:
     def _per_cell(self, name: str, dtype: str) -> NDArray:
         column = np.frombuffer(getattr(self._pieces[0].cells, name), dtype)
         return column if self._order is None else column[self._order]
+
+
+def _moment(piece: Piece, row: int) -> tuple[int, int]:
+    return piece.moments.base.item(row), piece.moments.lead.item(row)
 
 
 def natural(value: str) -> tuple[int, float, str]:
@@ -167,7 +192,6 @@ def merge(pieces: Iterable[Piece], path: "Trajectory | None" = None) -> list[Ser
     def rank(series: Series) -> tuple:
         # The parts of a series whose grid changes follow each other in time.
         firm = [(k, natural(v)) for k, v in sorted(series.key.items()) if k not in SOFT_KEYS]
-        first = series._pieces[0].moments
-        return firm, first.base[0], first.lead[0], series.variable.identity
+        return firm, _moment(series._pieces[0], 0), series.variable.identity
 
     return sorted((Series(own, path) for own in groups.values()), key=rank)

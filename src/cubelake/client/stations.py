@@ -15,11 +15,13 @@ _NAME = ("name", "nom", "nombre", "station", "site", "city", "location", "place"
 _NUMBER = r"\d+(?:[.,]\d*)?|[.,]\d+"
 _ANGLE = re.compile(
     rf"""(?P<before>[NSEW])?\s*(?P<sign>[-+])?\s*(?P<degrees>(?:{_NUMBER})(?:E[-+]?\d+)?)
-    (?:\s*[°O](?:\s*(?P<minutes>{_NUMBER})\s*'(?:\s*(?P<seconds>{_NUMBER})\s*(?:"|''))?)?)?
+    (?:\s*°(?:\s*(?P<minutes>{_NUMBER})\s*'(?:\s*(?P<seconds>{_NUMBER})\s*(?:"|''))?)?)?
     \s*(?P<after>[NSEW])?""",
     re.VERBOSE,
 )
-_TYPOGRAPHY = str.maketrans("\u2212\u2013\u2032\u2019\u201d\u00ba", "--''\"°")
+_UNIT = re.compile(r"(?i)[\[(]?(°\s*[NE]?|dd|(decimal )?deg[a-z_ .]*)[\])]?")
+_TOTAL = re.compile(r"(?i)(grand )?(total|sum|summe|average|mean):?")
+_TYPOGRAPHY = str.maketrans("\u2212\u2013\u2032\u2019\u2033\u201d\u00ba", "--''\"\"°")
 
 
 class _Header(NamedTuple):
@@ -31,7 +33,11 @@ class _Header(NamedTuple):
 
 def read_stations(text: str, source: str) -> dict[str, Any]:
     """A timeseries feature with the stations in the file's order."""
-    header, rows = _table(text, source)
+    header, rows = _table(text.replace("\0", ""), source)
+    if rows and _is_units(rows[0][1], header):
+        del rows[0]
+    if rows and _TOTAL.fullmatch(next(filter(None, rows[-1][1]))):
+        del rows[-1]
     points, names = [], []
     for line, cells in rows:
         where = f"{source}, line {line}"
@@ -76,6 +82,12 @@ def _table(text: str, source: str) -> tuple[_Header, list[tuple[int, list[str]]]
     )
 
 
+def _is_units(cells: list[str], header: _Header) -> bool:
+    coordinates = cells[header.latitude :][:1] + cells[header.longitude :][:1]
+    in_degrees = bool(coordinates) and all(map(_UNIT.fullmatch, coordinates))
+    return in_degrees or set(cells) <= {"-", ""}
+
+
 def _is_comment(cells: list[str]) -> bool:
     return cells[0].startswith("#") and not any(_ANGLE.fullmatch(cell) for cell in cells[1:])
 
@@ -94,7 +106,7 @@ def _header(cells: list[str], source: str) -> _Header | None:
         within = [
             at
             for at, words in enumerate(titles)
-            if spellings & set(words) and not set(_NAME[:1]) & set(words) and len(words) <= 4
+            if spellings & set(words) and "name" not in words and len(words) <= 4
         ]
         return exact or within or [at for at, words in enumerate(titles) if words == [letter]]
 
@@ -107,18 +119,13 @@ def _header(cells: list[str], source: str) -> _Header | None:
             raise BadRequest(f"{source}: the columns {rivals} name one coordinate; keep one")
     others = [at for at in range(len(cells)) if at not in latitudes + longitudes]
     named = (at for word in _NAME for at in others if word in titles[at])
-    first = next((at for at in others if cells[at]), None)
+    first = 0 if 0 in others and cells[0] else None
     return _Header(cells, latitudes[0], longitudes[0], next(named, first))
 
 
 def _degrees(cell: str, title: str, hemispheres: str, where: str) -> float:
     """48.86, 48,86, 48.86°N or 48°51'36"N. No coordinate has thousands, so a comma is decimal."""
-    match = _ANGLE.fullmatch(
-        unicodedata.normalize("NFKC", cell.translate(_TYPOGRAPHY))
-        .upper()
-        .translate(_TYPOGRAPHY)
-        .removeprefix("'")
-    )
+    match = _ANGLE.fullmatch(cell.translate(_TYPOGRAPHY).upper().removeprefix("'"))
     if not match:
         problem = f"is {cell!r}, which is not a number of degrees" if cell else "is empty"
         raise BadRequest(f"{where}: {title!r} {problem}")

@@ -208,7 +208,7 @@ def _unwrapped(longitude: Floats) -> Floats:
 def _tiles(longitude: Floats, latitude: Floats, squeeze: float) -> list[Floats]:
     """Around each centre, the ground nearest to it, out to about one cell's width."""
     centres = np.column_stack([longitude * squeeze, latitude])
-    reach = 0.75 * max(np.median(cKDTree(centres).query(centres, k=2)[0][:, 1]), 1e-6)
+    reach = _reach(centres)
     far = centres.mean(axis=0) + 2000 * np.array([[-1, -1], [-1, 1], [1, 1], [1, -1]])
     diagram = Voronoi(np.concatenate([centres, far]))
     regions = [diagram.regions[region] for region in diagram.point_region[: len(centres)]]
@@ -217,6 +217,19 @@ def _tiles(longitude: Floats, latitude: Floats, squeeze: float) -> list[Floats]:
     limits = shapely.box(*(centres - reach).T, *(centres + reach).T)
     tiles = shapely.intersection(shapely.convex_hull(corners), limits)
     return [shapely.get_coordinates(tile) / [squeeze, 1] for tile in tiles]
+
+
+def _reach(centres: Floats) -> Floats:
+    """Half-widths that close the gaps along and between rows, which widen towards the poles."""
+
+    def nearest(points: Floats) -> Floats:
+        return cKDTree(points).query(points, k=2)[0][:, 1]
+
+    usual = max(float(np.median(nearest(centres))), 1e-6)
+    along = nearest(centres * [1, 1e6])  # only a cell of the same row is near
+    between = np.median(np.diff(np.unique(centres[:, 1]), prepend=centres[:, 1].min()))
+    width = np.where(along < 5 * usual, np.maximum(0.55 * along, 0.75 * usual), 0.75 * usual)
+    return np.column_stack([width, np.full(len(width), max(0.55 * between, 0.75 * usual))])
 
 
 def _outline(feature: Polygons, middle: float) -> LineCollection:

@@ -1,0 +1,36 @@
+"""The threads that share work which releases the GIL: decoding tiles and copying rows."""
+
+import functools
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+from numpy.typing import NDArray
+
+THREADS = min(4, os.cpu_count() or 1)
+COPY_BYTES = 4 << 20  # a thread's share of a copy
+
+
+@functools.cache
+def pool() -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(THREADS, "cubelake")
+
+
+os.register_at_fork(after_in_child=pool.cache_clear)
+
+
+def concatenate(slabs: list[NDArray]) -> NDArray:
+    """As NumPy's, with the page faults of a large result spread over the threads."""
+    if sum(slab.nbytes for slab in slabs) < 2 * COPY_BYTES:
+        return np.concatenate(slabs)
+    joined = np.empty((sum(map(len, slabs)), slabs[0].shape[1]), slabs[0].dtype)
+    step = max(1, COPY_BYTES // joined[0].nbytes)
+    places = np.split(joined, np.cumsum([len(slab) for slab in slabs[:-1]], dtype=int))
+    copies = [
+        pool().submit(np.copyto, place[at : at + step], slab[at : at + step])
+        for place, slab in zip(places, slabs, strict=True)
+        for at in range(0, len(slab), step)
+    ]
+    for copy in copies:
+        copy.result()
+    return joined
