@@ -229,7 +229,7 @@ def _reach(centres: Floats) -> Floats:
     along = nearest(centres * [1, 1e6])  # only a cell of the same row is near
     between = np.median(np.diff(np.unique(centres[:, 1]), prepend=centres[:, 1].min()))
     width = np.where(along < 5 * usual, np.maximum(0.55 * along, 0.75 * usual), 0.75 * usual)
-    return np.column_stack([width, np.full(len(width), max(0.55 * between, 0.75 * usual))])
+    return np.column_stack([width, np.full(len(width), max(0.8 * between, 0.75 * usual))])
 
 
 def _outline(feature: Polygons, middle: float) -> LineCollection:
