@@ -10,7 +10,6 @@ from dataclasses import dataclass, field
 from cubelake.errors import TooLarge
 
 ENTRY_LIMIT = 4 << 20  # bytes
-PAGE_BYTES = 8 << 20  # a page stops short of the head at about this size
 
 
 def check_entry(entry: bytes) -> None:

@@ -10,10 +10,11 @@ from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar
 
-from cubelake.catalog.stores.base import PAGE_BYTES, Checkpoint, LogStore, Page, check_entry
+from cubelake.catalog.stores.base import Checkpoint, LogStore, Page, check_entry
 from cubelake.errors import CubelakeError, Unavailable
 
 FORMAT_VERSION = 1
+PAGE_BYTES = 8 << 20  # a page stops short of the head at about this size
 CHUNK_BYTES = 8 << 20  # SQLite limits the size of one value
 SCHEMA = (
     "CREATE TABLE state (generation INTEGER, head INTEGER, shown INTEGER, checkpoint INTEGER)",

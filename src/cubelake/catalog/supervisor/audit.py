@@ -14,8 +14,10 @@ EVERYTHING = b"\0"  # as a range's end, and the lowest key
 
 
 async def holds_damaged_values(client: EtcdClient, url: str) -> bool:
-    # Chunks are the only large values.
-    spans = [(EVERYTHING, layout.ENTRIES, 8), (layout.ENTRIES, EVERYTHING, 256)]
+    spans = [
+        (EVERYTHING, layout.ENTRIES, layout.CHUNKS_A_CALL),
+        (layout.ENTRIES, EVERYTHING, layout.PIECES_A_CALL),
+    ]
     for start, end, limit in spans:
         async for pair in _scan(client, url, start, {"range_end": end, "limit": limit}):
             if not layout.is_intact(pair):

@@ -26,6 +26,7 @@ TUNING = {
     # The check makes every replacement wait 5 s, and a supervisor has just proved a quorum.
     "strict-reconfig-check": "false",
     "max-request-bytes": 5 << 20,  # the largest entry, with its keys
+    "max-txn-ops": 512,  # and its pieces
     "quota-backend-bytes": QUOTA_BYTES,
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "30s",

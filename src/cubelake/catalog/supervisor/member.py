@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 POLL = 0.1  # all times are in seconds
 PROBE_EVERY = 1.0
 AUDIT_EVERY = 120.0
+AUDIT_WAIT = 30.0
 UPKEEP_EVERY = 30.0
 LAG_LIMIT = 20.0  # a voter that alone fails to serve for this long is replaced
 CATCH_UP_LIMIT = 180.0
@@ -117,7 +118,7 @@ class Member:
                     await self._join(url)
                     break
                 except (Unavailable, OSError) as error:
-                    self.note(f"could not join: {error or 'too slow'}", logging.WARNING)
+                    self.note(f"could not join: {str(error) or 'too slow'}", logging.WARNING)
                 await self._etcd.kill()
                 self._enter("waiting")
                 pause = min(pause * 2, JOIN_PAUSE_LIMIT)
@@ -125,12 +126,14 @@ class Member:
         self._vote("caught up as a learner, and was promoted")
 
     async def _sound_quorum(self) -> str | None:
-        """A member to join through, unless one whose database we might copy is yet unchecked."""
-        serving = await self.membership.serving(self.membership.other_urls)
-        if not serving:
-            return None
-        unchecked = any(s and s.phase == "voting" and not s.audited for s in await self._others())
-        return None if unchecked else serving[0]
+        """A member to join through. We may be sent a database, so let audits finish first."""
+        deadline = time.monotonic() + AUDIT_WAIT
+        while serving := await self.membership.serving(self.membership.other_urls):
+            voters = [s for s in await self._others() if s and s.phase == "voting"]
+            if all(voter.audited for voter in voters) or time.monotonic() > deadline:
+                return serving[0]
+            await asyncio.sleep(POLL)
+        return None
 
     async def _join(self, url: str) -> None:
         member_id, members = await self.membership.enrol_as_learner(url)

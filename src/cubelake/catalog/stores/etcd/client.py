@@ -96,7 +96,7 @@ class EtcdClient:
         running: set[asyncio.Task[tuple[int, R]]] = set()
         trouble: BaseException | str = "no answer in time"
         try:
-            while (left := deadline - clock()) > 0:
+            while (left := deadline - clock()) > 0 and not self._closed:
                 running.add(asyncio.create_task(attempt(member)))
                 sent += 1
                 done, _ = await asyncio.wait(
@@ -119,6 +119,7 @@ class EtcdClient:
             for task in running:
                 if not task.cancel() and not task.cancelled():
                     task.exception()  # seen, so that asyncio does not log it
+        trouble = "the client is closed" if self._closed else trouble
         raise Unavailable(f"the site's etcd cannot be used: {trouble}")
 
     async def call_member(
@@ -175,7 +176,7 @@ class EtcdClient:
                 return msgspec.json.decode(content, type=kind, strict=False)
             problem = msgspec.json.decode(content, type=ErrorReply)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise Unavailable(f"{url}: {error or type(error).__name__}") from error
+            raise Unavailable(f"{url}: {str(error) or type(error).__name__}") from error
         if problem.code in TOKEN_TROUBLE and token == self._token:
             self._token = ""
         raise Refused(f"{url}: {problem.message}")

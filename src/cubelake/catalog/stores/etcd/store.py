@@ -7,7 +7,7 @@ twice, and carries a random tag by which it recognises its own earlier effect.
 import asyncio
 import os
 
-from cubelake.catalog.stores.base import PAGE_BYTES, Checkpoint, LogStore, Page, check_entry
+from cubelake.catalog.stores.base import Checkpoint, LogStore, Page, check_entry
 from cubelake.catalog.stores.etcd import layout
 from cubelake.catalog.stores.etcd.client import EtcdClient
 from cubelake.catalog.stores.etcd.layout import (
@@ -15,9 +15,11 @@ from cubelake.catalog.stores.etcd.layout import (
     CHECKPOINT_RECORD,
     CHUNK_BYTES,
     CHUNKS,
+    CHUNKS_A_CALL,
     ENTRIES,
     HEAD,
     ORIGIN,
+    PIECES_A_CALL,
     POSITION,
     SHOWN,
     TAG_BYTES,
@@ -44,8 +46,6 @@ from cubelake.catalog.stores.etcd.wire import (
 )
 from cubelake.errors import Unavailable
 
-PAGE_PIECES = PAGE_BYTES // layout.PIECE_BYTES
-CHUNKS_A_CALL = 4
 GET_STATE = [get(HEAD), get(SHOWN), get(CHECKPOINT), get(ORIGIN)]
 
 
@@ -56,10 +56,13 @@ class EtcdStore(LogStore):
         self._client = client
 
     async def read(self, after: int) -> Page:
-        pieces = get(entry_key(after + 1), entry_key(after + 1 + PAGE_PIECES), PAGE_PIECES)
+        pieces = get(entry_key(after + 1), entry_key(after + 1 + PIECES_A_CALL), PIECES_A_CALL)
         reply = await self._txn(logged_read(*GET_STATE, pieces))
         *state, found = reply.ranges
         page = _State(state).page
+        if found and found[-1].key == entry_key(after + 1, PIECES_A_CALL - 1):
+            rest = entry_key(after + 1, PIECES_A_CALL), entry_key(after + 2)
+            found += await self._range(*rest, reply.header.revision)
         page.entries.extend(layout.join_entries(after + 1, found))
         return page
 
@@ -100,8 +103,10 @@ class EtcdStore(LogStore):
         count = -(-state.size // CHUNK_BYTES)
         chunks: list[bytes] = []
         for first in range(0, count, CHUNKS_A_CALL):
-            stop = min(count, first + CHUNKS_A_CALL)
-            chunks += await self._chunks(state.upload, first, stop, reply.header.revision)
+            span = chunk_key(state.upload, first), chunk_key(state.upload, first + CHUNKS_A_CALL)
+            chunks += map(unseal, await self._range(*span, reply.header.revision))
+        if sum(map(len, chunks)) != state.size:
+            raise Unavailable("an etcd member lacks part of the checkpoint")
         content = await asyncio.to_thread(b"".join, chunks)
         return Checkpoint(state.page.generation, state.page.checkpoint, content)
 
@@ -182,20 +187,13 @@ class EtcdStore(LogStore):
             so_far = [exists(key)]
         return upload, so_far[0]
 
-    async def _chunks(self, upload: bytes, first: int, stop: int, revision: int) -> list[bytes]:
-        """Read at a fixed revision, which outlives a newer checkpoint until it is compacted."""
-
-        def check(reply: RangeReply) -> None:
-            if len([unseal(pair) for pair in reply.kvs]) != stop - first:
-                raise Unavailable("an etcd member lacks part of the checkpoint")
-
-        body = {
-            "key": chunk_key(upload, first),
-            "range_end": chunk_key(upload, stop),
-            "revision": revision,
-        }
-        reply = await self._client.call("kv/range", body, RangeReply, check=check, bulky=True)
-        return [unseal(pair) for pair in reply.kvs]
+    async def _range(self, start: bytes, end: bytes, revision: int) -> list[Pair]:
+        """As of a past revision, which later changes leave readable until it is compacted."""
+        body = {"key": start, "range_end": end, "revision": revision}
+        reply = await self._client.call(
+            "kv/range", body, RangeReply, check=lambda r: [*map(unseal, r.kvs)], bulky=True
+        )
+        return reply.kvs
 
 
 class _State:
