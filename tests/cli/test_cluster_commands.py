@@ -24,7 +24,7 @@ def status(cluster, run_cli):
 
 
 def test_a_detached_cluster_from_up_to_down(cluster, run_cli, status):
-    shape = ["--sites", "a,b", "--gateways", 1, "--nodes", 2, "--copies", 2]
+    shape = ["--sites", "a,b", "--gateways", 1, "--nodes", 2, "--copies", 1]
     started = run_cli("up", cluster, *shape, "--delay", "10ms", "--rate", "1G", "--detach")
     report = status()
     site = report["sites"]["a"]

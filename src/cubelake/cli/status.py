@@ -1,16 +1,105 @@
-"""`status`: what runs, and what the gateways say of it."""
+"""`status`: what runs, and what each site's gateway says of it."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import click
+import msgspec
+from rich.text import Text
 
+import cubelake
+from cubelake.cli.display import counted, print_table, printable, size_text
+from cubelake.cli.link import describe_link
+from cubelake.cli.options import json_option, token_option
+from cubelake.errors import Unavailable
 from cubelake.local import LocalCluster
 from cubelake.local.report import process_report
+from cubelake.model.status import NodeStatus, SiteStatus
+
+Report = dict[str, Any]
 
 
 @click.command()
 @click.argument("lake")
-@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
-def status(lake: str, as_json: bool) -> None:
+@click.option("--site", help="Only this site.")
+@json_option
+@token_option
+def status(lake: str, site: str | None, as_json: bool, token: str | None) -> None:
     """Show processes, capacity, copies and links."""
-    click.echo(json.dumps(process_report(LocalCluster(lake)), indent=2))
+    report = {"sites": {}} if "://" in lake else process_report(LocalCluster(lake))
+    impatient = cubelake.Timeouts(retry=0, silence=10)
+    with cubelake.connect(lake, site, token, timeouts=impatient) as connected:
+        names = [connected.site] if site else list(connected.sites)
+        with ThreadPoolExecutor(len(names)) as threads:
+            answers = threads.map(lambda name: _ask(connected, name), names)
+        report["sites"] = {
+            name: {"url": connected.sites[name][0]} | report["sites"].get(name, {}) | answer
+            for name, answer in zip(names, answers, strict=True)
+        }
+    if as_json:
+        click.echo(json.dumps(report, indent=2))
+        return
+    for name, of_site in report["sites"].items():
+        _print_site(name, of_site)
+    for link in report.get("link_processes", []):
+        conditions = describe_link(link["delay"], link["loss"], link["rate"], link["cut_from"])
+        click.echo(f"{link['name']} ({_process_state(link)}): {conditions}")
+
+
+def _ask(lake: "cubelake.Lake", site: str) -> Report:
+    try:
+        return {"reachable": True, **lake.status(site)}
+    except Unavailable as error:
+        return {"reachable": False, "error": str(error)}
+
+
+def _print_site(name: str, report: Report) -> None:
+    click.secho(printable(f"{name}  {report['url']}"), bold=True)
+    seen = msgspec.convert(report, SiteStatus) if report["reachable"] else None
+    for line in _summary(seen) if seen else [f"UNREACHABLE: {report['error']}"]:
+        click.echo(printable(f"  {line}"))
+    processes = {process["name"]: process for process in report.get("processes", [])}
+    nodes = {node.name: node for node in seen.nodes} if seen else {}
+    rows = []
+    for each in processes or nodes:
+        process, node = processes.get(each), nodes.get(each)
+        state = _process_state(process) if process else "up"
+        if node and state == "up":
+            state = "SILENT" if not node.up else "draining" if node.draining else "up"
+        pid = [str(process["pid"]) if process["alive"] else ""] if process else []
+        rows.append([each, *pid, Text(state, "green" if state == "up" else "red"), *_disk(node)])
+    if rows:
+        pid = ["pid"] if processes else []
+        print_table(["name", *pid, "state", "used", "free", "volumes", "clock"], rows)
+    click.echo()
+
+
+def _process_state(process: Report) -> str:
+    return "STOPPED" if not process["alive"] else "PAUSED" if process["paused"] else "up"
+
+
+def _disk(node: NodeStatus | None) -> list[str]:
+    if node is None:
+        return []
+    damage = f" ({node.damaged_volumes} damaged)" if node.damaged_volumes else ""
+    sizes = [size_text(size) if node.up else "" for size in (node.used_bytes, node.free_bytes)]
+    return [*sizes, f"{node.volumes:,}{damage}", f"{node.clock_offset:+.1f} s" if node.up else ""]
+
+
+def _summary(seen: SiteStatus) -> list[str]:
+    catalog = seen.catalog
+    last = "none seen" if seen.since_last_step is None else f"{seen.since_last_step:,.0f} s ago"
+    links = [
+        f"{link.gateway} {f'{link.round_trip * 1e3:.0f} ms' if link.up else 'DOWN'}"
+        for link in seen.links
+    ]
+    return [
+        f"catalog: {'available' if catalog.available else 'UNAVAILABLE'},"
+        f" {counted(catalog.streams, 'stream')}, {counted(catalog.live_steps, 'step')}",
+        f"copies:  {seen.missing_copies:,} missing,"
+        f" {counted(seen.repairs_waiting, 'volume')} waiting for repair",
+        f"ingest:  lag {seen.ingest_lag:.1f} s, last step {last},"
+        f" {counted(catalog.pending_steps, 'step')} lacking parts",
+        f"links from {seen.gateway}: {', '.join(links) or 'none'}",
+    ]

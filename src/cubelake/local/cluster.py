@@ -9,6 +9,8 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
+import msgspec
+
 from cubelake.config import GatewayConfig, LakeConfig, load_config, save_config
 from cubelake.errors import BadRequest, CubelakeError, NotFound, Unavailable
 from cubelake.local.control import call_gateway
@@ -16,12 +18,14 @@ from cubelake.local.layout import Shape, lay_out
 from cubelake.local.links.manager import Links
 from cubelake.local.ports import is_listening
 from cubelake.local.processes import ProcessTable
+from cubelake.model.status import SiteStatus
 from cubelake.security.private_files import write_private
 
 if TYPE_CHECKING:
     from cubelake.client import Lake
 
 START_TIMEOUT = 120.0
+ACQUAINT_WAIT = 10.0
 TOKEN_LIFETIME = 10 * 365 * 86400.0
 
 
@@ -171,11 +175,39 @@ class LocalCluster:
                     raise self.failure(name, "exited")
             waiting = [name for name in waiting if not self._is_ready(config, name)]
             if not waiting:
-                return
+                return self.wait_acquainted(*names)
             if time.monotonic() > deadline:
                 # An unhealthy gateway is usually waiting for one of the others.
                 culprit = min(waiting, key=lambda name: config.locate(name)[1] == "gateway")
                 raise self.failure(culprit, f"was not ready within {timeout:g} s")
+            time.sleep(0.1)
+
+    def wait_acquainted(self, *names: str) -> None:
+        """Give the gateways a moment to hear from these processes, which they dial by turns.
+
+        A request sent sooner could find a site unreachable, or be saved with a copy too few.
+        """
+        config, deadline = self.config, time.monotonic() + ACQUAINT_WAIT
+        cut = {frozenset(spec.sites) for spec in self.links.specs() if spec.cut_from}
+        site_of = {name: config.locate(name)[0] for name in self.names()}
+        running = {name for name in site_of if self._runs(name)}
+        gateways = self._running_gateways()
+
+        def has_strangers(gateway: GatewayConfig) -> bool:
+            try:
+                answer = call_gateway(config, gateway, "GET", "/v1/status", token=self.token)
+            except Unavailable:
+                return False
+            seen = msgspec.convert(answer, SiteStatus)
+            awaited = running if gateway.name in names else running.intersection(names)
+            sites = {site_of[other.name] for other in gateways if other.name in awaited}
+            sites -= {seen.site, *(link.site for link in seen.links if link.up)}
+            return any(frozenset((seen.site, site)) not in cut for site in sites) or any(
+                node.name in awaited and not node.up for node in seen.nodes
+            )
+
+        waiting = gateways
+        while (waiting := list(filter(has_strangers, waiting))) and time.monotonic() < deadline:
             time.sleep(0.1)
 
     def failure(self, name: str, what: str) -> Unavailable:
@@ -206,11 +238,10 @@ class LocalCluster:
         return [g for name, of_site in sites if site in (None, name) for g in of_site.gateways]
 
     def _running_gateways(self, site: str | None = None) -> list[GatewayConfig]:
-        return [
-            gateway
-            for gateway in self._gateways(site)
-            if self.pid(gateway.name) and not self.processes.is_paused(gateway.name)
-        ]
+        return [gateway for gateway in self._gateways(site) if self._runs(gateway.name)]
+
+    def _runs(self, name: str) -> bool:
+        return self.pid(name) is not None and not self.processes.is_paused(name)
 
     def _known(self, names: tuple[str, ...]) -> tuple[str, ...]:
         config = self.config

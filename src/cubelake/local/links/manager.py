@@ -68,6 +68,7 @@ class Links:
         self._run([spec])
         if cluster.config.routes != routes:
             cluster.reload()
+            cluster.wait_acquainted(*cluster.names(role="gateway"))
         return spec
 
     def _run(self, specs: list[LinkSpec]) -> None:
