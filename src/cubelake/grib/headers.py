@@ -1,23 +1,24 @@
 """Describes fields, asking ecCodes only about the first field of each variable."""
 
 from collections.abc import Hashable, Mapping
-from contextlib import suppress
 from threading import Lock
 from typing import Any, NamedTuple, TypeVar
 
 from cubelake.errors import BadGrib
+from cubelake.grib.isolation import Children
 from cubelake.grib.keys import Reading, read_identity, read_time_only
 from cubelake.grib.overrides import Overrides
 from cubelake.grib.packing import read_packing
-from cubelake.grib.sections import Buffer, Sections, only_field
+from cubelake.grib.sections import Buffer, Sections, only_field, without_values
 from cubelake.grib.streams import is_operational_forecast, simulation_name
 from cubelake.grib.time_octets import Layout
 from cubelake.grib.times import base_of
 from cubelake.model.field import FieldHeader, GridSpec, Variable
 from cubelake.model.moments import time_key
 
-Axes = tuple[str, ...]
 Value = TypeVar("Value")
+
+_reader = Children(size=1, patience=120)
 
 
 class _Series(NamedTuple):
@@ -29,7 +30,8 @@ class _Series(NamedTuple):
     named_by_run: bool
     overrides: Overrides
     lead_after_start: int | None  # None without a step axis
-    clock_axes: Axes | None  # the parts of the clock that make `base`; None if only ecCodes knows
+    own_axes: tuple[str, ...]  # before the overrides
+    follows_clock: bool  # False if only ecCodes can tell the key at another time
 
 
 class HeaderCache:
@@ -65,13 +67,13 @@ class HeaderCache:
         if layout := self._layouts.get(_shape(field)):
             clock = layout.read(field)
             series = self._series.get((clock.signature, layout.step_at, pairs))
-        if series and series.clock_axes is not None:
-            base = base_of(series.clock_axes, clock.when)
+        if series and series.follows_clock:
+            base = base_of(series.own_axes, clock.when)
             lead = 0 if series.lead_after_start is None else clock.start + series.lead_after_start
         else:
-            reading = read_identity(field)
+            reading, follows_clock = _reader.call(_study, without_values(field), series is None)
             base, lead = reading.timing.base, reading.timing.lead
-            series = self._learn(field, reading, pairs, worth_testing=series is None)
+            series = self._learn(field, reading, pairs, follows_clock)
         if series.overrides.times:
             base, lead = series.overrides.moment(base, lead)
         stream = series.simulation
@@ -84,7 +86,7 @@ class HeaderCache:
         field: Sections,
         reading: Reading,
         pairs: tuple[tuple[str, str], ...],
-        worth_testing: bool,
+        follows_clock: bool,
     ) -> _Series:
         overrides = Overrides.parse(pairs)
         variable = overrides.variable(reading.variable)
@@ -98,7 +100,8 @@ class HeaderCache:
             named_by_run=is_operational_forecast(variable),
             overrides=overrides,
             lead_after_start=reading.timing.lead - clock.start if "step" in axes else None,
-            clock_axes=_clock_axes(field, reading) if worth_testing else None,
+            own_axes=axes,
+            follows_clock=follows_clock,
         )
         self._keep(self._series, (clock.signature, layout.step_at, pairs), series)
         self._keep(self._layouts, _shape(field), layout)
@@ -120,26 +123,30 @@ def _shape(field: Sections) -> Hashable:
     return (product[7], product[8], len(product)) if field.edition == 2 else None
 
 
-def _clock_axes(field: Sections, reading: Reading) -> Axes | None:
+def _study(header: bytes, test_clock: bool) -> tuple[Reading, bool]:
+    field = only_field(header)
+    reading = read_identity(field)
+    return reading, test_clock and _follows_clock(field, reading)
+
+
+def _follows_clock(field: Sections, reading: Reading) -> bool:
     """Asks ecCodes about the same header at another time, to see whether the bytes predict it.
 
     They do not for hindcasts or seasonal forecasts, whose MARS keys are worked out from the date.
     """
-    layout, axes = reading.layout, reading.variable.axes
-    by_month = ("year", "month", *(axis for axis in axes if axis == "time"))  # dated the 1st
-    with suppress(BadGrib):
+    layout, now, axes = reading.layout, reading.timing, reading.variable.axes
+    try:
         moved = layout.at_another_time(field)
-        now, (then, dated) = reading.timing, read_time_only(moved)
+        then, dated = read_time_only(moved)
         clock, other_clock = layout.read(field), layout.read(moved)
-        if dated != reading.dated:
-            return None
-        if "step" in axes and then.lead - now.lead != other_clock.start - clock.start:
-            return None
-        for guess in axes, by_month:
-            bases = base_of(guess, clock.when), base_of(guess, other_clock.when)
-            if bases == (now.base, then.base):
-                return guess
-    return None
+        bases = base_of(axes, clock.when), base_of(axes, other_clock.when)
+    except BadGrib:
+        return False
+    if "step" in axes:
+        in_step = then.lead - now.lead == other_clock.start - clock.start
+    else:
+        in_step = not clock.start  # else the step may be folded into the date
+    return in_step and dated == reading.dated and bases == (now.base, then.base)
 
 
 _shared = HeaderCache()

@@ -22,13 +22,14 @@ _GRIB2_WITHOUT_VALUE = {*range(11), 101, *range(200, 256)}  # or local; coded as
 _GRIB1_WITHOUT_VALUE = {*range(10), 102, 200, 201, *range(211, 256)}
 _GRIB1_LAYERS = {101, 104, 106, 108, 110, 112, 114, 116, 120, 121, 128, 141}
 _GRIB1_IN_PA = 210
+_WAVE_TABLE = 140
 _ECMWF_SOIL_LAYERS = {*range(35, 43), 139, 140, 170, 171, 183, 184, 236, 237, 238}
 
 
 def level_keys(handle: Handle, mars: dict[str, str]) -> dict[str, str]:
     levtype = mars.get("levtype", "unknown")
-    kept = {key: mars[key] for key in ("levtype", "levelist") if key in mars}
-    if "class" in mars and levtype not in (*_USUAL_KINDS, "unknown"):
+    kept: dict[str, str] = {key: mars[key] for key in ("levtype", "levelist") if key in mars}
+    if "class" in mars and levtype not in (*_USUAL_KINDS, "unknown") and not levtype.isdigit():
         return kept  # soil, ocean and the like, which MARS numbers in its own way
     grib2 = handle.integer("edition") == 2
     if grib2 and not handle.has("typeOfFirstFixedSurface"):
@@ -38,7 +39,7 @@ def level_keys(handle: Handle, mars: dict[str, str]) -> dict[str, str]:
     keys = {"levtype": levtype if levtype in _USUAL_KINDS else kind}
     if levtype == "sfc" and (first, second, kind) == (None, None, "surface"):
         return keys
-    if levtype == "sfc" and _named_by_param(handle, first, "class" in mars):
+    if levtype == "sfc" and _named_by_param(handle, first):
         return keys
     if levtype in _USUAL_KINDS and kind not in _USUAL_KINDS[levtype]:
         keys["levelkind"] = kind
@@ -86,10 +87,12 @@ def _grib1_level(handle: Handle) -> Level:
     return level / 100 if code == _GRIB1_IN_PA else level, None
 
 
-def _named_by_param(handle: Handle, first: Decimal | None, filed: bool) -> bool:
+def _named_by_param(handle: Handle, first: Decimal | None) -> bool:
     """Whether the parameter already says the kind of level and its values, as 2t does."""
     kind = handle.text("typeOfLevel")
-    if kind == "meanSea" and (filed or "msl" in str(handle.text("shortName"))):
+    if kind == "meanSea" and (
+        handle.param // 1000 == _WAVE_TABLE or "msl" in str(handle.text("shortName"))
+    ):
         return True
     if handle.integer("edition") == 2:
         values = zip(("First", "Second"), _grib2_level(handle), strict=True)

@@ -47,7 +47,7 @@ class Overrides(NamedTuple):
             key.pop("climdate", None)
         if "date" in axes:
             axes -= {"year", "month"}
-        names = {}
+        names: dict[str, str] = {}
         if key["param"] != variable.key["param"]:
             key["param"], names = _look_up(key["param"])
         ordered = tuple(axis for axis in TIME_AXES if axis in axes)

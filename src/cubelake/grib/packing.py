@@ -99,9 +99,9 @@ def _present(section: memoryview, cells: int) -> int:
 def _ieee(word: int) -> float:
     """Unlike IEEE, ecCodes gives subnormals a leading 1, and reads -0, NaN and infinity as 0."""
     exponent, mantissa = (word >> 23) & 0xFF, word & 0x7FFFFF
-    if exponent == 0xFF or not (exponent or mantissa):
+    if not (exponent or mantissa):
         return 0.0
-    magnitude = math.ldexp(mantissa | 0x800000, max(exponent, 1) - 150)
+    magnitude = math.ldexp(mantissa | 0x800000, max(exponent, 1) - 150) if exponent < 0xFF else 0.0
     return -magnitude if word >> 31 else magnitude
 
 

@@ -55,6 +55,7 @@ def climate_field(
 
     `keys` replaces MARS keys, such as `experiment`, `realization`, `levelist` (hPa, for `t`)
     or `stream` ("clmn" for monthly means). Means cover the day, or month, from `when`.
+    At nside 2048 it has 22 bits, which makes it about 100 MB.
     """
     model, name = model.lower(), _short_name(param)
     if model not in MODELS:
@@ -79,7 +80,7 @@ def climate_field(
     values = weather.values(model, name, when, nside, level, repr((seed, labels)))
     with _packing:
         packer = _packer(nside)
-        packer.set("bitsPerValue", 16)
+        packer.set("bitsPerValue", 22 if nside == MAX_NSIDE else 16)
         library().codes_set_values(packer.raw, values)
         packed = only_field(library().codes_get_message(packer.raw))
     return join_grib2(*field[1:6], packed.representation, packed.bitmap, packed.data)

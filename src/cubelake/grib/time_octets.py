@@ -76,7 +76,7 @@ class Layout(NamedTuple):
         moved = only_field(bytearray(without_values(field)))
         clock = self.read(field)
         year, month, day, hour, minute, _ = clock.when
-        other = month % 12 + 1, day % 27 + 2, (hour + 5) % 24, (minute + 7) % 60
+        other = month % 12 + 1, (day + 1) % 27 + 2, (hour + 5) % 24, (minute + 7) % 60
         product = moved.product
         if field.edition == 1:
             product[12:17] = bytes([year % 99 + 1, *other])

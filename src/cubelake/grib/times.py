@@ -50,7 +50,9 @@ def seconds(edition: int, amount: int, unit: int | None) -> int:
     return total
 
 
-def timestamp(year: int, month: int, day: int, hour: int, minute: int, second: int) -> int:
+def _timestamp(
+    year: int, month: int, day: int, hour: int = 0, minute: int = 0, second: int = 0
+) -> int:
     try:
         days = date(year, month, day).toordinal() - _EPOCH_DAY
     except ValueError as error:
@@ -66,7 +68,7 @@ def base_of(axes: tuple[str, ...], when: tuple[int, ...]) -> int:
         day = when[:3]
     else:
         day = (when[0], when[1] if "month" in axes else 1, 1) if "year" in axes else (1970, 1, 1)
-    return timestamp(*day, *(when[3:] if "time" in axes else (0, 0, 0)))
+    return _timestamp(*day, *(when[3:] if "time" in axes else ()))
 
 
 def grib1_steps(unit: int, first: int, second: int, indicator: int) -> Steps:
@@ -122,8 +124,8 @@ def time_ranges(handle: Handle) -> list[tuple[int, int, int]]:
     """GRIB2's nested periods, outermost first: (process, type of increment, seconds)."""
     if not handle.integer("numberOfTimeRanges"):
         return []
-    names = "typeOfStatisticalProcessing", "typeOfTimeIncrement"
-    names += ("lengthOfTimeRange", "indicatorOfUnitForTimeRange")
+    names = ["typeOfStatisticalProcessing", "typeOfTimeIncrement"]
+    names += ["lengthOfTimeRange", "indicatorOfUnitForTimeRange"]
     rows = zip(*map(handle.integers, names), strict=False)
     return [
         (process, increment, 0 if unit == 255 else seconds(2, length, unit))

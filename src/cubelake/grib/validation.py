@@ -1,118 +1,60 @@
-"""A trial decode, in a child process because corrupt data can crash ecCodes and its codecs."""
+"""A trial decode, for the packings that only ecCodes reads."""
 
-import atexit
-import subprocess
-import sys
-from contextlib import suppress
-from queue import Empty, SimpleQueue
-from threading import Semaphore, Timer
+from pickle import PickleBuffer
 
-from cubelake.errors import BadGrib, Unavailable
+import numpy as np
+from numpy.typing import NDArray
+
+from cubelake.errors import BadGrib
 from cubelake.grib.codes import decode, library, opened
-from cubelake.grib.sections import Buffer, only_field, without_values
+from cubelake.grib.grids import read_grid
+from cubelake.grib.isolation import Children
+from cubelake.grib.sections import (
+    Buffer,
+    Sections,
+    join_grib2,
+    only_field,
+    unsigned,
+    without_values,
+)
 
-_CHILDREN = 4
-_PATIENCE_SECONDS = 300
-_MOST_VALUES = 2**29  # 4 GiB when decoded
-_READY = b"ready\n"
+MAX_DECODED_VALUES = 2**29  # 4 GiB
 
-_idle: SimpleQueue["_Decoder"] = SimpleQueue()
-_turns = Semaphore(_CHILDREN)
+_IEEE = 4
+_GROUPED = (2, 3, 50001, 50002)  # complex and second-order packing
+_OTHER_END = b"\xc8" * 4  # '7777' with every bit flipped
+
+_decoders = Children(size=4, patience=300)
 
 
 def validate(message: Buffer) -> None:
     """Raises BadGrib unless ecCodes decodes one value for every cell. Blocks; thread-safe."""
     only_field(message)
-    with _turns:
-        decoder = _take_decoder()
-        verdict = decoder.judge(message)
-        if verdict is None:
-            decoder.close()
-            raise BadGrib("the packed values are corrupt: ecCodes crashed or hung on them")
-        _idle.put(decoder)
-    if verdict:
-        raise BadGrib(verdict)
+    _decoders.call(_try_decoding, PickleBuffer(message))
 
 
-class _Decoder:
-    """Is sent a line with a length and then a message, and answers with a line, empty if good."""
-
-    def __init__(self) -> None:
-        self.process = subprocess.Popen(
-            [sys.executable, "-P", "-c", f"from {__name__} import serve; serve()"],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.DEVNULL,
-        )
-        assert self.process.stdin and self.process.stdout
-        self._requests, self._replies = self.process.stdin, self.process.stdout
-        if self._replies.readline() != _READY:
-            self.close()
-            raise Unavailable("the process for trial decodes did not start")
-
-    def judge(self, message: Buffer) -> str | None:
-        watchdog = Timer(_PATIENCE_SECONDS, self.process.kill)
-        watchdog.daemon = True
-        watchdog.start()
-        try:
-            self._requests.write(b"%d\n" % len(message))
-            self._requests.write(message)
-            self._requests.flush()
-            reply = self._replies.readline()
-        except BrokenPipeError:
-            return None
-        finally:
-            watchdog.cancel()
-        return reply.decode().strip() if reply else None
-
-    def close(self) -> None:
-        self.process.kill()
-        self.process.wait()
-        self._replies.close()
-        with suppress(BrokenPipeError):
-            self._requests.close()
-
-
-def _take_decoder() -> _Decoder:
-    with suppress(Empty):
-        while (decoder := _idle.get_nowait()).process.poll() is not None:
-            decoder.close()
-        return decoder
-    return _Decoder()
-
-
-@atexit.register
-def _close_idle() -> None:
-    while not _idle.empty():
-        _idle.get().close()
-
-
-def serve() -> None:
-    """The child's loop. It ends when the parent closes the pipe, or dies."""
-    import os
-    import resource
-
-    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    requests, replies = sys.stdin.buffer, os.fdopen(os.dup(1), "wb", buffering=0)
-    os.dup2(2, 1)  # whatever the codecs print must not pass for a reply
-    library()
-    replies.write(_READY)
-    while line := requests.readline():
-        verdict = ""
-        try:
-            _try_decoding(requests.read(int(line)))
-        except BadGrib as error:
-            verdict = " ".join(str(error).split())
-        replies.write(verdict.encode() + b"\n")
-
-
-def _try_decoding(message: bytes) -> None:
-    with opened(without_values(only_field(message))) as header:
-        cells = None if header.has("J") else header.integer("numberOfDataPoints")
+def _try_decoding(message: Buffer) -> None:
+    field = only_field(message)
+    with opened(without_values(field)) as header:
+        cells = read_grid(header, field).size
     with opened(message) as handle:
         count = library().codes_get_size(handle.raw, "values")
-    if count > _MOST_VALUES:
-        raise BadGrib(f"the field has {count} values; this packing is read up to {_MOST_VALUES}")
-    if cells is not None and count != cells:
+    if count > MAX_DECODED_VALUES:
+        raise BadGrib(f"the field has {count} values; its packing's limit is {MAX_DECODED_VALUES}")
+    if cells and count != cells:
         raise BadGrib(f"the field has {count} values for its {cells} cells")
-    decode(message)
+    values = decode(message)
+    if field.edition == 2 and _reads_past_its_data(field, values):
+        raise BadGrib(f"{len(field.data) - 5} bytes of data are too few for the field's values")
+
+
+def _reads_past_its_data(field: Sections, values: NDArray[np.float64]) -> bool:
+    """For some packings ecCodes takes whatever follows short data for values, without a word."""
+    packed, template = unsigned(field.representation[5:9]), unsigned(field.representation[9:11])
+    if template == _IEEE:
+        return len(field.data) - 5 < packed * (2 << field.representation[11])
+    if template not in _GROUPED:
+        return False
+    length = (len(field.data) + len(_OTHER_END)).to_bytes(4, "big")
+    padded = join_grib2(*field[1:8], length, field.data[4:], _OTHER_END)
+    return not np.array_equal(values, decode(padded), equal_nan=True)

@@ -39,7 +39,7 @@ def values(
     storms = _storms(at, days, series + param)
     noise = _noise(12 * nside**2, Random(f"{series}{param}{days}"))
 
-    def detailed(field: Floats, roughness: float) -> NDArray[np.float64]:
+    def detailed(field: NDArray[np.floating], roughness: float) -> NDArray[np.float64]:
         rough = noise * roughness
         rough.reshape(len(field), -1)[:] += field[:, None]
         return rough

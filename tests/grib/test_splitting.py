@@ -1,0 +1,154 @@
+import gzip
+import os
+
+import eccodes
+import numpy as np
+import pytest
+
+from cubelake.errors import BadGrib
+from cubelake.grib import Splitter, decode, describe, locate, scan
+from tests import gribs
+
+ONE, TWO = gribs.message(edition=1, missing=0.2), gribs.message(edition=2, seed=1)
+
+
+def split(content, chunk=None):
+    splitter, found = Splitter(), []
+    for start in range(0, len(content), chunk or len(content) or 1):
+        found += splitter.feed(content[start : start + (chunk or len(content))])
+    splitter.finish()
+    return [bytes(message) for message in found]
+
+
+@pytest.mark.parametrize("chunk", [1, 2, 3, 7, 15, 16, 17, 500, None])
+def test_any_chunking_gives_the_same_messages(chunk):
+    content = (
+        b"GRIB2 data\n****0000077771****\n" + ONE + bytes(50) + gribs.bulletin(TWO) + TWO + ONE
+    )
+    assert split(content, chunk) == [ONE, TWO, TWO, ONE]
+
+
+def test_fortran_record_markers_are_skipped():
+    def record(message):
+        return len(message).to_bytes(4, "little") + message + len(message).to_bytes(4, "little")
+
+    assert split(record(ONE) + record(TWO)) == [ONE, TWO]
+
+
+def test_a_reused_buffer_does_not_change_earlier_messages():
+    buffer = bytearray(TWO)
+    [message] = Splitter().feed(buffer)
+    buffer[:] = bytes(len(buffer))
+    assert message == TWO
+
+
+def test_whole_messages_are_views_of_the_chunk():
+    content = ONE + TWO
+    assert all(message.obj is content for message in Splitter().feed(content))
+
+
+def test_locate_gives_offsets_in_the_file(tmp_path):
+    content = b"header\n" + ONE + bytes(5 << 20) + TWO  # large enough to be mapped
+    (tmp_path / "a").write_bytes(content)
+    spans = [content[at : at + length] for at, length, _ in locate(tmp_path / "a")]
+    assert spans == list(scan(tmp_path / "a")) == [ONE, TWO]
+
+
+def test_a_pipe_is_read():
+    reader, writer = os.pipe()
+    os.write(writer, ONE + TWO)
+    os.close(writer)
+    assert list(scan(f"/dev/fd/{reader}")) == [ONE, TWO]
+    os.close(reader)
+
+
+@pytest.mark.parametrize("cells", [(2100, 2100), (3000, 3000)], ids=["over 8 MB", "over 16 MB"])
+def test_large_grib1_lengths(cells):
+    values = np.arange(cells[0] * cells[1]) % 1000.0
+    values[5] = np.nan
+    large = gribs.message({"Ni": cells[0], "Nj": cells[1]}, edition=1, values=values)
+    assert split(large + TWO, 1 << 16) == [large, TWO]
+    assert describe(large).packing.count == len(values) - 1
+
+
+@pytest.mark.parametrize("repeat_from", [2, 3, 4])
+@pytest.mark.parametrize("reuse_bitmap", [False, True])
+def test_multi_field_messages_come_apart_as_in_eccodes(tmp_path, repeat_from, reuse_bitmap):
+    values = np.where(np.arange(496) % 3, 1.0 * np.arange(496), np.nan)
+    fields = [gribs.message({"step": step}, values=values + step) for step in (0, 6, 12)]
+    path = tmp_path / "multi"
+    path.write_bytes(gribs.multi_field(fields, repeat_from=repeat_from, reuse_bitmap=reuse_bitmap))
+    eccodes.codes_grib_multi_support_on()
+    try:
+        with path.open("rb") as file:
+            handles = list(iter(lambda: eccodes.codes_grib_new_from_file(file), None))
+            eccodes.codes_grib_multi_support_reset_file(file)
+    finally:
+        eccodes.codes_grib_multi_support_off()
+    assert list(scan(path)) == fields == [eccodes.codes_get_message(h) for h in handles]
+
+
+@pytest.mark.parametrize("read", [decode, describe])
+def test_a_multi_field_message_is_never_taken_for_its_first_field(read):
+    with pytest.raises(BadGrib, match="holds 2 fields"):
+        read(gribs.multi_field([TWO, TWO]))
+
+
+@pytest.mark.parametrize("message", [ONE, TWO], ids=["grib1", "grib2"])
+def test_a_cut_anywhere_is_refused(message):
+    for kept in range(1, len(message)):
+        for before in b"", TWO:
+            with pytest.raises(BadGrib, match=f"at byte {len(before)}: the message is cut"):
+                split(before + message[:kept])
+
+
+@pytest.mark.parametrize("message", [ONE, TWO], ids=["grib1", "grib2"])
+@pytest.mark.parametrize("chunk", [5, None])
+def test_a_damaged_frame_is_never_skipped(message, chunk):
+    frame = [*range(4), 6 if message is ONE else 15, 7, 10 if message is ONE else 19, -1, -4]
+    for at in frame:
+        damaged = bytearray(message)
+        damaged[at] ^= 0x24
+        for content in TWO + damaged + ONE, TWO + damaged, damaged + ONE:
+            with pytest.raises(BadGrib):
+                split(bytes(content), chunk)
+
+
+def test_a_cut_message_before_a_whole_one_is_refused():
+    with pytest.raises(BadGrib, match="7777"):
+        split(TWO[:500] + TWO + TWO)
+    with pytest.raises(BadGrib, match="start is damaged"):
+        split(TWO[500:] + TWO)
+
+
+def test_the_tail_of_an_overwritten_file_is_reported(caplog):
+    assert split(ONE + TWO[500:]) == [ONE]
+    assert f"ignored {len(TWO) - 500} bytes" in caplog.text
+
+
+def test_a_reused_bitmap_needs_an_earlier_one():
+    with pytest.raises(BadGrib, match="previous bitmap"):
+        split(gribs.multi_field([TWO, TWO], reuse_bitmap=True))
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        (b"", "empty"),
+        (b"lat,lon\n1,2\n" * 9, "not GRIB"),
+        (gzip.compress(TWO, 0), "gzip"),
+        (b"CDF\x01" + bytes(99), "NetCDF"),
+        (b"\x89HDF\r\n\x1a\n" + bytes(99), "NetCDF-4"),
+        (b"<!DOCTYPE html><title>No GRIB here</title>", "HTML"),
+        (b"GRIB\0\0\0\x03" + bytes(99), "edition 3"),
+    ],
+)
+def test_errors_name_the_file_and_the_cause(tmp_path, content, cause):
+    (tmp_path / "data.grib").write_bytes(content)
+    with pytest.raises(BadGrib, match=rf"data\.grib: .*{cause}"):
+        list(scan(tmp_path / "data.grib"))
+
+
+def test_a_message_past_the_limit_is_refused_at_its_first_bytes():
+    with pytest.raises(BadGrib, match="limit is 2 GiB"):
+        Splitter().feed(b"GRIB\0\0\0\x02" + (2**31 + 1).to_bytes(8, "big"))
