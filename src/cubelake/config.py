@@ -1,4 +1,4 @@
-"""The federation's config file: every site, process and setting. Each process reads the same one."""
+"""The federation's config file: every site, process and setting. All processes read it."""
 
 from pathlib import Path
 from typing import Literal
@@ -76,6 +76,8 @@ class Settings(Section):
     repair_rate: float = 200e6  # bytes a second that a node fetches for repair
     scrub_rate: float = 20e6  # bytes a second that a node rereads
     scrub_pause: float = 60.0  # between passes over a node's disk
+    most_fields: int = 10_000_000  # that one request may ask of a site
+    most_values: int = 10_000_000_000
     threads: int = 4  # of each process, for work that releases the GIL
 
 
@@ -102,7 +104,9 @@ class LakeConfig(Section):
 
     def locate(
         self, name: str
-    ) -> tuple[str, Literal["gateway", "node", "catalog"], GatewayConfig | NodeConfig | MemberConfig]:
+    ) -> tuple[
+        str, Literal["gateway", "node", "catalog"], GatewayConfig | NodeConfig | MemberConfig
+    ]:
         """The site, role and section of the process with this name."""
         for site_name, site in self.sites.items():
             for gateway in site.gateways:
@@ -123,7 +127,9 @@ def load_config(path: Path) -> LakeConfig:
     except (OSError, msgspec.MsgspecError) as error:
         raise BadRequest(f"cannot read the config {path}: {error}") from error
     if config.version != FORMAT_VERSION:
-        raise BadRequest(f"{path} has version {config.version}; this release reads {FORMAT_VERSION}")
+        raise BadRequest(
+            f"{path} has version {config.version}; this release reads {FORMAT_VERSION}"
+        )
     return config
 
 

@@ -37,7 +37,11 @@ class CubelakeError(Exception):
     _by_code: ClassVar[dict[str, type["CubelakeError"]]] = {}
 
     def __init__(
-        self, message: str, *, retry_after: float | None = None, missing: list[Missing] | None = None
+        self,
+        message: str,
+        *,
+        retry_after: float | None = None,
+        missing: list[Missing] | None = None,
     ) -> None:
         super().__init__(message)
         self.retry_after = retry_after

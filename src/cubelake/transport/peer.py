@@ -61,6 +61,7 @@ class Peer:
         self._certified_as = certified_as or host
         self._lines = [Line() for _ in range(lines)]
         self._ids = itertools.count()
+        self.refused = False  # the last dial found the machine up and nothing listening
 
     async def ask(self, call: Call[R], timeout: float | None = None) -> R:
         return (await self.call(call, timeout=timeout)).value
@@ -95,8 +96,8 @@ class Peer:
         """A count that changes whenever any bytes arrive."""
         return sum(line.connection.received for line in self._lines if line.connection)
 
-    def reset(self) -> None:
-        """Fail every running call, and drop the connections."""
+    def close(self) -> None:
+        """Fail every running call, and drop the connections. A later call dials again."""
         for line in self._lines:
             if line.connection:
                 line.connection.abort()
@@ -136,8 +137,10 @@ class Peer:
                     ssl=context,
                     server_hostname=self._certified_as if context else None,
                 )
-        except OSError:
+        except OSError as error:
+            self.refused = isinstance(error, ConnectionRefusedError)
             return None
+        self.refused = False
         connection.send(Kind.GREETING, 0, self._credentials.greeting(self.name))
         line.connection = connection
         return connection

@@ -26,7 +26,8 @@ class Server:
     def __init__(self, name: str, credentials: Credentials, handlers: Mapping[type, Handler]):
         self.greeting = credentials.greeting(name)
         self.handlers = handlers
-        self.decode = msgspec.msgpack.Decoder(functools.reduce(operator.or_, handlers)).decode
+        any_call = functools.reduce(operator.or_, handlers)
+        self.decode: Callable[[memoryview], object] = msgspec.msgpack.Decoder(any_call).decode
         self.connections: set[Connection] = set()
         self._tls = credentials.server_tls
         self._listener: asyncio.Server | None = None

@@ -1,0 +1,266 @@
+"""A gateway's copy of its site's catalog: reads that miss nothing, and changes that last.
+
+A change takes three steps. The store decides its place in the log, nodes sync it,
+and the store marks it shown. Only shown entries are applied, and any gateway
+finishes an entry that another left halfway.
+"""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import time
+from collections import Counter
+from collections.abc import Iterator, Sequence
+
+from cubelake.catalog import records
+from cubelake.catalog.records import Record
+from cubelake.catalog.rules import apply_entry
+from cubelake.catalog.state import State
+from cubelake.catalog.stores.base import ENTRY_LIMIT, Checkpoint, LogStore, Page
+from cubelake.catalog.witnesses import Witnesses
+from cubelake.errors import CubelakeError, TooLarge, Unavailable
+from cubelake.process import Background
+
+log = logging.getLogger(__name__)
+
+RETRY_PAUSE = 0.05
+PROPOSAL_WAIT = 20.0
+BATCH_RECORDS = 64
+Proposal = tuple[Record, asyncio.Future[int]]
+
+
+class Replica:
+    def __init__(self, store: LogStore, witnesses: Witnesses, read_wait: float) -> None:
+        self.state = State()
+        self.changed = asyncio.Event()  # set and replaced whenever the state moves
+        self.checkpointed = 0  # the index of the store's checkpoint
+        self.logged_bytes = 0  # applied since then
+        self.last_step: float | None = None  # when one was last applied, by the monotonic clock
+        self._store = store
+        self._witnesses = witnesses
+        self._read_wait = read_wait
+        self._trusted = store.guards_against_rollback
+        self._readers: list[asyncio.Future[None]] = []
+        self._proposals: list[Proposal] = []
+        self._wanted = {"read": asyncio.Event(), "write": asyncio.Event()}
+        self._outcomes: dict[bytes, list[int] | None] = {}  # of this gateway's entries in flight
+        self._loading = asyncio.Lock()
+        self._pins: Counter[int] = Counter()
+        self._trouble = "it has not been read yet"
+
+    def start(self, background: Background) -> None:
+        background.repeat(self._serve_readers, 0)
+        background.repeat(self._serve_proposals, 0)
+
+    @property
+    def ready(self) -> bool:
+        return self._trusted and self.state.tables.anchored == self.state.generation != 0
+
+    async def sync(self) -> State:
+        """The state, with every change that was acknowledged before this call."""
+        reader = asyncio.get_running_loop().create_future()
+        self._readers.append(reader)
+        self._wanted["read"].set()
+        try:
+            await asyncio.wait_for(reader, self._read_wait)
+        except TimeoutError:
+            raise Unavailable(f"the site's catalog is not available: {self._trouble}") from None
+        return self.state
+
+    async def propose(self, record: Record) -> int:
+        """The record's outcome, once it is shown. After Unavailable it may still take effect."""
+        outcome = asyncio.get_running_loop().create_future()
+        self._proposals.append((record, outcome))
+        self._wanted["write"].set()
+        try:
+            return await asyncio.wait_for(outcome, PROPOSAL_WAIT)
+        except TimeoutError:
+            raise Unavailable(f"the site's catalog takes no changes: {self._trouble}") from None
+
+    @contextlib.contextmanager
+    def pinned(self) -> Iterator[None]:
+        """Keeps the bytes of whatever a sync inside this block finds readable."""
+        index = self.state.index
+        self._pins[index] += 1
+        try:
+            yield
+        finally:
+            self._pins[index] -= 1
+            if not self._pins[index]:
+                del self._pins[index]
+
+    def oldest_pin(self) -> int | None:
+        return min(self._pins, default=None)
+
+    async def checkpoint(self) -> int:
+        """Lets the store and the nodes forget the entries so far. Returns the bytes it took."""
+        checkpoint = await self._snapshot(self.state)
+        await self._witnesses.save_checkpoint(checkpoint)
+        await self._store.save_checkpoint(checkpoint)
+        return len(checkpoint.state)
+
+    async def _serve_readers(self) -> None:
+        """One read of the store serves everyone who asked before it began."""
+        await self._wanted["read"].wait()
+        self._wanted["read"].clear()
+        readers, self._readers = self._readers, []
+        try:
+            await self._catch_up()
+        except BaseException as error:
+            self._readers += [reader for reader in readers if not reader.done()]
+            if self._readers:
+                self._wanted["read"].set()
+            await self._note(error)
+        else:
+            for reader in readers:
+                if not reader.done():
+                    reader.set_result(None)
+
+    async def _serve_proposals(self) -> None:
+        await self._wanted["write"].wait()
+        self._proposals = [proposal for proposal in self._proposals if not proposal[1].done()]
+        batch = self._proposals[:BATCH_RECORDS]
+        if not batch:
+            self._wanted["write"].clear()
+            return
+        entry = records.encode_entry([record for record, _ in batch])
+        while len(entry) > ENTRY_LIMIT and len(batch) > 1:
+            batch = batch[: len(batch) // 2]
+            entry = records.encode_entry([record for record, _ in batch])
+        del self._proposals[: len(batch)]
+        futures = [future for _, future in batch]
+        outcomes: Sequence[int | CubelakeError]
+        try:
+            if len(entry) > ENTRY_LIMIT:
+                raise TooLarge("too many fields for one commit: send fewer steps at a time")
+            outcomes = await self._decide(entry, futures)
+        except CubelakeError as error:
+            outcomes = [error] * len(futures)
+        for future, outcome in zip(futures, outcomes, strict=True):
+            if future.done():
+                continue
+            if isinstance(outcome, CubelakeError):
+                future.set_exception(outcome)
+            else:
+                future.set_result(outcome)
+
+    async def _decide(self, entry: bytes, waiting: list[asyncio.Future[int]]) -> list[int]:
+        """An entry moves to a later index only once another has been seen at the earlier one."""
+        if not self.ready:
+            await self.sync()
+        state = self.state
+        self._outcomes[entry] = None
+        try:
+            while (outcomes := self._outcomes[entry]) is None:
+                if self.state is not state or all(future.done() for future in waiting):
+                    raise Unavailable("the catalog moved on before the change was settled")
+                try:
+                    await self._try_append(state, entry)
+                except Unavailable as error:
+                    await self._note(error)
+            return outcomes
+        finally:
+            del self._outcomes[entry]
+
+    async def _try_append(self, state: State, entry: bytes) -> None:
+        index = state.index + 1
+        if await self._store.append(state.generation, index, entry):
+            await self._show(state, index, entry)
+        else:
+            await self._finish_pending(await self._catch_up())
+
+    async def _show(self, state: State, index: int, entry: bytes) -> None:
+        await self._witnesses.save_entry(state.generation, index, entry)
+        if await self._store.show(state.generation, index):
+            self._apply(state, index, [entry])
+
+    async def _finish_pending(self, page: Page) -> None:
+        state = self.state
+        pending = state.generation == page.generation and state.index == page.shown < page.head
+        if pending and page.entries:
+            await self._show(state, page.head, page.entries[-1])
+
+    async def _catch_up(self) -> Page:
+        """Returns a page whose shown entries are all applied, and which ends with the head."""
+        while True:
+            if not self._trusted:
+                await self._witnesses.await_enough()
+            state, after, witnessed = self.state, self.state.index, self._witnesses.highest()
+            page = await self._store.read(after)
+            same = page.generation == state.generation
+            if not page.generation or page.head < max(witnessed, after if same else 0):
+                await self._rebuild(page)
+            elif not same or (page.head > after and not page.entries):
+                await self._load(state)
+            else:
+                self._trusted = True
+                if page.checkpoint > self.checkpointed:
+                    self.checkpointed, self.logged_bytes = page.checkpoint, 0
+                self._apply(state, after + 1, page.entries[: max(page.shown - after, 0)])
+                if after + len(page.entries) < page.head or self.state is not state:
+                    continue
+                if state.tables.anchored == state.generation:
+                    return page
+                await self._anchor(state, page)
+
+    def _apply(self, state: State, first: int, entries: list[bytes]) -> None:
+        for index, entry in enumerate(entries, first):
+            if index == state.index + 1:
+                outcomes = apply_entry(state, entry)
+                self.logged_bytes += len(entry)
+                if state.appended == index:
+                    self.last_step = time.monotonic()
+                if entry in self._outcomes:
+                    self._outcomes[entry] = outcomes
+                self.changed.set()
+                self.changed = asyncio.Event()
+
+    async def _load(self, outdated: State) -> None:
+        async with self._loading:
+            if self.state is outdated:
+                self.state = await asyncio.to_thread(_unpack, await self._store.load_checkpoint())
+
+    async def _anchor(self, state: State, page: Page) -> None:
+        """A generation vouches for nothing until nodes could rebuild it."""
+        if page.shown < page.head:
+            await self._finish_pending(page)
+        elif state.index == page.head:
+            checkpoint = await self._snapshot(state)
+            await self._witnesses.save_checkpoint(checkpoint)
+            entry = records.encode_entry([records.Anchor(state.generation)])
+            if await self._store.append(state.generation, checkpoint.index + 1, entry):
+                await self._show(state, checkpoint.index + 1, entry)
+
+    async def _rebuild(self, page: Page) -> None:
+        """The store is empty, or older than the nodes. A new site starts this way too."""
+        checkpoint, entries = await self._witnesses.recover()
+        state = await asyncio.to_thread(_unpack, checkpoint, entries)
+        if state.index < self.state.index:
+            raise Unavailable("the nodes recall less than this gateway has already shown")
+        # Two beyond, to pass an entry that was decided and reached only a silent node.
+        state.generation, state.index = secrets.randbits(62) + 1, state.index + 2
+        if await self._store.restore(page.generation, await self._snapshot(state)) and entries:
+            log.warning("rebuilt the catalog from the nodes, up to entry %d", state.index)
+
+    @staticmethod
+    async def _snapshot(state: State) -> Checkpoint:
+        generation, index, packed = state.generation, state.index, state.pack()
+        return Checkpoint(generation, index, await asyncio.to_thread(records.compress, packed))
+
+    async def _note(self, error: BaseException) -> None:
+        if not isinstance(error, Exception):
+            raise error
+        if str(error) != self._trouble:
+            unforeseen = None if isinstance(error, Unavailable) else error
+            log.warning("catalog: %s", error, exc_info=unforeseen)
+        self._trouble = str(error)
+        await asyncio.sleep(RETRY_PAUSE)
+
+
+def _unpack(checkpoint: Checkpoint, entries: list[bytes] | None = None) -> State:
+    packed = records.decompress(checkpoint.state) if checkpoint.state else None
+    state = State(checkpoint.generation, checkpoint.index, packed)
+    for entry in entries or []:
+        apply_entry(state, entry)
+    return state

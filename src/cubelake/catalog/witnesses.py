@@ -1,0 +1,96 @@
+"""The storage nodes, as keepers of a second copy of the catalog's log."""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+
+from cubelake.catalog.stores.base import Checkpoint
+from cubelake.errors import Unavailable
+from cubelake.membership.nodes import NodeLink, Nodes
+from cubelake.node.calls import Recall, Testify, Testimony, Trim, Witness
+
+SAVE_WAIT = 10.0
+TESTIFY_WAIT = 30.0
+ENTRIES_A_TURN = 4096  # then other nodes take over
+
+
+class Witnesses:
+    def __init__(self, nodes: Nodes) -> None:
+        self._nodes = nodes
+
+    def highest(self) -> int:
+        """An index that the store must have reached, unless it has lost entries."""
+        return max((node.vitals.witnessed for node in self._nodes.up() if node.vitals), default=0)
+
+    async def await_enough(self) -> None:
+        await self._nodes.recheck()
+        self._require_enough(len(self._nodes.up()))
+
+    async def save_entry(self, generation: int, index: int, entry: bytes) -> None:
+        await self._spread(Witness(generation, index), entry)
+
+    async def save_checkpoint(self, checkpoint: Checkpoint) -> None:
+        call = Witness(checkpoint.generation, checkpoint.index, checkpoint=True)
+        await self._spread(call, checkpoint.state)
+        trims = [node.control.ask(Trim(checkpoint.index), SAVE_WAIT) for node in self._nodes.up()]
+        await asyncio.gather(*trims, return_exceptions=True)
+
+    async def recover(self) -> tuple[Checkpoint, list[bytes]]:
+        """The longest history that the nodes hold, if too few are silent to hide a longer one."""
+        await self.await_enough()
+        nodes = self._nodes.up()
+        asked = [node.writes.ask(Testify(), TESTIFY_WAIT) for node in nodes]
+        answers = await asyncio.gather(*asked, return_exceptions=True)
+        heard = {n: a for n, a in zip(nodes, answers, strict=True) if isinstance(a, Testimony)}
+        if not any(t.floor or t.checkpoints or t.entries or t.volumes for t in heard.values()):
+            self._require_enough(len(heard))
+            return Checkpoint(0, 0, b""), []
+        self._require_enough(sum(1 for t in heard.values() if t.floor or t.checkpoints))
+        generation, index, entries = _longest_history(list(heard.values()))
+        for node, testimony in heard.items():
+            if (generation, index) in testimony.checkpoints:
+                with contextlib.suppress(Unavailable):
+                    reply = await node.writes.call(Recall(generation, index), timeout=TESTIFY_WAIT)
+                    return Checkpoint(generation, index, bytes(reply.body)), entries
+        raise Unavailable("no node gave up the catalog's checkpoint")
+
+    def _require_enough(self, heard: int) -> None:
+        needed = len(self._nodes.all) - self._nodes.least_copies + 1
+        if heard < needed:
+            raise Unavailable(
+                f"{heard} nodes answer with their records, and {needed} must before the"
+                " catalog can be trusted"
+            )
+
+    async def _spread(self, call: Witness, body: bytes) -> None:
+        """Onto as many nodes as the site keeps copies, or all that answer, but never too few."""
+        await self._nodes.recheck()
+        saved: list[NodeLink] = []
+        candidates = self._nodes.in_turn(call.index // ENTRIES_A_TURN)
+        while chosen := self._nodes.spread(candidates, beside=saved):
+            calls = [node.witness.call(call, [body], SAVE_WAIT) for node in chosen]
+            results = await asyncio.gather(*calls, return_exceptions=True)
+            for node, result in zip(chosen, results, strict=True):
+                candidates.remove(node)
+                if not isinstance(result, BaseException):
+                    saved.append(node)
+        if len(saved) < self._nodes.least_copies:
+            raise Unavailable(f"only {len(saved)} nodes could sync the change")
+
+
+def _longest_history(testimonies: list[Testimony]) -> tuple[int, int, list[bytes]]:
+    logs: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
+    for testimony in testimonies:
+        for generation, index, entry in testimony.entries:
+            logs[generation][index] = entry
+    histories = []
+    for generation, start in {found for t in testimonies for found in t.checkpoints}:
+        end = start
+        while end + 1 in logs[generation]:
+            end += 1
+        histories.append((end, end > start, start, generation))
+    known = max([t.floor for t in testimonies] + [max(log, default=0) for log in logs.values()])
+    end, _, start, generation = max(histories, default=(-1, False, 0, 0))
+    if end < known:
+        raise Unavailable("the nodes' records of the catalog have a gap")
+    return generation, start, [logs[generation][index] for index in range(start + 1, end + 1)]

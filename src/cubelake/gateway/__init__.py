@@ -1,0 +1,1 @@
+"""A gateway: takes clients' requests and steps. It keeps nothing that must last."""

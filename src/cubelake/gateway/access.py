@@ -1,0 +1,69 @@
+"""Who a token names, and revocations, which spread from site to site."""
+
+import asyncio
+import contextlib
+import functools
+
+from cubelake.catalog.records import Revoke
+from cubelake.errors import Unauthorized, Unavailable
+from cubelake.gateway.doors import ask_site
+from cubelake.gateway.site import Site
+from cubelake.security import tokens
+from cubelake.security.tokens import Identity
+from cubelake.transport import Call
+
+KNOWN_TOKENS = 10_000
+
+
+class MergeRevocations(Call[None]):
+    tokens: dict[str, float]
+
+
+class Access:
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        verify = functools.partial(tokens.verify, site.credentials.secret)
+        self._verify = verify
+        self._signed = functools.lru_cache(KNOWN_TOKENS)(lambda token: verify(token, 0.0))
+        site.handlers[MergeRevocations] = self._merge
+
+    def identify(self, token: str) -> Identity:
+        identity: Identity = self._signed(token)
+        if (now := self._site.nodes.now()) >= identity.expires:
+            self._verify(token, now)
+        if not self._site.catalog.ready:
+            raise Unavailable("this gateway has not read its site's catalog yet")
+        revoked = self._site.state.tables.revoked
+        since = revoked.get(f"subject:{identity.subject}", -1.0)
+        if f"id:{identity.id}" in revoked or identity.issued <= since:
+            raise Unauthorized(f"the token of {identity.subject!r} was revoked")
+        return identity
+
+    def fingerprint(self) -> tuple[int, float]:
+        revoked = self._site.state.tables.revoked
+        return len(revoked), sum(sorted(revoked.values()))
+
+    async def revoke(self, name: str, when: float) -> list[str]:
+        """Returns the sites that could not be told yet. They are told when they return."""
+        await self._site.catalog.propose(Revoke({name: when}))
+        sites = list(self._site.config.sites)
+        told = await asyncio.gather(*[self._tell(site, {name: when}) for site in sites])
+        return [site for site, heard in zip(sites, told, strict=True) if not heard]
+
+    async def spread_revocations(self) -> None:
+        revoked = self._site.state.tables.revoked
+        for name in self._site.config.sites if revoked and self._site.gateways.leads() else ():
+            theirs = [link.presence for link in self._site.gateways.partners(name)]
+            if any(p and p.revocations != self.fingerprint() for p in theirs):
+                await self._tell(name, revoked)
+
+    async def _tell(self, name: str, revoked: dict[str, float]) -> bool:
+        with contextlib.suppress(Unavailable):
+            await ask_site(self._site, name, MergeRevocations(revoked), expected=1.0)
+            return True
+        return False
+
+    async def _merge(self, call: MergeRevocations, body: memoryview) -> None:
+        known = self._site.state.tables.revoked
+        if news := {name: at for name, at in call.tokens.items() if at > known.get(name, -1.0)}:
+            await self._site.catalog.propose(Revoke(news))

@@ -1,0 +1,54 @@
+"""A gateway's parts, put together."""
+
+from pathlib import Path
+
+from cubelake.gateway.access import Access
+from cubelake.gateway.federation import Federation
+from cubelake.gateway.reading.shares import Shares
+from cubelake.gateway.site import Site
+from cubelake.gateway.status import site_status
+from cubelake.gateway.subscriptions import Subscriptions
+from cubelake.gateway.upkeep.janitor import Janitor
+from cubelake.gateway.writing.ingest import Ingest
+from cubelake.membership.gateways import Greet, Presence
+from cubelake.model.status import SiteStatus
+
+
+class Gateway:
+    def __init__(self, config_path: Path, name: str) -> None:
+        self.site = site = Site(config_path, name)
+        self.access = Access(site)
+        self.federation = Federation(site)
+        self.ingest = Ingest(site)
+        self._shares = Shares(site)
+        self._subscriptions = Subscriptions(site)
+        self._janitor = Janitor(site)
+        site.handlers[Greet] = self._greet
+
+    def start(self) -> None:
+        site, beat = self.site, self.site.settings.heartbeat
+        site.reload()
+        site.catalog.start(site.background)
+        site.background.repeat(self._subscriptions.follow_catalog, 0)
+        site.background.repeat(self.federation.keep_fresh, 0)
+        site.background.repeat(self.ingest.volumes.close_unused, beat)
+        site.background.repeat(self._janitor.look_around, beat)
+        site.background.repeat(self._janitor.checkpoint, beat)
+        site.background.repeat(self.access.spread_revocations, 2 * beat)
+
+    async def stop(self) -> None:
+        self.site.background.cancel()
+        await self.site.store.close()
+
+    async def status(self) -> SiteStatus:
+        return await site_status(self.site, len(self._janitor.repairer.worklist), self.ingest.lag())
+
+    async def _greet(self, call: Greet, body: memoryview) -> Presence:
+        catalog = self.site.catalog
+        return Presence(
+            incarnation=self.site.incarnation,
+            ready=catalog.ready,
+            oldest_pin=catalog.oldest_pin(),
+            revocations=self.access.fingerprint(),
+            repairs_waiting=len(self._janitor.repairer.worklist),
+        )

@@ -1,0 +1,58 @@
+"""Calling a site, this one or another, through whichever of its gateways answers."""
+
+import asyncio
+import functools
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import TypeVar
+
+from cubelake.errors import Unavailable
+from cubelake.gateway.racing import first_of
+from cubelake.gateway.site import Site
+from cubelake.membership.gateways import GatewayLink
+from cubelake.transport import Call, Reply
+
+R = TypeVar("R")
+RETURN_WAIT = 1.0  # for a site that counts as down: it may have just come back
+LEAST_PATIENCE = 0.15
+
+
+@dataclass(frozen=True, slots=True)
+class Door:
+    site: Site
+    link: GatewayLink | None  # None for this gateway itself
+
+    async def call(self, call: Call[R], *, bulk: bool = False) -> Reply[R]:
+        if self.link is None:
+            result = await self.site.handlers[type(call)](call, memoryview(b""))
+            return result if isinstance(result, Reply) else Reply(result)
+        self.link.requests += 1
+        try:
+            return await (self.link.bulk if bulk else self.link.small).call(call)
+        finally:
+            self.link.requests -= 1
+
+
+async def through_any(
+    site: Site, name: str, attempt: Callable[[Door], Awaitable[R]], expected: float = 0.0
+) -> R:
+    """Tries a second gateway once the first has taken well over the `expected` seconds."""
+    links = site.gateways.partners(name)
+    if name == site.name:
+        doors = [Door(site, None), *(Door(site, link) for link in links[:1])]
+    else:
+        give_up = time.monotonic() + RETURN_WAIT
+        while not links and time.monotonic() < give_up:
+            await asyncio.sleep(0.05)
+            links = site.gateways.partners(name)
+        doors = [Door(site, link) for link in links]
+    if not doors:
+        raise Unavailable(f"the site {name} cannot be reached")
+    patience = LEAST_PATIENCE + expected + 2 * min((link.round_trip for link in links), default=0)
+    return await first_of([functools.partial(attempt, door) for door in doors], patience)
+
+
+async def ask_site(site: Site, name: str, call: Call[R], expected: float = 0.0) -> R:
+    """For calls that are safe to make twice."""
+    return (await through_any(site, name, lambda door: door.call(call), expected)).value

@@ -1,0 +1,47 @@
+"""The routes, and the one place where errors become responses."""
+
+import logging
+import secrets
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from cubelake.errors import CubelakeError, Problem
+from cubelake.gateway.assembly import Gateway
+from cubelake.gateway.http import events, operations, reads, writes
+from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, refusal, reply
+from cubelake.process import request_id
+
+log = logging.getLogger(__name__)
+
+
+@web.middleware
+async def answer_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    request_id.set(secrets.token_hex(6))
+    try:
+        return await handler(request)
+    except CubelakeError as error:
+        return refusal(error)
+    except web.HTTPClientError as error:
+        code = "too_large" if error.status == 413 else error.reason.lower().replace(" ", "_")
+        response = reply(Problem(code, error.text or error.reason), error.status)
+        response.headers.extend({"Allow": error.headers["Allow"]} if error.status == 405 else {})
+        return response
+    except (web.HTTPException, ConnectionError):
+        raise
+    except Exception:
+        log.exception("a request failed")
+        return refusal(CubelakeError(f"the gateway failed; its log has request {request_id.get()}"))
+
+
+async def add_request_id(request: web.Request, response: web.StreamResponse) -> None:
+    response.headers["X-Request-Id"] = request_id.get()
+
+
+def make_app(gateway: Gateway) -> web.Application:
+    app = web.Application(middlewares=[answer_errors], client_max_size=MOST_JSON_BYTES)
+    app[GATEWAY] = gateway
+    app.on_response_prepare.append(add_request_id)
+    for module in (reads, writes, events, operations):
+        app.add_routes(module.routes)
+    return app

@@ -1,0 +1,100 @@
+"""Routes for finding gateways, and for operators."""
+
+import time
+
+import msgspec
+from aiohttp import web
+
+from cubelake.catalog.records import Drain
+from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
+from cubelake.gateway.http.common import GATEWAY, authorize, read_body, reply
+from cubelake.model.api import Sites
+from cubelake.query import parse_expiry
+from cubelake.security import tokens
+
+routes = web.RouteTableDef()
+
+
+class DrainOrder(msgspec.Struct, forbid_unknown_fields=True):
+    node: str
+    drain: bool = True
+
+
+class TokenOrder(msgspec.Struct, forbid_unknown_fields=True):
+    subject: str
+    role: str = "read"
+    site: str | None = None
+    lifetime: str = "30d"
+
+
+class Revocation(msgspec.Struct, forbid_unknown_fields=True):
+    id: str | None = None
+    subject: str | None = None
+
+
+@routes.get("/v1/health")
+async def health(request: web.Request) -> web.Response:
+    site = request.app[GATEWAY].site
+    if not (site.catalog.ready and all(node.tried.is_set() for node in site.nodes.all.values())):
+        raise Unavailable("starting")
+    return reply({"status": "ok"})
+
+
+@routes.get("/v1/sites")
+async def sites(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    site = request.app[GATEWAY].site
+    urls = {name: list(map(site.config.url, s.gateways)) for name, s in site.config.sites.items()}
+    return reply(Sites(site.name, urls))
+
+
+@routes.get("/v1/status")
+async def status(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    return reply(await request.app[GATEWAY].status())
+
+
+@routes.post("/v1/admin/reload")
+async def reload(request: web.Request) -> web.Response:
+    authorize(request, "admin")
+    request.app[GATEWAY].site.reload()
+    return reply({})
+
+
+@routes.post("/v1/admin/drain")
+async def drain(request: web.Request) -> web.Response:
+    authorize(request, "admin")
+    site, order = request.app[GATEWAY].site, await read_body(request, DrainOrder)
+    if order.node not in site.nodes.all:
+        raise NotFound(f"{site.name} has no node named {order.node!r}")
+    state = await site.catalog.sync()
+    left = len(site.nodes.all.keys() - state.tables.draining - {order.node})
+    if order.drain and left < site.nodes.copies:
+        raise BadRequest(f"that would leave {left} nodes for {site.nodes.copies} copies: add one")
+    await site.catalog.propose(Drain(order.node, order.drain))
+    return reply(order)
+
+
+@routes.post("/v1/admin/tokens")
+async def issue_token(request: web.Request) -> web.Response:
+    admin = authorize(request, "admin")
+    site, order = request.app[GATEWAY].site, await read_body(request, TokenOrder)
+    if order.site is not None:
+        site.check_site(order.site)
+    if admin.site is not None and order.role != "read" and order.site != admin.site:
+        raise Forbidden(f"{admin.subject!r} may give rights over {admin.site!r} only")
+    now, secret = time.time(), site.credentials.secret
+    lifetime = parse_expiry(order.lifetime, now) - now
+    token = tokens.issue(secret, order.subject, order.role, site=order.site, lifetime=lifetime)
+    identity = tokens.verify(secret, token, 0.0)
+    return reply({"token": token, "id": identity.id, "expires": identity.expires})
+
+
+@routes.post("/v1/admin/revocations")
+async def revoke(request: web.Request) -> web.Response:
+    authorize(request, "admin")
+    order = await read_body(request, Revocation)
+    if (order.id is None) == (order.subject is None):
+        raise BadRequest("give either a token's `id` or a `subject`")
+    name = f"subject:{order.subject}" if order.id is None else f"id:{order.id}"
+    return reply({"unreached": await request.app[GATEWAY].access.revoke(name, time.time())})

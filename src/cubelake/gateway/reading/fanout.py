@@ -1,0 +1,95 @@
+"""Reads pieces from nodes: one call a node, and another copy if that is slow or lacks some."""
+
+import asyncio
+import functools
+import time
+from collections import defaultdict
+
+import msgspec
+import numpy as np
+
+from cubelake.errors import Unavailable
+from cubelake.gateway.racing import all_of, first_of
+from cubelake.gateway.site import Site
+from cubelake.membership.nodes import NodeLink
+from cubelake.model.moments import Ints
+from cubelake.model.pieces import COUNT, VOLUME, Address, pieces_at, rows_of, table_of
+from cubelake.node.calls import Read, Tiles
+from cubelake.transport import Reply
+
+Replies = list[Reply[Tiles]]
+LEAST_PATIENCE = 0.05
+DIGEST_BYTES = 16
+
+
+class Fanout:
+    """`cost` is about the seconds that one field takes a healthy node."""
+
+    def __init__(self, site: Site, call: Read, cost: float, bulk: bool = False) -> None:
+        self._site = site
+        self._call = call
+        self._cost = cost
+        self._bulk = bulk
+
+    async def read(self, pieces: Ints, tried: frozenset[NodeLink] = frozenset()) -> Replies:
+        try:
+            groups = self._assign(pieces, tried)
+        except Unavailable:
+            await self._site.nodes.look_for_restarts()
+            groups = self._assign(pieces, tried)
+        work = [self._hedged(node, group, tried | {node}) for node, group in groups.items()]
+        return [reply for replies in await all_of(work) for reply in replies]
+
+    def _assign(self, pieces: Ints, tried: frozenset[NodeLink]) -> dict[NodeLink, Ints]:
+        numbers, which = np.unique(pieces[:, VOLUME], return_inverse=True)
+        costs = np.bincount(which, pieces[:, COUNT]) * self._cost
+        given: defaultdict[NodeLink, float] = defaultdict(float)
+        chosen = []
+        for number, cost in zip(numbers.tolist(), costs.tolist(), strict=True):
+            volume = self._site.state.tables.volumes.get(number)
+            holders = self._site.nodes.named(volume.nodes if volume else [])
+            usable = [node for node in holders if node.up and node not in tried]
+            if not usable:
+                raise Unavailable(f"no node of {self._site.name} can serve volume {number}")
+            node = min(usable, key=lambda n: (n.reading + given[n] + cost) * n.slowness())
+            given[node] += cost
+            chosen.append(node)
+        groups = {}
+        for node in dict.fromkeys(chosen):
+            groups[node] = pieces[np.array([other is node for other in chosen])[which]]
+        return groups
+
+    async def _hedged(self, node: NodeLink, pieces: Ints, tried: frozenset[NodeLink]) -> Replies:
+        cost = self._cost * int(pieces[:, COUNT].sum())
+        ask = functools.partial(self._ask, node, pieces, tried, cost)
+        elsewhere = functools.partial(self.read, pieces, tried)
+        return await first_of([ask, elsewhere], LEAST_PATIENCE + 3 * (cost + node.reading))
+
+    async def _ask(
+        self, node: NodeLink, pieces: Ints, tried: frozenset[NodeLink], cost: float
+    ) -> Replies:
+        call = msgspec.structs.replace(self._call, pieces=pieces.tobytes())
+        node.reading += cost
+        began, expected = time.monotonic(), node.reading
+        try:
+            reply = await (node.bulk if self._bulk else node.reads).call(call)
+        except asyncio.CancelledError:
+            node.observe(time.monotonic() - began, expected, finished=False)
+            raise
+        finally:
+            node.reading -= cost
+        node.observe(time.monotonic() - began, expected, finished=True)
+        if reply.value.lacking:
+            return [reply, *await self.read(table_of(reply.value.lacking), tried)]
+        return [reply]
+
+
+async def read_digests(site: Site, addresses: list[Address]) -> list[bytes]:
+    """The digest of the message at each address."""
+    if not addresses:
+        return []
+    digests = np.zeros((len(addresses), DIGEST_BYTES), np.uint8)
+    for reply in await Fanout(site, Read("digests", b""), 1e-6).read(pieces_at(addresses)):
+        rows = rows_of(b"".join(tile.spans for tile in reply.value.tiles))
+        digests[rows] = np.frombuffer(reply.body, np.uint8).reshape(-1, DIGEST_BYTES)
+    return [row.tobytes() for row in digests]

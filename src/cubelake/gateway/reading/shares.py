@@ -1,0 +1,193 @@
+"""This site's side of a request: one snapshot, cut into batches of ready-made frames.
+
+A small answer goes back with the Share, and nothing is kept. A large one stays
+pinned while the asking gateway holds it, and is read only as fast as that asks.
+"""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass, field
+from typing import Literal
+
+import msgspec
+
+from cubelake import geometry
+from cubelake.errors import TooLarge, Unavailable
+from cubelake.gateway.racing import all_of
+from cubelake.gateway.reading.fanout import Fanout, read_digests
+from cubelake.gateway.reading.plan import Plan, Planner
+from cubelake.gateway.site import Site
+from cubelake.model.answer import Buffer, Messages, Share, Values, frame_head
+from cubelake.model.field import Variable
+from cubelake.model.moments import Moments
+from cubelake.model.pieces import cut
+from cubelake.node.calls import Read
+from cubelake.process import request_id
+from cubelake.query import Request, is_ambiguous
+from cubelake.transport import Call, Reply
+
+Want = Literal["values", "messages", "keys"]
+BATCH_BYTES = 2 << 20
+HOLD_WAIT = 15.0
+
+
+class Opened(msgspec.Struct):
+    share: Share
+    batches: int  # still to be read; if none, the body has all the frames
+    read_bytes: int = 0
+
+
+class OpenShare(Call[Opened]):
+    ticket: str
+    request: Request
+    want: Want
+    request_id: str
+
+
+class HoldShare(Call[None]):
+    """Lasts until it is cancelled, and the snapshot with it."""
+
+    ticket: str
+
+
+class ReadBatch(Call[int]):
+    """The body is frames; the reply, the bytes that nodes read. May be sent with OpenShare."""
+
+    ticket: str
+    number: int
+
+
+class Digests(Call[list[bytes]]):
+    """Of one variable's fields. Empty for one that has expired."""
+
+    variable: Variable
+    moments: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class Slice:
+    """Rows [start, stop) of one grid's matrix."""
+
+    grid: str
+    start: int
+    stop: int
+
+
+@dataclass
+class Snapshot:
+    plan: Plan
+    calls: dict[str, tuple[Read, float]] = field(default_factory=dict)  # by grid, with the cost
+    batches: list[list[Slice]] = field(default_factory=list)
+    pin: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
+    lapse: asyncio.TimerHandle | None = None
+
+
+class Shares:
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._held: dict[str, Snapshot] = {}
+        self._opened = asyncio.Event()
+        site.handlers |= {
+            OpenShare: self._open,
+            HoldShare: self._hold,
+            ReadBatch: self._read_batch,
+            Digests: self._digests,
+        }
+
+    async def _open(self, call: OpenShare, body: memoryview) -> Reply[Opened]:
+        request_id.set(call.request_id)
+        site = self._site
+        with contextlib.ExitStack() as pin:
+            pin.enter_context(site.catalog.pinned())
+            state = await site.catalog.sync()
+            plan = Planner(state, site.name, call.request, site.settings.most_fields).plan()
+            snapshot = Snapshot(plan)
+            if call.want != "keys" and not is_ambiguous(call.request, plan.share):
+                await self._divide(snapshot, call)
+            if len(snapshot.batches) <= 1:
+                batch = await self._read(snapshot, 0)
+                return Reply(Opened(plan.share, 0, batch.value), batch.buffers)
+            snapshot.pin = pin.pop_all()
+        snapshot.lapse = asyncio.get_running_loop().call_later(HOLD_WAIT, self._drop, call.ticket)
+        self._held[call.ticket] = snapshot
+        self._opened.set()
+        self._opened = asyncio.Event()
+        return Reply(Opened(plan.share, len(snapshot.batches)))
+
+    async def _divide(self, snapshot: Snapshot, call: OpenShare) -> None:
+        share, room, values = snapshot.plan.share, 0, 0
+        for name in snapshot.plan.pieces:
+            grid, rows = self._site.state.tables.grids[name], share.rows[name]
+            if call.want == "messages":
+                row_bytes = max(2 * grid.size, share.whole_bytes // sum(share.rows.values()))
+                read, cost = Read("messages", b"", request=call.request_id), row_bytes * 2e-9
+            else:
+                feature = call.request.feature
+                assert feature is not None
+                selection = await self._site.compute(geometry.select, grid, feature)
+                share.cells[name], cells = selection.cells(), len(selection.index)
+                values += rows * cells
+                row_bytes = min(8 * cells, 2 * cells + 16)
+                read = Read("values", b"", selection.ranges.tobytes(), call.request_id)
+                cost = 4e-6 + 1e-6 * len(selection.ranges) + 1e-8 * cells
+            if values > self._site.settings.most_values:
+                raise TooLarge(f"the answer has over {self._site.settings.most_values:,} values")
+            snapshot.calls[name] = read, cost
+            start = 0
+            while start < rows:
+                if room < row_bytes:
+                    snapshot.batches.append([])
+                    room = max(BATCH_BYTES, row_bytes)
+                stop = min(rows, start + room // row_bytes)
+                snapshot.batches[-1].append(Slice(name, start, stop))
+                room, start = room - (stop - start) * row_bytes, stop
+
+    async def _hold(self, call: HoldShare, body: memoryview) -> None:
+        snapshot = self._held.get(call.ticket)
+        if snapshot and snapshot.lapse:
+            snapshot.lapse.cancel()
+            try:
+                await asyncio.sleep(self._site.settings.request_deadline)
+            finally:
+                self._drop(call.ticket)
+
+    def _drop(self, ticket: str) -> None:
+        self._held.pop(ticket).pin.close()
+
+    async def _read_batch(self, call: ReadBatch, body: memoryview) -> Reply[int]:
+        try:
+            async with asyncio.timeout(HOLD_WAIT):
+                while call.ticket not in self._held:
+                    await self._opened.wait()
+        except TimeoutError:
+            raise Unavailable("the request's snapshot is gone") from None
+        return await self._read(self._held[call.ticket], call.number)
+
+    async def _read(self, snapshot: Snapshot, number: int) -> Reply[int]:
+        slices = snapshot.batches[number] if number < len(snapshot.batches) else []
+        parts = await all_of([self._read_slice(snapshot, one) for one in slices])
+        return Reply(sum(part.value for part in parts), [b for part in parts for b in part.buffers])
+
+    async def _read_slice(self, snapshot: Snapshot, part: Slice) -> Reply[int]:
+        read, cost = snapshot.calls[part.grid]
+        fanout = Fanout(self._site, read, cost, bulk=len(snapshot.batches) > 1)
+        replies = await fanout.read(cut(snapshot.plan.pieces[part.grid], part.start, part.stop))
+        frames: list[Buffer] = []
+        for reply in replies:
+            at = 0
+            for tile in reply.value.tiles:
+                place = (self._site.name, part.grid, tile.spans)
+                frame = Messages(*place, tile.lengths) if tile.lengths else Values(*place)
+                frames += [frame_head(frame, tile.length), reply.body[at : at + tile.length]]
+                at += tile.length
+        return Reply(sum(reply.value.read_bytes for reply in replies), frames)
+
+    async def _digests(self, call: Digests, body: memoryview) -> list[bytes]:
+        with self._site.catalog.pinned():
+            state = await self._site.catalog.sync()
+            number, moments = state.numbers[call.variable.identity], Moments.unpack(call.moments)
+            pairs = zip(moments.base.tolist(), moments.lead.tolist(), strict=True)
+            found = [state.locate(number, moment) for moment in pairs]
+            addresses = [saved.address if saved else None for saved in found]
+            digests = iter(await read_digests(self._site, [a for a in addresses if a]))
+        return [next(digests) if address else b"" for address in addresses]

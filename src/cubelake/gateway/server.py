@@ -1,0 +1,48 @@
+"""The gateway process."""
+
+import gc
+import logging
+import sys
+from pathlib import Path
+
+from aiohttp import web
+
+from cubelake.config import GatewayConfig
+from cubelake.gateway.assembly import Gateway
+from cubelake.gateway.http.app import make_app
+from cubelake.process import log_as, until_stopped
+from cubelake.security import tls
+from cubelake.transport import Server
+
+log = logging.getLogger(__name__)
+
+
+async def serve(config_path: Path, name: str) -> None:
+    log_as(name)
+    sys.setswitchinterval(0.0005)  # Ingest threads must not hold up the event loop.
+    gateway = Gateway(config_path, name)
+    config = gateway.site.config
+    section = config.locate(name)[2]
+    assert isinstance(section, GatewayConfig)
+    address = tls.listen_address(config, section)
+    gateway.start()
+    peers = Server(name, gateway.site.credentials, gateway.site.handlers)
+    await peers.start(address, section.peer_port, distant=True)
+    runner = web.AppRunner(
+        make_app(gateway),
+        access_log=None,
+        handler_cancellation=True,
+        shutdown_timeout=1.0,
+        read_bufsize=2 << 20,
+        auto_decompress=False,
+    )
+    await runner.setup()
+    context = tls.server_context(config, name, mutual=False)
+    await web.TCPSite(runner, address, section.port, ssl_context=context, backlog=2048).start()
+    gc.freeze()
+    gc.set_threshold(20_000, 20, 100)  # A full collection walks the whole catalog.
+    log.info("listening at %s", config.url(section))
+    await until_stopped()
+    peers.close()
+    await runner.cleanup()
+    await gateway.stop()

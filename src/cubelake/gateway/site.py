@@ -1,0 +1,61 @@
+"""What every part of a gateway works with: its site's nodes and catalog, and the other gateways."""
+
+import asyncio
+import secrets
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, TypeVar
+
+from cubelake.catalog.replica import Replica
+from cubelake.catalog.state import State
+from cubelake.catalog.stores import open_store
+from cubelake.catalog.witnesses import Witnesses
+from cubelake.config import load_config
+from cubelake.errors import BadRequest
+from cubelake.membership.gateways import Gateways
+from cubelake.membership.nodes import Nodes
+from cubelake.process import Background
+from cubelake.transport import Credentials
+from cubelake.transport.server import Handler
+
+T = TypeVar("T")
+
+
+class Site:
+    def __init__(self, config_path: Path, gateway: str) -> None:
+        self.config_path = config_path
+        self.config = config = load_config(config_path)
+        self.settings = config.settings
+        self.name = config.locate(gateway)[0]
+        self.gateway = gateway
+        self.incarnation = secrets.randbits(48)
+        self.credentials = Credentials.of(config, gateway)
+        self.background = Background()
+        self.store = open_store(config, self.name, gateway)
+        self.nodes = Nodes(self.credentials, self.settings, self.background)
+        self.catalog = Replica(self.store, Witnesses(self.nodes), self.settings.site_deadline)
+        self.gateways = Gateways(
+            gateway, self.credentials, self.background, lambda: self.state.index
+        )
+        self.handlers: dict[type, Handler] = {}  # for calls from gateways, this one included
+        self._threads = ThreadPoolExecutor(self.settings.threads, "work")
+
+    @property
+    def state(self) -> State:
+        """Perhaps a little behind. `catalog.sync()` gives the current one."""
+        return self.catalog.state
+
+    def reload(self) -> None:
+        """Take up changed nodes, gateways, sites and routes. Settings need a restart."""
+        self.config = load_config(self.config_path)
+        self.nodes.configure(self.config.sites[self.name])
+        self.gateways.configure(self.config)
+
+    def check_site(self, name: str) -> str:
+        if name not in self.config.sites:
+            raise BadRequest(f"unknown site {name!r}: choose from {', '.join(self.config.sites)}")
+        return name
+
+    async def compute(self, work: Callable[..., T], *arguments: Any) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._threads, work, *arguments)

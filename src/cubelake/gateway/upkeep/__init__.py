@@ -1,0 +1,1 @@
+"""Background work that one gateway of a site does for all: expiry, repair and clean-up."""

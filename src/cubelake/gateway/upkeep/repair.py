@@ -1,0 +1,81 @@
+"""Brings each volume back to a full set of complete copies, on nodes that are staying."""
+
+import asyncio
+import logging
+
+from cubelake.catalog.records import Close, Place
+from cubelake.catalog.state import Volume
+from cubelake.errors import CubelakeError
+from cubelake.gateway.site import Site
+from cubelake.gateway.upkeep.reclaim import Reclaimer
+from cubelake.gateway.upkeep.worklist import Worklist
+from cubelake.gateway.writing.volumes import roomiest_first
+from cubelake.membership.nodes import NodeLink
+from cubelake.node.calls import Fill, Source
+
+log = logging.getLogger(__name__)
+LEAST_WORKERS = 4
+
+
+class Repairer:
+    def __init__(self, site: Site, reclaimer: Reclaimer) -> None:
+        self._site = site
+        self._reclaimer = reclaimer
+        workers = max(LEAST_WORKERS, len(site.config.sites[site.name].nodes) // 2)
+        self.worklist = Worklist(self._repair, workers, site.background)
+
+    def staying(self, volume: Volume) -> list[NodeLink]:
+        """Its holders, less those that are draining or have been down for too long."""
+        site = self._site
+        return [
+            node
+            for node in site.nodes.named(volume.nodes)
+            if node.silent_for() < site.settings.repair_after
+            and node.name not in site.state.tables.draining
+        ]
+
+    async def _repair(self, number: int) -> bool:
+        """False to be tried again. What only a change of nodes can help waits for that change."""
+        site = self._site
+        volume = site.state.tables.volumes.get(number)
+        if volume is None:
+            return True
+        await self._add_holders(number, volume)
+        placed, holders = volume.placed, [n for n in site.nodes.named(volume.nodes) if n.up]
+        pieces = site.state.contents(number)[0].tobytes()
+        targets = [node for node in self.staying(volume) if node.up]
+        fills = [self._fill(node, Fill(number, placed, pieces, []), holders) for node in targets]
+        filled = await asyncio.gather(*fills)
+        complete = [node.name for node, done in zip(targets, filled, strict=True) if done]
+        if len(complete) >= site.nodes.copies and len(volume.nodes) > site.nodes.copies:
+            before, kept = volume.nodes, complete[: site.nodes.copies]
+            if not await site.catalog.propose(Place(number, placed, kept)):
+                return False
+            self._reclaimer.evict([name for name in before if name not in kept], [number])
+            self._reclaimer.worklist.add([number])
+        return all(filled)
+
+    async def _add_holders(self, number: int, volume: Volume) -> None:
+        """In the catalog first, so that no clean-up takes a copy that is being made."""
+        site, draining = self._site, self._site.state.tables.draining
+        candidates = [
+            node
+            for node in roomiest_first(site, volume.bytes)
+            if node.name not in volume.nodes and node.name not in draining
+        ]
+        staying = [node for node in self.staying(volume) if node.writable or not node.up]
+        if added := [node.name for node in site.nodes.spread(candidates, beside=staying)]:
+            if volume.writer:
+                await site.catalog.propose(Close([number]))
+            log.info("copying volume %d to %s", number, ", ".join(added))
+            await site.catalog.propose(Place(number, volume.placed, volume.nodes + added))
+
+    async def _fill(self, node: NodeLink, call: Fill, holders: list[NodeLink]) -> bool:
+        others = [other.section for other in holders if other is not node]
+        call.sources = [Source(other.name, other.host, other.port) for other in others]
+        try:
+            return await node.control.ask(call) == 0
+        except CubelakeError as error:
+            log.warning("%s could not fill volume %d: %s", node.name, call.volume, error)
+            node.shun()
+            return False

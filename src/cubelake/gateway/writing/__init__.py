@@ -1,0 +1,1 @@
+"""A step's path: ingest > upload (onto volumes) > parts > commit."""

@@ -1,0 +1,91 @@
+"""What a writer can do at this site: save steps, and lengthen their expiry."""
+
+import time
+from collections.abc import AsyncIterator
+
+import numpy as np
+
+from cubelake.catalog.records import Lengthen
+from cubelake.errors import BadRequest, NotFound
+from cubelake.gateway.site import Site
+from cubelake.gateway.writing.commit import Field, Terms, commit, describe
+from cubelake.gateway.writing.parts import commit_part
+from cubelake.gateway.writing.upload import Upload
+from cubelake.gateway.writing.volumes import Volumes
+from cubelake.model.api import Extended, Extension, Receipt
+from cubelake.query import parse_expiry
+
+LONGEST_NAME = 200
+MOST_PARTS = 10_000
+
+
+def check_name(kind: str, name: str) -> str:
+    if not 0 < len(name) <= LONGEST_NAME or not name.isprintable():
+        raise BadRequest(f"a {kind}'s name is 1 to {LONGEST_NAME} printable characters")
+    return name
+
+
+class Ingest:
+    def __init__(self, site: Site) -> None:
+        self.volumes = Volumes(site)
+        self._site = site
+        self._uploads: set[Upload] = set()
+
+    def lag(self) -> float:
+        return max((time.monotonic() - upload.began for upload in self._uploads), default=0.0)
+
+    async def save(self, chunks: AsyncIterator[bytes], terms: Terms) -> Receipt:
+        self._check(terms)
+        site, receipt = self._site, None
+        upload = Upload(site, self.volumes, terms)
+        self._uploads.add(upload)
+        try:
+            fields = await upload.receive(chunks)
+            if terms.running:
+                self._check_one_step(fields)
+            with site.catalog.pinned():
+                finish = commit if terms.part is None else commit_part
+                receipt = await finish(site, fields, terms, self._expiry(terms.expires))
+            assert receipt
+            return receipt
+        finally:
+            self._uploads.remove(upload)
+            upload.finish(committed=receipt is not None)
+
+    async def extend(self, extension: Extension) -> Extended:
+        site, expires = self._site, self._expiry(extension.expires)
+        stream = (await site.catalog.sync()).tables.streams.get(extension.stream)
+        if stream is None:
+            raise NotFound(f"{site.name} has no stream named {extension.stream!r}")
+        first, last = extension.first, stream.last if extension.last is None else extension.last
+        if not 1 <= first <= last <= stream.last:
+            raise BadRequest(f"the stream has steps 1 to {stream.last}, not {first} to {last}")
+        await site.catalog.propose(Lengthen(stream.name, first, last, expires))
+        stream = site.state.tables.streams[stream.name]
+        live = int(stream.are_live(np.arange(max(first, stream.first_kept), last + 1)).sum())
+        return Extended(live, last - first + 1 - live, expires)
+
+    def _expiry(self, text: str | None) -> float:
+        now = self._site.nodes.now()
+        return now + self._site.settings.default_expiry if text is None else parse_expiry(text, now)
+
+    def _check(self, terms: Terms) -> None:
+        self._expiry(terms.expires)
+        if terms.stream is not None:
+            check_name("stream", terms.stream)
+        if terms.part is None and terms.of is None:
+            return
+        if terms.part is None or terms.of is None or not terms.running:
+            raise BadRequest("`part` and `of` go together, and only with a single step")
+        if not (0 <= terms.part <= terms.of and 0 < terms.of <= MOST_PARTS):
+            raise BadRequest(f"there is no part {terms.part} of {terms.of} (at most {MOST_PARTS})")
+
+    def _check_one_step(self, fields: list[Field]) -> None:
+        first, state = fields[0], self._site.state
+        for other in fields:
+            if (other.moment, other.stream) != (first.moment, first.stream):
+                cause = "time" if other.moment != first.moment else "simulation, or a named stream"
+                raise BadRequest(
+                    f"a step has one {cause}, but this one holds {describe(state, first)}"
+                    f" and {describe(state, other)}"
+                )

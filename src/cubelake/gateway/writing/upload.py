@@ -1,0 +1,180 @@
+"""Takes a stream of GRIB onto nodes: split, describe, index and sync, a few batches at a time."""
+
+import asyncio
+import time
+from collections import defaultdict, deque
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+
+import numpy as np
+
+from cubelake import grib, kernel
+from cubelake.catalog.records import Define
+from cubelake.errors import StorageFull, TooLarge, Unavailable
+from cubelake.gateway.racing import abandon, all_of
+from cubelake.gateway.site import Site
+from cubelake.gateway.writing.commit import Field, Terms, already_saved
+from cubelake.gateway.writing.volumes import OpenVolume, Volumes, choose_nodes
+from cubelake.membership.nodes import NodeLink
+from cubelake.model.answer import Buffer
+from cubelake.model.field import FieldHeader
+from cubelake.model.pieces import Address
+from cubelake.node import table
+from cubelake.node.calls import Append
+
+BATCH_BYTES = 2 << 20
+BYTES_IN_FLIGHT = 512 << 20
+MOST_FIELDS = 200_000
+APPEND_WAIT = 20.0  # plus a second for each 5 MB
+
+
+@dataclass(slots=True)
+class Prepared:
+    header: FieldHeader
+    message: Buffer
+    index: bytes
+    digest: bytes
+
+
+@dataclass(slots=True)
+class Received:
+    header: FieldHeader
+    size: int
+    digest: bytes
+    address: Address | None  # None where the key was saved before
+
+
+def prepare(messages: list[Buffer], overrides: dict[str, str]) -> list[Prepared]:
+    prepared = []
+    for message in messages:
+        header = grib.describe(message, overrides)
+        if header.packing.kind == "other":
+            grib.validate(message)
+        index = kernel.build_index(message, header.packing)
+        prepared.append(Prepared(header, message, index, table.digest(message)))
+    return prepared
+
+
+class Upload:
+    """Nothing that it writes is visible until a commit names it."""
+
+    def __init__(self, site: Site, volumes: Volumes, terms: Terms) -> None:
+        self.began = time.monotonic()
+        self._site = site
+        self._volumes = volumes
+        self._terms = terms
+        self._received: list[Received] = []
+        self._used: set[OpenVolume] = set()
+        self._batches: deque[tuple[asyncio.Task[None], int]] = deque()
+        self._last_placed: asyncio.Event | None = None
+
+    async def receive(self, chunks: AsyncIterator[bytes]) -> list[Field]:
+        """Returns once every field is synced on its nodes."""
+        splitter = grib.Splitter()
+        batch: list[Buffer] = []
+        size = 0
+        async for chunk in chunks:
+            for message in splitter.feed(chunk):
+                batch.append(message)
+                size += len(message)
+                if size >= BATCH_BYTES:
+                    await self._start(batch, size)
+                    batch, size = [], 0
+        splitter.finish()
+        if batch:
+            await self._start(batch, size)
+        await asyncio.gather(*[task for task, _ in self._batches])
+        return await self._numbered()
+
+    def finish(self, *, committed: bool) -> None:
+        """Closing a volume is what frees fields that no commit named."""
+        abandon([task for task, _ in self._batches])
+        for volume in self._used:
+            volume.uploads -= 1
+            volume.used = time.monotonic()
+            volume.retired |= not committed
+
+    async def _start(self, messages: list[Buffer], size: int) -> None:
+        while self._batches and (
+            self._batches[0][0].done()
+            or len(self._batches) > 2 * self._site.settings.threads
+            or size + sum(held for _, held in self._batches) > BYTES_IN_FLIGHT
+        ):
+            await self._batches[0][0]
+            self._batches.popleft()
+        turn, self._last_placed = self._last_placed, asyncio.Event()
+        self._batches.append(
+            (asyncio.create_task(self._save(messages, turn, self._last_placed)), size)
+        )
+
+    async def _save(
+        self, messages: list[Buffer], turn: asyncio.Event | None, placed: asyncio.Event
+    ) -> None:
+        prepared = await self._site.compute(prepare, messages, self._terms.overrides)
+        if turn:  # Positions follow the order of arrival, which keeps the catalog's runs long.
+            await turn.wait()
+        await self._volumes.review()
+        entries: defaultdict[OpenVolume, list[tuple[int, ...]]] = defaultdict(list)
+        bodies: defaultdict[OpenVolume, list[Buffer]] = defaultdict(list)
+        for one in prepared:
+            header, size, address = one.header, len(one.message), None
+            if not self._is_saved(header):
+                source = (self._terms.stream or header.stream, self._terms.part)
+                variable = header.variable.identity
+                volume = await self._volumes.volume_for(source, variable, size)
+                volume.uploads += volume not in self._used
+                self._used.add(volume)
+                address = volume.allot(variable, size)
+                seal, checks = kernel.seal(one.index), table.checks(one.digest, one.index)
+                entries[volume].append((*address[1:], 0, size, len(one.index), seal, *checks))
+                bodies[volume] += [one.message, one.index]
+            self._received.append(Received(header, size, one.digest, address))
+        if len(self._received) > MOST_FIELDS:
+            raise TooLarge(
+                f"one upload may hold {MOST_FIELDS:,} fields: send fewer steps at a time"
+            )
+        placed.set()
+        calls = {
+            v: Append(v.number, np.array(rows, "<i8").tobytes()) for v, rows in entries.items()
+        }
+        await all_of([self._append(n, calls[v], bodies[v]) for v in calls for n in v.nodes])
+
+    def _is_saved(self, header: FieldHeader) -> bool:
+        state = self._site.state
+        number = state.numbers.get(header.variable.identity)
+        moment = (header.base, header.lead)
+        return number is not None and already_saved(state, number, moment, self._terms) is not None
+
+    async def _append(self, node: NodeLink, call: Append, body: list[Buffer]) -> None:
+        size = sum(map(len, body))
+        try:
+            await node.writes.call(call, body, APPEND_WAIT + size / 5e6)
+        except StorageFull as error:
+            if node.vitals:
+                node.vitals.free = 0
+            choose_nodes(self._site, size)  # Raises if the whole site is full.
+            node.shun()
+            raise Unavailable(f"{node.name} is full; send the step again") from error
+        except Unavailable:
+            if call.volume in self._site.state.open_volumes:
+                node.shun()
+            raise
+
+    async def _numbered(self) -> list[Field]:
+        site = self._site
+        headers = {one.header.variable.identity: one.header for one in self._received}
+        new = [header for identity, header in headers.items() if identity not in site.state.numbers]
+        if new:
+            grids = {h.grid.name: h.grid for h in new if h.grid.name not in site.state.tables.grids}
+            await site.catalog.propose(Define([h.variable for h in new], list(grids.values())))
+        return [
+            Field(
+                site.state.numbers[one.header.variable.identity],
+                self._terms.stream or one.header.stream,
+                (one.header.base, one.header.lead),
+                one.address,
+                one.size,
+                one.digest,
+            )
+            for one in self._received
+        ]

@@ -1,0 +1,136 @@
+"""The other gateways: all of this site's, and a few partners at each other site."""
+
+import asyncio
+from collections.abc import Callable
+
+import msgspec
+
+from cubelake.config import GatewayConfig, LakeConfig, Settings
+from cubelake.membership.link import Link
+from cubelake.process import Background
+from cubelake.transport import Call, Credentials, Peer
+
+PARTNERS = 2
+# One lost packet stalls a connection for a round trip, so a long link gets several.
+DISTANT_LINES = 8
+
+
+class Presence(msgspec.Struct):
+    incarnation: int
+    ready: bool
+    oldest_pin: int | None
+    revocations: tuple[
+        int, float
+    ]  # their count and the sum of their times: enough to notice a difference
+    repairs_waiting: int
+
+
+class Greet(Call[Presence]):
+    pass
+
+
+class GatewayLink(Link):
+    def __init__(
+        self,
+        section: GatewayConfig,
+        route: str | None,
+        lines: int,
+        credentials: Credentials,
+        settings: Settings,
+        catalog_index: Callable[[], int],
+    ) -> None:
+        host, _, port = (route or f"{section.host}:{section.peer_port}").rpartition(":")
+
+        def peer(lines: int) -> Peer:
+            return Peer(
+                section.name, host, int(port), credentials, lines=lines, certified_as=section.host
+            )
+
+        self.small, self.bulk = peer(lines), peer(lines)
+        super().__init__(peer(1), [self.small, self.bulk], settings)
+        self.address = (section, route)
+        self.presence: Presence | None = None
+        self.horizon = 0  # none of its requests reads a catalog state older than this
+        self.requests = 0
+        self._catalog_index = catalog_index
+
+    async def beat(self, timeout: float) -> None:
+        # A request that begins after the reply will see at least what is applied here now.
+        index = self._catalog_index()
+        self.presence = await self.control.ask(Greet(), timeout)
+        pin = self.presence.oldest_pin
+        self.horizon = index if pin is None else min(index, pin)
+
+    @property
+    def serving(self) -> bool:
+        return self.up and self.presence is not None and self.presence.ready
+
+
+class Gateways:
+    def __init__(
+        self,
+        name: str,
+        credentials: Credentials,
+        background: Background,
+        catalog_index: Callable[[], int],
+    ) -> None:
+        self.by_site: dict[str, list[GatewayLink]] = {}
+        self.siblings: list[GatewayLink] = []
+        self._seniors: list[GatewayLink] = []
+        self._name = name
+        self._credentials = credentials
+        self._background = background
+        self._catalog_index = catalog_index
+        self._heartbeats: dict[GatewayLink, asyncio.Task[None]] = {}
+
+    def configure(self, config: LakeConfig) -> None:
+        own_site = config.locate(self._name)[0]
+        place = [g.name for g in config.sites[own_site].gateways].index(self._name)
+        before = {link.name: link for link in self._heartbeats}
+        self.by_site = {}
+        for site_name, site in config.sites.items():
+            links = []
+            for section in site.gateways:
+                if section.name == self._name:
+                    continue
+                route = config.routes.get(f"{own_site}>{section.name}")
+                if section.name in before and before[section.name].address == (section, route):
+                    links.append(before.pop(section.name))
+                else:
+                    links.append(self._connect(config, site_name, section, route))
+            if site_name == own_site:
+                self.siblings, self._seniors = links, links[:place]
+            start = place % max(len(links), 1)  # Each gateway prefers different partners.
+            self.by_site[site_name] = links[start:] + links[:start]
+        for link in before.values():
+            self._heartbeats.pop(link).cancel()
+            link.close()
+
+    def partners(self, site: str) -> list[GatewayLink]:
+        """The least busy first."""
+        serving = [link for link in self.by_site[site] if link.serving][:PARTNERS]
+        return sorted(serving, key=lambda link: link.requests)
+
+    def leads(self) -> bool:
+        """Whether this gateway does the site's upkeep. Two may for a while, which is harmless."""
+        return all(link.tried.is_set() and not link.serving for link in self._seniors)
+
+    def _connect(
+        self, config: LakeConfig, site: str, section: GatewayConfig, route: str | None
+    ) -> GatewayLink:
+        distant = site != config.locate(self._name)[0]
+        lines = DISTANT_LINES if distant else 1
+        link = GatewayLink(
+            section, route, lines, self._credentials, config.settings, self._catalog_index
+        )
+
+        async def check() -> None:
+            links = self.by_site[site]
+            spare = sum(other.serving for other in links[: links.index(link)]) >= PARTNERS
+            if not (distant and spare):
+                await link.check()
+            elif link.up and not link.requests:
+                link.close()
+
+        self._heartbeats[link] = self._background.repeat(check, config.settings.heartbeat)
+        return link

@@ -1,0 +1,49 @@
+"""Connections to one process, watched by a heartbeat."""
+
+import asyncio
+import time
+
+from cubelake.config import Settings
+from cubelake.errors import Unavailable
+from cubelake.transport import Peer
+
+
+class Link:
+    """When a heartbeat fails, so does every call in flight: nothing waits on a silent peer."""
+
+    def __init__(self, control: Peer, others: list[Peer], settings: Settings) -> None:
+        self.name = control.name
+        self.control = control
+        self.up = False
+        self.tried = asyncio.Event()
+        self.heard = time.monotonic()
+        self.round_trip = 0.0
+        self._others = others
+        self._settings = settings
+
+    async def beat(self, timeout: float) -> None:
+        """Ask the peer, and keep what it says."""
+        raise NotImplementedError
+
+    async def check(self) -> None:
+        began = time.monotonic()
+        try:
+            await self.beat(self._settings.silence)
+        except Unavailable:
+            # A late timer means that this process was stalled, which says nothing of the peer.
+            if time.monotonic() - began < 1.5 * self._settings.silence:
+                self.close()
+        else:
+            self.up, self.heard = True, time.monotonic()
+            self.round_trip = self.heard - began
+            for peer in self._others:
+                peer.warm()
+        self.tried.set()
+
+    def silent_for(self) -> float:
+        return 0.0 if self.up else time.monotonic() - self.heard
+
+    def close(self) -> None:
+        self.up = False
+        for peer in (self.control, *self._others):
+            peer.close()

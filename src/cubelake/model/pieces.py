@@ -1,0 +1,68 @@
+"""Sets of stored fields, as arrays.
+
+A field's address is (volume, column, position). A piece is an int64 row that names
+`count` fields of one column, `stride` positions apart, and the consecutive rows of
+an answer that they fill.
+"""
+
+import numpy as np
+
+from cubelake.model.answer import Buffer
+from cubelake.model.moments import Ints, ramps, run_starts
+
+VOLUME, COLUMN, POSITION, COUNT, STRIDE, ROW = range(6)
+Address = tuple[int, int, int]
+
+
+def table_of(packed: Buffer, width: int = 6) -> Ints:
+    return np.frombuffer(packed, "<i8").reshape(-1, width)
+
+
+def expand(pieces: Ints) -> Ints:
+    """(volume, column, position, row), each with a value for every field."""
+    fields = np.repeat(pieces.T[[VOLUME, COLUMN, POSITION, ROW]], pieces[:, COUNT], axis=1)
+    ramp = ramps(pieces[:, COUNT])
+    fields[2] += ramp * np.repeat(pieces[:, STRIDE], pieces[:, COUNT])
+    fields[3] += ramp
+    return fields
+
+
+def gather(fields: Ints) -> Ints:
+    """The reverse of `expand`."""
+    volume, column, position, row = fields
+    joined = (np.diff(volume) == 0) & (np.diff(column) == 0) & (np.diff(row) == 1)
+    breaks = np.flatnonzero(~joined | (np.diff(position) <= 0)) + 1
+    starts = np.union1d(run_starts(position), breaks)
+    counts = np.diff(starts, append=len(row))
+    strides = np.maximum(position[starts + (counts > 1)] - position[starts], 1)
+    columns = [volume[starts], column[starts], position[starts], counts, strides, row[starts]]
+    return np.stack(columns, axis=1)
+
+
+def pieces_at(addresses: list[Address]) -> Ints:
+    """Pieces that put each address at the row of its place in the list."""
+    table = np.array(addresses, np.int64).reshape(-1, 3)
+    return gather(np.vstack([table.T, np.arange(len(table))]))
+
+
+def cut(pieces: Ints, start: int, stop: int) -> Ints:
+    """The part that fills rows [start, stop), of pieces in row order with no gaps."""
+    first, last = np.searchsorted(pieces[:, ROW], [start + 1, stop])
+    part = pieces[first - 1 : last].copy()
+    skipped = start - part[0, ROW]
+    part[0, POSITION] += skipped * part[0, STRIDE]
+    part[0, COUNT] -= skipped
+    part[0, ROW] = start
+    part[-1, COUNT] = min(part[-1, COUNT], stop - part[-1, ROW])
+    return part
+
+
+def spans_of(rows: Ints) -> bytes:
+    """Rows as int64 (first, count) pairs."""
+    starts = np.flatnonzero(np.diff(rows, prepend=-2) != 1)
+    return np.stack([rows[starts], np.diff(starts, append=len(rows))], axis=1).tobytes()
+
+
+def rows_of(spans: Buffer) -> Ints:
+    first, counts = table_of(spans, 2).T
+    return np.repeat(first, counts) + ramps(counts)

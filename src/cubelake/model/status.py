@@ -1,0 +1,48 @@
+"""What GET /v1/status tells an operator about one site, as one gateway sees it."""
+
+import msgspec
+
+
+class NodeStatus(msgspec.Struct):
+    name: str
+    up: bool
+    domain: str
+    draining: bool
+    volumes: int  # that the catalog places there; a drained node has none
+    used_bytes: int
+    free_bytes: int
+    damaged_volumes: int
+    clock_offset: float  # from the site's time
+    counters: dict[str, int]  # since the node started
+
+
+class LinkStatus(msgspec.Struct):
+    """To another gateway, of this site or another."""
+
+    site: str
+    gateway: str
+    up: bool
+    round_trip: float
+
+
+class CatalogStatus(msgspec.Struct):
+    available: bool
+    index: int
+    checkpoint: int
+    streams: int
+    live_steps: int
+    pending_steps: int  # that still lack parts
+    volumes: int
+
+
+class SiteStatus(msgspec.Struct):
+    site: str
+    gateway: str
+    time: float
+    catalog: CatalogStatus
+    nodes: list[NodeStatus]
+    links: list[LinkStatus]
+    missing_copies: int  # of volumes: not placed, or on a node that is down
+    repairs_waiting: int  # volumes still to be checked or mended
+    since_last_step: float | None  # seconds since this gateway saw a step commit
+    ingest_lag: float  # how long the oldest upload through this gateway has been running

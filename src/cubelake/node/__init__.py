@@ -1,0 +1,1 @@
+"""A storage node: keeps fields by address, cuts values from them, and witnesses the catalog."""

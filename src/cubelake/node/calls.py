@@ -1,0 +1,121 @@
+"""What gateways and other nodes can ask of a storage node. `pieces` are packed int64 rows."""
+
+from typing import Literal
+
+import msgspec
+
+from cubelake.transport import Call
+
+
+class Vitals(msgspec.Struct):
+    incarnation: int  # new at each start, since the disk may have been swapped
+    clock: float
+    free: int  # bytes that fields may still take
+    used: int
+    witnessed: int  # the highest catalog index in the journal
+    damaged: list[int]  # volumes with fields that failed a checksum
+    counters: dict[str, int]
+
+
+class Pulse(Call[Vitals]):
+    pass
+
+
+class Append(Call[None]):
+    """Save and sync fields. The body is each message followed by its index."""
+
+    volume: int
+    entries: bytes  # rows of table.ENTRY_WIDTH
+
+
+class Tile(msgspec.Struct, array_like=True):
+    spans: bytes
+    length: int
+    lengths: bytes = b""  # of each message, where whole messages were asked for
+
+
+class Tiles(msgspec.Struct, array_like=True):
+    """The body is the tiles, end to end."""
+
+    tiles: list[Tile]
+    lacking: bytes = b""  # pieces that another copy must serve
+    read_bytes: int = 0
+
+
+class Read(Call[Tiles]):
+    want: Literal["values", "messages", "digests"]
+    pieces: bytes
+    ranges: bytes = b""  # int64 [start, stop) of cells
+    request: str = ""
+
+
+class Fetch(Call[bytes]):
+    """Verified fields for another node, as the entries and body of an Append. May stop short."""
+
+    pieces: bytes
+
+
+class Source(msgspec.Struct, array_like=True):
+    name: str
+    host: str
+    port: int
+
+
+class Fill(Call[int]):
+    """Fetch whichever of the pieces are absent or damaged. Replies how many still are."""
+
+    volume: int
+    index: int  # of the catalog state that made this node a holder
+    pieces: bytes
+    sources: list[Source]
+
+
+class Release(Call[None]):
+    """Free the pieces' space. With `others`, free all but the pieces, and take no more fields."""
+
+    volume: int
+    pieces: bytes
+    others: bool
+
+
+class Delete(Call[None]):
+    """Ignored for a volume that a later catalog state than `index` has given to this node."""
+
+    volumes: list[int]
+    index: int
+
+
+class Inventory(Call[list[int]]):
+    pass
+
+
+class Witness(Call[None]):
+    """Sync a catalog entry or checkpoint, which is the body."""
+
+    generation: int
+    index: int
+    checkpoint: bool = False
+
+
+class Trim(Call[None]):
+    """Forget what the checkpoint at `index` covers: it is safe on other nodes."""
+
+    index: int
+
+
+class Testimony(msgspec.Struct):
+    floor: int  # the last Trim; 0 on a disk that has never been part of the site
+    volumes: int
+    checkpoints: list[tuple[int, int]]  # generation, index
+    entries: list[tuple[int, int, bytes]]
+
+
+class Testify(Call[Testimony]):
+    pass
+
+
+class Recall(Call[None]):
+    """The reply's body is that checkpoint."""
+
+    generation: int
+    index: int

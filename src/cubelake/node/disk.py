@@ -1,0 +1,118 @@
+"""A node's data folder: its volumes, its room, and the damage found in it."""
+
+import errno
+import fcntl
+import logging
+import shutil
+import threading
+import weakref
+from collections import Counter, OrderedDict
+from pathlib import Path
+
+import numpy as np
+
+from cubelake.errors import BadRequest, StorageFull, Unavailable
+from cubelake.model.moments import Ints
+from cubelake.node.files import sync_folder
+from cubelake.node.table import OFFSET
+from cubelake.node.volume import Volume, address_keys, volume_files
+
+log = logging.getLogger(__name__)
+
+LAYOUT = "v1"  # the format version is a folder's name, which no flipped bit can change
+OPEN_VOLUMES = 256
+RESERVE_BYTES = 32 << 20  # left for the journal, so that a full disk can still record expiry
+
+
+class Disk:
+    def __init__(self, data: Path, capacity: int | None) -> None:
+        if others := [path.name for path in data.glob("v[0-9]*") if path.name != LAYOUT]:
+            raise BadRequest(f"{data} has the layout {others[0]}; this release reads {LAYOUT}")
+        self.root = data / LAYOUT
+        self.folder = self.root / "volumes"
+        self.folder.mkdir(parents=True, exist_ok=True)
+        for parent in (self.root, data, data.parent):
+            sync_folder(parent)
+        self._claim = (self.root / "lock").open("a")
+        try:
+            fcntl.flock(self._claim, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise BadRequest(f"another node is using {data}") from None
+        self._capacity = capacity
+        self._sizes = {
+            int(path.stem): path.stat().st_blocks * 512 for path in self.folder.glob("*.data")
+        }
+        self.used = sum(self._sizes.values())
+        self.counters: Counter[str] = Counter()
+        self.damage: dict[int, set[int]] = {}  # address keys by volume
+        self.finished: set[int] = set()  # volumes that a late writer must not add to
+        self._open: weakref.WeakValueDictionary[int, Volume] = weakref.WeakValueDictionary()
+        self._recent: OrderedDict[int, Volume] = OrderedDict()
+        self._lock = threading.Lock()
+
+    def numbers(self) -> list[int]:
+        return list(self._sizes)
+
+    def holds(self, number: int) -> bool:
+        return number in self._sizes
+
+    def free(self) -> int:
+        free = shutil.disk_usage(self.root).free - RESERVE_BYTES
+        return max(0, free if self._capacity is None else min(free, self._capacity - self.used))
+
+    def volume(self, number: int) -> Volume | None:
+        with self._lock:
+            return self._load(number) if number in self._sizes else None
+
+    def append(self, number: int, entries: Ints, records: memoryview) -> None:
+        if len(records) > self.free():
+            raise StorageFull("the node's disk is full")
+        try:
+            with self._lock:
+                volume = self._load(number)
+                self._sizes.setdefault(number, 0)
+            volume.append(entries, records)
+        except OSError as error:
+            kind = StorageFull if error.errno in (errno.ENOSPC, errno.EDQUOT) else Unavailable
+            raise kind(f"the node cannot write: {error.strerror}") from error
+        self.recount(volume)
+        self.counters["written_bytes"] += len(records)
+
+    def recount(self, volume: Volume) -> None:
+        with self._lock:
+            if volume.number in self._sizes:
+                size = volume.stored_bytes()
+                self.used += size - self._sizes[volume.number]
+                self._sizes[volume.number] = size
+
+    def delete(self, number: int) -> None:
+        with self._lock:
+            self.finished.add(number)
+            self.used -= self._sizes.pop(number, 0)
+            self.damage.pop(number, None)
+            self._open.pop(number, None)
+            last_reference = self._recent.pop(number, None)
+            for path in reversed(volume_files(self.folder, number)):
+                path.unlink(missing_ok=True)
+        del last_reference  # Closing frees the blocks, which is too slow to do under the lock.
+
+    def report_damage(self, volume: Volume, entries: Ints) -> None:
+        """Those that were released or replaced since they were looked up are no damage."""
+        current = np.isin(entries[:, OFFSET], volume.entries()[:, OFFSET])
+        if current.any():
+            log.warning("volume %d has %d damaged fields", volume.number, current.sum())
+            self.counters["damaged_fields"] += int(current.sum())
+            keys = address_keys(entries[current]).tolist()
+            self.damage.setdefault(volume.number, set()).update(keys)
+
+    def _load(self, number: int) -> Volume:
+        volume = self._open.get(number)
+        if volume is None:
+            volume = self._open[number] = Volume(self.folder, number)
+            if not volume.table_is_whole:
+                self.damage.setdefault(number, set())
+        self._recent[number] = volume
+        self._recent.move_to_end(number)
+        if len(self._recent) > OPEN_VOLUMES:
+            self._recent.popitem(last=False)
+        return volume

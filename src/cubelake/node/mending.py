@@ -1,0 +1,113 @@
+"""Finds damage, and fetches good copies from other nodes. Both are held to a rate."""
+
+import asyncio
+import contextlib
+
+import numpy as np
+
+from cubelake.config import Settings
+from cubelake.errors import Unavailable
+from cubelake.model.moments import Ints
+from cubelake.model.pieces import VOLUME, expand, gather, table_of
+from cubelake.node import table
+from cubelake.node.calls import Fetch, Fill, Source
+from cubelake.node.disk import Disk
+from cubelake.node.table import ENTRY_WIDTH, LENGTH, OFFSET
+from cubelake.node.volume import Volume, address_keys
+from cubelake.transport import Credentials, Peer, Reply
+
+BATCH_BYTES = 8 << 20
+FETCH_FIELDS = 4096
+FETCH_WAIT = 30.0
+
+
+def first_batch(entries: Ints) -> Ints:
+    return entries[: np.searchsorted(np.cumsum(table.sizes(entries)), BATCH_BYTES) + 1]
+
+
+def read_verified(disk: Disk, volume: Volume, entries: Ints) -> tuple[Ints, list[memoryview]]:
+    records = [volume.read_record(entry) for entry in entries]
+    intact = np.array([record is not None for record in records], bool)
+    if not intact.all():
+        disk.report_damage(volume, entries[~intact])
+    return entries[intact], [record for record in records if record is not None]
+
+
+def serve_fetch(disk: Disk, call: Fetch) -> Reply[bytes]:
+    pieces = table_of(call.pieces)
+    if volume := disk.volume(int(pieces[0, VOLUME])):
+        entries = volume.look_up(pieces)
+        entries = entries[entries[:, LENGTH] > 0]
+        while len(entries):
+            batch = first_batch(entries)
+            intact, records = read_verified(disk, volume, batch)
+            if records:
+                return Reply(intact.tobytes(), records)
+            entries = entries[len(batch) :]
+    return Reply(b"")
+
+
+class Mender:
+    def __init__(self, disk: Disk, credentials: Credentials, settings: Settings) -> None:
+        self._disk = disk
+        self._credentials = credentials
+        self._settings = settings
+        self._turn = asyncio.Lock()  # One fetch at a time makes the rate the node's.
+
+    async def fill(self, call: Fill) -> int:
+        self._disk.finished.discard(call.volume)
+        reported = set(self._disk.damage.get(call.volume, ()))
+        wanted = await asyncio.to_thread(self._lacking, call, reported)
+        for source in call.sources:
+            if wanted.shape[1]:
+                wanted = await self._fetch_from(source, call.volume, wanted)
+        if not wanted.shape[1] and not self._disk.damage.get(call.volume, set()) - reported:
+            self._disk.damage.pop(call.volume, None)
+        return wanted.shape[1]
+
+    async def scrub(self) -> None:
+        """One pass over the disk."""
+        for number in self._disk.numbers():
+            volume = await asyncio.to_thread(self._disk.volume, number)
+            if volume is None:
+                continue
+            if not await asyncio.to_thread(volume.table_matches_disk):
+                await asyncio.to_thread(volume.write_table_again)
+            entries = volume.entries()
+            entries = entries[np.argsort(entries[:, OFFSET])]
+            while len(entries) and self._disk.holds(number):
+                batch = first_batch(entries)
+                await asyncio.to_thread(read_verified, self._disk, volume, batch)
+                size = int(table.sizes(batch).sum())
+                self._disk.counters["scrubbed_bytes"] += size
+                await asyncio.sleep(size / self._settings.scrub_rate)
+                entries = entries[len(batch) :]
+
+    def _lacking(self, call: Fill, damaged: set[int]) -> Ints:
+        pieces = table_of(call.pieces)
+        fields = expand(pieces)
+        if volume := self._disk.volume(call.volume):
+            entries = volume.look_up(pieces)
+            bad = (entries[:, LENGTH] == 0) | np.isin(address_keys(entries), list(damaged))
+            fields = fields[:, bad]
+        # Position by position, as they were first written, so that expiry frees whole pages.
+        return fields[:, np.lexsort((fields[1], fields[2]))]
+
+    async def _fetch_from(self, source: Source, volume: int, wanted: Ints) -> Ints:
+        """Returns what is still wanted."""
+        peer = Peer(source.name, source.host, source.port, self._credentials)
+        passed = 0
+        with contextlib.suppress(Unavailable), contextlib.closing(peer):
+            while passed < wanted.shape[1]:
+                asked = wanted[:, passed : passed + FETCH_FIELDS]
+                async with self._turn:
+                    reply = await peer.call(Fetch(gather(asked).tobytes()), timeout=FETCH_WAIT)
+                    entries = table_of(reply.value, ENTRY_WIDTH)
+                    if not len(entries):
+                        passed += asked.shape[1]
+                        continue
+                    await asyncio.to_thread(self._disk.append, volume, entries, reply.body)
+                    self._disk.counters["repaired_bytes"] += len(reply.body)
+                    await asyncio.sleep(len(reply.body) / self._settings.repair_rate)
+                wanted = wanted[:, ~np.isin(wanted[1] << 32 | wanted[2], address_keys(entries))]
+        return wanted

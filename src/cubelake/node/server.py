@@ -1,0 +1,136 @@
+"""The storage node process."""
+
+import asyncio
+import gc
+import logging
+import secrets
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from cubelake.config import LakeConfig, NodeConfig, load_config
+from cubelake.errors import Unavailable
+from cubelake.model.pieces import table_of
+from cubelake.node import calls
+from cubelake.node.disk import Disk
+from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
+from cubelake.node.mending import Mender, serve_fetch
+from cubelake.node.reading import Reading
+from cubelake.node.table import ENTRY_WIDTH
+from cubelake.node.volume import address_keys
+from cubelake.process import Background, log_as, until_stopped
+from cubelake.security import tls
+from cubelake.transport import Credentials, Reply, Server
+from cubelake.transport.server import Handler
+
+log = logging.getLogger(__name__)
+
+
+def threaded(work: Callable[[Any, memoryview], Any], pool: ThreadPoolExecutor | None) -> Handler:
+    """A cancelled call that is still queued never reaches the disk."""
+
+    async def handle(call: Any, body: memoryview) -> Any:
+        return await asyncio.get_running_loop().run_in_executor(pool, work, call, body)
+
+    return handle
+
+
+class Node:
+    def __init__(self, config: LakeConfig, section: NodeConfig) -> None:
+        self.disk = Disk(Path(section.data), section.capacity)
+        self.journal = Journal(self.disk.root)
+        self.credentials = Credentials.of(config, section.name)
+        self.mender = Mender(self.disk, self.credentials, config.settings)
+        self._incarnation = secrets.randbits(48)
+        # Apart, so that neither reads nor commits wait behind the other's disk work.
+        self._readers = ThreadPoolExecutor(config.settings.threads, "read")
+        self._writers = ThreadPoolExecutor(config.settings.threads, "write")
+        self._witness = ThreadPoolExecutor(1, "witness")
+
+    def handlers(self) -> dict[type, Handler]:
+        disk, journal = self.disk, self.journal
+        return {
+            calls.Pulse: self._pulse,
+            calls.Read: threaded(lambda call, _: Reading(disk, call).run(), self._readers),
+            calls.Append: threaded(self._append, self._writers),
+            calls.Fetch: threaded(lambda call, _: serve_fetch(disk, call), None),
+            calls.Fill: self._fill,
+            calls.Release: threaded(self._release, None),
+            calls.Delete: threaded(self._delete, self._witness),
+            calls.Inventory: threaded(lambda *_: disk.numbers(), None),
+            calls.Witness: threaded(self._save, self._witness),
+            calls.Trim: threaded(lambda call, _: journal.trim(call.index), self._witness),
+            calls.Testify: threaded(lambda *_: journal.testify(len(disk.numbers())), None),
+            calls.Recall: threaded(
+                lambda call, _: Reply(None, [journal.recall(call.generation, call.index)]), None
+            ),
+        }
+
+    async def scrub(self) -> None:
+        await asyncio.to_thread(self.journal.verify)
+        await self.mender.scrub()
+
+    async def _pulse(self, call: calls.Pulse, body: memoryview) -> calls.Vitals:
+        return calls.Vitals(
+            incarnation=self._incarnation + self.journal.resets,
+            clock=time.time(),
+            free=self.disk.free(),
+            used=self.disk.used,
+            witnessed=self.journal.highest,
+            damaged=list(self.disk.damage),
+            counters=dict(self.disk.counters),
+        )
+
+    def _append(self, call: calls.Append, body: memoryview) -> None:
+        if call.volume in self.disk.finished:
+            raise Unavailable("the volume was closed")
+        self.disk.append(call.volume, table_of(call.entries, ENTRY_WIDTH), body)
+
+    async def _fill(self, call: calls.Fill, body: memoryview) -> int:
+        await asyncio.get_running_loop().run_in_executor(
+            self._witness, self.journal.set_fence, call.volume, call.index
+        )
+        return await self.mender.fill(call)
+
+    def _release(self, call: calls.Release, body: memoryview) -> None:
+        if call.others:
+            self.disk.finished.add(call.volume)
+        if volume := self.disk.volume(call.volume):
+            entries = volume.look_up(table_of(call.pieces))
+            if call.others:
+                held = volume.entries()
+                entries = held[~np.isin(address_keys(held), address_keys(entries))]
+            volume.release(entries)
+            self.disk.recount(volume)
+
+    def _delete(self, call: calls.Delete, body: memoryview) -> None:
+        for number in call.volumes:
+            if self.journal.fence(number) <= call.index:
+                self.disk.delete(number)
+                self.journal.drop_fence(number, call.index)
+
+    def _save(self, call: calls.Witness, body: memoryview) -> None:
+        kind = CHECKPOINT if call.checkpoint else ENTRY
+        self.journal.save(call.generation, call.index, kind, bytes(body))
+
+
+async def serve(config_path: Path, name: str) -> None:
+    log_as(name)
+    config = load_config(config_path)
+    section = config.locate(name)[2]
+    assert isinstance(section, NodeConfig)
+    address = tls.listen_address(config, section)
+    node = Node(config, section)
+    server = Server(name, node.credentials, node.handlers())
+    await server.start(address, section.port)
+    background = Background()
+    background.repeat(node.scrub, config.settings.scrub_pause)
+    gc.freeze()
+    log.info("serving %d volumes", len(node.disk.numbers()))
+    await until_stopped()
+    background.cancel()
+    server.close()

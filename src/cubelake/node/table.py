@@ -1,0 +1,91 @@
+"""A volume's table: where each field lies in the data file, and how to check it.
+
+The file is a run of int64 rows, appended and never changed. A later row for an
+address replaces an earlier one, and a row of length 0 erases it.
+"""
+
+import struct
+
+import numpy as np
+import xxhash
+
+from cubelake.model.answer import Buffer
+from cubelake.model.moments import Ints
+from cubelake.model.pieces import COLUMN, COUNT, POSITION, STRIDE
+
+# An entry. DIGEST takes two columns. A row on disk is an entry and its checksum.
+ENTRY_WIDTH = 9
+AT_COLUMN, AT_POSITION, OFFSET, LENGTH, INDEX_LENGTH, SEAL, INDEX_CHECK, DIGEST = range(8)
+ROW_BYTES = (ENTRY_WIDTH + 1) * 8
+_MIXERS = np.arange(1, 2 * ENTRY_WIDTH, 2, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+
+
+def digest(message: Buffer) -> bytes:
+    return xxhash.xxh3_128_digest(message)
+
+
+def checks(message_digest: bytes, index: Buffer) -> tuple[int, ...]:
+    """The INDEX_CHECK and DIGEST columns."""
+    return struct.unpack("<3q", xxhash.xxh3_64_digest(index) + message_digest)
+
+
+def is_intact(entry: Ints, record: memoryview) -> bool:
+    """Whether these bytes are the entry's message followed by its index."""
+    message, index = record[: entry[LENGTH]], record[entry[LENGTH] :]
+    return checks(digest(message), index) == tuple(entry[INDEX_CHECK:].tolist())
+
+
+def sizes(entries: Ints) -> Ints:
+    return entries[:, LENGTH] + entries[:, INDEX_LENGTH]
+
+
+def _checksums(entries: Ints, volume: int) -> Ints:
+    mixed = entries.view(np.uint64) * _MIXERS
+    return (mixed ^ mixed >> np.uint64(29)).sum(axis=1).view(np.int64) + volume
+
+
+def encode_rows(entries: Ints, volume: int) -> bytes:
+    return np.column_stack([entries, _checksums(entries, volume)]).tobytes()
+
+
+def decode_rows(stored: bytes, volume: int) -> tuple[Ints, bool]:
+    """The good entries, and whether that is all of them."""
+    count = len(stored) // ROW_BYTES
+    rows = np.frombuffer(stored, "<i8", count * (ENTRY_WIDTH + 1)).reshape(count, ENTRY_WIDTH + 1)
+    good = rows[:, -1] == _checksums(np.ascontiguousarray(rows[:, :-1]), volume)
+    return rows[good, :-1], bool(good.all())
+
+
+class Table:
+    """The entries in memory, a dense array a column, so that a piece is a slice."""
+
+    def __init__(self) -> None:
+        self.columns: dict[int, Ints] = {}
+
+    def put(self, entries: Ints) -> None:
+        if not len(entries):
+            return
+        entries = entries[np.argsort(entries[:, AT_COLUMN], kind="stable")]
+        for group in np.split(entries, np.flatnonzero(np.diff(entries[:, AT_COLUMN])) + 1):
+            number, needed = int(group[0, AT_COLUMN]), int(group[:, AT_POSITION].max()) + 1
+            column = self.columns.get(number, group[:0])
+            if len(column) < needed:
+                room = np.zeros((max(needed - len(column), len(column)), ENTRY_WIDTH), np.int64)
+                column = np.concatenate([column, room])
+            column[group[:, AT_POSITION]] = group
+            self.columns[number] = column
+
+    def look_up(self, pieces: Ints) -> Ints:
+        """An entry for each field of the pieces, all zero where there is none."""
+        found = np.zeros((int(pieces[:, COUNT].sum()), ENTRY_WIDTH), np.int64)
+        at = 0
+        for number, first, count, stride in pieces[:, [COLUMN, POSITION, COUNT, STRIDE]].tolist():
+            if number in self.columns:
+                held = self.columns[number][first : first + count * stride : stride]
+                found[at : at + len(held)] = held
+            at += count
+        return found
+
+    def entries(self) -> Ints:
+        held = [column[column[:, LENGTH] > 0] for column in self.columns.values()]
+        return np.concatenate(held) if held else np.zeros((0, ENTRY_WIDTH), np.int64)

@@ -1,0 +1,129 @@
+"""One volume on one disk: a data file of messages with their indexes, and its table."""
+
+import io
+import os
+import threading
+from pathlib import Path
+
+import numpy as np
+
+from cubelake.errors import Unavailable
+from cubelake.model.moments import Ints
+from cubelake.node import table
+from cubelake.node.files import punch_hole, read_into, sync_folder, write_at
+from cubelake.node.table import AT_COLUMN, AT_POSITION, LENGTH, OFFSET, ROW_BYTES, Table
+
+PAGE = 4096
+
+
+def volume_files(folder: Path, number: int) -> tuple[Path, Path]:
+    return folder / f"{number}.data", folder / f"{number}.table"
+
+
+def _open(path: Path) -> io.FileIO:
+    return io.FileIO(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+")
+
+
+def address_keys(entries: Ints) -> Ints:
+    return entries[:, AT_COLUMN] << 32 | entries[:, AT_POSITION]
+
+
+class Volume:
+    """Thread-safe. The files close with the last reference, so no reader loses its descriptor."""
+
+    def __init__(self, folder: Path, number: int) -> None:
+        self.number = number
+        self._folder = folder
+        self._data, self._rows = map(_open, volume_files(folder, number))
+        self.fd: int = self._data.fileno()
+        stored = self._rows.readall()
+        entries, self.table_is_whole = table.decode_rows(stored, number)
+        self._table = Table()
+        self._table.put(entries)
+        self._rows_end = len(stored) - len(stored) % ROW_BYTES
+        # After a power loss, rows can point past the data. That space is never used again.
+        claimed = int((entries[:, OFFSET] + table.sizes(entries)).max(initial=0))
+        self._data_end = max(os.fstat(self.fd).st_size, claimed)
+        self._being_written: dict[int, int] = {}
+        self._name_is_synced = False
+        self._lock = threading.Lock()
+
+    def look_up(self, pieces: Ints) -> Ints:
+        with self._lock:
+            return self._table.look_up(pieces)
+
+    def entries(self) -> Ints:
+        with self._lock:
+            return self._table.entries()
+
+    def stored_bytes(self) -> int:
+        return os.fstat(self.fd).st_blocks * 512
+
+    def append(self, entries: Ints, records: memoryview) -> None:
+        """Returns once the fields are synced."""
+        sizes = table.sizes(entries)
+        starts = np.cumsum(sizes) - sizes
+        for entry, start, size in zip(entries, starts, sizes, strict=True):
+            if not table.is_intact(entry, records[start : start + size]):
+                raise Unavailable("a field was damaged on its way to the node")
+        with self._lock:
+            offset = self._data_end
+            self._data_end = self._being_written[offset] = offset + len(records)
+        try:
+            placed = entries.copy()
+            placed[:, OFFSET] = offset + starts
+            write_at(self.fd, records, offset)
+            with self._lock:
+                self._write_rows(placed)
+            os.fdatasync(self.fd)
+            os.fdatasync(self._rows.fileno())
+            if not self._name_is_synced:
+                sync_folder(self._folder)
+                self._name_is_synced = True
+            with self._lock:
+                self._table.put(placed)
+        finally:
+            with self._lock:
+                del self._being_written[offset]
+
+    def read_record(self, entry: Ints) -> memoryview | None:
+        """The message and its index, or None if they are damaged."""
+        record = np.empty(int(table.sizes(entry[None])[0]), np.uint8).data
+        intact = read_into(self.fd, record, int(entry[OFFSET])) and table.is_intact(entry, record)
+        return record if intact else None
+
+    def release(self, entries: Ints) -> None:
+        """Forget these fields, and free all space that no other field uses."""
+        erased = entries[entries[:, LENGTH] > 0]
+        erased[:, OFFSET:] = 0
+        with self._lock:
+            self._table.put(erased)
+            kept = self._table.entries()
+            starts = np.append(kept[:, OFFSET], [*self._being_written, self._data_end])
+            stops = np.append(
+                kept[:, OFFSET] + table.sizes(kept), [0, *self._being_written.values()]
+            )
+        gap_starts, gap_stops = -(-np.sort(stops) // PAGE) * PAGE, np.sort(starts) // PAGE * PAGE
+        for gap in np.flatnonzero(gap_stops > gap_starts):
+            punch_hole(self.fd, int(gap_starts[gap]), int(gap_stops[gap] - gap_starts[gap]))
+        with self._lock:  # Last, since a full disk has room for these rows only now.
+            self._write_rows(erased)
+
+    def table_matches_disk(self) -> bool:
+        """Whether a restart would find every field that is known now."""
+        with self._lock:
+            stored = os.pread(self._rows.fileno(), self._rows_end, 0)
+            known = self._table.entries()
+        on_disk = Table()
+        on_disk.put(table.decode_rows(stored, self.number)[0])
+        return bool(np.isin(known[:, OFFSET], on_disk.entries()[:, OFFSET]).all())
+
+    def write_table_again(self) -> None:
+        with self._lock:
+            self._write_rows(self._table.entries())
+        os.fdatasync(self._rows.fileno())
+
+    def _write_rows(self, entries: Ints) -> None:
+        rows = table.encode_rows(entries, self.number)
+        write_at(self._rows.fileno(), rows, self._rows_end)
+        self._rows_end += len(rows)
