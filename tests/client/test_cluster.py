@@ -177,3 +177,21 @@ def test_tls_needs_the_lake_s_authority(make_cluster, run):
         cubelake.connect(url, token=cluster.token)
     with pytest.raises(cubelake.Unauthorized):
         lake.with_token("wrong").ingest(run.fields(range(300)))
+
+
+def test_a_subscriber_waits_through_the_loss_of_the_stream_s_site(make_cluster, run):
+    cluster = make_cluster(sites=("kestrel", "orca"))
+    lake = cubelake.connect(cluster.folder, site="kestrel")
+    lake.ingest(run.field(0), site="orca", stream=run.stream)
+    events = lake.subscribe(run.stream, site="orca")
+    assert next(events).sequence == 1
+    cluster.kill(*cluster.names(site="orca"))
+    with ThreadPoolExecutor(1) as thread:
+        waiting = thread.submit(next, events)
+        try:
+            with pytest.raises(cubelake.Unavailable):
+                next(lake.subscribe(run.stream, site="orca", after=1, timeout=0.5))
+        finally:
+            cluster.start(*cluster.names(site="orca"))
+            lake.ingest(run.field(1), site="orca", stream=run.stream)
+        assert waiting.result().sequence == 2

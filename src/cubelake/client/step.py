@@ -1,5 +1,6 @@
 """One step of a running simulation, streamed as it is written."""
 
+import threading
 from types import TracebackType
 
 from cubelake.client.connection import Endpoint
@@ -20,6 +21,7 @@ class Step:
         self._kept: list[Kept] = []
         self._call: tuple[Endpoint, Exchange] | None = None
         self._failure: BaseException | None = None
+        self._sending = threading.Lock()
         self._open = False
         self.receipt: Receipt | None = None  # set by the commit
 
@@ -34,7 +36,8 @@ class Step:
         if self._failure:
             raise self._failure
         try:
-            self._send(_as_bytes(message))
+            with self._sending:
+                self._send(_as_bytes(message))
         except BaseException as error:
             self._failure = error  # a writer that swallows it must not commit the rest
             raise

@@ -16,9 +16,11 @@ from cubelake.client.memory import Budget
 from cubelake.client.progress import Progress
 from cubelake.client.result import Result
 from cubelake.client.series import Floats, Series, natural
+from cubelake.errors import TooLarge
 from cubelake.geometry import is_points
 
 WHILE_SAVING = 128 << 20  # bytes of values that may be rearranged in memory
+SPARSEST, MOST_PADDING = 100, 1 << 26  # a cube that is both this sparse and this large is refused
 CHUNK_VALUES = 1 << 19
 CELL_METHODS = {"accum": "sum", "avg": "mean", "max": "maximum", "min": "minimum"}
 NOT_A_TIME = np.datetime64("NaT", "s")
@@ -93,8 +95,14 @@ def _values(
 ) -> Floats:
     outer = [len(axis.labels) for axis in axes]
     rows = math.prod(outer) * cube.time.size
+    held = sum(len(each) * len(each.latitude) for each in variable)
+    if rows * cube.cells.size > MOST_PADDING + SPARSEST * held:
+        raise TooLarge(
+            f"as a cube, the {held:,} values of {variable[0].name} would take "
+            f"{rows * cube.cells.size:,} places; ask for fewer kinds of field, or use a table"
+        )
     dense = budget.matrix(rows, cube.cells.size)
-    if sum(len(each) * len(each.latitude) for each in variable) < dense.size:
+    if held < dense.size:
         dense.fill(np.nan)
     flat = dense.reshape(*outer, cube.time.size, cube.cells.size)
     for each in variable:
