@@ -12,7 +12,7 @@ from cubelake.errors import BadRequest
 
 Floats = NDArray[np.float64]
 BASIN_CORNERS = 24
-BASIN_LATITUDE = 45.0  # centres stay this near the equator, so that outlines stay off the poles
+BASIN_LATITUDE = 45.0  # centres stay this near the equator
 
 
 class Place(NamedTuple):
@@ -57,6 +57,8 @@ class Atlas:
         scales = _cross(offsets[near], edge) / _cross(start, edge)
         ranked = np.argsort(scales)
         outline = centre + corners * scales[ranked[size - 1 : size + 1]].mean()
+        if np.abs(outline.imag).max() >= 90:  # only on coarse grids
+            return self.basin(size, rng)
         shape = np.stack([outline.imag, outline.real], axis=1).tolist()
         return Place({"type": "polygon", "shape": shape}, np.sort(near[ranked[:size]]))
 
