@@ -1,4 +1,4 @@
-"""The figures of docs/etcd.md: `python -m tests.catalog_stores.measure calls|faults|growth|soak`."""
+"""Gives the figures of docs/etcd.md. Its argument is calls, faults, growth or soak."""
 
 import asyncio
 import contextlib
@@ -55,7 +55,8 @@ async def time_store(label, store):
     indexes = itertools.count(1)
 
     async def append_and_show():
-        assert await store.append(1, index := next(indexes), bytes(1000))
+        index = next(indexes)
+        assert await store.append(1, index, bytes(1000))
         await store.show(1, index)
 
     await latency(f"{label} append of 1 kB + show", append_and_show)
@@ -146,7 +147,8 @@ async def growth(site, seconds=300, rate=50):
                 status = await client.call_member(client.urls[0], "maintenance/status", {}, dict)
                 files = site.directory(NAMES[0]).etcd.rglob("*")
                 print(
-                    f"{time.monotonic() - start:.0f} s: database {int(status['dbSize']) >> 20} MiB,",
+                    f"{time.monotonic() - start:.0f} s:",
+                    f"database {int(status['dbSize']) >> 20} MiB,",
                     f"directory {sum(path.stat().st_size for path in files) >> 20} MiB",
                 )
 

@@ -155,7 +155,7 @@ async def test_damaged_directories_are_mended_after_a_site_restart(site):
         lambda: replace_bytes(log(A), b"value to damage", b"value is broken"),
         lambda: database(A).write_bytes(random.Random(1).randbytes(65536)),
     ):
-        # A, going on alone with B, ends up more advanced than C, and so is needed if trusted.
+        # With C left behind, A is among the two that are started first.
         await every_member_holds(site, entries)
         site.kill(C)
         async with closing(site.store()) as store:
@@ -185,6 +185,26 @@ async def test_a_member_that_cannot_run_keeps_its_data_and_is_waited_for(site):
 
         await eventually(says_why)
     await every_member_holds(site, [b"first"])
+
+
+@asynchronous
+async def test_a_member_with_a_full_disk_returns_when_there_is_room(site):
+    await site.healthy()
+    async with closing(site.store()) as store:
+        await begin(store)
+        supervisor, etcd = site.processes.family(B)
+        unlimited = supervisor.rlimit(psutil.RLIMIT_FSIZE)
+        for process in (supervisor, etcd):
+            process.rlimit(psutil.RLIMIT_FSIZE, (1 << 20, unlimited[1]))
+        await commit(store, 1, large := bytes(2 << 20))
+
+        async def says_why():
+            return "cannot write" in (await answers(site, B))[0].note
+
+        await eventually(says_why)
+        await commit(store, 2, b"second")
+    supervisor.rlimit(psutil.RLIMIT_FSIZE, unlimited)
+    await every_member_holds(site, [large, b"second"])
 
 
 @asynchronous

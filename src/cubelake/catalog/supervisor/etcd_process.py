@@ -136,8 +136,9 @@ class EtcdProcess:
             content = derive_credential(self._config, self._site, "token key").encode()
             if not key.exists() or key.read_bytes() != content:
                 write_private(key, content)
+            tokens = f"jwt,sign-method=HS256,priv-key={key},ttl=720h"  # outlasts a wrong clock
             # The password is 256 random bits, so slow hashing would add nothing.
-            return {"auth-token": f"jwt,sign-method=HS256,priv-key={key},ttl=24h", "bcrypt-cost": 4}
+            return {"auth-token": tokens, "bcrypt-cost": 4}
         files = tls.Credentials.of(self._config.tls.folder, self._member.name)
         flags = {
             "cert-file": files.certificate,
