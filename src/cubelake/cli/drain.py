@@ -2,8 +2,7 @@
 
 import click
 
-import cubelake
-from cubelake.cli.options import token_option
+from cubelake.cli.access import access_options, open_lake
 from cubelake.local import LocalCluster
 
 
@@ -12,10 +11,10 @@ from cubelake.local import LocalCluster
 @click.argument("node")
 @click.option("--site", help="The node's site.  [default: found in DIR, or the URL's]")
 @click.option("--undo", is_flag=True, help="Put the node back in service.")
-@token_option
-def drain(lake: str, node: str, site: str | None, undo: bool, token: str | None) -> None:
+@access_options
+def drain(lake: str, node: str, site: str | None, undo: bool) -> None:
     """Move a node's copies to the other nodes."""
-    with cubelake.connect(lake, site=site, token=token) as connected:
+    with open_lake(lake, site) as connected:
         if site is None and "://" not in lake:
             site = LocalCluster(lake).config.locate(node)[0]
         connected.drain(node, site, not undo)

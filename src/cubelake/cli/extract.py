@@ -8,9 +8,9 @@ from typing import TYPE_CHECKING
 
 import click
 
-import cubelake
+from cubelake.cli.access import lake_options, open_lake
 from cubelake.cli.display import counted, print_table, size_text, warn_missing
-from cubelake.cli.options import lake_options, partial_option, request_text
+from cubelake.cli.options import partial_option, request_text
 
 if TYPE_CHECKING:
     from cubelake.client import Result
@@ -56,7 +56,6 @@ def extract(
     plot: Path | None,
     partial: bool,
     site: str | None,
-    token: str | None,
 ) -> None:
     """Cut points or areas out of many fields.
 
@@ -64,7 +63,7 @@ def extract(
     --output or --plot, a terminal gets a summary and a pipe gets CSV.
     """
     progress = sys.stderr.isatty()
-    with cubelake.connect(lake, site=site, token=token) as connected:
+    with open_lake(lake, site) as connected:
         result = connected.extract(request, partial, feature=feature, progress=progress)
     click.echo(
         f"{counted(len(result), 'field')} in {result.seconds:.2f} s:"
@@ -114,11 +113,9 @@ def _print_summary(result: "Result") -> None:
 @click.argument("request", callback=request_text)
 @click.option("-o", "--output", type=Destination(), required=True, help="The GRIB file to write.")
 @partial_option
-def download(
-    lake: str, request: str, output: Path, partial: bool, site: str | None, token: str | None
-) -> None:
+def download(lake: str, request: str, output: Path, partial: bool, site: str | None) -> None:
     """Fetch whole fields, byte for byte as they were ingested."""
-    with cubelake.connect(lake, site=site, token=token) as connected:
+    with open_lake(lake, site) as connected:
         got = connected.download(request, output, partial, progress=sys.stderr.isatty())
     assert not isinstance(got, bytes)
     warn_missing(got.missing)

@@ -7,9 +7,9 @@ from itertools import groupby
 import click
 import msgspec
 
-import cubelake
+from cubelake.cli.access import access_options, open_lake
 from cubelake.cli.display import counted, printable, size_text, time_text
-from cubelake.cli.options import assignments, holder, holder_option, json_option, token_option
+from cubelake.cli.options import assignments, holder, holder_option, json_option
 from cubelake.model.api import Receipt, StepReceipt
 
 OUTCOMES = {"saved": "saved", "replayed": "already there", "expired": "EXPIRED, not saved again"}
@@ -30,7 +30,7 @@ OUTCOMES = {"saved": "saved", "replayed": "already there", "expired": "EXPIRED, 
     help="Add or replace a key. The messages stay unchanged.",
 )
 @json_option
-@token_option
+@access_options
 def ingest(
     lake: str,
     files: tuple[str, ...],
@@ -39,14 +39,13 @@ def ingest(
     expires: str | None,
     overrides: dict[str, str],
     as_json: bool,
-    token: str | None,
 ) -> None:
     """Save GRIB files or folders at a site.
 
     They may come in any order, and - is standard input. Running it again is safe.
     """
     sources = [sys.stdin.buffer if file == "-" else file for file in files]
-    with cubelake.connect(lake, site=site, token=token) as connected:
+    with open_lake(lake, site) as connected:
         receipt = connected.ingest(
             sources, site, expires, stream, overrides, progress=sys.stderr.isatty()
         )
@@ -80,7 +79,7 @@ def _describe_steps(steps: list[StepReceipt]) -> str:
 @click.option("--first", type=click.IntRange(1), default=1, help="The first step's sequence.")
 @click.option("--last", type=click.IntRange(1), help="The last step's.  [default: the newest]")
 @holder_option
-@token_option
+@access_options
 def extend(
     lake: str,
     stream: str,
@@ -88,10 +87,9 @@ def extend(
     first: int,
     last: int | None,
     site: str | None,
-    token: str | None,
 ) -> None:
     """Keep a stream's steps for longer. It never shortens."""
-    with cubelake.connect(lake, token=token) as connected:
+    with open_lake(lake) as connected:
         site = site or holder(connected, stream)
         done = connected.extend(stream, expires, site, first, last)
     if done.steps:

@@ -4,10 +4,11 @@ import click
 import msgspec
 from rich.text import Text
 
-import cubelake
-from cubelake.cli.display import print_table, printable, size_text, time_text, warn_missing
-from cubelake.cli.options import json_option, lake_options, partial_option, request_text
+from cubelake.cli.access import lake_options, open_lake
+from cubelake.cli.display import counted, print_table, printable, size_text, time_text, warn_missing
+from cubelake.cli.options import json_option, partial_option, request_text
 from cubelake.model.api import Listing, StreamListing
+from cubelake.model.field import key_text
 
 VALUES_SHOWN = 8
 
@@ -25,18 +26,16 @@ def ls(
     as_json: bool,
     partial: bool,
     site: str | None,
-    token: str | None,
 ) -> None:
     """List what exists, where, and until when.
 
     SELECTOR, such as model=icon,param=2t, keeps the streams that hold such fields.
     """
-    with cubelake.connect(lake, site=site, token=token) as connected:
+    with open_lake(lake, site) as connected:
         if keys:
             found = connected.keys(selector, partial)
             for key in found:
-                text = ",".join(f"{name}={value}" for name, value in key.items())
-                print(msgspec.json.encode(key).decode() if as_json else printable(text))
+                print(msgspec.json.encode(key).decode() if as_json else printable(key_text(key)))
             warn_missing(found.missing)
             return
         listing = connected.ls()
@@ -72,13 +71,12 @@ def _row(stream: StreamListing) -> list[str]:
     varying = {k: values for k, values in stream.keys.items() if len(values) > 1 and k != "param"}
     holds = [f"{key}={_some(values)}" for key, values in {"param": params, **varying}.items()]
     if stream.first:
-        first, last = (" ".join(moment.values()) for moment in (stream.first, stream.last))
-        holds.append(f"{'/'.join(stream.first)}: {first} to {last}")
-    size = [f"{stream.steps:,} steps", f"{stream.fields:,} fields", size_text(stream.bytes)]
+        holds += [f"from {key_text(stream.first)}", f"to   {key_text(stream.last)}"]
+    size = [counted(stream.steps, "step"), counted(stream.fields, "field"), size_text(stream.bytes)]
     ends = (stream.first_expiry, stream.last_expiry)
     expires = ["\nto ".join(dict.fromkeys(time_text(end) for end in ends if end))]
     if stream.expired_steps:
-        expires.append(f"{stream.expired_steps:,} steps have expired")
+        expires.append(f"{counted(stream.expired_steps, 'step')} expired")
     return [stream.name, *("\n".join(filter(None, lines)) for lines in (holds, size, expires))]
 
 

@@ -18,23 +18,13 @@ Command = TypeVar("Command", bound=Callable[..., Any])
 folder_argument = click.argument(
     "folder", metavar="DIR", type=click.Path(file_okay=False, path_type=Path)
 )
-token_option = click.option(
-    "--token",
-    envvar="CUBELAKE_TOKEN",
-    show_envvar=True,
-    help="The token, for a URL. A local cluster's folder holds its own.",
-)
+TOKEN_HELP = "The token, for a URL.  [default: DIR/token, or CUBELAKE_TOKEN]"
+token_option = click.option("--token", help=TOKEN_HELP)
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 partial_option = click.option(
     "--partial", is_flag=True, help="Take what can be delivered, and list what is missing."
 )
 holder_option = click.option("--site", help="The stream's site, if several hold it or none yet.")
-
-
-def lake_options(command: Command) -> Command:
-    """LAKE, --site and --token, to be passed to `cubelake.connect`."""
-    site = click.option("--site", help="Enter by this site's gateways.")
-    return click.argument("lake")(site(token_option(command)))
 
 
 def assignments(_: click.Context, __: click.Parameter, texts: tuple[str, ...]) -> dict[str, str]:

@@ -9,9 +9,10 @@ import msgspec
 from rich.text import Text
 
 import cubelake
+from cubelake.cli.access import access_options, open_lake
 from cubelake.cli.display import counted, print_table, printable, size_text
 from cubelake.cli.link import describe_link
-from cubelake.cli.options import json_option, token_option
+from cubelake.cli.options import json_option
 from cubelake.errors import Unavailable
 from cubelake.local import LocalCluster
 from cubelake.local.report import process_report
@@ -24,12 +25,12 @@ Report = dict[str, Any]
 @click.argument("lake")
 @click.option("--site", help="Only this site.")
 @json_option
-@token_option
-def status(lake: str, site: str | None, as_json: bool, token: str | None) -> None:
+@access_options
+def status(lake: str, site: str | None, as_json: bool) -> None:
     """Show processes, capacity, copies and links."""
     report = {"sites": {}} if "://" in lake else process_report(LocalCluster(lake))
     impatient = cubelake.Timeouts(retry=0, silence=10)
-    with cubelake.connect(lake, site, token, timeouts=impatient) as connected:
+    with open_lake(lake, site, impatient, even_if_down=True) as connected:
         names = [connected.site] if site else list(connected.sites)
         with ThreadPoolExecutor(len(names)) as threads:
             answers = threads.map(lambda name: _ask(connected, name), names)
@@ -84,12 +85,12 @@ def _disk(node: NodeStatus | None) -> list[str]:
         return []
     damage = f" ({node.damaged_volumes} damaged)" if node.damaged_volumes else ""
     sizes = [size_text(size) if node.up else "" for size in (node.used_bytes, node.free_bytes)]
-    return [*sizes, f"{node.volumes:,}{damage}", f"{node.clock_offset:+.1f} s" if node.up else ""]
+    return [*sizes, f"{node.volumes:,}{damage}", f"{node.clock_offset:+z.1f} s" if node.up else ""]
 
 
 def _summary(seen: SiteStatus) -> list[str]:
     catalog = seen.catalog
-    last = "none seen" if seen.since_last_step is None else f"{seen.since_last_step:,.0f} s ago"
+    last = "not seen" if seen.since_last_step is None else f"{seen.since_last_step:,.0f} s ago"
     links = [
         f"{link.gateway} {f'{link.round_trip * 1e3:.0f} ms' if link.up else 'DOWN'}"
         for link in seen.links

@@ -5,8 +5,8 @@ import json
 
 import click
 
-import cubelake
-from cubelake.cli.options import holder, holder_option, token_option
+from cubelake.cli.access import access_options, open_lake
+from cubelake.cli.options import holder, holder_option
 from cubelake.model.api import Event
 
 
@@ -18,7 +18,7 @@ from cubelake.model.api import Event
 @click.option("--count", type=click.IntRange(1), help="Stop after this many steps.")
 @click.option("--timeout", type=click.FloatRange(0), help="Stop after this many quiet seconds.")
 @holder_option
-@token_option
+@access_options
 def subscribe(
     lake: str,
     stream: str,
@@ -27,13 +27,12 @@ def subscribe(
     count: int | None,
     timeout: float | None,
     site: str | None,
-    token: str | None,
 ) -> None:
     """Print a line of JSON for each step of a stream, in order.
 
     A cursor moves after each line is printed, so a crash in between repeats that one line.
     """
-    with cubelake.connect(lake, token=token) as connected:
+    with open_lake(lake) as connected:
         events = connected.subscribe(
             stream, site or holder(connected, stream), after, cursor, timeout
         )

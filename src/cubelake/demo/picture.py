@@ -14,13 +14,14 @@ DAY = 86400  # from kg m-2 s-1 to mm a day
 
 
 def draw(city: Result, basin: Result, path: Path) -> None:
-    figure = Figure(figsize=(12, 7.5), dpi=110, layout="constrained")
+    figure = Figure(figsize=(13, 7.5), dpi=110, layout="constrained")
     figure.suptitle(
         f"Synthetic data: two requests of {len(city):,} fields each, across three sites"
     )
-    axes = figure.subplot_mosaic([["city", "city"], ["map", "seasons"]])
+    axes = figure.subplot_mosaic([["city"] * 3, ["annual", "map", "seasons"]])
     rain = [series for series in basin.series() if series.name == "avg_tprate"]
-    _temperature(axes["city"], [series for series in city.series() if series.name == "2t"])
+    temperature = [series for series in city.series() if series.name == "2t"]
+    _temperature(axes["city"], axes["annual"], temperature)
     _rain_map(axes["map"], rain[0])
     _seasons(axes["seasons"], rain)
     for panel in axes.values():
@@ -37,27 +38,28 @@ def _means(groups: np.ndarray, values: np.ndarray) -> tuple[np.ndarray, np.ndarr
     return names, np.bincount(place, values) / np.bincount(place)
 
 
-def _temperature(axes: Axes, models: list[Series]) -> None:
-    for n, series in enumerate(models):
+def _temperature(axes: Axes, annual: Axes, models: list[Series]) -> None:
+    for series in models:
         celsius = series.values[:, 0] - ZERO_CELSIUS
+        axes.plot(series.times, celsius, linewidth=0.6, alpha=0.7, label=_label(series))
         years, means = _means(series.times.astype("M8[Y]"), celsius)
-        axes.plot(series.times, celsius, color=f"C{n}", linewidth=0.5, alpha=0.35)
-        midyear = years.astype("M8[D]") + np.timedelta64(182, "D")
-        axes.plot(midyear, means, "o-", color=f"C{n}", markersize=4, label=_label(series), zorder=3)
-    axes.set(title=f"2 m temperature in {CITY}, with annual means", ylabel="°C", xmargin=0.005)
-    axes.set_ymargin(0.15)
-    axes.legend(loc="upper left", ncols=len(models), frameon=False)
+        annual.plot(years.astype(int) + 1970, means, "o-", markersize=4)
+    axes.set(title=f"2 m temperature in {CITY}", ylabel="°C", xmargin=0.005, ymargin=0.15)
+    annual.set(title=f"Annual mean in {CITY}", ylabel="°C")
+    annual.locator_params("x", integer=True, nbins=6)
+    for line in axes.legend(loc="upper left", ncols=len(models), frameon=False).get_lines():
+        line.set_linewidth(2)
 
 
 def _rain_map(axes: Axes, series: Series) -> None:
     longitude = (series.longitude + 180) % 360 - 180
     mean = series.values.mean(axis=0) * DAY
     cells = axes.scatter(
-        longitude, series.latitude, 20_000 / len(mean), mean, marker="D", cmap="YlGnBu"
+        longitude, series.latitude, 17_000 / len(mean), mean, marker="D", cmap="YlGnBu"
     )
     north, east = np.transpose(BASIN_OUTLINE)
     axes.plot(east, north, color="0.25", linewidth=1)
-    title = f"Mean rain in {BASIN}: {len(mean)} cells, {series.key['model']}"
+    title = f"Mean rain in {BASIN} ({series.key['model']})"
     axes.set(title=title, xlabel="longitude", ylabel="latitude", aspect="equal")
     axes.figure.colorbar(cells, ax=axes, label="mm a day")
 
@@ -70,5 +72,5 @@ def _seasons(axes: Axes, models: list[Series]) -> None:
             *_means(months, series.values.mean(axis=1) * DAY), "o-", label=series.key["model"]
         )
     axes.set_xticks(range(12), list("JFMAMJJASOND"))
-    axes.set(title="Basin mean by month", ylabel="mm a day")
+    axes.set(title=f"Rain by month, over its {len(models[0].index)} cells", ylabel="mm a day")
     axes.legend(frameon=False)

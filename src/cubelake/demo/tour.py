@@ -25,7 +25,7 @@ from cubelake.local import LocalCluster
 MOST_WORKERS = 8
 DISK_PER_VALUE = 5.5  # bytes: three copies, their indexes and the files on their way in
 # The demo saturates a small machine, where a busy process must not be taken for a dead one.
-SETTINGS = {"silence": 15, "site_deadline": 60}
+SETTINGS = {"silence": 6, "site_deadline": 30}
 
 console = Console(markup=False, highlight=False, emoji=False, soft_wrap=True)
 

@@ -92,6 +92,12 @@ class LocalCluster:
         process = self.processes.find(name)
         return process.pid if process else None
 
+    def is_down(self) -> bool:
+        """Ports are tried too, since a container may see them and not the processes."""
+        return not any(map(self.pid, self.names())) and not any(
+            is_listening(gateway.port) for gateway in self._gateways(None)
+        )
+
     def connect(self, site: str | None = None, **options: Any) -> "Lake":
         from cubelake.client import connect
 

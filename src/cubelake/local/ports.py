@@ -19,7 +19,9 @@ PORTS = range(10_240, 32_768)
 
 
 def reserve_port() -> int:
-    counter = Path(tempfile.gettempdir(), f"cubelake-next-port-{os.getuid()}")
+    # Ports belong to the machine, so the counter must not follow each job's own TMPDIR.
+    folder = "/tmp" if os.access("/tmp", os.W_OK) else tempfile.gettempdir()
+    counter = Path(folder, f"cubelake-next-port-{os.getuid()}")
     with open(os.open(counter, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+b") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         saved = file.read(4)

@@ -93,7 +93,9 @@ class ProcessTable:
 
     def end(self, names: Iterable[str], number: int = signal.SIGTERM) -> None:
         """Return once these processes and their children are gone, paused ones too."""
-        self._end([p for name in names for p in self.family(name) or self._orphans(name)], number)
+        names = list(names)
+        self._end([process for name in names for process in self.family(name)], number)
+        self._end([process for name in names for process in self._orphans(name)], signal.SIGKILL)
 
     def log(self, name: str) -> Path:
         return self._folder / "logs" / f"{name}.log"
