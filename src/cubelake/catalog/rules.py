@@ -33,16 +33,13 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.Drop():
             return _drop(state, record.volume)
         case r.Abandon():
-            return _unstage(state, record.step, record.begun)
+            return _abandon(state, record)
         case r.Define():
             _define(state, record)
         case r.Expire():
             _expire(state, record.now)
         case r.Close():
-            for number in state.open_volumes.intersection(record.volumes):
-                tables.volumes[number].writer = None
-                state.open_volumes.remove(number)
-                state.shrunk.add(number)
+            _close(state, record.volumes)
         case r.Lengthen():
             tables.streams[record.stream].lengthen(record.first, record.last, record.expires)
             tables.streams[record.stream].changed = state.index
@@ -113,13 +110,29 @@ def _stage(state: State, record: r.Stage) -> bool:
     return True
 
 
-def _unstage(state: State, step: str, begun: float) -> bool:
+def _unstage(state: State, step: str, begun: float) -> list[int] | None:
+    """The volumes that its parts are in, or None if that step is no longer staged."""
     staged = state.tables.staged.get(step)
     if staged is None or staged.begun != begun:
-        return False
-    for part in state.tables.staged.pop(step).parts.values():
-        state.shrunk.update(table_of(part.fields, 5)[:, 1].tolist())
-    return True
+        return None
+    del state.tables.staged[step]
+    fields = table_of(b"".join(part.fields for part in staged.parts.values()), 5)
+    volumes = np.unique(fields[:, 1]).tolist()
+    state.shrunk.update(set(volumes) - state.open_volumes)
+    return volumes
+
+
+def _abandon(state: State, record: r.Abandon) -> bool:
+    volumes = _unstage(state, record.step, record.begun)
+    _close(state, volumes or [])  # Only a closed volume gives up fields that no commit named.
+    return volumes is not None
+
+
+def _close(state: State, volumes: list[int]) -> None:
+    for number in state.open_volumes.intersection(volumes):
+        state.tables.volumes[number].writer = None
+        state.open_volumes.remove(number)
+        state.shrunk.add(number)
 
 
 def _expire(state: State, now: float) -> None:
@@ -143,7 +156,7 @@ def _commit(state: State, record: r.Commit) -> bool:
         return False
     if not all(_may_append(state, append) for append in record.appends):
         return False
-    if record.completes and not _unstage(state, *record.completes):
+    if record.completes and _unstage(state, *record.completes) is None:
         return False
     for append in record.appends:
         _append(state, append)

@@ -111,7 +111,7 @@ async def commit(
         if not (steps or lengthen or completes):
             await site.catalog.sync()
         elif not await site.catalog.propose(
-            Commit(_appends(steps, expires), lengthen, dict(sizes), completes)
+            Commit(appends_for(steps, expires), lengthen, dict(sizes), completes)
         ):
             continue
         return _receipt(site, fields, steps, sorting.replayed)
@@ -139,7 +139,7 @@ def _number_steps(state: State, new: list[Field], terms: Terms) -> dict[Step, li
     return steps
 
 
-def _appends(steps: dict[Step, list[Field]], expires: float) -> list[Append]:
+def appends_for(steps: dict[Step, list[Field]], expires: float) -> list[Append]:
     by_stream: defaultdict[str, list[int]] = defaultdict(list)
     for name, sequence in steps:
         by_stream[name].append(sequence)

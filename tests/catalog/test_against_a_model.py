@@ -1,0 +1,141 @@
+"""Random commits, expiry and reclaiming, beside a dictionary with an entry for each field."""
+
+import random
+
+import numpy as np
+import pytest
+
+from cubelake.catalog import records
+from cubelake.catalog.listing import list_stream
+from cubelake.catalog.rules import apply_entry
+from cubelake.catalog.state import State
+from cubelake.gateway.reading.plan import Planner
+from cubelake.gateway.writing.commit import Field, appends_for
+from cubelake.model.field import GridSpec, Variable
+from cubelake.model.moments import Moments, time_key
+from cubelake.model.pieces import expand
+from cubelake.query import parse_request
+
+DAY = 86400
+VARIABLES = [Variable({"param": str(n), "gridspec": "g"}, ("date", "time")) for n in (1, 2, 3)]
+
+
+class Site:
+    def __init__(self):
+        self.state, self.volume, self.next_position = State(), 0, {}
+        self.apply(records.Define(VARIABLES, [GridSpec("g", "healpix", 12)]))
+
+    def apply(self, record):
+        return apply_entry(self.state, records.encode_entry([record]))[0]
+
+    def roll(self):
+        self.apply(records.Close([self.volume]))
+        self.volume, self.next_position = self.apply(records.Open(["n"], "g", 0)), {}
+
+    def commit(self, steps, expires, stream="s"):
+        """Steps are (base, variables). Returns each field's address, or None if refused."""
+        known = self.state.tables.streams.get(stream)
+        numbered, addresses = {}, {}
+        for sequence, (base, variables) in enumerate(steps, (known.last if known else 0) + 1):
+            for variable in variables:
+                position = self.next_position[variable] = self.next_position.get(variable, -1) + 1
+                address = addresses[variable, base] = (self.volume, variable, position)
+                field = Field(variable, stream, (base, 0), address, 100, None)
+                numbered.setdefault((stream, sequence), []).append(field)
+        sizes = {self.volume: 100 * len(addresses)}
+        return (
+            addresses
+            if self.apply(records.Commit(appends_for(numbered, expires), [], sizes))
+            else None
+        )
+
+    def plan(self, request):
+        plan = Planner(self.state, "site", parse_request(request), 10**6).plan()
+        addresses = expand(plan.pieces["g"]).T.tolist() if plan.pieces else []
+        assert [row for *_, row in addresses] == list(range(len(addresses)))
+        live, expired = {}, set()
+        for series in plan.share.series:
+            variable = VARIABLES.index(series.variable)
+            delivered = Moments.unpack(plan.share.timelines[series.timeline]).base.tolist()
+            for row, base in enumerate(delivered, series.row):
+                live[variable, base] = tuple(addresses[row][:3])
+            gone = Moments.unpack(plan.share.timelines[series.expired]).base.tolist()
+            expired |= {(variable, base) for base in gone}
+        return live, expired
+
+
+def date(base):
+    return time_key(("date",), base, 0)["date"]
+
+
+@pytest.mark.parametrize("seed", range(25))
+def test_plans_follow_the_model(seed):
+    dice, site = random.Random(seed), Site()
+    site.roll()
+    live, expiry, expired, base, now = {}, {}, set(), 0, 1
+    for _ in range(40):
+        steps = []
+        for _ in range(dice.randint(1, 6)):
+            base += dice.choice([DAY // 2] * 6 + [DAY, 3 * DAY])
+            steps.append(
+                (base, [v for v in range(3) if v == 0 or base % DAY or dice.random() < v / 2])
+            )
+        expires = now + dice.choice([3, 3, 10, 100])
+        added = site.commit(steps, expires)
+        live |= added
+        expiry |= dict.fromkeys(added, expires)
+        if dice.random() < 0.2:
+            site.roll()
+        if dice.random() < 0.1:
+            site.next_position[0] = site.next_position.get(0, -1) + 2  # an aborted upload
+        now += 1
+        site.apply(records.Expire(now))
+        expired |= {key for key in live if expiry[key] <= now}
+        live = {key: address for key, address in live.items() if key not in expired}
+        for number in list(site.state.tables.volumes):
+            kept = {tuple(row[:3]) for row in expand(site.state.contents(number)[0]).T.tolist()}
+            assert kept == {address for address in live.values() if address[0] == number}
+            assert site.apply(records.Drop(number)) == (not kept and number != site.volume)
+        site.state = State(0, site.state.index, site.state.pack())
+
+        first, by = dice.randrange(base // DAY + 1), dice.choice([1, 1, 2, 5])
+        days = range(first, first + dice.randrange(1, 60), by)
+        times = dice.choice([[0], [0, 12]])
+        asked = {day * DAY + hour * 3600 for day in days for hour in times}
+        dates = f"{date(days[0] * DAY)}/to/{date(days[-1] * DAY)}/by/{by}"
+        assert site.plan({"date": dates, "time": times}) == (
+            {key: address for key, address in live.items() if key[1] in asked},
+            {key for key in expired if key[1] in asked},
+        )
+        stream = site.state.tables.streams["s"]
+        assert list_stream(site.state, stream, {}, {}).fields == len(live)
+        for key in dice.sample(sorted(expiry), min(5, len(expiry))):
+            assert site.state.locate(key[0], (key[1], 0)).address == live.get(key)
+
+
+def test_the_commit_itself_refuses_a_key_that_another_stream_holds():
+    site = Site()
+    site.roll()
+    assert site.commit([(DAY, [0]), (3 * DAY, [0])], 10)
+    assert site.commit([(2 * DAY, [0]), (3 * DAY, [0, 1])], 10, stream="other") is None
+    assert site.commit([(2 * DAY, [0]), (3 * DAY, [1])], 10, stream="other")
+
+
+def test_a_closed_volume_takes_no_commit():
+    site = Site()
+    site.roll()
+    site.apply(records.Close([site.volume]))
+    assert site.commit([(DAY, [0])], 10) is None
+
+
+def test_a_rolling_window_does_not_grow():
+    site, sizes = Site(), []
+    for day in range(1, 1201):
+        if day % 20 == 1:
+            site.roll()
+        site.commit([(day * DAY, [0, 1, 2])], day + 50)
+        site.apply(records.Expire(day))
+        for number in list(site.state.shrunk):
+            site.apply(records.Drop(number))
+        sizes.append(len(site.state.pack()))
+    assert np.max(sizes[-200:]) <= np.max(sizes[400:600])

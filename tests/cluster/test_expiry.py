@@ -1,0 +1,70 @@
+import http.client
+import json
+import time
+
+import pytest
+
+import cubelake
+from cubelake.client.assembly import assemble
+from tests.lake import BOX, Simulation, eventually, stored_bytes
+
+NODE = "kestrel-node-1"
+
+
+def expired_steps(lake):
+    return sum(stream.expired_steps for stream in lake.ls().sites[0].streams)
+
+
+def test_expired_steps_are_reported_and_their_space_returns(make_cluster):
+    cluster, run = make_cluster(), Simulation(nside=64)
+    lake, messages = cluster.connect(), run.steps(range(20))
+    stream = lake.ingest(messages, expires="8s").steps[0].stream
+    assert lake.extend(stream, "1h", first=5, last=6).steps == 2
+    eventually(lambda: expired_steps(lake) == 18)
+    with pytest.raises(cubelake.Incomplete) as refusal:
+        run.check_readable(lake, [3, 4])
+    assert {missing.reason for missing in refusal.value.missing} == {"expired"}
+    eventually(lambda: stored_bytes(cluster, NODE) < len(messages) / 5)
+    run.check_readable(lake, [4, 5])
+    assert [step.status for step in lake.ingest(run.steps([3, 4])).steps] == ["expired", "replayed"]
+    events = lake.subscribe(stream, timeout=30)
+    assert [next(events).expired for _ in range(7)] == [True] * 4 + [False] * 2 + [True]
+
+
+def test_a_slow_reader_outlasts_expiry(make_cluster):
+    cluster, run = make_cluster(gateways=2), Simulation(nside=256)
+    lake, days = cluster.connect(), range(24)
+    lake.ingest(run.steps(days), expires="10s")
+    whole = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
+    gateway = cluster.config.sites["kestrel"].gateways[1]  # not the one that does the upkeep
+    connection = http.client.HTTPConnection(gateway.host, gateway.port)
+    body = json.dumps({"request": run.request(days, feature=whole)})
+    connection.request("POST", "/v1/extract", body, {"Authorization": f"Bearer {cluster.token}"})
+    response = connection.getresponse()
+    eventually(lambda: expired_steps(lake) == len(days))
+    time.sleep(2)  # long enough for an unpinned step's bytes to go
+    run.check(assemble(response), days)
+    eventually(lambda: stored_bytes(cluster, NODE) < 1 << 16)
+
+
+def test_half_steps_are_reclaimed(make_cluster):
+    cluster, run = make_cluster(settings={"abandon_after": 2}), Simulation(nside=256)
+    lake = cluster.connect()
+    with lake.step(part=0, of=2) as step:
+        step.put(run.field(0))
+    with pytest.raises(KeyError), lake.step() as step:
+        for param in ("2t", "msl", "10u", "10v"):
+            step.put(run.field(1, param))
+        eventually(lambda: stored_bytes(cluster, NODE) > 2 * len(run.field(0)))
+        raise KeyError
+    eventually(lambda: stored_bytes(cluster, NODE) == 0)
+
+
+def test_a_full_site_refuses_ingest_and_still_reads(make_cluster):
+    cluster, run = make_cluster(capacity=1 << 20), Simulation(nside=64)
+    lake = cluster.connect()
+    lake.ingest(run.steps([0, 1]))
+    with pytest.raises(cubelake.StorageFull, match="full"):
+        lake.ingest(run.steps(range(2, 12)))
+    run.check(lake.extract(run.request([0, 1], feature=BOX)), [0, 1])
+    assert lake.ingest(run.steps([1])).steps[0].status == "replayed"

@@ -1,0 +1,145 @@
+"""Failures told as stories, against real processes."""
+
+import shutil
+
+import pytest
+
+import cubelake
+from tests.lake import Simulation, counter, eventually, is_mended, volume_files
+
+RUN = Simulation(nside=16)
+ONE, TWO, THREE, FOUR = (f"kestrel-node-{n}" for n in range(1, 5))
+IMPATIENT = cubelake.Timeouts(retry=0)
+
+
+def alone(cluster, node, days):
+    """That this node's copy is whole."""
+    others = [name for name in cluster.names(role="node") if name != node]
+    cluster.kill(*others)
+    RUN.check_readable(cluster.connect(), days)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_node_that_lost_data_misleads_nobody_and_catches_up(make_cluster, tmp_path, disk):
+    cluster = make_cluster()
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(range(5)))
+    shutil.copytree(cluster.data(ONE), tmp_path / "old")
+    lake.ingest(RUN.steps(range(5, 10)))
+    cluster.kill(ONE)
+    shutil.rmtree(cluster.data(ONE))
+    if disk == "old":
+        shutil.copytree(tmp_path / "old", cluster.data(ONE))
+    cluster.start(ONE)
+    RUN.check_readable(lake, range(10))
+    eventually(lambda: counter(lake, ONE, "repaired_bytes") and is_mended(lake))
+    alone(cluster, ONE, range(10))
+
+
+@pytest.mark.parametrize("suffix", [".data", ".table"])
+def test_flipped_bytes_are_found_and_mended(make_cluster, suffix):
+    cluster = make_cluster(settings={"scrub_pause": 0.5})
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(range(10)))
+    cluster.kill(ONE)
+    path = volume_files(cluster, ONE)[0].with_suffix(suffix)
+    stored = bytearray(path.read_bytes())
+    for at in range(50, len(stored), len(stored) // 7):
+        stored[at] ^= 0x10
+    path.write_bytes(stored)
+    cluster.start(ONE)
+    RUN.check_readable(lake, range(10))
+    eventually(lambda: counter(lake, ONE, "repaired_bytes") and is_mended(lake))
+    alone(cluster, ONE, range(10))
+
+
+def test_ingest_carries_on_with_two_copies_but_never_one(make_cluster):
+    cluster = make_cluster()
+    lake = cluster.connect()
+    lake.ingest(RUN.steps([0]))
+    cluster.pause(ONE)
+    lake.ingest(RUN.steps([1]))
+    cluster.kill(TWO)
+    with pytest.raises(cubelake.Unavailable):
+        cluster.connect(timeouts=IMPATIENT).ingest(RUN.steps([2]))
+    RUN.check_readable(lake, [0, 1])
+    cluster.resume(ONE)
+    cluster.start(TWO)
+    eventually(lambda: counter(lake, ONE, "repaired_bytes") and is_mended(lake))
+    alone(cluster, ONE, [0, 1])
+
+
+@pytest.mark.parametrize("how", ["dead", "drained"])
+def test_copies_move_to_a_new_node(make_cluster, how):
+    cluster = make_cluster()
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(range(10)))
+    cluster.up(nodes=4)
+    if how == "dead":
+        cluster.kill(ONE)
+    else:
+        lake.drain(ONE)
+    eventually(lambda: lake.status()["nodes"][0]["volumes"] == 0 and is_mended(lake))
+    if how == "dead":
+        cluster.start(ONE)
+    eventually(lambda: not volume_files(cluster, ONE))
+    alone(cluster, FOUR, range(10))
+
+
+def forget_catalog(cluster):
+    for name in cluster.names(role="catalog"):
+        shutil.rmtree(cluster.data(name))
+    if sqlite := cluster.config.sites["kestrel"].sqlite:
+        for suffix in ("", "-wal", "-shm"):
+            (cluster.folder / f"{sqlite}{suffix}").unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize("catalog", ["embedded", "etcd"])
+def test_a_lost_catalog_is_rebuilt_from_the_nodes(make_cluster, catalog):
+    cluster = make_cluster(catalog=catalog, gateways=2)
+    lake = cluster.connect()
+    stream = lake.ingest(RUN.steps(range(5)), expires="1h").steps[0].stream
+    extended = lake.extend(stream, "9h").expires
+    next(lake.subscribe(stream, cursor="reader")).ack()
+    cluster.kill(*cluster.names())
+    forget_catalog(cluster)
+    late = [TWO, THREE]
+    cluster.start(*(name for name in cluster.names() if name not in late), wait=False)
+    with pytest.raises(cubelake.Unavailable):
+        RUN.check_readable(cluster.connect(timeouts=cubelake.Timeouts(retry=5)), range(5))
+    cluster.up()
+    RUN.check_readable(lake, range(5))
+    assert lake.ls().sites[0].streams[0].first_expiry == extended
+    assert next(lake.subscribe(stream, cursor="reader")).sequence == 2
+    assert lake.ingest(RUN.steps([5])).steps[0].sequence == 6
+
+
+def test_an_old_copy_of_the_embedded_catalog_hides_nothing(make_cluster, tmp_path):
+    cluster = make_cluster()
+    lake, sqlite = cluster.connect(), cluster.folder / cluster.config.sites["kestrel"].sqlite
+    lake.ingest(RUN.steps([0]))
+    cluster.down()
+    shutil.copy(sqlite, tmp_path / "old")
+    cluster.up()
+    lake.ingest(RUN.steps([1]))
+    cluster.down()
+    forget_catalog(cluster)
+    shutil.copy(tmp_path / "old", sqlite)
+    cluster.up()
+    RUN.check_readable(lake, [0, 1])
+
+
+def test_a_lost_site_is_refused_or_marked(make_cluster):
+    cluster = make_cluster(sites=("kestrel", "orca"))
+    lake = cluster.connect("kestrel")
+    lake.ingest(RUN.steps([0]), site="kestrel")
+    lake.ingest(RUN.steps([1]), site="orca")
+    cluster.pause("orca-gateway-1")
+    request = RUN.request([0, 1], feature={"type": "timeseries", "points": [[0, 0]]})
+    with pytest.raises(cubelake.Incomplete):
+        lake.extract(request)
+    result = lake.extract(request, partial=True)
+    RUN.check(result, [0])
+    assert result.partial
+    assert {missing.reason for missing in result.missing} == {"unreachable"}
+    assert [site.reachable for site in lake.ls().sites] == [True, False]

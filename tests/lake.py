@@ -1,0 +1,72 @@
+"""Small simulations, and ways to watch a cluster, for tests that go through real processes."""
+
+import time
+from datetime import datetime, timedelta
+
+from cubelake.grib import decode
+from cubelake.grib.synthetic import climate_field
+
+PARAMS = ("2t", "msl")
+BOX = {"type": "boundingbox", "points": [[10, 10], [60, 80]]}
+
+
+class Simulation:
+    """Daily steps of two variables, told from other tests' by `expver`."""
+
+    def __init__(self, expver="0001", nside=8, seed=0):
+        self.expver, self.nside, self.seed = expver, nside, seed
+
+    def field(self, day, param="2t"):
+        keys = {"expver": self.expver}
+        return climate_field("icon", param, when(day), nside=self.nside, seed=self.seed, keys=keys)
+
+    def steps(self, days, params=PARAMS):
+        return b"".join(self.field(day, param) for day in days for param in params)
+
+    def request(self, days, params=PARAMS, **more):
+        dates = [f"{when(day):%Y%m%d}" for day in days]
+        return {"expver": self.expver, "param": list(params), "date": dates, **more}
+
+    def check(self, result, days, params=PARAMS):
+        """That the result is exactly these fields, bit for bit."""
+        assert sorted(series.name for series in result.series()) == sorted(params)
+        for series in result.series():
+            expected = [decode(self.field(day, series.name))[series.index] for day in days]
+            assert series.values.tobytes() == b"".join(row.tobytes() for row in expected)
+
+    def check_readable(self, lake, days, params=PARAMS):
+        self.check(lake.extract(self.request(days, params, feature=BOX)), days, params)
+
+
+def when(day):
+    return datetime(1990, 1, 1) + timedelta(days=day)
+
+
+def eventually(condition, timeout=90):
+    deadline = time.monotonic() + timeout
+    while not (found := condition()):
+        assert time.monotonic() < deadline, "the cluster never got there"
+        time.sleep(0.1)
+    return found
+
+
+def volume_files(cluster, node):
+    return sorted(cluster.data(node).glob("v*/volumes/*.data"))
+
+
+def stored_bytes(cluster, node):
+    try:
+        return sum(path.stat().st_blocks * 512 for path in volume_files(cluster, node))
+    except FileNotFoundError:
+        return stored_bytes(cluster, node)
+
+
+def counter(lake, node, name):
+    (status,) = (each for each in lake.status()["nodes"] if each["name"] == node)
+    return status["counters"].get(name, 0)
+
+
+def is_mended(lake):
+    status = lake.status()
+    damaged = any(node["damaged_volumes"] for node in status["nodes"])
+    return not (status["missing_copies"] or status["repairs_waiting"] or damaged)

@@ -1,0 +1,80 @@
+import asyncio
+import contextlib
+import random
+
+import pytest
+import uvloop
+
+from cubelake.errors import Conflict, Unavailable
+from cubelake.local.ports import reserve_port
+from cubelake.transport import Call, Credentials, Peer, Reply, Server
+
+CREDENTIALS = Credentials(b"secret")
+
+
+class Echo(Call[int]):
+    number: int
+
+
+class Hang(Call[None]):
+    pass
+
+
+@contextlib.asynccontextmanager
+async def serving():
+    hanging = asyncio.Queue()
+
+    async def echo(call, body):
+        if call.number < 0:
+            raise Conflict("negative")
+        return Reply(call.number, [body[:5], body[5:]])
+
+    async def hang(call, body):
+        hanging.put_nowait("began")
+        try:
+            await asyncio.Event().wait()
+        finally:
+            hanging.put_nowait("ended")
+
+    server, port = Server("a", CREDENTIALS, {Echo: echo, Hang: hang}), reserve_port()
+    await server.start("127.0.0.1", port)
+    with contextlib.closing(server):
+        yield Peer("a", "127.0.0.1", port, CREDENTIALS), hanging
+
+
+def test_concurrent_calls_of_every_size_keep_their_bytes():
+    async def scenario():
+        dice = random.Random(1)
+        bodies = [dice.randbytes(int(2 ** dice.uniform(0, 22))) for _ in range(200)]
+        async with serving() as (peer, _):
+            replies = await asyncio.gather(*[peer.call(Echo(n), [b]) for n, b in enumerate(bodies)])
+            assert [(r.value, bytes(r.body)) for r in replies] == list(enumerate(bodies))
+            with pytest.raises(Conflict, match="negative"):
+                await peer.ask(Echo(-1))
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("how", ["cancel", "disconnect"])
+def test_a_caller_that_leaves_ends_the_work(how):
+    async def scenario():
+        async with serving() as (peer, hanging):
+            call = asyncio.create_task(peer.ask(Hang()))
+            assert await hanging.get() == "began"
+            call.cancel() if how == "cancel" else peer.close()
+            assert await hanging.get() == "ended"
+            with pytest.raises(asyncio.CancelledError if how == "cancel" else Unavailable):
+                await call
+            assert await peer.ask(Echo(1)) == 1
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize(("name", "secret"), [("a", b"other"), ("b", b"secret")])
+def test_a_stranger_or_a_misdirected_peer_gets_no_answer(name, secret):
+    async def scenario():
+        async with serving() as (peer, _):
+            with pytest.raises(Unavailable):
+                await Peer(name, peer.host, peer.port, Credentials(secret)).ask(Echo(1))
+
+    uvloop.run(scenario())
