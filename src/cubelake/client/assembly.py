@@ -13,6 +13,7 @@ from cubelake.client.memory import Budget
 from cubelake.client.progress import Progress
 from cubelake.client.result import Result
 from cubelake.client.threads import pool
+from cubelake.errors import TooLarge
 from cubelake.model.answer import End, Share, Values
 from cubelake.model.moments import Ints
 
@@ -52,13 +53,23 @@ class _TileDecoder:
 
 
 def assemble(
-    source: Source, *, progress: Progress | None = None, memory_limit: int | None = None
+    source: Source,
+    *,
+    progress: Progress | None = None,
+    memory_limit: int | None = None,
+    most_values: int | None = None,
 ) -> Result:
     """Read one answer. Raises Unavailable if it is cut short or lacks a row that it announced."""
     budget = Budget(memory_limit)
+    sizes: dict[tuple[str, str], int] = {}
 
     def allocate(share: Share, grid: str) -> NDArray[np.float64]:
         cells = share.cells.get(grid)
+        if cells and most_values is not None:
+            asked = cells.count if cells.order is None else len(cells.order) // 8
+            sizes[share.site, grid] = share.rows[grid] * asked
+            if sum(sizes.values()) > most_values:
+                raise TooLarge(f"the answer has more than {most_values:,} values")
         return budget.matrix(share.rows[grid], cells.count if cells else 0)
 
     reader, ledger = FrameReader(source), Ledger(allocate)

@@ -9,6 +9,8 @@ from datetime import UTC, date, datetime, timedelta
 from pathlib import Path
 from typing import Any, TypeVar
 
+import msgspec
+
 from cubelake.client.assembly import assemble
 from cubelake.client.connection import Endpoint, Timeouts
 from cubelake.client.download import Download, GribBytes, download_bytes, download_file
@@ -23,7 +25,7 @@ from cubelake.client.step import Step
 from cubelake.client.subscription import Subscription
 from cubelake.config import load_config
 from cubelake.errors import BadRequest, Unauthorized
-from cubelake.model.api import Extended, Extension, Listing, Receipt
+from cubelake.model.api import Cost, Extended, Extension, Listing, Receipt
 
 T = TypeVar("T")
 Expiry = str | date | timedelta
@@ -116,15 +118,24 @@ class Lake:
         *,
         feature: Any = None,
         progress: Progress | bool | None = None,
+        most_values: int | None = None,
     ) -> Result:
-        """Cut a feature out of every field that the request names."""
+        """Cut a feature out of every field that the request names.
+
+        An answer of more than `most_values` raises TooLarge before its values arrive.
+        """
         began = time.perf_counter()
         query = encode_query(request, partial, feature)
         with reporting(progress, "extracting") as report:
             result = self._ask(
                 "/v1/extract",
                 query,
-                lambda answer: assemble(answer, progress=report, memory_limit=self._memory_limit),
+                lambda answer: assemble(
+                    answer,
+                    progress=report,
+                    memory_limit=self._memory_limit,
+                    most_values=most_values,
+                ),
             )
         result.query = query
         result.seconds = time.perf_counter() - began
@@ -148,6 +159,11 @@ class Lake:
                 return self._ask(
                     "/v1/download", query, lambda got: download_file(got, file, draft, report)
                 )
+
+    def cost(self, request: RequestLike, *, feature: Any = None) -> Cost:
+        """What an extraction would take, or without a feature a download. Nothing is read."""
+        query = msgspec.Raw(encode_query(request, True, feature))
+        return self._gateways.json(Cost, "POST", "/v1/cost", query)
 
     def keys(self, selector: RequestLike | None = None, partial: bool = False) -> Keys:
         """Every stored key that matches. A key left out of the selector matches anything."""

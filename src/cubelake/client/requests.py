@@ -13,11 +13,13 @@ from cubelake.model.api import Query
 from cubelake.query import jsonable
 from cubelake.query.native import plain_value
 
-RequestLike = Mapping[str, Any] | str | os.PathLike[str]
+RequestLike = Mapping[str, Any] | str | os.PathLike[str] | Query
 
 
 def encode_query(request: RequestLike, partial: bool, feature: Any = None) -> bytes:
     """From a mapping, from MARS, JSON or YAML text, or from a Path to such text."""
+    if isinstance(request, Query):  # Someone else's, so no file that it names is opened.
+        return msgspec.json.encode(request)
     if isinstance(request, os.PathLike):
         request = read_text(Path(request))
     given = dict(request) if isinstance(request, Mapping) else jsonable(request)

@@ -82,6 +82,10 @@ class Federation:
         index, sightings = await asyncio.shield(heard.searchable)
         return [sightings[number] for number in index.match(request)]
 
+    def packed_sightings(self, name: str, stream: str) -> bytes:
+        """Of a stream in the last listing. Equal bytes mean equal variables."""
+        return self._heard[name].sightings[stream]
+
     async def _refresh(self, name: str) -> SiteListing:
         heard, reachable = self._heard.setdefault(name, Heard()), False
         with contextlib.suppress(Unavailable):
@@ -123,9 +127,12 @@ class Federation:
         return described
 
 
+def unpack_sightings(packed: bytes) -> list[Sighting]:
+    return msgspec.msgpack.decode(zlib.decompress(packed), type=list[Sighting])
+
+
 def _search_index(packed: list[bytes]) -> tuple[VariableIndex, list[Sighting]]:
-    decode = msgspec.msgpack.Decoder(list[Sighting]).decode
-    distinct = {s.variable.identity: s for one in packed for s in decode(zlib.decompress(one))}
+    distinct = {s.variable.identity: s for one in packed for s in unpack_sightings(one)}
     index, sightings = VariableIndex(), list(distinct.values())
     for number, sighting in enumerate(sightings):
         index.add(number, sighting.variable)
