@@ -31,7 +31,7 @@ def test_other_bytes_for_a_saved_key_are_refused_in_any_stream(lake):
     run, rival = Simulation("i002"), Simulation("i002", seed=1)
     lake.ingest(run.steps([0, 1]))
     for stream in (None, "elsewhere"):
-        with pytest.raises(cubelake.Conflict, match="different bytes.*19900102"):
+        with pytest.raises(cubelake.Conflict, match=r"different bytes.*19900102"):
             lake.ingest(rival.steps([1, 2]), stream=stream)
     run.check_readable(lake, [0, 1])
     assert len(list(lake.keys({"expver": "i002"}))) == 4
@@ -102,7 +102,7 @@ def test_a_key_at_two_sites_must_agree(lake):
     lake.ingest(run.steps([0, 1, 2]), site="kestrel")
     lake.ingest(run.steps([1]) + rival.steps([2]), site="orca")
     run.check_readable(lake, [0, 1])
-    with pytest.raises(cubelake.Conflict, match="kestrel and orca.*19900103"):
+    with pytest.raises(cubelake.Conflict, match=r"kestrel and orca.*19900103"):
         run.check_readable(lake, [0, 1, 2])
     rival.check(lake.extract(run.request([2], feature=BOX, site="orca")), [2])
 

@@ -11,7 +11,7 @@ import logging
 import secrets
 import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
 from cubelake.catalog import records
 from cubelake.catalog.records import Record
@@ -130,20 +130,18 @@ class Replica:
             entry = records.encode_entry([record for record, _ in batch])
         del self._proposals[: len(batch)]
         futures = [future for _, future in batch]
-        outcomes: Sequence[int | CubelakeError]
         try:
             if len(entry) > ENTRY_LIMIT:
                 raise TooLarge("too many fields for one commit: send fewer steps at a time")
             outcomes = await self._decide(entry, futures)
         except CubelakeError as error:
-            outcomes = [error] * len(futures)
-        for future, outcome in zip(futures, outcomes, strict=True):
-            if future.done():
-                continue
-            if isinstance(outcome, CubelakeError):
-                future.set_exception(outcome)
-            else:
-                future.set_result(outcome)
+            for future in futures:
+                if not future.done():
+                    future.set_exception(error)
+        else:
+            for future, outcome in zip(futures, outcomes, strict=True):
+                if not future.done():
+                    future.set_result(outcome)
 
     async def _decide(self, entry: bytes, waiting: list[asyncio.Future[int]]) -> list[int]:
         """An entry moves to a later index only once another has been seen at the earlier one."""

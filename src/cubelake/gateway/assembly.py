@@ -5,6 +5,7 @@ from pathlib import Path
 from cubelake.gateway.access import Access
 from cubelake.gateway.federation import Federation
 from cubelake.gateway.reading.shares import Shares
+from cubelake.gateway.reading.sharing import Admission
 from cubelake.gateway.site import Site
 from cubelake.gateway.status import site_status
 from cubelake.gateway.subscriptions import Subscriptions
@@ -19,6 +20,7 @@ class Gateway:
         self.site = site = Site(config_path, name)
         self.access = Access(site)
         self.federation = Federation(site)
+        self.admission = Admission()
         self.ingest = Ingest(site)
         self._shares = Shares(site)
         self._subscriptions = Subscriptions(site)

@@ -50,7 +50,8 @@ async def through_any(
     if not doors:
         raise Unavailable(f"the site {name} cannot be reached")
     patience = LEAST_PATIENCE + expected + 2 * min((link.round_trip for link in links), default=0)
-    return await first_of([functools.partial(attempt, door) for door in doors], patience)
+    attempts = [functools.partial(attempt, door) for door in doors]
+    return await first_of(attempts, patience, site.gateway_hedges)
 
 
 async def ask_site(site: Site, name: str, call: Call[R], expected: float = 0.0) -> R:

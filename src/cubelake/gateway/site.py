@@ -13,6 +13,7 @@ from cubelake.catalog.stores import open_store
 from cubelake.catalog.witnesses import Witnesses
 from cubelake.config import load_config
 from cubelake.errors import BadRequest
+from cubelake.gateway.racing import Hedges
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.process import Background
@@ -38,6 +39,7 @@ class Site:
         self.gateways = Gateways(
             gateway, self.credentials, self.background, lambda: self.state.index
         )
+        self.node_hedges, self.gateway_hedges = Hedges(), Hedges()
         self.handlers: dict[type, Handler] = {}  # for calls from gateways, this one included
         self._threads = ThreadPoolExecutor(self.settings.threads, "work")
 

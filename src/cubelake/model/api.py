@@ -4,12 +4,29 @@ from typing import Any, Literal
 
 import msgspec
 
+from cubelake.errors import Missing
 from cubelake.model.field import Variable
 
 
 class Query(msgspec.Struct, forbid_unknown_fields=True):
     request: dict[str, Any] | str
     partial: bool = False
+
+
+class SiteCost(msgspec.Struct):
+    """Counts are exact for the present snapshot. Bytes and seconds are estimates."""
+
+    fields: int = 0
+    values: int = 0
+    answer_bytes: int = 0
+    whole_bytes: int = 0  # of these fields as GRIB
+    node_seconds: float = 0.0  # what fair sharing charges
+
+
+class Cost(msgspec.Struct):
+    total: SiteCost
+    sites: dict[str, SiteCost]
+    missing: list[Missing]
 
 
 class Sites(msgspec.Struct):

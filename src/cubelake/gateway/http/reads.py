@@ -2,15 +2,16 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
 
 from aiohttp import web
 
 from cubelake.errors import CubelakeError, Unavailable
 from cubelake.gateway.http.common import GATEWAY, authorize, read_body, reply
+from cubelake.gateway.http.outlet import ResponseOutlet
 from cubelake.gateway.reading.answer import Answer
+from cubelake.gateway.reading.feed import Order
 from cubelake.gateway.reading.shares import Want
-from cubelake.model.answer import CONTENT_TYPE, Buffer, Failure, frame_head
+from cubelake.model.answer import CONTENT_TYPE, Failure, frame_head
 from cubelake.model.api import Query
 from cubelake.query import parse_request
 
@@ -39,39 +40,40 @@ async def streams(request: web.Request) -> web.Response:
     return reply(await request.app[GATEWAY].federation.listing())
 
 
-async def _answer(request: web.Request, want: Want) -> web.StreamResponse:
-    authorize(request, "read")
-    gateway = request.app[GATEWAY]
-    site, query = gateway.site, await read_body(request, Query)
+@routes.post("/v1/cost")
+async def cost(request: web.Request) -> web.Response:
+    with contextlib.closing(await _new_answer(request, "cost")) as answer:
+        await answer.open()
+        return reply(await answer.cost())
+
+
+async def _new_answer(request: web.Request, want: Want) -> Answer:
+    analyst = authorize(request, "read").subject
+    gateway, query = request.app[GATEWAY], await read_body(request, Query)
     if request.content.total_bytes < PARSE_INLINE_BYTES:
         parsed = parse_request(query.request)
     else:
-        parsed = await site.compute(parse_request, query.request)
+        parsed = await gateway.site.compute(parse_request, query.request)
+    order = Order(parsed, want, analyst, query.partial or want == "cost")
+    return Answer(gateway.site, gateway.federation, gateway.admission, order)
+
+
+async def _answer(request: web.Request, want: Want) -> web.StreamResponse:
     response = web.StreamResponse(headers={"Content-Type": CONTENT_TYPE})
-    answer = Answer(site, gateway.federation, parsed, want, query.partial)
     try:
-        async with asyncio.timeout(site.settings.request_deadline):
-            with contextlib.closing(answer):
+        async with asyncio.timeout(request.app[GATEWAY].site.settings.request_deadline):
+            with contextlib.closing(await _new_answer(request, want)) as answer:
                 await answer.open()
                 await response.prepare(request)
-                await _relay(answer, response)
+                outlet = ResponseOutlet(request, response)
+                try:
+                    await answer.relay(outlet)
+                except CubelakeError as error:
+                    outlet.write([frame_head(Failure(error.to_problem()))])
+                await response.write_eof()
     except TimeoutError:
         if not response.prepared:
             raise Unavailable("the request passed its deadline") from None
         if request.transport:  # With no End frame, the client knows that it is cut short.
             request.transport.abort()
     return response
-
-
-async def _relay(answer: Answer, response: web.StreamResponse) -> None:
-    turn = asyncio.Lock()
-
-    async def send(buffers: Sequence[Buffer]) -> None:
-        async with turn:  # One write, so that a cancellation never cuts a frame.
-            await response.write(buffers[0] if len(buffers) == 1 else b"".join(buffers))
-
-    try:
-        await answer.relay(send)
-    except CubelakeError as error:
-        await send([frame_head(Failure(error.to_problem()))])
-    await response.write_eof()

@@ -2,20 +2,24 @@
 
 import logging
 
+from msgspec.structs import astuple
+
 from cubelake import query
-from cubelake.errors import BadRequest, Conflict, Unavailable
+from cubelake.errors import BadRequest, Conflict, Overloaded, Unavailable
 from cubelake.gateway.doors import ask_site
 from cubelake.gateway.federation import Federation
 from cubelake.gateway.racing import all_of
-from cubelake.gateway.reading.feed import Feed, Send
-from cubelake.gateway.reading.shares import Digests, Want
+from cubelake.gateway.reading.feed import Feed, Order, Outlet
+from cubelake.gateway.reading.shares import Digests
+from cubelake.gateway.reading.sharing import Admission
 from cubelake.gateway.site import Site
 from cubelake.model.answer import End, frame_head
+from cubelake.model.api import Cost, SiteCost
 from cubelake.model.field import key_text
 from cubelake.model.moments import Moments
-from cubelake.query import Request
 
 log = logging.getLogger(__name__)
+CELLS_A_LARGE_ANSWER = 100_000  # whose coordinates take as much memory as a batch
 RESTARTS = 2  # of one site's share
 
 
@@ -23,27 +27,41 @@ class Answer:
     """Call `open`, which raises if the request is refused, then `relay`, and always `close`."""
 
     def __init__(
-        self, site: Site, federation: Federation, request: Request, want: Want, partial: bool
+        self, site: Site, federation: Federation, admission: Admission, order: Order
     ) -> None:
-        if want == "values" and request.feature is None:
+        request = order.request
+        if order.want == "values" and request.feature is None:
             raise BadRequest("the request has no feature; `download` gives whole fields")
-        if want == "messages" and request.feature is not None:
+        if order.want == "messages" and request.feature is not None:
             raise BadRequest("a download gives whole fields; `extract` takes a feature")
         self._site = site
         self._federation = federation
-        self._request = request
-        self._want: Want = want
-        self._partial = partial
+        self._admission = admission
+        self._order = order
         self._names = list(dict.fromkeys(map(site.check_site, request.sites or site.config.sites)))
         self._feeds: dict[str, Feed] = {}
         self._verdict: query.Verdict | None = None
+        self._weight = 0  # in large answers
 
     async def open(self) -> None:
-        await all_of([self._open_feed(name) for name in self._names])
-        await self._judge()
+        analyst = self._order.analyst
+        async with self._admission.opening(analyst):
+            await all_of([self._open_feed(name) for name in self._names])
+            await self._judge()
+        if any(feed.opened.batches for feed in self._feeds.values()):
+            cells = [c.count for feed in self._feeds.values() for c in feed.share.cells.values()]
+            weight = 1 + sum(cells) // CELLS_A_LARGE_ANSWER
+            if not self._admission.large_answers.take(analyst, weight):
+                raise Overloaded("too many large answers are on their way", retry_after=5.0)
+            self._weight = weight
 
-    async def relay(self, send: Send) -> End:
-        await all_of([self._relay_feed(name, send) for name in list(self._feeds)])
+    async def cost(self) -> Cost:
+        shares = {name: feed.opened.cost for name, feed in self._feeds.items()}
+        total = SiteCost(*map(sum, zip(*map(astuple, [SiteCost(), *shares.values()]), strict=True)))
+        return Cost(total, shares, (await self._judge()).missing)
+
+    async def relay(self, outlet: Outlet) -> End:
+        await all_of([self._relay_feed(name, outlet) for name in list(self._feeds)])
         verdict, feeds = await self._judge(), self._feeds.values()
         end = End(
             list(self._feeds),
@@ -52,25 +70,29 @@ class Answer:
             sum(feed.site_bytes for feed in feeds),
             sum(feed.read_bytes for feed in feeds),
         )
-        await send([frame_head(end)])
+        outlet.write([frame_head(end)])
         return end
 
     def close(self) -> None:
         for feed in self._feeds.values():
             feed.close()
+        if self._weight:
+            self._admission.large_answers.give_back(self._order.analyst, self._weight)
 
     async def _open_feed(self, name: str) -> None:
         try:
-            self._feeds[name] = await Feed.open(self._site, name, self._request, self._want)
+            self._feeds[name] = await Feed.open(
+                self._site, name, self._order, self._admission.read_ahead
+            )
         except Unavailable as error:
             log.warning("%s is left out of an answer: %s", name, error)
 
-    async def _relay_feed(self, name: str, send: Send) -> None:
+    async def _relay_feed(self, name: str, outlet: Outlet) -> None:
         for restarts in range(RESTARTS + 1):
             if name not in self._feeds:
                 break
             try:
-                return await self._feeds[name].relay(send)
+                return await self._feeds[name].relay(outlet)
             except Unavailable as error:
                 log.warning("the share of %s broke off: %s", name, error)
                 self._withdraw(name)
@@ -89,14 +111,17 @@ class Answer:
             feeds = {name: self._feeds[name] for name in self._names if name in self._feeds}
             silent = [name for name in self._names if name not in feeds]
             verdict = query.judge(
-                self._request,
+                self._order.request,
                 [feed.share for feed in feeds.values()],
-                {name: await self._federation.sightings(name, self._request) for name in silent},
-                listing=self._want == "keys",
+                {
+                    name: await self._federation.sightings(name, self._order.request)
+                    for name in silent
+                },
+                listing=self._order.want == "keys",
             )
-            if verdict.missing and not self._partial:
+            if verdict.missing and not self._order.partial:
                 raise query.incomplete(verdict.missing, verdict.hints)
-            if self._want != "keys":
+            if self._order.want in ("values", "messages"):
                 await all_of([self._compare(twin, feeds) for twin in verdict.twins])
             if feeds == self._feeds:
                 self._verdict = verdict

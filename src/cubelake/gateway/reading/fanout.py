@@ -63,7 +63,8 @@ class Fanout:
         cost = self._cost * int(pieces[:, COUNT].sum())
         ask = functools.partial(self._ask, node, pieces, tried, cost)
         elsewhere = functools.partial(self.read, pieces, tried)
-        return await first_of([ask, elsewhere], LEAST_PATIENCE + 3 * (cost + node.reading))
+        patience = LEAST_PATIENCE + 3 * (cost + node.reading)
+        return await first_of([ask, elsewhere], patience, self._site.node_hedges)
 
     async def _ask(
         self, node: NodeLink, pieces: Ints, tried: frozenset[NodeLink], cost: float

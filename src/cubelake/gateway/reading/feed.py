@@ -2,44 +2,75 @@
 
 import asyncio
 import secrets
-import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Protocol
 
 from cubelake import geometry
 from cubelake.gateway.doors import Door, through_any
 from cubelake.gateway.racing import abandon
 from cubelake.gateway.reading.shares import HoldShare, Opened, OpenShare, ReadBatch, Want
+from cubelake.gateway.reading.sharing import Quota
 from cubelake.gateway.site import Site
 from cubelake.model.answer import Buffer, Share, frame_head
 from cubelake.process import request_id
 from cubelake.query import Request
 from cubelake.transport import Reply
 
-Send = Callable[[Sequence[Buffer]], Awaitable[None]]
 FIRST_WINDOW = 4  # batches in flight
 WIDEST_WINDOW = 10
+STALL = 0.5  # a client that takes nothing for this long loses what was read ahead for it
+
+
+class Outlet(Protocol):
+    """Where frames go."""
+
+    @property
+    def full(self) -> bool: ...
+
+    async def drain(self) -> None: ...
+
+    def write(self, frames: Sequence[Buffer]) -> None: ...
+
+
+@dataclass(frozen=True, slots=True)
+class Order:
+    """A request, and who made it."""
+
+    request: Request
+    want: Want
+    analyst: str
+    partial: bool = False
+
+    @property
+    def may_be_large(self) -> bool:
+        feature = self.request.feature
+        area = feature is not None and not geometry.is_points(feature)
+        return self.want == "messages" or (self.want == "values" and area)
 
 
 class Feed:
-    def __init__(self, door: Door) -> None:
+    def __init__(self, door: Door, order: Order, read_ahead: Quota) -> None:
         self.read_bytes = 0
         self.site_bytes = 0
         self._door = door
+        self._order = order
+        self._read_ahead = read_ahead  # for every batch in flight but the first
         self._ticket = secrets.token_hex(8)
-        self._asked = 0
+        self._sent = 0
         self._batches: deque[asyncio.Task[Reply[int]]] = deque()
         self._hold: list[asyncio.Task[Reply[None]]] = []
         self._opened: Reply[Opened]
 
     @classmethod
-    async def open(cls, site: Site, name: str, request: Request, want: Want) -> "Feed":
+    async def open(cls, site: Site, name: str, order: Order, read_ahead: Quota) -> "Feed":
         feeds: list[Feed] = []
 
         async def attempt(door: Door) -> Feed:
-            feed = cls(door)
+            feed = cls(door, order, read_ahead)
             feeds.append(feed)
-            await feed._open(request, want)
+            await feed._open()
             return feed
 
         winner = None
@@ -52,51 +83,72 @@ class Feed:
                     feed.close()
 
     @property
-    def share(self) -> Share:
-        return self._opened.value.share
+    def opened(self) -> Opened:
+        return self._opened.value
 
-    async def relay(self, send: Send) -> None:
-        """Sends the Share and all its frames. Asks ahead only while the client keeps up."""
-        head = frame_head(self.share)
-        self._count(self._opened.value.read_bytes, [head, *self._opened.buffers])
-        await send([head, *self._opened.buffers])
-        window, total = FIRST_WINDOW, self._opened.value.batches
-        for _ in range(total):
-            self._ask_ahead(window, total)
-            began = time.monotonic()
-            batch = await self._batches[0]
-            self._batches.popleft()
-            self._count(batch.value, batch.buffers)
-            arrived = time.monotonic()
-            await send(batch.buffers)
-            starved = arrived - began > time.monotonic() - arrived
-            window = min(window + 2, WIDEST_WINDOW) if starved else max(window - 1, 1)
+    @property
+    def share(self) -> Share:
+        return self.opened.share
+
+    async def relay(self, outlet: Outlet) -> None:
+        """Sends the Share and all its frames. Reads ahead only while the client keeps up."""
+        self._pass_on(
+            outlet, self.opened.read_bytes, [frame_head(self.share), *self._opened.buffers]
+        )
+        window = WIDEST_WINDOW
+        while self._sent < self.opened.batches:
+            if outlet.full:
+                try:
+                    await asyncio.wait_for(outlet.drain(), STALL)
+                except TimeoutError:
+                    self._forget_batches()
+                    window = 1
+                    await outlet.drain()
+                continue
+            self._ask_ahead(min(window, self.opened.batches - self._sent))
+            if not self._batches[0].done():
+                await asyncio.wait([self._batches[0]])
+                window = min(window + 1, WIDEST_WINDOW)
+                continue
+            batch = self._take_first().result()
+            self._pass_on(outlet, batch.value, batch.buffers)
+            self._sent += 1
+            del batch
         self.close()
 
     def close(self) -> None:
-        abandon([*self._batches, *self._hold])
-        self._batches.clear()
-        self._hold.clear()
+        self._forget_batches()
+        abandon(self._hold)
 
-    async def _open(self, request: Request, want: Want) -> None:
-        feature = request.feature
-        if want == "messages" or (want == "values" and feature and not geometry.is_points(feature)):
-            self._ask_ahead(FIRST_WINDOW, FIRST_WINDOW)  # Probably large: save it a round trip.
-        self._opened = await self._door.call(
-            OpenShare(self._ticket, request, want, request_id.get())
-        )
-        if self._opened.value.batches:
+    async def _open(self) -> None:
+        order = self._order
+        if order.may_be_large:
+            self._ask_ahead(FIRST_WINDOW)  # Saves a round trip if it is.
+        call = OpenShare(self._ticket, order.request, order.want, order.analyst, request_id.get())
+        self._opened = await self._door.call(call)
+        if self.opened.batches:
             self._hold.append(asyncio.create_task(self._door.call(HoldShare(self._ticket))))
         else:
             self.close()
 
-    def _ask_ahead(self, window: int, total: int) -> None:
-        while len(self._batches) < window and self._asked < total:
-            call = self._door.call(ReadBatch(self._ticket, self._asked), bulk=True)
-            self._batches.append(asyncio.create_task(call))
-            self._asked += 1
+    def _ask_ahead(self, window: int) -> None:
+        while len(self._batches) < window and (
+            not self._batches or self._read_ahead.take(self._order.analyst)
+        ):
+            call = ReadBatch(self._ticket, self._sent + len(self._batches))
+            self._batches.append(asyncio.create_task(self._door.call(call, bulk=True)))
 
-    def _count(self, read_bytes: int, buffers: Sequence[Buffer]) -> None:
+    def _take_first(self) -> asyncio.Task[Reply[int]]:
+        if len(self._batches) > 1:
+            self._read_ahead.give_back(self._order.analyst)
+        return self._batches.popleft()
+
+    def _forget_batches(self) -> None:
+        while self._batches:
+            abandon([self._take_first()])
+
+    def _pass_on(self, outlet: Outlet, read_bytes: int, frames: Sequence[Buffer]) -> None:
         self.read_bytes += read_bytes
         if self.share.site != self._door.site.name:
-            self.site_bytes += sum(map(len, buffers))
+            self.site_bytes += sum(map(len, frames))
+        outlet.write(frames)

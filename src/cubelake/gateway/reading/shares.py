@@ -16,8 +16,10 @@ from cubelake.errors import TooLarge, Unavailable
 from cubelake.gateway.racing import all_of
 from cubelake.gateway.reading.fanout import Fanout, read_digests
 from cubelake.gateway.reading.plan import Plan, Planner
+from cubelake.gateway.reading.sharing import FairQueue
 from cubelake.gateway.site import Site
 from cubelake.model.answer import Buffer, Messages, Share, Values, frame_head
+from cubelake.model.api import SiteCost
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
 from cubelake.model.pieces import cut
@@ -26,13 +28,16 @@ from cubelake.process import request_id
 from cubelake.query import Request, is_ambiguous
 from cubelake.transport import Call, Reply
 
-Want = Literal["values", "messages", "keys"]
+Want = Literal["values", "messages", "keys", "cost"]
 BATCH_BYTES = 2 << 20
 HOLD_WAIT = 15.0
+SMALL_TURNS, SMALL_WAIT = 24, 1.0
+BATCH_TURNS = 8
 
 
 class Opened(msgspec.Struct):
     share: Share
+    cost: SiteCost
     batches: int  # still to be read; if none, the body has all the frames
     read_bytes: int = 0
 
@@ -41,6 +46,7 @@ class OpenShare(Call[Opened]):
     ticket: str
     request: Request
     want: Want
+    analyst: str
     request_id: str
 
 
@@ -76,6 +82,8 @@ class Slice:
 @dataclass
 class Snapshot:
     plan: Plan
+    analyst: str
+    cost: SiteCost = field(default_factory=SiteCost)
     calls: dict[str, tuple[Read, float]] = field(default_factory=dict)  # by grid, with the cost
     batches: list[list[Slice]] = field(default_factory=list)
     pin: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
@@ -87,6 +95,8 @@ class Shares:
         self._site = site
         self._held: dict[str, Snapshot] = {}
         self._opened = asyncio.Event()
+        self._small = FairQueue(SMALL_TURNS, SMALL_WAIT)
+        self._batches = FairQueue(BATCH_TURNS)
         site.handlers |= {
             OpenShare: self._open,
             HoldShare: self._hold,
@@ -101,38 +111,44 @@ class Shares:
             pin.enter_context(site.catalog.pinned())
             state = await site.catalog.sync()
             plan = Planner(state, site.name, call.request, site.settings.most_fields).plan()
-            snapshot = Snapshot(plan)
+            snapshot = Snapshot(plan, call.analyst)
             if call.want != "keys" and not is_ambiguous(call.request, plan.share):
                 await self._divide(snapshot, call)
+            if call.want == "cost":
+                return Reply(Opened(plan.share, snapshot.cost, 0))
             if len(snapshot.batches) <= 1:
-                batch = await self._read(snapshot, 0)
-                return Reply(Opened(plan.share, 0, batch.value), batch.buffers)
+                async with self._small.turn(call.analyst, snapshot.cost.node_seconds):
+                    batch = await self._read(snapshot, 0)
+                return Reply(Opened(plan.share, snapshot.cost, 0, batch.value), batch.buffers)
             snapshot.pin = pin.pop_all()
         snapshot.lapse = asyncio.get_running_loop().call_later(HOLD_WAIT, self._drop, call.ticket)
         self._held[call.ticket] = snapshot
         self._opened.set()
         self._opened = asyncio.Event()
-        return Reply(Opened(plan.share, len(snapshot.batches)))
+        return Reply(Opened(plan.share, snapshot.cost, len(snapshot.batches)))
 
     async def _divide(self, snapshot: Snapshot, call: OpenShare) -> None:
-        share, room, values = snapshot.plan.share, 0, 0
+        share, total, room = snapshot.plan.share, snapshot.cost, 0
+        total.whole_bytes = share.whole_bytes
         for name in snapshot.plan.pieces:
             grid, rows = self._site.state.tables.grids[name], share.rows[name]
-            if call.want == "messages":
+            if call.request.feature is None:
                 row_bytes = max(2 * grid.size, share.whole_bytes // sum(share.rows.values()))
                 read, cost = Read("messages", b"", request=call.request_id), row_bytes * 2e-9
             else:
                 feature = call.request.feature
-                assert feature is not None
                 selection = await self._site.compute(geometry.select, grid, feature)
                 share.cells[name], cells = selection.cells(), len(selection.index)
-                values += rows * cells
+                total.values += rows * cells
                 row_bytes = min(8 * cells, 2 * cells + 16)
                 read = Read("values", b"", selection.ranges.tobytes(), call.request_id)
                 cost = 4e-6 + 1e-6 * len(selection.ranges) + 1e-8 * cells
-            if values > self._site.settings.most_values:
+            if total.values > self._site.settings.most_values:
                 raise TooLarge(f"the answer has over {self._site.settings.most_values:,} values")
             snapshot.calls[name] = read, cost
+            total.fields += rows
+            total.answer_bytes += rows * row_bytes
+            total.node_seconds += rows * cost
             start = 0
             while start < rows:
                 if room < row_bytes:
@@ -161,7 +177,10 @@ class Shares:
                     await self._opened.wait()
         except TimeoutError:
             raise Unavailable("the request's snapshot is gone") from None
-        return await self._read(self._held[call.ticket], call.number)
+        snapshot = self._held[call.ticket]
+        cost = snapshot.cost.node_seconds / len(snapshot.batches)
+        async with self._batches.turn(snapshot.analyst, cost):
+            return await self._read(snapshot, call.number)
 
     async def _read(self, snapshot: Snapshot, number: int) -> Reply[int]:
         slices = snapshot.batches[number] if number < len(snapshot.batches) else []

@@ -1,0 +1,37 @@
+"""Frames onto a streaming response, uncopied."""
+
+import asyncio
+from collections.abc import Sequence
+
+from aiohttp import web
+
+from cubelake.model.answer import Buffer
+
+
+class ResponseOutlet:
+    """Writes the chunks itself: aiohttp would copy each one, and a write here never yields."""
+
+    def __init__(self, request: web.Request, response: web.StreamResponse) -> None:
+        self._request = request
+        self._chunked = response.headers.get("Transfer-Encoding") == "chunked"
+        self._draining: asyncio.Future[None] | None = None
+        self.written = 0
+
+    @property
+    def full(self) -> bool:
+        return self._request.protocol.writing_paused
+
+    async def drain(self) -> None:
+        # aiohttp's waiters share one future, so cancelling any would cancel them all.
+        if self._draining is None or self._draining.done():
+            self._draining = asyncio.ensure_future(self._request.writer.drain())
+            self._draining.add_done_callback(lambda done: done.cancelled() or done.exception())
+        await asyncio.shield(self._draining)
+
+    def write(self, frames: Sequence[Buffer]) -> None:
+        transport, size = self._request.transport, sum(map(len, frames))
+        if transport is None or transport.is_closing():
+            raise ConnectionResetError("the client left")
+        if size:
+            transport.writelines([b"%x\r\n" % size, *frames, b"\r\n"] if self._chunked else frames)
+            self.written += size

@@ -1,0 +1,110 @@
+"""Shares a gateway among analysts. Nobody is held back while there is room for all."""
+
+import asyncio
+import contextlib
+import heapq
+import itertools
+from collections import Counter
+from collections.abc import AsyncIterator
+from dataclasses import dataclass, field
+
+from cubelake.errors import Overloaded
+
+OPENING_EACH = 4
+
+
+class FairQueue:
+    """A few turns at a time. Next is whoever would then have had the least, by cost."""
+
+    def __init__(self, turns: int, longest_wait: float | None = None) -> None:
+        self._free = turns
+        self._longest_wait = longest_wait
+        self._clock = 0.0  # in cost: where the latest turn began
+        self._served_until: dict[str, float] = {}
+        self._present: Counter[str] = Counter()
+        self._waiting: list[tuple[float, int, float, asyncio.Future[None]]] = []
+        self._order = itertools.count()
+
+    @contextlib.asynccontextmanager
+    async def turn(self, analyst: str, cost: float) -> AsyncIterator[None]:
+        start = max(self._clock, self._served_until.get(analyst, 0.0))
+        self._served_until[analyst] = start + cost
+        self._present[analyst] += 1
+        called = asyncio.get_running_loop().create_future()
+        heapq.heappush(self._waiting, (start + cost, next(self._order), start, called))
+        try:
+            self._call_next()
+            if not called.done():
+                await asyncio.wait([called], timeout=self._longest_wait)
+            if not called.done():
+                raise Overloaded("the site is too busy", retry_after=2 * (self._longest_wait or 1))
+            yield
+        finally:
+            self._present[analyst] -= 1
+            if not self._present[analyst]:
+                del self._present[analyst], self._served_until[analyst]
+            if not called.cancel():
+                self._free += 1
+                self._call_next()
+
+    def _call_next(self) -> None:
+        while self._free and self._waiting:
+            _, _, start, called = heapq.heappop(self._waiting)
+            if not called.done():
+                self._free -= 1
+                self._clock = max(self._clock, start)
+                called.set_result(None)
+
+
+class Quota:
+    """So many of something, in all and for each analyst. The last taker may overdraw."""
+
+    def __init__(self, total: int, each: int) -> None:
+        self._left = total
+        self._each = each
+        self._held: Counter[str] = Counter()
+
+    def take(self, analyst: str, amount: int = 1) -> bool:
+        if self._left <= 0 or self._held[analyst] >= self._each:
+            return False
+        self._left -= amount
+        self._held[analyst] += amount
+        return True
+
+    def give_back(self, analyst: str, amount: int = 1) -> None:
+        self._left += amount
+        self._held[analyst] -= amount
+        if not self._held[analyst]:
+            del self._held[analyst]
+
+
+@dataclass
+class Desk:
+    turns: asyncio.Semaphore
+    requests: int = 0
+
+
+@dataclass
+class Admission:
+    """What the entry gateway allows. Together the quotas bound its memory."""
+
+    requests: Quota = field(default_factory=lambda: Quota(total=512, each=64))
+    large_answers: Quota = field(default_factory=lambda: Quota(total=48, each=24))
+    read_ahead: Quota = field(default_factory=lambda: Quota(total=72, each=27))  # batches
+    _desks: dict[str, Desk] = field(default_factory=dict)
+
+    @contextlib.asynccontextmanager
+    async def opening(self, analyst: str) -> AsyncIterator[None]:
+        """An analyst's requests beyond the first few wait behind that analyst's own."""
+        if not self.requests.take(analyst):
+            raise Overloaded("too many requests are waiting", retry_after=1.0)
+        desk = self._desks.setdefault(analyst, Desk(asyncio.Semaphore(OPENING_EACH)))
+        desk.requests += 1
+        try:
+            async with desk.turns:
+                yield
+        finally:
+            self.requests.give_back(analyst)
+            desk.requests -= 1
+            if not desk.requests:
+                del self._desks[analyst]

@@ -1,0 +1,85 @@
+import asyncio
+import http.client
+import json
+
+import pytest
+
+import cubelake
+from cubelake.client.assembly import assemble
+from cubelake.errors import Overloaded
+from cubelake.gateway.reading.sharing import FairQueue
+from tests.lake import BOX, Simulation, eventually
+
+WHOLE = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
+
+
+def test_a_newcomer_passes_a_greedy_analysts_queue():
+    async def scenario():
+        queue, served = FairQueue(1), []
+
+        async def ask(analyst, cost):
+            async with queue.turn(analyst, cost):
+                served.append(analyst)
+                await asyncio.sleep(0)
+
+        asks = [ask("greedy", 5) for _ in range(4)] + [ask("modest", 2) for _ in range(3)]
+        await asyncio.gather(*asks)
+        return served
+
+    assert asyncio.run(scenario()) == ["greedy"] + ["modest"] * 3 + ["greedy"] * 3
+
+
+def test_a_wait_that_ends_gives_up_no_turn():
+    async def scenario():
+        queue = FairQueue(1, longest_wait=0.01)
+        async with queue.turn("a", 1):
+            for _ in range(2):
+                with pytest.raises(Overloaded):
+                    async with queue.turn("b", 1):
+                        pass
+        async with queue.turn("b", 1):
+            return True
+
+    assert asyncio.run(scenario())
+
+
+def test_stalled_readers_are_capped_and_hold_up_nobody_else(make_cluster):
+    cluster, run, days = make_cluster(), Simulation(nside=64), range(200)
+    lake = cluster.connect()
+    lake.ingest(run.steps(days))
+    greedy, request = lake.issue_token("greedy", "read")["token"], run.request(days, feature=WHOLE)
+    gateway = cluster.config.sites["kestrel"].gateways[0]
+
+    def begin():
+        connection = http.client.HTTPConnection(gateway.host, gateway.port)
+        headers = {"Authorization": f"Bearer {greedy}"}
+        connection.request("POST", "/v1/extract", json.dumps({"request": request}), headers)
+        return connection, connection.getresponse()
+
+    stalled = [begin() for _ in range(24)]
+    assert {response.status for _, response in stalled} == {200}
+    with pytest.raises(cubelake.Overloaded) as refusal:
+        lake.with_token(greedy).extract(request)
+    assert refusal.value.retry_after
+    run.check(lake.extract(request), days)
+    run.check(assemble(stalled[0][1]), days)
+    for connection, response in stalled:
+        response.close()
+        connection.close()
+    eventually(lambda: all(response.status == 200 for _, response in [begin(), begin(), begin()]))
+
+
+def test_the_cost_is_known_beforehand(shared_cluster):
+    lake, run = shared_cluster.connect(), Simulation("c001")
+    lake.ingest(run.steps([0, 1]), site="orca")
+    lake.ingest(run.steps([2]), site="lynx")
+    cost = lake.cost(run.request(range(4), feature=BOX))
+    result = lake.extract(run.request(range(3), feature=BOX))
+    assert cost.total.values == sum(series.values.size for series in result.series())
+    assert {site: own.fields for site, own in cost.sites.items()} == {
+        "kestrel": 0,
+        "orca": 4,
+        "lynx": 2,
+    }
+    assert [(missing.reason, missing.count) for missing in cost.missing] == [("absent", 2)]
+    assert lake.cost(run.request(range(3))).total.whole_bytes == len(run.steps(range(3)))
