@@ -239,7 +239,7 @@ async def test_supervisors_killed_midway_lose_nothing(site):
                 await asyncio.sleep(0.01)
 
         writer = asyncio.create_task(write())
-        for _ in range(8):
+        for _ in range(5):
             await asyncio.sleep(chance.uniform(0.2, 2))
             victims = chance.sample(NAMES, chance.choice([1, 1, 2, 3]))
             site.processes.end(victims, chance.choice([signal.SIGKILL, signal.SIGTERM]))

@@ -39,6 +39,7 @@ class Coordinator:
         self._peers = {peer.name: peer for peer in peers}
         self._stalled_since = time.monotonic()
         self._stalls = 0
+        self._quorum = majority(len(peers))  # less if replacements were cut short
 
     async def run_once(self) -> None:
         if await self._needs_restart():
@@ -49,24 +50,26 @@ class Coordinator:
     async def _needs_restart(self) -> bool:
         if self._member.status().serving:
             self._stalled_since, self._stalls = time.monotonic(), 0
+            self._quorum = majority(len(self._peers))
             return False
         answers = await statuses(list(self._peers.values()))
         heard = [status for status in answers if status]
         if len(heard) < len(answers) or any(status.serving for status in heard):
             self._stalled_since = time.monotonic()
             return False
-        if sum(status.phase == "voting" for status in heard) >= majority(len(heard)):
-            if time.monotonic() - self._stalled_since < STALL_LIMIT * (1 + self._stalls):
-                return False
-            self._stalls += 1
-        membership = self._member.membership
-        return not await membership.serving(membership.client.urls)
+        if sum(status.phase == "voting" for status in heard) < self._quorum:
+            return True
+        if time.monotonic() - self._stalled_since < STALL_LIMIT * (1 + self._stalls):
+            return False
+        self._stalls += 1
+        return True
 
     async def _restart(self) -> None:
         halted = await asyncio.gather(*(p.ask(Halt(), ORDER_WAIT) for p in self._peers.values()))
         surveys = dict(zip(self._peers, halted, strict=True))
         match make_plan(surveys, self._stalls):
             case ResumeCluster(names):
+                self._quorum = len(names)
                 for name in names:
                     await self._peers[name].ask(Resume(surveys[name].turn), ORDER_WAIT)
             case FoundCluster(names):

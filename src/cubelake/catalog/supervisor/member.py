@@ -79,7 +79,7 @@ class Member:
     def resume(self, turn: str) -> None:
         self._check(turn)
         self._etcd.start(self._members)
-        self._vote("resumed with the most advanced log", on_trial=True)
+        self._vote("resumed in a quorum that has the most advanced log", on_trial=True)
 
     def found(self, turn: str, cluster_token: str) -> None:
         self._check(turn)
