@@ -1,0 +1,97 @@
+"""A seeded schedule of faults: one at a time in each site and one on the links, side by side.
+
+A site recovers before its next fault, and finishes repair before one that destroys data.
+"""
+
+import random
+import time
+import traceback
+from collections.abc import Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from checks.promises.faults.kinds import LINK_FAULTS, SITE_FAULTS, Aim, Blow, Kind, NoRecovery
+from checks.promises.faults.rig import Rig
+from checks.promises.health import RECOVERY, await_no_complaint
+from checks.promises.record import Fault, Recorder
+
+KINDS = [kind.name for kind in SITE_FAULTS + LINK_FAULTS]
+LINK_REST = 8.0  # mean seconds between faults of links, in which sites hear from each other
+
+
+class Schedule:
+    def __init__(self, rig: Rig, recorder: Recorder, seed: int, kinds: Collection[str]) -> None:
+        self._rig, self._recorder, self._seed, self._kinds = rig, recorder, seed, kinds
+
+    def run(self, seconds: float) -> None:
+        """Returns with every fault undone."""
+        deadline = time.monotonic() + seconds
+        lanes = [*self._rig.cluster.config.sites, None]
+        with ThreadPoolExecutor(len(lanes)) as threads:
+            list(threads.map(lambda site: self._run_lane(site, deadline), lanes))
+
+    def _run_lane(self, site: str | None, deadline: float) -> None:
+        """The faults of one site or, with None, of the links."""
+        dice = random.Random(f"{self._seed}/faults/{site}")
+        last = "the start"
+        try:
+            for kind in self._shuffled(SITE_FAULTS if site else LINK_FAULTS, dice):
+                time.sleep(dice.uniform(0.5, 1.5) * (1 if site else LINK_REST))
+                if site:
+                    self._await_recovery(site, repaired=kind.destroys)
+                if time.monotonic() > deadline:
+                    return
+                last = self._strike(kind, site, dice)
+        except NoRecovery as error:
+            self._recorder.trouble(f"{site} did not recover in {RECOVERY:g} s from {last}: {error}")
+        except Exception:
+            self._recorder.trouble(f"the faults of {site} failed:\n{traceback.format_exc()}")
+
+    def _shuffled(self, kinds: list[Kind], dice: random.Random) -> Iterator[Kind]:
+        """Each kind once, before any comes again."""
+        possible = [
+            kind
+            for kind in kinds
+            if kind.name in self._kinds and (self._rig.network or not kind.needs_isolation)
+        ]
+        while possible:
+            yield from dice.sample(possible, len(possible))
+
+    def _strike(self, kind: Kind, site: str | None, dice: random.Random) -> str:
+        site = site or dice.choice(list(self._rig.lakes))
+        victims = self._draw(dice.choice(kind.aims), site, dice)
+        blow = Blow(self._rig, random.Random(dice.random()), site, victims)
+        print(f"{time.strftime('%T')} {kind.name} at {site}: {' '.join(victims)}", flush=True)
+        start = time.monotonic()
+        try:
+            kind.cause(blow)
+        finally:
+            targets = [site, *blow.victims]
+            self._recorder.add(
+                Fault(kind=kind.name, targets=targets, start=start, end=time.monotonic())
+            )
+        return f"{kind.name} of {', '.join(blow.victims)}"
+
+    def _draw(self, aim: Aim, site: str, dice: random.Random) -> list[str]:
+        victims = []
+        for role, count in aim.items():
+            others = [other for other in self._rig.lakes if other != site]
+            names = others if role == "site" else self._rig.cluster.names(site, role)
+            victims += dice.sample(names, count) if count else names
+        return victims
+
+    def _await_recovery(self, site: str, *, repaired: bool) -> None:
+        def complain() -> str | None:
+            for name in self._rig.dead(site):
+                tail = self._rig.cluster.processes.log_tail(name, 12)
+                raise NoRecovery(f"{name} has exited:\n{tail}")
+            return self._rig.complaint(site, repaired=repaired)
+
+        def complain_twice() -> str | None:
+            """A gateway may need a heartbeat or two to learn that there is work to do."""
+            if (complaint := complain()) or not repaired:
+                return complaint
+            time.sleep(self._rig.cluster.config.settings.silence)
+            return complain()
+
+        if complaint := await_no_complaint(complain_twice):
+            raise NoRecovery(complaint)

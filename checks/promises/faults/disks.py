@@ -1,0 +1,53 @@
+"""Harm done to a process's folder."""
+
+import random
+import shutil
+import subprocess
+from pathlib import Path
+
+import numpy as np
+
+ROOMY = 4 << 30
+
+
+def wipe(folder: Path) -> None:
+    for path in folder.iterdir():
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+def copy(source: Path, target: Path) -> None:
+    target.mkdir(parents=True, exist_ok=True)
+    wipe(target)
+    subprocess.run(["cp", "-a", "--sparse=always", f"{source}/.", target], check=True)
+
+
+def flip_bytes(folder: Path, dice: random.Random, count: int) -> None:
+    """One bit in each of `count` bytes, never among the zeros with which files are padded."""
+    paths = sorted(path for path in folder.rglob("*") if path.is_file())
+    for path in dice.choices(paths, k=count) if paths else []:
+        try:
+            with path.open("r+b", buffering=0) as file:
+                content = np.frombuffer(file.read(), np.uint8)
+                if len(written := np.flatnonzero(content)):
+                    at = int(written[dice.randrange(len(written))])
+                    file.seek(at)
+                    file.write(bytes([content[at] ^ 1 << dice.randrange(8)]))
+        except FileNotFoundError:  # its owner is running
+            continue
+
+
+def mount(folder: Path) -> None:
+    """A file system of its own, which can be made full. Needs a mount namespace."""
+    folder.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={ROOMY}", "disk", folder], check=True)
+
+
+def leave_room(folder: Path, room: int) -> None:
+    """Shrink the file system to what is in use, and `room` bytes more."""
+    # The kernel refuses a size below the use, which may have grown since it was measured.
+    for _ in range(100):
+        size = max(4096, shutil.disk_usage(folder).used + room)
+        remount = ["mount", "-o", f"remount,size={size}", str(folder)]
+        if (done := subprocess.run(remount, capture_output=True)).returncode == 0:
+            break
+    done.check_returncode()

@@ -1,0 +1,81 @@
+"""Reads a record, and says which promises it shows broken. It never talks to the lake."""
+
+import time
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+
+from checks.promises.judge.aftermath import judge_disks, judge_expiry
+from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.history import History
+from checks.promises.judge.progress import judge_progress
+from checks.promises.judge.reads import judge_reads
+from checks.promises.judge.subscriptions import judge_subscriptions
+from checks.promises.judge.writes import judge_writes
+from checks.promises.record import Census, Fault, Listen, Read
+
+EXAMPLES = 3
+
+
+@dataclass
+class Verdict:
+    history: History
+    findings: list[Finding]
+
+    @property
+    def broken(self) -> set[Promise]:
+        return {finding.promise for finding in self.findings}
+
+    def __str__(self) -> str:
+        return "\n".join([*self._coverage(), *self._findings()])
+
+    def _coverage(self) -> list[str]:
+        history = self.history
+        reads, calls = history.all(Read), history.calls()
+        tallies = {
+            "faults": Counter(fault.kind for fault in history.all(Fault)),
+            "requests": Counter(getattr(c, "verb", type(c).__name__.lower()) for c in calls),
+            "errors": Counter(call.error for call in calls if call.error),
+            "gaps": Counter(r for read in reads for r in {m.reason for m in read.missing}),
+        }
+        lines = [
+            f"{name}: {tally.total():,} ({', '.join(f'{k} {n:,}' for k, n in tally.most_common())})"
+            for name, tally in tallies.items()
+        ]
+        steps = sum(step.visible < float("inf") for step in history.steps.values())
+        fields = sum(len(read.fields) for read in reads)
+        events = sum(len(listen.events) for listen in history.all(Listen))
+        disks = len(history.all(Census))
+        return [
+            *lines,
+            f"checked: {steps:,} steps, {fields:,} fields, {events:,} events, {disks} disks",
+        ]
+
+    def _findings(self) -> list[str]:
+        groups: dict[tuple[Promise, str], list[Finding]] = defaultdict(list)
+        for finding in sorted(self.findings, key=lambda finding: finding.at or 0):
+            groups[finding.promise, finding.rule].append(finding)
+        lines = []
+        for (promise, rule), findings in groups.items():
+            lines.append(f"BROKEN, {promise}: {rule} ({len(findings):,} times)")
+            lines += [f"  {self._when(f.at)}{f.detail[:1500]}" for f in findings[:EXAMPLES]]
+        return lines or ["No promise was broken."]
+
+    def _when(self, at: float | None) -> str:
+        """As the servers' logs give it."""
+        return (
+            ""
+            if at is None
+            else time.strftime("%T ", time.localtime(at + self.history.run.wall_offset))
+        )
+
+
+def judge(history: History) -> Verdict:
+    findings = [
+        *judge_reads(history),  # first, because it notes when steps were seen to expire
+        *judge_writes(history),
+        *judge_subscriptions(history),
+        *judge_expiry(history),
+        *judge_disks(history, history.all(Census)),
+        *judge_progress(history),
+    ]
+    return Verdict(history, findings)

@@ -1,0 +1,21 @@
+"""What the judge can hold against a lake."""
+
+from enum import StrEnum
+from typing import NamedTuple
+
+
+class Promise(StrEnum):
+    SAVED = "saved"
+    EXACT = "exact"
+    SNAPSHOT = "snapshot"
+    EXACTLY_ONCE = "exactly once"
+    NEVER_SILENT = "never silently incomplete"
+    EXPIRY = "expiry"  # steps do expire, for good, and their space comes back
+    PROGRESS = "progress"  # no hang, crash or unexplained error, and work gets done
+
+
+class Finding(NamedTuple):
+    promise: Promise
+    rule: str  # the same for every finding of its sort
+    detail: str
+    at: float | None = None

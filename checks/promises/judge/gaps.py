@@ -1,0 +1,43 @@
+"""Reads an answer's list of missing keys, with a parser of the judge's own."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from checks.promises.record import Key, day_of
+from cubelake.errors import Missing
+
+
+@dataclass(frozen=True)
+class Gap:
+    reason: str
+    sites: list[str]
+    counted: bool  # it names keys, and is not just the selector that went unanswered
+    axes: tuple[frozenset[int] | None, ...]  # in the order of Key; None is any value
+
+    @classmethod
+    def of(cls, missing: Missing) -> "Gap":
+        numbers = (_values(missing.key.get(name), int) for name in Key._fields[:3])
+        axes = (*numbers, _values(missing.key.get("date"), day_of))
+        return cls(missing.reason, (missing.site or "").split("/"), missing.count is not None, axes)
+
+    def covers(self, key: Key) -> bool:
+        return all(
+            axis is None or value in axis for axis, value in zip(self.axes, key, strict=True)
+        )
+
+
+def _values(text: str | None, number: Callable[[str], int]) -> frozenset[int] | None:
+    """A MARS list, whose items may be ranges: a/b/to/c/by/2/d."""
+    if text in (None, "all"):
+        return None
+    words, values = str(text).split("/"), list[int]()
+    while words:
+        word = words.pop(0)
+        if word != "to":
+            values.append(number(word))
+            continue
+        last, stride = number(words.pop(0)), 1
+        if words[:1] == ["by"]:
+            stride, words = int(words[1]), words[2:]
+        values += range(values[-1], last + 1, stride)
+    return frozenset(values)

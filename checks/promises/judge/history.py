@@ -1,0 +1,117 @@
+"""The record, and what follows from it for each step. Expiry is worked out here, not asked."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+from checks.promises import record
+from checks.promises.record import Key, Stream, digest
+
+E = TypeVar("E", bound=record.Entry)
+CLOCK_TOLERANCE = 1.0  # between the workload's clock and a site's right ones
+
+
+@dataclass(eq=False)
+class Step:
+    stream: Stream
+    sequence: int
+    parts_sent: dict[int, float] = field(default_factory=dict)  # when each was first sent
+    sent: float = math.inf  # from when all its bytes had been offered
+    visible: float = math.inf  # from when it had been acknowledged, announced or read
+    kept_until: float = -math.inf  # the latest expiry that was promised
+    longest_lifetime: float = 0.0  # that was ever asked for, whether or not it was granted
+    seen_expired: float = math.inf
+
+    def may_have_expired(self, at: float) -> bool:
+        return self.sent < at and self.kept_until < at + CLOCK_TOLERANCE
+
+    def __str__(self) -> str:
+        return f"step {self.sequence} of stream {self.stream.id} at {self.stream.site}"
+
+
+class History:
+    def __init__(self, entries: Iterable[record.Entry]) -> None:
+        self._entries: dict[type, list] = defaultdict(list)
+        for entry in entries:
+            self._entries[type(entry)].append(entry)
+        (self.run,) = self.all(record.Run)
+        self.streams = {stream.id: stream for stream in self.all(Stream)}
+        self.messages = {digest(message.grib): message for message in self.all(record.Message)}
+        self.genuine = {m.key: m for m in self.messages.values() if not m.decoy}
+        self.steps: dict[tuple[int, int], Step] = {}  # by stream and sequence
+        self.step_of: dict[Key, Step] = {}
+        self.generations: dict[int, list[Key]] = defaultdict(list)
+        for key, message in self.genuine.items():
+            stream = self.streams[message.stream]
+            self.step_of[key] = self.step(stream.id, key.day - stream.first_day + 1)
+            self.generations[key.generation].append(key)
+        for write in self.all(record.Write):
+            self._note_write(write)
+        for extension in self.all(record.Extend):
+            self._note_extension(extension)
+        for listen in self.all(record.Listen):
+            for event in listen.events:
+                self._note_sighting(self.step(listen.stream, event.sequence), event.at)
+        for read in self.all(record.Read):
+            for step in {self.step_of.get(key) for key, _ in self.delivered(read)}:
+                self._note_sighting(step, read.end)
+
+    def all(self, kind: type[E]) -> list[E]:
+        return self._entries[kind]
+
+    def calls(self) -> list[record.Call]:
+        kinds = (record.Write, record.Extend, record.Read, record.Listen, record.Ack)
+        return [call for kind in kinds for call in self._entries[kind]]
+
+    def step(self, stream: int, sequence: int) -> Step:
+        if (stream, sequence) not in self.steps:
+            self.steps[stream, sequence] = Step(self.streams[stream], sequence)
+        return self.steps[stream, sequence]
+
+    def delivered(self, read: record.Read) -> list[tuple[Key, int]]:
+        """A downloaded message has the key under which its very bytes were sent, if they were."""
+        if read.verb != "download":
+            return read.fields
+        return [(m.key if (m := self.messages.get(d)) else key, d) for key, d in read.fields]
+
+    def from_wall(self, seconds_since_1970: float) -> float:
+        return seconds_since_1970 - self.run.wall_offset
+
+    def is_undisturbed(self, call: record.Call, after_fault: float) -> bool:
+        return not any(
+            fault.start < call.end and call.start < fault.end + after_fault
+            for fault in self.all(record.Fault)
+        )
+
+    def _note_write(self, write: record.Write) -> None:
+        for sequence in write.sequences:
+            step = self.step(write.stream, sequence)
+            step.longest_lifetime = max(step.longest_lifetime, write.lifetime)
+            if write.intent == "save" and write.part not in step.parts_sent:
+                step.parts_sent[write.part] = write.start
+                if len(step.parts_sent) == write.parts:
+                    step.sent = max(step.parts_sent.values())
+                    step.kept_until = min(step.parts_sent.values()) + write.lifetime
+        first_day = self.streams[write.stream].first_day
+        for saved in write.receipt if write.intent == "save" else []:
+            step = self.step(write.stream, saved.day - first_day + 1)
+            if saved.status != "pending":
+                self._note_sighting(step, write.end)
+            if saved.status == "expired":
+                step.seen_expired = min(step.seen_expired, write.end)
+            elif saved.status != "pending" and saved.expires is not None:
+                step.kept_until = max(step.kept_until, self.from_wall(saved.expires))
+
+    def _note_extension(self, extension: record.Extend) -> None:
+        for sequence in extension.sequences:
+            step = self.step(extension.stream, sequence)
+            step.longest_lifetime = max(step.longest_lifetime, extension.lifetime)
+            was_alive = not extension.expired or not step.may_have_expired(extension.end)
+            if not extension.error and was_alive:
+                step.kept_until = max(step.kept_until, extension.start + extension.lifetime)
+
+    def _note_sighting(self, step: Step | None, at: float) -> None:
+        if step and step.sent < at:
+            step.visible = min(step.visible, at)

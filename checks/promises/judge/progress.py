@@ -1,0 +1,63 @@
+"""A lake that refuses everything breaks no promise. This is what it fails instead."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.history import History
+from checks.promises.record import Call, Fault, Healed, Read, Trouble, Write
+
+LONGEST_WAIT = 120.0  # for one call, and for a step that is sent again and again
+LEAST_SHARE = 0.5  # of each sort of call, that must be served in spite of the faults
+
+
+def judge_progress(history: History) -> Iterator[Finding]:
+    for trouble in history.all(Trouble):
+        yield Finding(Promise.PROGRESS, "a hang or a crash", trouble.what, trouble.at)
+    if not history.all(Healed):
+        yield Finding(Promise.PROGRESS, "the record has no sweep", "")
+
+    outcomes: dict[str, list[bool]] = defaultdict(list)
+    for call in history.calls():
+        outcomes[_sort(history, call)].append(_is_served(call))
+        if call.error and not _is_excused(history, call):
+            rule = f"an unexpected {call.error} error"
+            yield Finding(Promise.PROGRESS, rule, str(call), call.start)
+        if call.end - call.start > LONGEST_WAIT:
+            yield Finding(Promise.PROGRESS, "a call takes too long", str(call), call.start)
+    needed = {"Listen", "extract", "download", "keys", *(f"Write {s}" for s in history.run.sites)}
+    for sort in needed | set(outcomes):
+        served = outcomes[sort]
+        if not served or sum(served) < LEAST_SHARE * len(served):
+            detail = f"{sum(served)} of {len(served)}: {sort}"
+            yield Finding(Promise.PROGRESS, "too few calls are served", detail)
+
+    stop = history.run.start + history.run.seconds
+    for step in history.steps.values():
+        if min(step.visible, stop) - step.sent > LONGEST_WAIT:
+            yield Finding(Promise.PROGRESS, "a step cannot be saved", str(step), step.sent)
+
+
+def _sort(history: History, call: Call) -> str:
+    if isinstance(call, Write):
+        return f"Write {history.streams[call.stream].site}"
+    return call.verb if isinstance(call, Read) else type(call).__name__
+
+
+def _is_served(call: Call) -> bool:
+    if isinstance(call, Read) and not call.fields:
+        return call.error in (None, "incomplete") and all(
+            missing.reason != "unreachable" for missing in call.missing
+        )
+    return call.error in (None, "conflict")
+
+
+def _is_excused(history: History, call: Call) -> bool:
+    if call.error in ("conflict", "incomplete"):  # judged by their promises
+        return True
+    if call.error == "storage_full":
+        return any(
+            fault.kind in ("full-disk", "outside") and fault.start < call.end < fault.end + 30
+            for fault in history.all(Fault)
+        )
+    return call.error in ("unavailable", "overloaded") and not call.final

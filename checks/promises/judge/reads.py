@@ -1,0 +1,143 @@
+"""Judges extractions, downloads and listings."""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import product
+
+from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.gaps import Gap
+from checks.promises.judge.history import History, Step
+from checks.promises.judge.oracle import Oracle
+from checks.promises.record import Key, Read
+
+Breach = tuple[Promise, str, object]  # the promise, its rule, and what broke it
+AFTERSHOCK = 20.0  # seconds after a fault in which a request may still have to start over
+
+
+def judge_reads(history: History) -> Iterator[Finding]:
+    oracle = Oracle()
+    # In the order of their ends, so that what was seen to expire is known to later reads.
+    for read in sorted(history.all(Read), key=lambda read: read.end):
+        if read.error in (None, "incomplete"):
+            breaches = {rule: (p, what) for p, rule, what in _Answer(history, read).judge(oracle)}
+            for rule, (promise, what) in breaches.items():
+                detail = (
+                    f"{what}, in {read.verb} by {read.entry} of {read.request} taking "
+                    f"{read.end - read.start:.1f} s; missing: {list(map(str, read.missing))}"
+                )
+                yield Finding(promise, rule, detail, read.start)
+
+
+class _Answer:
+    def __init__(self, history: History, read: Read) -> None:
+        self.history, self.read = history, read
+        self.refused = read.error is not None
+        self.fields = history.delivered(read)
+        self.keys = {key for key, _ in self.fields}
+        self.gaps = [Gap.of(missing) for missing in read.missing]
+        asked = read.selection
+        self.axes = [[asked.generation], asked.realizations, asked.params, asked.days]
+        self.spelled_out = read.verb != "keys" and all(self.axes)
+        self.sent = {
+            key: step
+            for key in history.generations[asked.generation]
+            if all(
+                axis is None or value in axis for axis, value in zip(self.axes, key, strict=True)
+            )
+            and asked.site in (None, (step := history.step_of[key]).stream.site)
+        }
+        # A request that nothing disturbs keeps the snapshot in which its first values were sent.
+        self.snapshot_by = read.end
+        if read.first_values and history.is_undisturbed(read, AFTERSHOCK):
+            self.snapshot_by = read.first_values
+
+    def judge(self, oracle: Oracle) -> Iterator[Breach]:
+        yield from self._marks()
+        yield from self._delivered(oracle)
+        yield from self._whole_steps()
+        for key in map(Key._make, product(*self.axes)) if self.spelled_out else self.sent:  # type: ignore[arg-type]
+            gaps = [gap for gap in self.gaps if gap.covers(key)]
+            if key not in self.keys:
+                yield from self._undelivered(key, gaps)
+            elif any(gap.counted for gap in gaps):
+                yield Promise.NEVER_SILENT, "a key is both delivered and listed as missing", key
+
+    def _marks(self) -> Iterator[Breach]:
+        read = self.read
+        if self.refused:
+            if read.allow_partial or not read.missing:
+                yield Promise.NEVER_SILENT, "a refusal has no ground", read.message
+        elif read.marked_partial != bool(read.missing) or read.marked_partial > read.allow_partial:
+            yield Promise.NEVER_SILENT, "the partial mark is wrong", read.marked_partial
+        elif not read.missing and not self.fields and read.verb != "keys":
+            yield Promise.NEVER_SILENT, "an answer without fields is called complete", "nothing"
+
+    def _delivered(self, oracle: Oracle) -> Iterator[Breach]:
+        history, read = self.history, self.read
+        if len(self.keys) < len(self.fields):
+            twice = Counter(key for key, _ in self.fields).most_common(1)
+            yield Promise.EXACT, "a field is delivered twice, or with unknown bytes", twice
+        known = []
+        for key, found in self.fields:
+            step = self.sent.get(key)
+            if step is None:
+                yield Promise.EXACT, "a field is delivered that was not sent or not asked for", key
+            elif step.sent > read.end:
+                yield Promise.SNAPSHOT, "a step is visible before all of it was sent", step
+            elif step.seen_expired < read.start:
+                yield Promise.EXPIRY, "an expired step is back", step
+            else:
+                known.append((key, found))
+        if read.verb == "extract":
+            messages = [history.genuine[key].grib for key, _ in known]
+            right = oracle.digests(messages, read.request["feature"])
+            for (key, found), wanted in zip(known, right, strict=True):
+                if found != wanted:
+                    yield Promise.EXACT, "values differ from ecCodes", key
+        elif read.verb == "download":
+            for key, found in known:
+                if history.messages[found].decoy:
+                    yield Promise.EXACT, "aborted or refused bytes are delivered", key
+
+    def _whole_steps(self) -> Iterator[Breach]:
+        seen = {self.sent[key] for key in self.keys if key in self.sent}
+        newest = {step.stream.id: step.sequence for step in sorted(seen, key=lambda s: s.sequence)}
+        for key, step in self.sent.items():
+            if key in self.keys:
+                continue
+            if step in seen:
+                yield Promise.SNAPSHOT, "half a step is delivered", step
+            elif step.sequence < newest.get(step.stream.id, 0) and self._is_owed(step):
+                reasons = {gap.reason for gap in self.gaps if gap.covers(key)}
+                if reasons <= {"absent"}:
+                    yield Promise.SNAPSHOT, "a step is delivered without an earlier one", step
+
+    def _undelivered(self, key: Key, gaps: list[Gap]) -> Iterator[Breach]:
+        read, step = self.read, self.sent.get(key)
+        if self.spelled_out and not gaps and not self.refused:
+            yield Promise.NEVER_SILENT, "a key is neither delivered nor listed", key
+            return
+        named = {gap.reason for gap in gaps if gap.counted}
+        if "expired" in named:
+            if step is None or step.sent > read.end:
+                yield Promise.NEVER_SILENT, "a key that was never saved is called expired", key
+            elif self._is_owed(step):
+                early = step.kept_until - self.snapshot_by
+                yield Promise.SAVED, "a step expires early", f"{step}, by {early:.1f} s"
+            else:
+                step.seen_expired = min(step.seen_expired, read.end)
+        if step is None or step.visible > read.start:
+            return
+        cut_off = any(g.reason == "unreachable" and step.stream.site in g.sites for g in gaps)
+        if "absent" in named or (gaps and not named and not cut_off and self._is_owed(step)):
+            if read.final:
+                yield Promise.SAVED, "an acknowledged step is lost", step
+            else:
+                yield Promise.SNAPSHOT, "a step acknowledged earlier is called absent", step
+        elif read.final and cut_off:
+            yield Promise.SAVED, "a step is unreachable though all is healed", step
+        elif self._is_owed(step) and not cut_off and not self.refused and "expired" not in named:
+            yield Promise.NEVER_SILENT, "a stored step is left out without a word", step
+
+    def _is_owed(self, step: Step) -> bool:
+        return not step.may_have_expired(self.snapshot_by)

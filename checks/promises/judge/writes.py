@@ -1,0 +1,85 @@
+"""Judges receipts and extensions."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.history import CLOCK_TOLERANCE, History
+from checks.promises.record import Extend, Saved, Write
+
+PARTS_WAIT = 10.0  # for this long at least, a site must keep a saved part of an unfinished step
+
+
+def judge_writes(history: History) -> Iterator[Finding]:
+    for write in history.all(Write):
+        for promise, rule in _receipt_breaches(history, write):
+            yield Finding(promise, rule, str(write), write.start)
+    for extension in history.all(Extend):
+        steps = [history.step(extension.stream, sequence) for sequence in extension.sequences]
+        if extension.error:
+            continue
+        if extension.expired > sum(step.may_have_expired(extension.end) for step in steps):
+            rule = "an extension calls a live step expired"
+            yield Finding(Promise.SAVED, rule, str(extension), extension.start)
+        wanted = extension.start + extension.lifetime - CLOCK_TOLERANCE
+        if extension.expired < len(steps) and history.from_wall(extension.expires) < wanted:
+            rule = "an extension is shorter than asked"
+            yield Finding(Promise.SAVED, rule, str(extension), extension.start)
+    yield from _commits(history)
+
+
+def _receipt_breaches(history: History, write: Write) -> Iterator[tuple[Promise, str]]:
+    if write.error == "conflict" and write.intent != "conflict":
+        yield Promise.SAVED, "a step that conflicts with nothing is refused"
+    if write.error or write.intent == "abort":
+        return
+    stream = history.streams[write.stream]
+    receipt = sorted(write.receipt, key=lambda saved: saved.day)
+    if [saved.day for saved in receipt] != list(map(stream.day, write.sequences)):
+        yield Promise.SAVED, "a receipt names other steps than were sent"
+        return
+    for sequence, saved in zip(write.sequences, receipt, strict=True):
+        step = history.step(write.stream, sequence)
+        if saved.status == "expired":
+            if not step.may_have_expired(write.end):
+                yield Promise.SAVED, "a replay calls a live step expired"
+        elif write.intent == "conflict":
+            yield Promise.EXACT, "different bytes for a saved key are accepted"
+        elif saved.status == "pending":
+            if write.parts == 1 or step.visible < write.start:
+                yield Promise.SAVED, "a committed or whole step is called pending"
+        else:
+            if saved.status == "saved" and step.visible < write.start:
+                yield Promise.EXACTLY_ONCE, "a step is saved a second time"
+            if step.sent > write.end:
+                yield Promise.SNAPSHOT, "a step is committed before all of it was sent"
+            if saved.sequence != sequence:
+                yield Promise.EXACTLY_ONCE, "a step has the wrong sequence"
+            if step.seen_expired < write.start:
+                yield Promise.EXPIRY, "a replay revives an expired step"
+            yield from _expiry_breaches(history, write, sequence, saved)
+
+
+def _expiry_breaches(
+    history: History, write: Write, sequence: int, saved: Saved
+) -> Iterator[tuple[Promise, str]]:
+    step = history.step(write.stream, sequence)
+    stated = history.from_wall(saved.expires or 0)
+    asked_at = write.start if write.parts == 1 else min(step.parts_sent.values())
+    if stated < asked_at + write.lifetime - CLOCK_TOLERANCE:
+        yield Promise.SAVED, "the stated expiry is earlier than asked"
+    if stated > write.end + step.longest_lifetime + CLOCK_TOLERANCE:
+        yield Promise.EXPIRY, "the stated expiry is later than ever asked"
+
+
+def _commits(history: History) -> Iterator[Finding]:
+    """A step commits once each of its parts has been acknowledged."""
+    pending: dict[tuple[int, int], list[Write]] = defaultdict(list)
+    for write in history.all(Write):
+        if [saved.status for saved in write.receipt] == ["pending"]:
+            pending[write.stream, write.sequences[0]].append(write)
+    for place, writes in pending.items():
+        prompt = [write for write in writes if write.end < writes[0].start + PARTS_WAIT]
+        if len({write.part for write in prompt}) == writes[0].parts:
+            rule = "every part of a step is called pending"
+            yield Finding(Promise.SAVED, rule, f"{history.step(*place)}: {prompt}", writes[0].start)

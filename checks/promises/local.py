@@ -1,0 +1,78 @@
+"""A whole check on this machine: cluster, workload, faults, sweep, census and verdict."""
+
+import multiprocessing
+import shutil
+import time
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from checks.promises import record
+from checks.promises.census import take_census
+from checks.promises.faults import KINDS, Schedule
+from checks.promises.faults.rig import Rig
+from checks.promises.health import RECOVERY
+from checks.promises.judge import History, Verdict, judge, judge_disks
+from checks.promises.workload import run_workload
+from checks.promises.workload.clients import Target
+from checks.promises.workload.sweep import sweep
+
+# Short, so that repair, scrubbing and clean-up all happen many times in a run.
+SETTINGS = {
+    "heartbeat": 0.25,
+    "silence": 2.0,
+    "site_deadline": 4.0,
+    "request_deadline": 30.0,
+    "abandon_after": 15.0,
+    "repair_after": 4.0,
+    "scrub_pause": 2.0,
+    "threads": 2,
+}
+SHAPE = {"catalog": "etcd", "gateways": 2, "nodes": 4}
+HEAD_START = 5.0  # of the workload, before the first fault
+
+
+@dataclass
+class Plan:
+    seed: int
+    seconds: float
+    analysts: int = 8
+    faults: Collection[str] = tuple(KINDS)
+    isolated: bool = False
+    shape: Mapping[str, Any] = field(default_factory=dict)
+    settings: Mapping[str, Any] = field(default_factory=dict)
+    environment: Mapping[str, str] = field(default_factory=dict)  # of the servers
+    cleanup_wait: float = RECOVERY
+
+
+def check_locally(folder: Path, plan: Plan) -> Verdict:
+    """Leaves `folder/record` and `folder/lake/logs`."""
+    records = folder / "record"
+    rig = Rig(folder / "lake", plan.environment, isolated=plan.isolated)
+    recorder, target = record.Recorder(records, "faults"), Target(str(rig.cluster.folder))
+    workload = multiprocessing.get_context("spawn").Process(
+        target=run_workload,
+        args=(target, records, plan.seed, plan.seconds, plan.analysts),
+        daemon=True,
+    )
+    with rig.cluster:
+        rig.up(**{**SHAPE, **plan.shape}, settings={**SETTINGS, **plan.settings})
+        workload.start()
+        time.sleep(HEAD_START)
+        Schedule(rig, recorder, plan.seed, plan.faults).run(plan.seconds - 2 * HEAD_START)
+        workload.join()
+        sweep(target, records)
+        for census in _await_tidy_disks(rig, History(record.load(records)), plan.cleanup_wait):
+            recorder.add(census)
+    shutil.rmtree(rig.cluster.folder / "backups", ignore_errors=True)
+    return judge(History(record.load(records)))
+
+
+def _await_tidy_disks(rig: Rig, history: History, patience: float) -> list[record.Census]:
+    deadline = time.monotonic() + patience
+    while True:
+        censuses = [take_census(name, rig.disk(name)) for name in rig.cluster.names(role="node")]
+        if not any(judge_disks(history, censuses)) or time.monotonic() > deadline:
+            return censuses
+        time.sleep(2)

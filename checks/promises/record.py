@@ -1,0 +1,239 @@
+"""What clients sent and got back, and what was done to the lake, as files in one folder.
+
+Times are `time.monotonic()` on the machine that runs the workload and the sweep.
+"""
+
+import struct
+import threading
+import time
+from collections.abc import Iterator
+from datetime import date, timedelta
+from pathlib import Path
+from typing import Any, Literal, NamedTuple
+
+import msgspec
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from cubelake.errors import Missing
+
+FIRST_DATE = date(2000, 1, 1)
+_LENGTH = struct.Struct("<I")
+
+
+class Key(NamedTuple):
+    """The keys that tell this check's fields apart. `day` counts from FIRST_DATE."""
+
+    generation: int
+    realization: int
+    param: int
+    day: int
+
+
+class Entry(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
+    pass
+
+
+class Run(Entry):
+    seed: int
+    expver: str
+    sites: list[str]
+    start: float
+    seconds: float
+    wall_offset: float  # added to a time of this record, gives seconds since 1970
+
+
+class Stream(Entry):
+    """A plan: step n holds each of `params` for the day `first_day + n - 1`."""
+
+    id: int
+    site: str
+    generation: int
+    realization: int
+    params: list[int]
+    first_day: int
+
+    def day(self, sequence: int) -> int:
+        return self.first_day + sequence - 1
+
+    def keys(self, sequence: int) -> list[Key]:
+        day = self.day(sequence)
+        return [Key(self.generation, self.realization, param, day) for param in self.params]
+
+
+class Message(Entry):
+    """Bytes about to be sent. A decoy is never to be saved: its step is aborted, or conflicts."""
+
+    stream: int
+    key: Key
+    decoy: bool
+    grib: bytes
+
+
+class Call(Entry, kw_only=True):
+    start: float = 0.0
+    end: float = 0.0
+    error: str | None = None  # the code of a CubelakeError, or the type of any other
+    message: str = ""
+    final: bool = False  # made by the sweep, when nothing is broken any more
+
+
+class Saved(msgspec.Struct, array_like=True):
+    """One step of a receipt."""
+
+    name: str
+    day: int
+    status: str
+    sequence: int | None
+    expires: float | None
+
+
+class Write(Call, kw_only=True):
+    stream: int
+    intent: Literal["save", "abort", "conflict"]
+    sequences: list[int]
+    lifetime: float
+    part: int = 0
+    parts: int = 1
+    receipt: list[Saved] = []
+
+
+class Extend(Call, kw_only=True):
+    stream: int
+    sequences: list[int]
+    lifetime: float
+    expired: int = 0
+    expires: float = 0.0
+
+
+class Selection(msgspec.Struct, omit_defaults=True):
+    """A request's meaning. None is `all`."""
+
+    generation: int
+    realizations: list[int] | None
+    params: list[int] | None
+    days: list[int] | None
+    site: str | None = None
+
+
+class Read(Call, kw_only=True):
+    verb: Literal["extract", "download", "keys"]
+    entry: str
+    selection: Selection
+    request: dict[str, Any]
+    allow_partial: bool
+    first_values: float | None = None  # when they reached a slow reader
+    marked_partial: bool = False
+    missing: list[Missing] = []
+    fields: list[tuple[Key, int]] = []  # with the digest of its values or its message
+
+
+class Heard(msgspec.Struct, array_like=True):
+    at: float
+    sequence: int
+    day: int
+    expired: bool
+
+
+class Listen(Call, kw_only=True):
+    """One life of a subscriber, from a sequence of its own or from a named cursor."""
+
+    stream: int
+    entry: str
+    after: int | None = None
+    cursor: str | None = None
+    events: list[Heard] = []
+
+
+class Ack(Call, kw_only=True):
+    stream: int
+    cursor: str
+    sequence: int
+
+
+class Fault(Entry):
+    kind: str
+    targets: list[str]
+    start: float
+    end: float
+
+
+class Healed(Entry):
+    """Every site reported all nodes up and nothing to repair."""
+
+    at: float
+
+
+class Census(Entry):
+    """The whole GRIB messages that one node's disk holds at the end."""
+
+    node: str
+    digests: list[int]
+    disk_bytes: int
+
+
+class Trouble(Entry):
+    """A call that hung, a process that died unasked, or a site that did not recover."""
+
+    at: float
+    what: str
+
+
+AnyEntry = (
+    Run
+    | Stream
+    | Message
+    | Write
+    | Extend
+    | Read
+    | Listen
+    | Ack
+    | Fault
+    | Healed
+    | Census
+    | Trouble
+)
+
+
+class Recorder:
+    """Appends to one file of a record. Threads may share it."""
+
+    def __init__(self, folder: Path, name: str) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self._path = folder / f"{name}.record"
+        self._path.touch(exist_ok=False)
+        self._lock = threading.Lock()
+
+    def add(self, entry: Entry) -> None:
+        encoded = msgspec.msgpack.encode(entry)
+        with self._lock, self._path.open("ab") as file:
+            file.write(_LENGTH.pack(len(encoded)) + encoded)
+
+    def trouble(self, what: str) -> None:
+        self.add(Trouble(at=time.monotonic(), what=what))
+
+
+def load(folder: Path) -> Iterator[AnyEntry]:
+    decode = msgspec.msgpack.Decoder(AnyEntry).decode
+    for path in sorted(folder.glob("*.record")):
+        with path.open("rb") as file:
+            while prefix := file.read(_LENGTH.size):
+                yield decode(file.read(*_LENGTH.unpack(prefix)))
+
+
+def digest(content: bytes | memoryview) -> int:
+    return xxhash.xxh3_64_intdigest(content)
+
+
+def digest_values(values: NDArray[np.float64]) -> int:
+    """Of the very bits, except that any NaN is as good as another."""
+    return digest(np.where(np.isnan(values), np.nan, values).tobytes())
+
+
+def date_text(day: int) -> str:
+    return f"{FIRST_DATE + timedelta(day):%Y%m%d}"
+
+
+def day_of(text: str) -> int:
+    return (date.fromisoformat(text) - FIRST_DATE).days

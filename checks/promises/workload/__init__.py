@@ -1,0 +1,81 @@
+"""Clients that load a lake and record all they see. They break nothing and judge nothing."""
+
+import random
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from checks.promises.record import Recorder, Run
+from checks.promises.workload import readers, simulations, subscribers
+from checks.promises.workload.clients import Clients, Target
+
+HUNG_AFTER = 180.0
+WRITE_PACE = 0.4  # mean seconds between a client's calls
+READ_PACE = 0.1
+
+Role = Callable[[Clients, random.Random, float], None]
+
+
+def run_workload(target: Target, folder: Path, seed: int, seconds: float, analysts: int) -> None:
+    """Runs that share a lake need different seeds, since the seed becomes their `expver`."""
+    clients = Clients(target.connect(), Recorder(folder, "workload"), f"p{seed % 4096:03x}")
+    run = Run(
+        seed=seed,
+        expver=clients.expver,
+        sites=list(clients.lakes),
+        start=time.monotonic(),
+        seconds=seconds,
+        wall_offset=time.time() - time.monotonic(),
+    )
+    clients.recorder.add(run)
+
+    writing: dict[str, Role] = {"bulky": simulations.simulate_bulky}
+    for site in run.sites:
+        writing[f"{site}-whole"] = partial(simulations.simulate, site=site, parts=1)
+        writing[f"{site}-parts"] = partial(simulations.simulate, site=site, parts=3)
+        writing[f"{site}-files"] = partial(simulations.ingest_files, site=site)
+    reading: dict[str, Role] = {"slow": readers.read_slowly}
+    for number in range(analysts):
+        reading[f"analyst-{number}"] = readers.analyse
+    for number in range(analysts // 2):
+        reading[f"consumer-{number}"] = partial(subscribers.consume, name=f"consumer-{number}")
+
+    threads = [_start(clients, seed, *named, WRITE_PACE) for named in writing.items()]
+    deadline = run.start + seconds
+    # To name a key that no stored field has is an error, so readers wait for the first steps.
+    while time.monotonic() < deadline and not _each_site_holds_a_step(clients):
+        time.sleep(0.05)
+    if clients.streams:
+        threads += [_start(clients, seed, *named, READ_PACE) for named in reading.items()]
+    time.sleep(max(0.0, deadline - time.monotonic()))
+    clients.stopping.set()
+    _join(threads, clients.recorder)
+
+
+def _each_site_holds_a_step(clients: Clients) -> bool:
+    return {each.stream.site for each in clients.streams if each.saved} == set(clients.lakes)
+
+
+def _start(clients: Clients, seed: int, name: str, role: Role, pace: float) -> threading.Thread:
+    def play() -> None:
+        try:
+            role(clients, random.Random(f"{seed}/{name}"), pace)
+        except Exception:
+            clients.recorder.trouble(f"the client {name} failed:\n{traceback.format_exc()}")
+
+    thread = threading.Thread(target=play, name=name, daemon=True)
+    thread.start()
+    return thread
+
+
+def _join(threads: list[threading.Thread], recorder: Recorder) -> None:
+    deadline = time.monotonic() + HUNG_AFTER
+    for thread in threads:
+        thread.join(max(0.0, deadline - time.monotonic()))
+        if thread.is_alive() and (frame := sys._current_frames().get(thread.ident or 0)):
+            stack = "".join(traceback.format_stack(frame))
+            recorder.trouble(f"the client {thread.name} hangs at:\n{stack}")

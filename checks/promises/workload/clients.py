@@ -1,0 +1,107 @@
+"""What the workload's clients share: connections, the record, and the streams made so far."""
+
+import contextlib
+import random
+import threading
+import time
+import traceback
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+import cubelake
+from checks.promises.record import Call, Read, Recorder, Stream
+from cubelake.client import Lake
+
+STREAMS_IN_GENERATION = 12  # `realization=all` covers this many simulations
+
+
+@dataclass(frozen=True)
+class Target:
+    """A local cluster's folder, or any gateway's URL with an admin token."""
+
+    lake: str
+    token: str | None = None
+    ca: str | None = None
+
+    def connect(self) -> dict[str, Lake]:
+        """A client for each site to enter by."""
+        sites = cubelake.connect(self.lake, token=self.token, ca=self.ca).sites
+        return {site: cubelake.connect(self.lake, site, self.token, self.ca) for site in sites}
+
+
+@dataclass
+class Progress:
+    """How far a stream has come. It only steers clients; the judge works from the record."""
+
+    stream: Stream
+    name: str | None  # None until a receipt tells the default name
+    bulky: bool = False
+    saved: int = 0
+    finished: bool = False
+    continued: bool = False
+
+
+@dataclass
+class Clients:
+    lakes: dict[str, Lake]
+    recorder: Recorder
+    expver: str
+    final: bool = False
+    streams: list[Progress] = field(default_factory=list)
+    stopping: threading.Event = field(default_factory=threading.Event)
+    lock: threading.RLock = field(default_factory=threading.RLock)
+
+    @contextlib.contextmanager
+    def calling(self, call: Call) -> Iterator[None]:
+        """Time the block, and record `call` with whatever the block raised."""
+        call.start, call.final = time.monotonic(), self.final
+        try:
+            yield
+        except cubelake.CubelakeError as error:
+            call.error, call.message = error.code, str(error)[:300]
+            if isinstance(call, Read):
+                call.missing = error.missing
+        except Exception as error:
+            call.error, call.message = type(error).__name__, traceback.format_exc()
+        call.end = time.monotonic()
+        self.recorder.add(call)
+
+    def open_stream(
+        self,
+        site: str,
+        params: list[int],
+        *,
+        named: bool = True,
+        simulation: Stream | None = None,
+        first_day: int = 0,
+    ) -> Progress:
+        """A stream of a new simulation, or another one of `simulation`."""
+        with self.lock:
+            number = len(self.streams)
+            generation, realization = divmod(number, STREAMS_IN_GENERATION)
+            stream = Stream(
+                id=number,
+                site=site,
+                generation=simulation.generation if simulation else generation + 1,
+                realization=simulation.realization if simulation else realization + 1,
+                params=params,
+                first_day=first_day,
+            )
+            self.recorder.add(stream)
+            self.streams.append(Progress(stream, f"{self.expver}-{number}" if named else None))
+            return self.streams[-1]
+
+    def pick_stream(self, dice: random.Random) -> Progress:
+        """Mostly one that is being written."""
+        with self.lock:
+            running = [each for each in self.streams if not each.finished]
+            return dice.choice(
+                dice.choice([running or self.streams] * 2 + [self.streams[-30:], self.streams])
+            )
+
+    def pick_entry(self, dice: random.Random) -> str:
+        return dice.choice(list(self.lakes))
+
+    def rest(self, dice: random.Random, mean: float) -> bool:
+        """False once it is time to stop."""
+        return not self.stopping.wait(dice.uniform(0, 2 * mean))

@@ -1,0 +1,66 @@
+"""Once nothing is broken: waits for repair and expiry, then reads everything back."""
+
+import random
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from checks.promises import record
+from checks.promises.health import RECOVERY, await_no_complaint, site_complaint
+from checks.promises.workload.clients import Clients, Progress, Target
+from checks.promises.workload.fields import PARAMS
+from checks.promises.workload.readers import read, whole_stream
+from checks.promises.workload.subscribers import poll
+from checks.promises.workload.writers import KEPT, LONGEST_BRIEF, Writer
+
+EXPIRY_LAG = 4.0  # how long a healthy site may take to see that a step has expired
+
+
+def sweep(target: Target, folder: Path) -> None:
+    entries = [entry for entry in record.load(folder) if not isinstance(entry, record.Message)]
+    (run,) = (entry for entry in entries if isinstance(entry, record.Run))
+    clients = Clients(target.connect(), record.Recorder(folder, "sweep"), run.expver, final=True)
+    cursors = _recall(clients, entries)
+    clients.recorder.add(record.Healed(at=time.monotonic()))
+    expired = time.monotonic() + LONGEST_BRIEF + EXPIRY_LAG
+    for site, lake in clients.lakes.items():
+        if complaint := await_no_complaint(lambda: site_complaint(lake, repaired=True)):  # noqa: B023
+            clients.recorder.trouble(f"{site}, {RECOVERY:g} s after the last fault: {complaint}")
+    time.sleep(max(0.0, expired - time.monotonic()))
+
+    dice = random.Random(run.seed)
+    for site in run.sites:
+        Writer(clients, clients.open_stream(site, list(PARAMS)), dice, KEPT).save(1)
+
+    def read_back(progress: Progress) -> None:
+        dice = random.Random(f"{run.seed}/{progress.stream.id}")
+        selection = whole_stream(progress, range(1, progress.saved + 2))
+        read(clients, dice, "download", selection)
+        read(clients, dice, "extract", selection)
+        if progress.name:
+            for cursor in [None, *cursors.get(progress.stream.id, ())]:
+                poll(clients, dice, progress, 0, cursor)
+
+    with ThreadPoolExecutor(4) as threads:
+        list(threads.map(read_back, clients.streams))
+
+
+def _recall(clients: Clients, entries: list) -> dict[int, set[str]]:
+    """Rebuild `clients.streams`, counting every step that was sent. Returns their cursors."""
+    cursors: dict[int, set[str]] = {}
+    names: dict[int, str] = {}
+    sent: Counter[int] = Counter()
+    for entry in entries:
+        if isinstance(entry, record.Ack):
+            cursors.setdefault(entry.stream, set()).add(entry.cursor)
+        elif isinstance(entry, record.Write) and entry.intent == "save":
+            sent[entry.stream] = max(sent[entry.stream], *entry.sequences)
+            if entry.receipt:
+                names[entry.stream] = entry.receipt[0].name
+    clients.streams = [
+        Progress(entry, names.get(entry.id), saved=sent[entry.id])
+        for entry in entries
+        if isinstance(entry, record.Stream)
+    ]
+    return cursors

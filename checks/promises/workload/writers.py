@@ -1,0 +1,166 @@
+"""Simulations that write streams, with the mishaps that real ones have."""
+
+import contextlib
+import random
+import tempfile
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Literal
+
+import numpy as np
+
+from checks.promises.record import Extend, Key, Message, Saved, Write, day_of
+from checks.promises.workload import fields
+from checks.promises.workload.clients import Clients, Progress
+from cubelake.model.api import Receipt
+
+KEPT = 2 * 3600  # outlasts the run, but not a clock that is hours fast
+LONGEST_BRIEF = 12  # seconds; every lifetime other than KEPT is at most this
+RETRY_PAUSE = 0.3
+
+
+class _Abort(Exception):
+    """The simulation fails inside `with lake.step()`."""
+
+
+class Writer:
+    """Writes one stream, a step after the last was acknowledged."""
+
+    def __init__(
+        self, clients: Clients, progress: Progress, dice: random.Random, lifetime: int
+    ) -> None:
+        self.clients, self.progress, self.dice, self.lifetime = clients, progress, dice, lifetime
+        self.stream = progress.stream
+        self.lake = clients.lakes[self.stream.site]
+        self._noise = np.random.default_rng(dice.getrandbits(64))
+        self._made: dict[int, list[bytes]] = {}
+        self._forms = {param: self._any_form() for param in self.stream.params}
+
+    def messages(self, sequence: int) -> list[bytes]:
+        if sequence not in self._made:
+            if self.dice.random() < 0.05:  # grid and packing belong to the field
+                self._forms[self.dice.choice(self.stream.params)] = self._any_form()
+            self._made[sequence] = [self._make(key) for key in self.stream.keys(sequence)]
+        return self._made[sequence]
+
+    def save(self, sequence: int, parts: int = 1) -> bool:
+        """Send a step until it is acknowledged. False if the run ended first."""
+        self.messages(sequence)
+        return self._insist(sequence, lambda: self._send_parts(sequence, range(parts), parts))
+
+    def save_files(self, sequences: list[int]) -> bool:
+        messages = [message for sequence in sequences for message in self.messages(sequence)]
+        self.dice.shuffle(messages)
+        return self._insist(sequences[-1], lambda: [self._send_files(sequences, messages)])
+
+    def replay(self, sequence: int, parts: int) -> None:
+        lifetime = self.dice.randint(2, LONGEST_BRIEF)
+        self._send_parts(sequence, range(parts), parts, lifetime)
+
+    def abandon(self, sequence: int, parts: int) -> None:
+        """Every part but the last."""
+        self.messages(sequence)
+        self._send_parts(sequence, range(parts - 1), parts)
+
+    def abort(self, sequence: int) -> None:
+        keys = self.stream.keys(sequence)[: self.dice.randint(1, len(self.stream.params))]
+        decoys = [self._make(key, decoy=True) for key in keys]
+        call = self._write("abort", [sequence])
+        step = self.lake.step(stream=self.progress.name, expires=f"{self.lifetime}s")
+        with self.clients.calling(call), contextlib.suppress(_Abort), step:
+            for message in decoys:
+                step.put(message)
+            self.clients.rest(self.dice, 0.1)
+            raise _Abort
+
+    def contradict(self, sequence: int) -> None:
+        """A saved step with one field changed: in its own stream or, if it is kept, in another."""
+        messages = list(self.messages(sequence))
+        changed = self.dice.randrange(len(messages))
+        messages[changed] = self._make(self.stream.keys(sequence)[changed], decoy=True)
+        rival = self.lifetime == KEPT and self.dice.random() < 0.5
+        name = f"{self.progress.name}-rival" if rival else self.progress.name
+        self._send_step(self._write("conflict", [sequence]), messages, name)
+
+    def extend(self) -> None:
+        last = self.dice.randint(1, self.progress.saved)
+        first = self.dice.randint(max(1, last - 8), last)
+        call = Extend(
+            stream=self.stream.id,
+            sequences=list(range(first, last + 1)),
+            lifetime=KEPT if self.dice.random() < 0.1 else self.dice.randint(2, LONGEST_BRIEF),
+        )
+        assert self.progress.name
+        with self.clients.calling(call):
+            lifetime = timedelta(seconds=call.lifetime)
+            done = self.lake.extend(self.progress.name, lifetime, first=first, last=last)
+            call.expired, call.expires = done.expired, done.expires
+
+    def _insist(self, sequence: int, send: Callable[[], list[Write]]) -> bool:
+        while not any(step.status != "pending" for call in send() for step in call.receipt):
+            if self.clients.final or not self.clients.rest(self.dice, RETRY_PAUSE):
+                return False
+        self.progress.saved = max(self.progress.saved, sequence)
+        return True
+
+    def _send_parts(
+        self, sequence: int, which: range, parts: int, lifetime: int | None = None
+    ) -> list[Write]:
+        def send(part: int) -> Write:
+            call = self._write("save", [sequence])
+            call.part, call.parts, call.lifetime = part, parts, lifetime or self.lifetime
+            self._send_step(call, self.messages(sequence)[part::parts], self.progress.name)
+            return call
+
+        with ThreadPoolExecutor(self.dice.choice([1, parts])) as threads:
+            return list(threads.map(send, self.dice.sample(which, len(which))))
+
+    def _send_step(self, call: Write, messages: list[bytes], name: str | None) -> None:
+        part, of = (call.part, call.parts) if call.parts > 1 else (None, None)
+        with self.clients.calling(call):
+            with self.lake.step(stream=name, expires=_expiry(call), part=part, of=of) as step:
+                for message in messages:
+                    step.put(message)
+            assert step.receipt
+            call.receipt = _steps(step.receipt)
+
+    def _send_files(self, sequences: list[int], messages: list[bytes]) -> Write:
+        call = self._write("save", sequences)
+        with tempfile.TemporaryDirectory() as folder:
+            for number in range(2):
+                Path(folder, f"{number}.grib2").write_bytes(b"".join(messages[number::2]))
+            with self.clients.calling(call):
+                call.receipt = _steps(self.lake.ingest(folder, expires=_expiry(call)))
+                self.progress.name = call.receipt[0].name
+        return call
+
+    def _write(self, intent: Literal["save", "abort", "conflict"], sequences: list[int]) -> Write:
+        return Write(
+            stream=self.stream.id, intent=intent, sequences=sequences, lifetime=self.lifetime
+        )
+
+    def _any_form(self) -> tuple[str, str]:
+        if self.progress.bulky:
+            return fields.BULKY_GRID, "grid_ccsds"
+        return self.dice.choice(fields.SMALL_GRIDS), self.dice.choice(fields.PACKINGS)
+
+    def _make(self, key: Key, decoy: bool = False) -> bytes:
+        grib = fields.make_field(self.clients.expver, key, *self._forms[key.param], self._noise)
+        self.clients.recorder.add(Message(stream=self.stream.id, key=key, decoy=decoy, grib=grib))
+        return grib
+
+
+def _expiry(call: Write) -> str | datetime:
+    """A lifetime, or for every other kept stream a date."""
+    if call.lifetime == KEPT and call.stream % 2:
+        return datetime.now(UTC) + timedelta(seconds=KEPT)
+    return f"{call.lifetime}s"
+
+
+def _steps(receipt: Receipt) -> list[Saved]:
+    return [
+        Saved(step.stream, day_of(step.key["date"]), step.status, step.sequence, step.expires)
+        for step in receipt.steps
+    ]
