@@ -57,16 +57,18 @@ def announce(cluster: LocalCluster) -> None:
 
 def interrupt_on_termination() -> None:
     """So that being told to end, or losing the terminal, cleans up as Ctrl-C does."""
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    for number in (signal.SIGINT, signal.SIGTERM):  # a shell's `&` starts with SIGINT ignored
+        signal.signal(number, signal.default_int_handler)
     if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # nohup
         signal.signal(signal.SIGHUP, signal.default_int_handler)
 
 
 def stay_up(cluster: LocalCluster) -> None:
     """Until Ctrl-C, or until `down` has stopped everything."""
-    click.echo("Running. Ctrl-C stops everything.")
     try:
+        click.echo("Running. Ctrl-C stops everything.")
         while any(cluster.pid(name) for name in cluster.processes.names()):
             time.sleep(0.5)
     except KeyboardInterrupt:
-        signal.signal(signal.SIGINT, signal.SIG_IGN)  # a second one would leave processes behind
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            signal.signal(number, signal.SIG_IGN)  # a second one would leave processes behind
