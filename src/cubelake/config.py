@@ -1,5 +1,6 @@
 """The federation's config file: every site, process and setting. All processes read it."""
 
+import zlib
 from pathlib import Path
 from typing import Literal
 
@@ -101,6 +102,10 @@ class LakeConfig(Section):
         for site in self.sites.values():
             found += [*site.gateways, *site.nodes, *site.members]
         return found
+
+    def fingerprint(self) -> int:
+        """Equal for configs that list the same sites and processes."""
+        return zlib.crc32(msgspec.json.encode(self.sites))
 
     def secret(self) -> bytes:
         return Path(self.secret_file).read_bytes().strip()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import logging
+import re
 import signal
 from collections.abc import Awaitable, Callable, Coroutine
 from contextvars import ContextVar
@@ -13,6 +14,8 @@ from cubelake.errors import Unavailable
 
 log = logging.getLogger(__name__)
 request_id: ContextVar[str] = ContextVar("request_id", default="")
+# A token or the start of one. Libraries quote a header that they cannot parse.
+TOKEN = re.compile(r"eyJ[\w-]{8,}(\.[\w-]*)*", re.IGNORECASE)
 
 
 class JsonLines(logging.Formatter):
@@ -34,7 +37,7 @@ class JsonLines(logging.Formatter):
             line["request"] = request_id.get()
         if record.exc_info:
             line["traceback"] = self.formatException(record.exc_info)
-        return json.dumps(line)
+        return TOKEN.sub("[token]", json.dumps(line))
 
 
 def log_as(process_name: str) -> None:

@@ -115,7 +115,7 @@ class Drain(Record):
 
 
 class Revoke(Record):
-    """Tokens by `id:ID` or `subject:NAME`, each with the time of revocation."""
+    """Tokens by id or subject, as gateway/access.py names them, and when each was revoked."""
 
     tokens: dict[str, float]
 

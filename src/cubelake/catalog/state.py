@@ -119,6 +119,10 @@ class State:
         records = [self.tables.volumes[number] for number in numbers.tolist()]
         return round(np.array([one.bytes / one.fields for one in records])[which] @ counts)
 
+    def missing_copies(self, up: set[str], copies: int) -> int:
+        held = sum(len(self.volumes_on[name]) for name in up)
+        return max(0, len(self.tables.volumes) * copies - held)
+
     def contents(self, number: int) -> tuple[Ints, Ints]:
         """The pieces of a volume that must be kept, and those that have expired."""
         volume = self.tables.volumes[number]

@@ -22,8 +22,11 @@ COMMANDS = {
     "extend": "ingest:extend",
     "drain": "drain:drain",
     "serve": "serve:serve",
+    "health": "health:health",
     "federation": "federation:federation",
+    "reload": "reload:reload",
     "token": "federation:token",
+    "verify": "verify:verify",
     "bench": "bench:bench",
 }
 

@@ -44,5 +44,10 @@ def open_lake(
     return cubelake.connect(lake, site, given["token"], given["ca"], timeouts=timeouts)
 
 
+def is_local_cluster(lake: str) -> bool:
+    """As against a URL, or the folder that `federation init` writes."""
+    return "://" not in lake and not Path(lake, "machines").is_dir()
+
+
 def _remember(ctx: click.Context, option: click.Parameter, value: str | None) -> None:
     ctx.meta[str(option.name)] = value

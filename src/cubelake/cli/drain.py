@@ -1,9 +1,11 @@
 """`drain`: taking a node out of service."""
 
+from pathlib import Path
+
 import click
 
 from cubelake.cli.access import access_options, open_lake
-from cubelake.local import LocalCluster
+from cubelake.config import load_config
 
 
 @click.command()
@@ -16,7 +18,7 @@ def drain(lake: str, node: str, site: str | None, undo: bool) -> None:
     """Move a node's copies to the other nodes."""
     with open_lake(lake, site) as connected:
         if site is None and "://" not in lake:
-            site = LocalCluster(lake).config.locate(node)[0]
+            site = load_config(Path(lake, "lake.yaml")).locate(node)[0]
         connected.drain(node, site, not undo)
     state = "is back in service" if undo else "is draining; `cubelake status` shows what is left"
     click.echo(f"{node} {state}.")

@@ -5,8 +5,7 @@ from pathlib import Path
 
 import click
 
-import cubelake
-from cubelake.cli.options import token_option
+from cubelake.cli.access import access_options, open_lake
 
 
 @click.group()
@@ -54,12 +53,10 @@ def token() -> None:
 @click.option("--role", type=click.Choice(["read", "write", "admin"]), default="read")
 @click.option("--site", help="The one site that the bearer may change. A writer needs it.")
 @click.option("--lifetime", default="30d", show_default=True)
-@token_option
-def issue(
-    lake: str, subject: str, role: str, site: str | None, lifetime: str, token: str | None
-) -> None:
+@access_options
+def issue(lake: str, subject: str, role: str, site: str | None, lifetime: str) -> None:
     """Print a token for SUBJECT. Its id and expiry go to standard error."""
-    with cubelake.connect(lake, token=token) as admin:
+    with open_lake(lake) as admin:
         issued = admin.issue_token(subject, role, site=site, lifetime=lifetime)
     expires = datetime.fromtimestamp(issued["expires"], UTC)
     click.echo(f"Token {issued['id']} expires on {expires:%Y-%m-%d at %H:%M} UTC.", err=True)
@@ -70,11 +67,14 @@ def issue(
 @click.argument("lake")
 @click.option("--id", "token_id", help="One token, by the id that `issue` printed.")
 @click.option("--subject", help="Every token issued so far to this subject.")
-@token_option
-def revoke(lake: str, token_id: str | None, subject: str | None, token: str | None) -> None:
+@click.option("--site", help="Enter by this site's gateways.")
+@access_options
+def revoke(lake: str, token_id: str | None, subject: str | None, site: str | None) -> None:
     """Withdraw tokens before they expire."""
     if (token_id is None) == (subject is None):
         raise click.UsageError("give either --id or --subject")
-    with cubelake.connect(lake, token=token) as admin:
-        admin.revoke(id=token_id, subject=subject)
+    with open_lake(lake, site) as admin:
+        unreached = admin.revoke(id=token_id, subject=subject)["unreached"]
     click.echo("Revoked.")
+    for name in unreached:
+        click.echo(f"{name} cannot be reached, and accepts the token until it is back.", err=True)

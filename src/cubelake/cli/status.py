@@ -1,6 +1,7 @@
 """`status`: what runs, and what each site's gateway says of it."""
 
 import json
+import math
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -9,8 +10,8 @@ import msgspec
 from rich.text import Text
 
 import cubelake
-from cubelake.cli.access import access_options, open_lake
-from cubelake.cli.display import counted, print_table, printable, size_text
+from cubelake.cli.access import access_options, is_local_cluster, open_lake
+from cubelake.cli.display import counted, print_table, printable, size_text, time_text
 from cubelake.cli.link import describe_link
 from cubelake.cli.options import json_option
 from cubelake.errors import Unavailable
@@ -19,6 +20,7 @@ from cubelake.local.report import process_report
 from cubelake.model.status import NodeStatus, SiteStatus
 
 Report = dict[str, Any]
+RENEW = 60 * 86400.0  # before a certificate ends
 
 
 @click.command()
@@ -28,7 +30,7 @@ Report = dict[str, Any]
 @access_options
 def status(lake: str, site: str | None, as_json: bool) -> None:
     """Show processes, capacity, copies and links."""
-    report = {"sites": {}} if "://" in lake else process_report(LocalCluster(lake))
+    report = process_report(LocalCluster(lake)) if is_local_cluster(lake) else {"sites": {}}
     impatient = cubelake.Timeouts(retry=0, silence=10)
     with open_lake(lake, site, impatient, even_if_down=True) as connected:
         names = [connected.site] if site else list(connected.sites)
@@ -93,14 +95,25 @@ def _summary(seen: SiteStatus) -> list[str]:
     last = "not seen" if seen.since_last_step is None else f"{seen.since_last_step:,.0f} s ago"
     links = [
         f"{link.gateway} {f'{link.round_trip * 1e3:.0f} ms' if link.up else 'DOWN'}"
+        + ("" if link.same_config else " (ANOTHER CONFIG)")
         for link in seen.links
     ]
+    used = sum(node.used_bytes for node in seen.nodes if node.up)
+    free = sum(node.free_bytes for node in seen.nodes if node.up and not node.draining)
+    members = [m.name if m.healthy else f"{m.name} (NOT READY: {m.note})" for m in catalog.members]
+    ending = (
+        seen.certificate_end if (seen.certificate_end or math.inf) < seen.time + RENEW else None
+    )
     return [
         f"catalog: {'available' if catalog.available else 'UNAVAILABLE'},"
         f" {counted(catalog.streams, 'stream')}, {counted(catalog.live_steps, 'step')}",
+        *([f"members: {', '.join(members)}"] if members else []),
+        f"space:   {size_text(used)} used, {size_text(free)} free:"
+        f" room for {size_text(free // seen.copies)} of GRIB, {seen.copies} times over",
         f"copies:  {seen.missing_copies:,} missing,"
         f" {counted(seen.repairs_waiting, 'volume')} waiting for repair",
         f"ingest:  lag {seen.ingest_lag:.1f} s, last step {last},"
         f" {counted(catalog.pending_steps, 'step')} lacking parts",
         f"links from {seen.gateway}: {', '.join(links) or 'none'}",
+        *([f"RENEW THE CERTIFICATES: this gateway's ends {time_text(ending)}"] if ending else []),
     ]

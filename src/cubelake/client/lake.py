@@ -61,7 +61,7 @@ def connect(
         if not token and os.access(folder / "token", os.R_OK):
             token = (folder / "token").read_text()
         if not authority and config.tls:
-            authority = folder / config.tls.folder / "ca.pem"
+            authority = folder / "tls" / "ca.pem"
         gateways = Gateways(
             _checked(token or os.environ.get("CUBELAKE_TOKEN")), authority, timeouts
         )

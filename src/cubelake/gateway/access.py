@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 
 from cubelake.catalog.records import Revoke
 from cubelake.errors import Unauthorized, Unavailable
@@ -17,6 +18,12 @@ KNOWN_TOKENS = 10_000
 
 class MergeRevocations(Call[None]):
     tokens: dict[str, float]
+
+
+def revocation_name(scope: str | None, token_id: str | None, subject: str | None) -> str:
+    """With a site as its scope, a revocation touches only tokens that are confined to that site."""
+    name = f"subject:{subject}" if token_id is None else f"id:{token_id}"
+    return name if scope is None else f"site:{scope}/{name}"
 
 
 class Access:
@@ -34,14 +41,15 @@ class Access:
         if not self._site.catalog.ready:
             raise Unavailable("this gateway has not read its site's catalog yet")
         revoked = self._site.state.tables.revoked
-        since = revoked.get(f"subject:{identity.subject}", -1.0)
-        if f"id:{identity.id}" in revoked or identity.issued <= since:
-            raise Unauthorized(f"the token of {identity.subject!r} was revoked")
+        for scope in {None, identity.site}:
+            since = revoked.get(revocation_name(scope, None, identity.subject), -1.0)
+            if identity.issued <= since or revocation_name(scope, identity.id, None) in revoked:
+                raise Unauthorized(f"the token of {identity.subject!r} was revoked")
         return identity
 
     def fingerprint(self) -> tuple[int, float]:
         revoked = self._site.state.tables.revoked
-        return len(revoked), sum(sorted(revoked.values()))
+        return len(revoked), math.fsum(revoked.values())
 
     async def revoke(self, name: str, when: float) -> list[str]:
         """Returns the sites that could not be told yet. They are told when they return."""

@@ -4,10 +4,11 @@ from pathlib import Path
 
 from cubelake.gateway.access import Access
 from cubelake.gateway.federation import Federation
+from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.reading.shares import Shares
 from cubelake.gateway.reading.sharing import Admission
 from cubelake.gateway.site import Site
-from cubelake.gateway.status import site_status
+from cubelake.gateway.status import Reporter
 from cubelake.gateway.subscriptions import Subscriptions
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.writing.ingest import Ingest
@@ -25,6 +26,8 @@ class Gateway:
         self._shares = Shares(site)
         self._subscriptions = Subscriptions(site)
         self._janitor = Janitor(site)
+        self._reporter = Reporter(site)
+        self.metrics = Metrics()
         site.handlers[Greet] = self._greet
 
     def start(self) -> None:
@@ -33,6 +36,7 @@ class Gateway:
         site.catalog.start(site.background)
         site.background.repeat(self._subscriptions.follow_catalog, 0)
         site.background.repeat(self.federation.keep_fresh, 0)
+        site.background.repeat(self.metrics.probe_loop, 0)
         site.background.repeat(self.ingest.volumes.close_unused, beat)
         site.background.repeat(self._janitor.look_around, beat)
         site.background.repeat(self._janitor.checkpoint, beat)
@@ -43,7 +47,7 @@ class Gateway:
         await self.site.store.close()
 
     async def status(self) -> SiteStatus:
-        return await site_status(self.site, len(self._janitor.repairer.worklist), self.ingest.lag())
+        return await self._reporter.status(len(self._janitor.repairer.worklist), self.ingest.lag())
 
     async def _greet(self, call: Greet, body: memoryview) -> Presence:
         catalog = self.site.catalog
@@ -53,4 +57,5 @@ class Gateway:
             oldest_pin=catalog.oldest_pin(),
             revocations=self.access.fingerprint(),
             repairs_waiting=len(self._janitor.repairer.worklist),
+            config=self.site.config_fingerprint,
         )

@@ -3,6 +3,7 @@
 import gc
 import logging
 import sys
+from operator import attrgetter
 from pathlib import Path
 
 from aiohttp import web
@@ -10,9 +11,11 @@ from aiohttp import web
 from cubelake.config import GatewayConfig
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.app import make_app
+from cubelake.gateway.reading.shares import OpenShare
 from cubelake.process import log_as, until_stopped
 from cubelake.security import tls
 from cubelake.transport import Server
+from cubelake.transport.tracing import traced
 
 log = logging.getLogger(__name__)
 
@@ -26,7 +29,9 @@ async def serve(config_path: Path, name: str) -> None:
     assert isinstance(section, GatewayConfig)
     address = tls.listen_address(config, section)
     gateway.start()
-    peers = Server(name, gateway.site.credentials, gateway.site.handlers)
+    handlers = gateway.site.handlers
+    logged = {OpenShare: traced(handlers[OpenShare], attrgetter("request_id"))}
+    peers = Server(name, gateway.site.credentials, handlers | logged)
     await peers.start(address, section.peer_port, distant=True)
     runner = web.AppRunner(
         make_app(gateway),

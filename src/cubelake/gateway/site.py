@@ -27,6 +27,7 @@ class Site:
     def __init__(self, config_path: Path, gateway: str) -> None:
         self.config_path = config_path
         self.config = config = load_config(config_path)
+        self.config_fingerprint = config.fingerprint()
         self.settings = config.settings
         self.name = config.locate(gateway)[0]
         self.gateway = gateway
@@ -50,7 +51,10 @@ class Site:
 
     def reload(self) -> None:
         """Take up changed nodes, gateways, sites and routes. Settings need a restart."""
-        self.config = load_config(self.config_path)
+        config = load_config(self.config_path)
+        if config.locate(self.gateway)[:2] != (self.name, "gateway"):
+            raise BadRequest(f"the config no longer has {self.gateway} as a gateway of {self.name}")
+        self.config, self.config_fingerprint = config, config.fingerprint()
         self.nodes.configure(self.config.sites[self.name])
         self.gateways.configure(self.config)
 
@@ -59,5 +63,5 @@ class Site:
             raise BadRequest(f"unknown site {name!r}: choose from {', '.join(self.config.sites)}")
         return name
 
-    async def compute(self, work: Callable[..., T], *arguments: Any) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self._threads, work, *arguments)
+    def compute(self, work: Callable[..., T], *arguments: Any) -> asyncio.Future[T]:
+        return asyncio.get_running_loop().run_in_executor(self._threads, work, *arguments)

@@ -3,63 +3,95 @@
 import asyncio
 import time
 
+from cubelake.catalog.supervisor.coordinator import statuses
 from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
+from cubelake.membership.gateways import PARTNERS, GatewayLink
 from cubelake.membership.nodes import NodeLink
-from cubelake.model.status import CatalogStatus, LinkStatus, NodeStatus, SiteStatus
+from cubelake.model.status import CatalogStatus, LinkStatus, MemberStatus, NodeStatus, SiteStatus
+from cubelake.security import tls
+from cubelake.transport import Peer
 
 CATALOG_WAIT = 1.0
 
 
-async def site_status(site: Site, own_repairs: int, ingest_lag: float) -> SiteStatus:
-    try:
-        await asyncio.wait_for(site.catalog.sync(), CATALOG_WAIT)
-        available = True
-    except (Unavailable, TimeoutError):
-        available = False
-    state, now = site.state, site.nodes.now()
-    tables = state.tables
-    held = sum(len(state.volumes_on[node.name]) for node in site.nodes.up())
-    presences = [link.presence for link in site.gateways.siblings if link.up and link.presence]
-    last_step = site.catalog.last_step
-    return SiteStatus(
-        site=site.name,
-        gateway=site.gateway,
-        time=now,
-        catalog=CatalogStatus(
-            available=available,
-            index=state.index,
-            checkpoint=site.catalog.checkpointed,
-            streams=len(tables.streams),
-            live_steps=sum(len(tables.streams[name].expiries) // 8 for name in state.live_streams),
-            pending_steps=len(tables.staged),
-            volumes=len(tables.volumes),
-        ),
-        nodes=[_node_status(site, node, now) for node in site.nodes.all.values()],
-        links=[
-            LinkStatus(name, link.name, link.serving, link.round_trip)
-            for name, links in site.gateways.by_site.items()
-            for link in links
-            if link.serving or name == site.name or len(site.gateways.partners(name)) < 2
-        ],
-        missing_copies=max(0, len(tables.volumes) * site.nodes.copies - held),
-        repairs_waiting=own_repairs + sum(presence.repairs_waiting for presence in presences),
-        since_last_step=None if last_step is None else time.monotonic() - last_step,
-        ingest_lag=ingest_lag,
-    )
+class Reporter:
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._certificate_end = tls.certificate_end(site.config, site.gateway)
+        self._supervisors = [
+            Peer(member.name, member.host, member.control_port, site.credentials)
+            for member in site.config.sites[site.name].members
+        ]
 
+    async def status(self, own_repairs: int, ingest_lag: float) -> SiteStatus:
+        site = self._site
+        available, members = await asyncio.gather(self._catalog_answers(), self._members())
+        state, now, last_step = site.state, site.nodes.now(), site.catalog.last_step
+        tables = state.tables
+        presences = [link.presence for link in site.gateways.siblings if link.up and link.presence]
+        up = {node.name for node in site.nodes.up()}
+        return SiteStatus(
+            site=site.name,
+            gateway=site.gateway,
+            time=now,
+            catalog=CatalogStatus(
+                available=available,
+                index=state.index,
+                checkpoint=site.catalog.checkpointed,
+                streams=len(tables.streams),
+                live_steps=sum(len(tables.streams[s].expiries) // 8 for s in state.live_streams),
+                pending_steps=len(tables.staged),
+                volumes=len(tables.volumes),
+                members=members,
+            ),
+            nodes=[self._node(node, now) for node in site.nodes.all.values()],
+            links=[
+                self._link(name, link)
+                for name, links in site.gateways.by_site.items()
+                for link in links
+                if link.serving or name == site.name or len(site.gateways.partners(name)) < PARTNERS
+            ],
+            missing_copies=state.missing_copies(up, site.nodes.copies),
+            repairs_waiting=own_repairs + sum(presence.repairs_waiting for presence in presences),
+            since_last_step=None if last_step is None else time.monotonic() - last_step,
+            ingest_lag=ingest_lag,
+            copies=site.nodes.copies,
+            certificate_end=self._certificate_end,
+        )
 
-def _node_status(site: Site, node: NodeLink, now: float) -> NodeStatus:
-    vitals = node.vitals
-    return NodeStatus(
-        name=node.name,
-        up=node.up,
-        domain=node.domain,
-        draining=node.name in site.state.tables.draining,
-        volumes=len(site.state.volumes_on[node.name]),
-        used_bytes=vitals.used if vitals else 0,
-        free_bytes=node.free,
-        damaged_volumes=len(vitals.damaged) if vitals else 0,
-        clock_offset=vitals.clock + time.monotonic() - node.heard - now if vitals else 0.0,
-        counters=vitals.counters if vitals else {},
-    )
+    async def _catalog_answers(self) -> bool:
+        try:
+            await asyncio.wait_for(self._site.catalog.sync(), CATALOG_WAIT)
+        except (Unavailable, TimeoutError):
+            return False
+        return True
+
+    async def _members(self) -> list[MemberStatus]:
+        return [
+            MemberStatus(peer.name, heard.serving and heard.audited, heard.note)
+            if heard
+            else MemberStatus(peer.name, False, "it does not answer")
+            for peer, heard in zip(
+                self._supervisors, await statuses(self._supervisors), strict=True
+            )
+        ]
+
+    def _link(self, site: str, link: GatewayLink) -> LinkStatus:
+        agrees = link.agrees_on(self._site.config_fingerprint)
+        return LinkStatus(site, link.name, link.serving, link.round_trip, agrees)
+
+    def _node(self, node: NodeLink, now: float) -> NodeStatus:
+        state, vitals = self._site.state, node.vitals
+        return NodeStatus(
+            name=node.name,
+            up=node.up,
+            domain=node.domain,
+            draining=node.name in state.tables.draining,
+            volumes=len(state.volumes_on[node.name]),
+            used_bytes=vitals.used if vitals else 0,
+            free_bytes=node.free,
+            damaged_volumes=len(vitals.damaged) if vitals else 0,
+            clock_offset=vitals.clock + time.monotonic() - node.heard - now if vitals else 0.0,
+            counters=vitals.counters if vitals else {},
+        )

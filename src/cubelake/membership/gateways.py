@@ -19,10 +19,9 @@ class Presence(msgspec.Struct):
     incarnation: int
     ready: bool
     oldest_pin: int | None
-    revocations: tuple[
-        int, float
-    ]  # their count and the sum of their times: enough to notice a difference
+    revocations: tuple[int, float]  # their count, and the sum of their times
     repairs_waiting: int
+    config: int  # its fingerprint
 
 
 class Greet(Call[Presence]):
@@ -60,6 +59,10 @@ class GatewayLink(Link):
         self.presence = await self.control.ask(Greet(), timeout)
         pin = self.presence.oldest_pin
         self.horizon = index if pin is None else min(index, pin)
+
+    def agrees_on(self, config: int) -> bool:
+        """False only if it is known to run on a config with another fingerprint."""
+        return not (self.up and self.presence and self.presence.config != config)
 
     @property
     def serving(self) -> bool:

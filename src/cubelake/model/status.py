@@ -23,6 +23,13 @@ class LinkStatus(msgspec.Struct):
     gateway: str
     up: bool
     round_trip: float
+    same_config: bool = True  # whether both list the same sites and processes
+
+
+class MemberStatus(msgspec.Struct):
+    name: str
+    healthy: bool
+    note: str  # what it last did, or waits for
 
 
 class CatalogStatus(msgspec.Struct):
@@ -33,6 +40,7 @@ class CatalogStatus(msgspec.Struct):
     live_steps: int
     pending_steps: int  # that still lack parts
     volumes: int
+    members: list[MemberStatus] = []  # of etcd
 
 
 class SiteStatus(msgspec.Struct):
@@ -46,3 +54,5 @@ class SiteStatus(msgspec.Struct):
     repairs_waiting: int  # volumes still to be checked or mended
     since_last_step: float | None  # seconds since this gateway saw a step commit
     ingest_lag: float  # how long the oldest upload through this gateway has been running
+    copies: int = 3  # that the site keeps of each field
+    certificate_end: float | None = None  # of this gateway's; None without TLS

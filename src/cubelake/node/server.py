@@ -14,7 +14,7 @@ import numpy as np
 
 from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import Unavailable
-from cubelake.model.pieces import table_of
+from cubelake.model.pieces import COUNT, table_of
 from cubelake.node import calls
 from cubelake.node.disk import Disk
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
@@ -26,8 +26,10 @@ from cubelake.process import Background, log_as, until_stopped
 from cubelake.security import tls
 from cubelake.transport import Credentials, Reply, Server
 from cubelake.transport.server import Handler
+from cubelake.transport.tracing import traced
 
 log = logging.getLogger(__name__)
+SLOW_READ = 0.25  # seconds, from which a read is logged
 
 
 def threaded(work: Callable[[Any, memoryview], Any], pool: ThreadPoolExecutor | None) -> Handler:
@@ -55,7 +57,7 @@ class Node:
         disk, journal = self.disk, self.journal
         return {
             calls.Pulse: self._pulse,
-            calls.Read: threaded(lambda call, _: Reading(disk, call).run(), self._readers),
+            calls.Read: traced(self._read, lambda call: call.request, SLOW_READ),
             calls.Append: threaded(self._append, self._writers),
             calls.Fetch: threaded(lambda call, _: serve_fetch(disk, call), None),
             calls.Fill: self._fill,
@@ -84,6 +86,15 @@ class Node:
             damaged=list(self.disk.damage),
             counters=dict(self.disk.counters),
         )
+
+    async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
+        reading = Reading(self.disk, call)
+        reply = await asyncio.get_running_loop().run_in_executor(self._readers, reading.run)
+        self.disk.counters["reads"] += 1
+        if reply.value.lacking:
+            fields = int(table_of(reply.value.lacking)[:, COUNT].sum())
+            log.warning("%d fields of a read are absent or damaged here", fields)
+        return reply
 
     def _append(self, call: calls.Append, body: memoryview) -> None:
         if call.volume in self.disk.finished:

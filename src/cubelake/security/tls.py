@@ -35,6 +35,15 @@ def client_context(config: LakeConfig, name: str) -> ssl.SSLContext | None:
     return _context(config, name, ssl.PROTOCOL_TLS_CLIENT)
 
 
+def certificate_end(config: LakeConfig, name: str) -> float | None:
+    if config.tls is None:
+        return None
+    from cryptography import x509
+
+    pem = Credentials.of(config.tls.folder, name).certificate.read_bytes()
+    return x509.load_pem_x509_certificate(pem).not_valid_after_utc.timestamp()
+
+
 def listen_address(config: LakeConfig, section: GatewayConfig | NodeConfig | MemberConfig) -> str:
     address = section.bind or section.host
     if config.tls is None and not is_loopback(address):

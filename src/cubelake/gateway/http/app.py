@@ -1,7 +1,6 @@
 """The routes, and the one place where errors become responses."""
 
 import logging
-import secrets
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -9,7 +8,8 @@ from aiohttp.typedefs import Handler
 from cubelake.errors import CubelakeError, Problem
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http import events, operations, reads, writes
-from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, refusal, reply
+from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, note, refusal, reply
+from cubelake.gateway.http.observing import observe
 from cubelake.process import request_id
 
 log = logging.getLogger(__name__)
@@ -17,13 +17,13 @@ log = logging.getLogger(__name__)
 
 @web.middleware
 async def answer_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
-    request_id.set(secrets.token_hex(6))
     try:
         return await handler(request)
     except CubelakeError as error:
         return refusal(error)
     except web.HTTPClientError as error:
         code = "too_large" if error.status == 413 else error.reason.lower().replace(" ", "_")
+        note(outcome=code)
         response = reply(Problem(code, error.text or error.reason), error.status)
         response.headers.extend({"Allow": error.headers["Allow"]} if error.status == 405 else {})
         return response
@@ -39,7 +39,7 @@ async def add_request_id(request: web.Request, response: web.StreamResponse) -> 
 
 
 def make_app(gateway: Gateway) -> web.Application:
-    app = web.Application(middlewares=[answer_errors], client_max_size=MOST_JSON_BYTES)
+    app = web.Application(middlewares=[observe, answer_errors], client_max_size=MOST_JSON_BYTES)
     app[GATEWAY] = gateway
     app.on_response_prepare.append(add_request_id)
     for module in (reads, writes, events, operations):

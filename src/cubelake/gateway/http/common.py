@@ -1,5 +1,7 @@
 """What every route does: know the caller, read JSON, write JSON."""
 
+import asyncio
+from contextvars import ContextVar
 from typing import TypeVar
 
 import msgspec
@@ -13,6 +15,20 @@ from cubelake.security.tokens import Identity, Role
 T = TypeVar("T")
 GATEWAY = web.AppKey("gateway", Gateway)
 MOST_JSON_BYTES = 64 << 20
+MOST_JSON_MARKS = 3_500_000  # a vertex has three
+MOST_ORDER_BYTES = 64 << 10  # of any body but a request for data
+BODY_WAIT = 60.0
+LOGGED_CHARACTERS = 300
+facts: ContextVar[dict[str, object]] = ContextVar("facts")
+
+
+def note(**more: object) -> None:
+    """Adds to this request's line in the log."""
+    facts.get().update(more)
+
+
+def note_failure(error: CubelakeError) -> None:
+    note(outcome=error.code, error=str(error)[:LOGGED_CHARACTERS])
 
 
 def authorize(request: web.Request, role: Role) -> Identity:
@@ -21,15 +37,31 @@ def authorize(request: web.Request, role: Role) -> Identity:
     if scheme.lower() != "bearer":
         raise Unauthorized("send a token, as `Authorization: Bearer TOKEN`")
     identity = gateway.access.identify(token.strip())
+    note(subject=identity.subject, token_id=identity.id)
     tokens.require(identity, role, gateway.site.name)
     return identity
 
 
-async def read_body(request: web.Request, kind: type[T]) -> T:
-    if (request.content_length or 0) > MOST_JSON_BYTES:
-        raise TooLarge(f"a request may take {MOST_JSON_BYTES >> 20} MiB")
+async def read_bytes(request: web.Request, most_bytes: int) -> bytearray:
+    body, declared = bytearray(), request.content_length or 0
     try:
-        return msgspec.json.decode(await request.read(), type=kind)
+        async with asyncio.timeout(BODY_WAIT):
+            while max(declared, len(body)) <= most_bytes and not request.content.at_eof():
+                body += await request.content.readany()
+    except (TimeoutError, web.RequestPayloadError):
+        raise BadRequest(f"the body did not arrive whole within {BODY_WAIT:g} s") from None
+    if max(declared, len(body)) > most_bytes:
+        raise TooLarge(f"the body is over the limit of {most_bytes:,} bytes")
+    # Three bytes of JSON can take 70 once decoded. An escape may be a mark in a request's text.
+    if len(body) > MOST_JSON_MARKS and sum(map(body.count, b",:[{\\")) > MOST_JSON_MARKS:
+        raise TooLarge(f"the body is over the limit of {MOST_JSON_MARKS:,} items")
+    return body
+
+
+async def read_body(request: web.Request, kind: type[T], most_bytes: int = MOST_ORDER_BYTES) -> T:
+    body = await read_bytes(request, most_bytes)
+    try:
+        return msgspec.json.decode(body, type=kind)
     except (msgspec.MsgspecError, UnicodeDecodeError, RecursionError) as error:
         raise BadRequest(f"the body is not the JSON expected: {error}") from error
 
@@ -51,6 +83,7 @@ def reply(value: object, status: int = 200) -> web.Response:
 
 
 def refusal(error: CubelakeError) -> web.Response:
+    note_failure(error)
     response = reply(error.to_problem(), error.status)
     if error.retry_after is not None:
         response.headers["Retry-After"] = str(max(1, round(error.retry_after)))

@@ -7,7 +7,14 @@ from aiohttp import web
 
 from cubelake.errors import BadRequest, CubelakeError
 from cubelake.gateway.doors import ask_site
-from cubelake.gateway.http.common import GATEWAY, authorize, read_body, read_query, reply
+from cubelake.gateway.http.common import (
+    GATEWAY,
+    authorize,
+    note_failure,
+    read_body,
+    read_query,
+    reply,
+)
 from cubelake.gateway.subscriptions import AwaitEvents, SaveCursor
 from cubelake.gateway.writing.ingest import check_name
 from cubelake.model.api import Cursor, Events
@@ -50,6 +57,7 @@ async def events(request: web.Request) -> web.StreamResponse:
             await response.write(b"".join(lines) or b":\n\n")
             batch = await poll(batch.after + len(batch.events), SSE_WAIT)
     except CubelakeError as error:
+        note_failure(error)
         await response.write(
             b"event: error\ndata: %s\n\n" % msgspec.json.encode(error.to_problem())
         )

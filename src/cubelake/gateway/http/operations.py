@@ -1,18 +1,22 @@
 """Routes for finding gateways, and for operators."""
 
 import time
+from typing import Annotated
 
 import msgspec
 from aiohttp import web
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from cubelake.catalog.records import Drain
 from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
-from cubelake.gateway.http.common import GATEWAY, authorize, read_body, reply
+from cubelake.gateway.access import revocation_name
+from cubelake.gateway.http.common import GATEWAY, authorize, note, read_body, reply
 from cubelake.model.api import Sites
 from cubelake.query import parse_expiry
 from cubelake.security import tokens
 
 routes = web.RouteTableDef()
+Name = Annotated[str, msgspec.Meta(min_length=1, max_length=tokens.LONGEST_SUBJECT)]
 
 
 class DrainOrder(msgspec.Struct, forbid_unknown_fields=True):
@@ -28,8 +32,8 @@ class TokenOrder(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class Revocation(msgspec.Struct, forbid_unknown_fields=True):
-    id: str | None = None
-    subject: str | None = None
+    id: Name | None = None
+    subject: Name | None = None
 
 
 @routes.get("/v1/health")
@@ -54,11 +58,20 @@ async def status(request: web.Request) -> web.Response:
     return reply(await request.app[GATEWAY].status())
 
 
+@routes.get("/metrics")
+async def metrics(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    gateway = request.app[GATEWAY]
+    text = gateway.metrics.render(await gateway.status())
+    return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
+
+
 @routes.post("/v1/admin/reload")
 async def reload(request: web.Request) -> web.Response:
     authorize(request, "admin")
-    request.app[GATEWAY].site.reload()
-    return reply({})
+    site = request.app[GATEWAY].site
+    site.reload()
+    return reply({"config": site.config_fingerprint})
 
 
 @routes.post("/v1/admin/drain")
@@ -71,6 +84,7 @@ async def drain(request: web.Request) -> web.Response:
     left = len(site.nodes.all.keys() - state.tables.draining - {order.node})
     if order.drain and left < site.nodes.copies:
         raise BadRequest(f"that would leave {left} nodes for {site.nodes.copies} copies: add one")
+    note(node=order.node, drain=order.drain)
     await site.catalog.propose(Drain(order.node, order.drain))
     return reply(order)
 
@@ -85,16 +99,19 @@ async def issue_token(request: web.Request) -> web.Response:
         raise Forbidden(f"{admin.subject!r} may give rights over {admin.site!r} only")
     now, secret = time.time(), site.credentials.secret
     lifetime = parse_expiry(order.lifetime, now) - now
-    token = tokens.issue(secret, order.subject, order.role, site=order.site, lifetime=lifetime)
+    confined = admin.site or order.site  # so that a site's admin can revoke what it issues
+    token = tokens.issue(secret, order.subject, order.role, site=confined, lifetime=lifetime)
     identity = tokens.verify(secret, token, 0.0)
+    note(issued=identity.id, to=identity.subject, role=identity.role, site=identity.site)
     return reply({"token": token, "id": identity.id, "expires": identity.expires})
 
 
 @routes.post("/v1/admin/revocations")
 async def revoke(request: web.Request) -> web.Response:
-    authorize(request, "admin")
+    admin = authorize(request, "admin")
     order = await read_body(request, Revocation)
     if (order.id is None) == (order.subject is None):
         raise BadRequest("give either a token's `id` or a `subject`")
-    name = f"subject:{order.subject}" if order.id is None else f"id:{order.id}"
+    name = revocation_name(admin.site, order.id, order.subject)
+    note(revoked=name)
     return reply({"unreached": await request.app[GATEWAY].access.revoke(name, time.time())})

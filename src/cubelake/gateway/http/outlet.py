@@ -35,3 +35,4 @@ class ResponseOutlet:
         if size:
             transport.writelines([b"%x\r\n" % size, *frames, b"\r\n"] if self._chunked else frames)
             self.written += size
+            self._request.writer.output_size += size

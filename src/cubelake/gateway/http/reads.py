@@ -6,7 +6,15 @@ import contextlib
 from aiohttp import web
 
 from cubelake.errors import CubelakeError, Unavailable
-from cubelake.gateway.http.common import GATEWAY, authorize, read_body, reply
+from cubelake.gateway.http.common import (
+    GATEWAY,
+    MOST_JSON_BYTES,
+    authorize,
+    note,
+    note_failure,
+    read_body,
+    reply,
+)
 from cubelake.gateway.http.outlet import ResponseOutlet
 from cubelake.gateway.reading.answer import Answer
 from cubelake.gateway.reading.feed import Order
@@ -17,6 +25,8 @@ from cubelake.query import parse_request
 
 routes = web.RouteTableDef()
 PARSE_INLINE_BYTES = 8192
+LARGE_BODY_BYTES = 2 << 20  # larger ones take turns, which bounds the memory that they decode to
+NO_TURN = contextlib.nullcontext()
 
 
 @routes.post("/v1/extract")
@@ -49,11 +59,14 @@ async def cost(request: web.Request) -> web.Response:
 
 async def _new_answer(request: web.Request, want: Want) -> Answer:
     analyst = authorize(request, "read").subject
-    gateway, query = request.app[GATEWAY], await read_body(request, Query)
-    if request.content.total_bytes < PARSE_INLINE_BYTES:
-        parsed = parse_request(query.request)
-    else:
-        parsed = await gateway.site.compute(parse_request, query.request)
+    gateway, size = request.app[GATEWAY], request.content_length or MOST_JSON_BYTES
+    large = size > LARGE_BODY_BYTES
+    async with gateway.admission.large_bodies.turn(analyst, size) if large else NO_TURN:
+        query = await read_body(request, Query, MOST_JSON_BYTES)
+        if request.content.total_bytes < PARSE_INLINE_BYTES:
+            parsed = parse_request(query.request)
+        else:
+            parsed = await gateway.site.compute(parse_request, query.request)
     order = Order(parsed, want, analyst, query.partial or want == "cost")
     return Answer(gateway.site, gateway.federation, gateway.admission, order)
 
@@ -67,13 +80,16 @@ async def _answer(request: web.Request, want: Want) -> web.StreamResponse:
                 await response.prepare(request)
                 outlet = ResponseOutlet(request, response)
                 try:
-                    await answer.relay(outlet)
+                    end = await answer.relay(outlet)
+                    note(outcome="partial" if end.missing else "ok", read_bytes=end.read_bytes)
                 except CubelakeError as error:
+                    note_failure(error)
                     outlet.write([frame_head(Failure(error.to_problem()))])
                 await response.write_eof()
     except TimeoutError:
         if not response.prepared:
             raise Unavailable("the request passed its deadline") from None
+        note(outcome="deadline")
         if request.transport:  # With no End frame, the client knows that it is cut short.
             request.transport.abort()
     return response

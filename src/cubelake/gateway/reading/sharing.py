@@ -91,6 +91,7 @@ class Admission:
     requests: Quota = field(default_factory=lambda: Quota(total=512, each=64))
     large_answers: Quota = field(default_factory=lambda: Quota(total=48, each=24))
     read_ahead: Quota = field(default_factory=lambda: Quota(total=72, each=27))  # batches
+    large_bodies: FairQueue = field(default_factory=lambda: FairQueue(2, longest_wait=10.0))
     _desks: dict[str, Desk] = field(default_factory=dict)
 
     @contextlib.asynccontextmanager

@@ -6,7 +6,7 @@ breaks if two gateways do this at once, or if one wakes from a pause.
 
 import time
 
-from cubelake.catalog.records import Abandon, Close, Expire
+from cubelake.catalog.records import Abandon, Close, Drain, Expire
 from cubelake.catalog.state import State
 from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep.reclaim import Reclaimer
@@ -43,8 +43,11 @@ class Janitor:
         if state is not self._state:  # Whatever the last janitor left undone is unknown.
             self._state, self._standings = state, {}
             self._short = set(state.tables.volumes)
-        self._watch_nodes(state)
-        self._watch_volumes(state)
+        # Gateways with different lists of nodes would undo each other's placements.
+        if all(link.agrees_on(site.config_fingerprint) for link in site.gateways.siblings):
+            self._watch_nodes(state)
+            self._watch_volumes(state)
+            await self._forget_removed(state)
         await self._close_orphans(state)
         await self._expire(state)
 
@@ -103,6 +106,12 @@ class Janitor:
                 self._short.remove(number)
             elif spare.difference(volume.nodes) and number not in self.repairer.worklist:
                 self.repairer.worklist.add([number], urgent=True)
+
+    async def _forget_removed(self, state: State) -> None:
+        """A drained node that has left the config frees its name for a new one."""
+        for name in state.tables.draining - self._site.nodes.all.keys():
+            if not state.volumes_on[name]:
+                await self._site.catalog.propose(Drain(name, False))
 
     async def _close_orphans(self, state: State) -> None:
         """Volumes whose writer is gone. Closing them frees its half steps."""

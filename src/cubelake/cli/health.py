@@ -1,0 +1,57 @@
+"""`health`: whether one process of a federation does its job."""
+
+import asyncio
+import time
+from contextlib import closing
+from pathlib import Path
+from typing import TypeVar
+
+import click
+
+from cubelake.catalog.supervisor import GetStatus
+from cubelake.config import GatewayConfig, LakeConfig, NodeConfig, load_config
+from cubelake.errors import Unavailable
+from cubelake.membership.gateways import Greet
+from cubelake.node.calls import Pulse
+from cubelake.transport import Call, Credentials, Peer
+
+R = TypeVar("R")
+ANSWER_WAIT = 3.0
+RETRY_PAUSE = 0.25
+
+
+@click.command()
+@click.argument("config", type=click.Path(dir_okay=False, path_type=Path))
+@click.argument("name")
+@click.option("--wait", default=0.0, metavar="SECONDS", help="Keep asking for this long.")
+def health(config: Path, name: str, wait: float) -> None:
+    """Exit with 0 if a gateway, node or catalog member is healthy.
+
+    Run it on the machine of the process NAME, whose certificate it uses.
+    """
+    lake, deadline = load_config(config), time.monotonic() + wait
+    while complaint := asyncio.run(_complaint(lake, name)):
+        if time.monotonic() >= deadline:
+            raise click.ClickException(complaint)
+        time.sleep(RETRY_PAUSE)
+    click.echo(f"{name} is healthy.")
+
+
+async def _complaint(config: LakeConfig, name: str) -> str | None:
+    section = config.locate(name)[2]
+
+    async def ask(port: int, call: Call[R]) -> R:
+        with closing(Peer(name, section.host, port, Credentials.of(config, name))) as peer:
+            return await peer.ask(call, ANSWER_WAIT)
+
+    try:
+        if isinstance(section, GatewayConfig):
+            presence = await ask(section.peer_port, Greet())
+            return None if presence.ready else f"{name} has not read its site's catalog"
+        if isinstance(section, NodeConfig):
+            damaged = (await ask(section.port, Pulse())).damaged
+            return f"{name} has {len(damaged)} damaged volumes to mend" if damaged else None
+        status = await ask(section.control_port, GetStatus())
+        return None if status.serving and status.audited else f"{name} is not ready: {status.note}"
+    except Unavailable as error:
+        return str(error)

@@ -1,0 +1,62 @@
+"""Gives each request an id, one line in the log, and its place in the metrics."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import time
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from cubelake.gateway.http.common import GATEWAY, facts
+from cubelake.process import request_id
+
+log = logging.getLogger(__name__)
+HUNG_UP = 499  # as nginx has it: the client left before it was answered
+POLLED = {"/v1/health", "/metrics"}  # logged only when they are refused
+
+
+@web.middleware
+async def observe(request: web.Request, handler: Handler) -> web.StreamResponse:
+    request_id.set(secrets.token_hex(6))
+    metrics, began = request.app[GATEWAY].metrics, time.monotonic()
+    noted: dict[str, object] = {}
+    facts.set(noted)
+    status = HUNG_UP
+    metrics.running.inc()
+    try:
+        response = await handler(request)
+        status = response.status
+        with contextlib.suppress(ConnectionError):  # Sent here, so that its time and bytes count.
+            await response.prepare(request)
+            await response.write_eof()
+        return response
+    except web.HTTPException as answer:
+        status = answer.status
+        raise
+    except (asyncio.CancelledError, ConnectionError):
+        noted.setdefault("outcome", "hung_up")
+        raise
+    finally:
+        metrics.running.dec()
+        _record(request, status, time.monotonic() - began, noted)
+
+
+def _record(request: web.Request, status: int, seconds: float, noted: dict[str, object]) -> None:
+    # The route's pattern and never the URL, which is the caller's text and may hold anything.
+    resource = request.match_info.route.resource
+    route, outcome = resource.canonical if resource else "unknown", str(noted.pop("outcome", "ok"))
+    received, sent = request.content.total_bytes, request.writer.output_size
+    request.app[GATEWAY].metrics.count_request(route, status, outcome, seconds, received, sent)
+    if route not in POLLED or outcome not in ("ok", "unavailable"):
+        line = {
+            "route": route,
+            "status": status,
+            "outcome": outcome,
+            "seconds": round(seconds, 4),
+            "received": received,
+            "sent": sent,
+            "client": request.remote,
+        }
+        log.info("request", extra={"facts": line | noted})

@@ -1,0 +1,36 @@
+"""Log lines that let one request be followed from process to process."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from typing import Any
+
+from cubelake.errors import CubelakeError
+from cubelake.process import request_id
+from cubelake.transport.server import Handler
+
+log = logging.getLogger(__name__)
+
+
+def traced(handler: Handler, id_of: Callable[[Any], str], slow: float = 0.0) -> Handler:
+    """Logs, under the request's id, each call that fails or takes at least `slow` seconds."""
+
+    async def handle(call: Any, body: memoryview) -> Any:
+        request_id.set(id_of(call))
+        began, facts = time.monotonic(), {"call": type(call).__name__, "outcome": "ok"}
+        try:
+            return await handler(call, body)
+        except asyncio.CancelledError:
+            facts["outcome"] = "cancelled"
+            raise
+        except Exception as error:
+            code = error.code if isinstance(error, CubelakeError) else "internal"
+            facts |= {"outcome": code, "error": str(error)[:300]}
+            raise
+        finally:
+            seconds = time.monotonic() - began
+            if seconds >= slow or "error" in facts:
+                log.info("call", extra={"facts": facts | {"seconds": round(seconds, 4)}})
+
+    return handle
