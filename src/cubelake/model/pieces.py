@@ -6,6 +6,7 @@ an answer that they fill.
 """
 
 import numpy as np
+import numpy.ma  # np.unique loads it on first use, which would stall a request for 0.1 s
 
 from cubelake.model.answer import Buffer
 from cubelake.model.moments import Ints, ramps, run_starts

@@ -23,6 +23,7 @@ from cubelake.node import table
 from cubelake.node.calls import Append
 
 BATCH_BYTES = 2 << 20
+SLICE_BYTES = 128 << 10  # A step of one batch is indexed in slices, while the rest arrives.
 BYTES_IN_FLIGHT = 512 << 20
 MOST_FIELDS = 200_000
 APPEND_WAIT = 20.0  # plus a second for each 5 MB
@@ -34,6 +35,9 @@ class Prepared:
     message: Buffer
     index: bytes
     digest: bytes
+
+
+Preparing = asyncio.Future[list[Prepared]]
 
 
 @dataclass(slots=True)
@@ -65,52 +69,60 @@ class Upload:
         self._terms = terms
         self._received: list[Received] = []
         self._used: set[OpenVolume] = set()
+        self._unprepared: list[Buffer] = []
+        self._preparing: list[Preparing] = []
+        self._batch_bytes = 0
         self._batches: deque[tuple[asyncio.Task[None], int]] = deque()
         self._last_placed: asyncio.Event | None = None
 
     async def receive(self, chunks: AsyncIterator[bytes]) -> list[Field]:
         """Returns once every field is synced on its nodes."""
         splitter = grib.Splitter()
-        batch: list[Buffer] = []
-        size = 0
         async for chunk in chunks:
             for message in splitter.feed(chunk):
-                batch.append(message)
-                size += len(message)
-                if size >= BATCH_BYTES:
-                    await self._start(batch, size)
-                    batch, size = [], 0
+                self._unprepared.append(message)
+                self._batch_bytes += len(message)
+                if self._batch_bytes >= BATCH_BYTES:
+                    await self._start_batch()
+                elif not self._last_placed and sum(map(len, self._unprepared)) >= SLICE_BYTES:
+                    self._start_preparing()
         splitter.finish()
-        if batch:
-            await self._start(batch, size)
+        if self._batch_bytes:
+            await self._start_batch()
         await asyncio.gather(*[task for task, _ in self._batches])
         return await self._numbered()
 
     def finish(self, *, committed: bool) -> None:
         """Closing a volume is what frees fields that no commit named."""
-        abandon([task for task, _ in self._batches])
+        abandon([*self._preparing, *(task for task, _ in self._batches)])
         for volume in self._used:
             volume.uploads -= 1
             volume.used = time.monotonic()
             volume.retired |= not committed
 
-    async def _start(self, messages: list[Buffer], size: int) -> None:
+    def _start_preparing(self) -> None:
+        if messages := self._unprepared:
+            self._unprepared = []
+            self._preparing.append(self._site.compute(prepare, messages, self._terms.overrides))
+
+    async def _start_batch(self) -> None:
         while self._batches and (
             self._batches[0][0].done()
             or len(self._batches) > 2 * self._site.settings.threads
-            or size + sum(held for _, held in self._batches) > BYTES_IN_FLIGHT
+            or self._batch_bytes + sum(held for _, held in self._batches) > BYTES_IN_FLIGHT
         ):
             await self._batches[0][0]
             self._batches.popleft()
+        self._start_preparing()
         turn, self._last_placed = self._last_placed, asyncio.Event()
-        self._batches.append(
-            (asyncio.create_task(self._save(messages, turn, self._last_placed)), size)
-        )
+        saving = asyncio.create_task(self._save(self._preparing, turn, self._last_placed))
+        self._batches.append((saving, self._batch_bytes))
+        self._preparing, self._batch_bytes = [], 0
 
     async def _save(
-        self, messages: list[Buffer], turn: asyncio.Event | None, placed: asyncio.Event
+        self, slices: list[Preparing], turn: asyncio.Event | None, placed: asyncio.Event
     ) -> None:
-        prepared = await self._site.compute(prepare, messages, self._terms.overrides)
+        prepared = [one for part in await asyncio.gather(*slices) for one in part]
         if turn:  # Positions follow the order of arrival, which keeps the catalog's runs long.
             await turn.wait()
         await self._volumes.review()
