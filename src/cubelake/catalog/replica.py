@@ -40,7 +40,7 @@ class Replica:
         self._store = store
         self._witnesses = witnesses
         self._read_wait = read_wait
-        self._trusted = store.guards_against_rollback
+        self._trusted = False  # until the store has been compared with the nodes
         self._readers: list[asyncio.Future[None]] = []
         self._proposals: list[Proposal] = []
         self._wanted = {"read": asyncio.Event(), "write": asyncio.Event()}
@@ -183,7 +183,7 @@ class Replica:
         """Returns a page whose shown entries are all applied, and which ends with the head."""
         while True:
             if not self._trusted:
-                await self._witnesses.await_enough()
+                await self._witnesses.hear(enough=not self._store.guards_against_rollback)
             state, after, witnessed = self.state, self.state.index, self._witnesses.highest()
             page = await self._store.read(after)
             same = page.generation == state.generation

@@ -22,9 +22,11 @@ class Witnesses:
         """An index that the store must have reached, unless it has lost entries."""
         return max((node.vitals.witnessed for node in self._nodes.up() if node.vitals), default=0)
 
-    async def await_enough(self) -> None:
-        await self._nodes.recheck()
-        self._require_enough(len(self._nodes.up()))
+    async def hear(self, *, enough: bool) -> None:
+        """From every node that answers. With `enough`, so many that none can hide an entry."""
+        await self._nodes.look_for_restarts()
+        if enough:
+            self._require_enough(len(self._nodes.up()))
 
     async def save_entry(self, generation: int, index: int, entry: bytes) -> None:
         await self._spread(Witness(generation, index), entry)
@@ -37,7 +39,7 @@ class Witnesses:
 
     async def recover(self) -> tuple[Checkpoint, list[bytes]]:
         """The longest history that the nodes hold, if too few are silent to hide a longer one."""
-        await self.await_enough()
+        await self.hear(enough=True)
         nodes = self._nodes.up()
         asked = [node.writes.ask(Testify(), TESTIFY_WAIT) for node in nodes]
         answers = await asyncio.gather(*asked, return_exceptions=True)
