@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -67,6 +68,15 @@ class Result:
         """Sorted by variable, then time."""
         for series in self._series:
             yield from series.fields()
+
+    def keep_times(self, first: int, last: int) -> None:
+        """Drop the fields whose valid time, in seconds since 1970, is outside these."""
+        kept = []
+        for piece in self._ledger.pieces():
+            valid = piece.moments.base + piece.moments.lead
+            if (inside := (first <= valid) & (valid <= last)).any():
+                kept.append(replace(piece, moments=piece.moments[inside], rows=piece.rows[inside]))
+        self._series = merge(kept, self._path_through_fields())
 
     def to_xarray(self) -> "xarray.Dataset":
         from cubelake.client.export.dataset import to_dataset

@@ -82,7 +82,7 @@ class Cube:
 
     def _key_axes(self) -> list[KeyAxis]:
         names = {name for own in self.variables for name in varying_keys(own)} - set(SOFT_KEYS)
-        if any(map(self._periods_overlap, self.variables)):
+        if any(map(self.periods_overlap, self.variables)):
             names.add("timespan")
         axes: list[KeyAxis] = []
         for name in [
@@ -110,7 +110,7 @@ class Cube:
         axis.followers[name] = [label for _, label in sorted(pairs)]
         return True
 
-    def _periods_overlap(self, variable: list[Series]) -> bool:
+    def periods_overlap(self, variable: list[Series]) -> bool:
         """Whether two fields differ in nothing but `timespan`."""
         moments: dict[frozenset, list[Ints]] = {}
         for each in variable:

@@ -1,0 +1,1 @@
+"""Other ways in: Polytope, OGC API-EDR, plain formats and the web page."""

@@ -1,0 +1,30 @@
+"""Adds the front ends to a gateway's application."""
+
+from aiohttp import web
+
+from cubelake.frontends.conversion.converter import CONVERTER, Converter
+from cubelake.frontends.edr import routes as edr
+from cubelake.frontends.edr.collections import Collections
+from cubelake.frontends.formats import answer_in_format
+from cubelake.frontends.openapi import routes as openapi
+from cubelake.frontends.polytope import routes as polytope
+from cubelake.frontends.polytope.jobs import Jobs
+from cubelake.frontends.web import routes as page
+from cubelake.gateway.http.common import GATEWAY
+
+LONGEST_URL = 256 << 10  # EDR puts polygons in it
+
+
+def attach_frontends(app: web.Application) -> None:
+    gateway = app[GATEWAY]
+    app[CONVERTER] = converter = Converter(gateway.site)
+    app[polytope.JOBS] = Jobs(gateway.site, converter)
+    app[edr.COLLECTIONS] = Collections(gateway.federation)
+    app.middlewares.extend([answer_in_format, edr.refuse_as_ogc])
+    for module in (polytope, edr, openapi, page):
+        app.add_routes(module.routes)
+
+    async def close(_: web.Application) -> None:
+        converter.close()
+
+    app.on_cleanup.append(close)

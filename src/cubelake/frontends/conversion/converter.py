@@ -1,0 +1,130 @@
+"""Orders in, files out, within bounds on the queue, the workers and the disk."""
+
+import asyncio
+import contextlib
+import secrets
+import shutil
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Iterator
+from pathlib import Path
+
+from aiohttp import web
+
+from cubelake.errors import Overloaded, StorageFull, TooLarge, Unavailable
+from cubelake.frontends.conversion.orders import Assignment, Order, Product
+from cubelake.frontends.conversion.processes import Workers
+from cubelake.frontends.conversion.turns import Turn, Turns
+from cubelake.gateway.site import Site
+from cubelake.process import request_id
+
+SMALL_BYTES = 16 << 20  # A job whose answer passes this starts again as a large one.
+MOST_ORDERS, MOST_ORDERS_EACH = 2048, 128  # waiting or running
+MOST_BODY_BYTES, MOST_BODY_BYTES_EACH = 512 << 20, 128 << 20  # of those orders
+
+
+class Converter:
+    """Half of the spool is for files being written, and half for finished ones."""
+
+    def __init__(self, site: Site) -> None:
+        settings = site.settings
+        self._deadline = settings.request_deadline
+        self._folder = Path(site.config.locate(site.gateway)[2].data, "spool").absolute()
+        shutil.rmtree(self._folder, ignore_errors=True)  # what an earlier run left
+        self._workers = Workers(site)
+        self._turns: Turns[asyncio.Event] = Turns(settings.format_workers)
+        self._room = settings.spool_bytes // 2
+        self._large_bytes = self._room // max(1, settings.format_workers // 2)
+        self._orders: Counter[str] = Counter()
+        self._body_bytes: Counter[str] = Counter()
+        self._held: dict[str, tuple[str, int]] = {}  # each finished file's subject and size
+        self._bytes_held: Counter[str] = Counter()
+        # Gives up one of a subject's finished files, if it has one that nobody is waiting for.
+        self.evict: Callable[[str], bool] = lambda subject: False
+
+    @contextlib.contextmanager
+    def admitting(self, subject: str, order: Order) -> Iterator[None]:
+        """Holds a place in the queue. Call `convert` inside."""
+        place, size = Counter({subject: 1}), Counter({subject: len(order.body)})
+        orders, sizes = self._orders + place, self._body_bytes + size
+        if orders[subject] > MOST_ORDERS_EACH or sizes[subject] > MOST_BODY_BYTES_EACH:
+            raise Overloaded(f"{subject!r} has too many requests waiting", retry_after=2.0)
+        if orders.total() > MOST_ORDERS or sizes.total() > MOST_BODY_BYTES:
+            raise Overloaded("this gateway has too many requests waiting", retry_after=5.0)
+        self._orders, self._body_bytes = orders, sizes
+        try:
+            yield
+        finally:
+            self._orders -= place
+            self._body_bytes -= size
+
+    async def convert(
+        self, subject: str, order: Order, started: Callable[[], object] = lambda: None
+    ) -> Product:
+        """The caller must `discard` the product."""
+        try:
+            async with asyncio.timeout(self._deadline):
+                with contextlib.suppress(TooLarge):
+                    async with self._turn(subject, large=False):
+                        started()
+                        return await self._run(subject, order, min(SMALL_BYTES, self._large_bytes))
+                async with self._turn(subject, large=True):
+                    return await self._run(subject, order, self._large_bytes)
+        except TimeoutError:
+            raise Unavailable("the request passed its deadline") from None
+
+    def discard(self, product: Product) -> None:
+        subject, size = self._held.pop(product.path)
+        self._bytes_held -= Counter({subject: size})
+        self._remove(Path(product.path).parent)
+
+    def close(self) -> None:
+        self._workers.close()
+        shutil.rmtree(self._folder, ignore_errors=True)
+
+    @contextlib.asynccontextmanager
+    async def _turn(self, subject: str, large: bool) -> AsyncIterator[None]:
+        self._turns.join(turn := Turn(subject, large, asyncio.Event()))
+        try:
+            self._wake()
+            await turn.waiter.wait()
+            yield
+        finally:
+            self._turns.leave(turn)
+            self._wake()
+
+    def _wake(self) -> None:
+        for turn in self._turns.start():
+            turn.waiter.set()
+
+    async def _run(self, subject: str, order: Order, most_bytes: int) -> Product:
+        folder = self._folder / secrets.token_hex(8)
+        try:
+            folder.mkdir(mode=0o700, parents=True)
+        except OSError as error:
+            raise StorageFull(f"the gateway cannot write answers: {error.strerror}") from error
+        try:
+            assignment = Assignment(order, str(folder), most_bytes, request_id.get())
+            product = await self._workers.run(assignment)
+            self._make_room(product.size)
+        except BaseException:
+            self._remove(folder)
+            raise
+        self._held[product.path] = subject, product.size
+        self._bytes_held[subject] += product.size
+        return product
+
+    def _make_room(self, size: int) -> None:
+        """Those who hold the most give up theirs first. A small answer always fits."""
+        while self._bytes_held.total() + size > self._room:
+            if not any(self.evict(subject) for subject, _ in self._bytes_held.most_common()):
+                if size <= SMALL_BYTES and len(self._held) < MOST_ORDERS:
+                    return
+                raise Overloaded("this gateway's spool is full of answers", retry_after=10.0)
+
+    @staticmethod
+    def _remove(folder: Path) -> None:
+        # Freeing gigabytes takes long enough to be felt on the event loop.
+        asyncio.get_running_loop().run_in_executor(None, shutil.rmtree, folder, True)
+
+
+CONVERTER = web.AppKey("converter", Converter)

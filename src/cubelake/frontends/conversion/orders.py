@@ -1,0 +1,66 @@
+"""What a gateway and its workers say to each other, as length-prefixed MessagePack."""
+
+import struct
+from typing import Literal
+
+import msgspec
+
+from cubelake.errors import Missing, Problem
+
+LENGTH = struct.Struct("<I")
+Format = Literal["json", "csv", "netcdf", "parquet", "covjson", "polytope", "grib"]
+MEDIA: dict[Format, tuple[str, str]] = {  # content type and suffix
+    "json": ("application/json", ".json"),
+    "csv": ("text/csv", ".csv"),
+    "netcdf": ("application/x-netcdf", ".nc"),
+    "parquet": ("application/vnd.apache.parquet", ".parquet"),
+    "covjson": ("application/prs.coverage+json", ".covjson"),
+    "polytope": ("application/prs.coverage+json", ".covjson"),
+    "grib": ("application/x-grib", ".grib"),
+}
+
+
+class Crop(msgspec.Struct):
+    """What EDR can ask for and MARS keys, being a cross product, cannot."""
+
+    first: int | None = None  # valid times to keep, both included
+    last: int | None = None
+    path: bool = False  # the points are a trajectory's vertices
+    times: list[int] | None = None  # of each vertex
+    levels: list[str] | None = None
+
+
+class Order(msgspec.Struct):
+    """`body` is a Query as JSON. For `polytope` it is that protocol's, and may lead to `grib`."""
+
+    token: str
+    format: Format
+    body: bytes
+    crop: Crop = msgspec.field(default_factory=Crop)
+
+
+class Assignment(msgspec.Struct):
+    order: Order
+    folder: str  # to write in
+    most_bytes: int
+    request_id: str
+
+
+class Product(msgspec.Struct, tag="product"):
+    path: str
+    format: Format
+    size: int
+    fields: int
+    missing: list[Missing]
+    whole_bytes: int = 0
+    site_bytes: int = 0
+    read_bytes: int = 0
+
+
+class Refusal(msgspec.Struct, tag="refusal"):
+    problem: Problem
+
+
+def framed(message: msgspec.Struct) -> bytes:
+    packed = msgspec.msgpack.encode(message)
+    return LENGTH.pack(len(packed)) + packed

@@ -1,0 +1,71 @@
+"""In a worker: ask the gateway, and write the answer to a file."""
+
+import errno
+from pathlib import Path
+
+import msgspec
+
+from cubelake.client.download import Download
+from cubelake.client.lake import Lake
+from cubelake.client.result import Result
+from cubelake.errors import BadRequest, NotFound, StorageFull
+from cubelake.frontends.conversion.orders import MEDIA, Assignment, Crop, Format, Order, Product
+from cubelake.frontends.covjson import polytope, standard
+from cubelake.frontends.covjson.writing import write_json
+from cubelake.frontends.polytope.requests import read_submission
+from cubelake.model.api import Query
+from cubelake.query import jsonable
+from cubelake.query.text import read_structure
+
+BYTES_A_VALUE = 16  # roughly, in the text formats
+
+
+def produce(lake: Lake, assignment: Assignment) -> Product:
+    query, form = _read(assignment.order)
+    path = Path(assignment.folder, "answer" + MEDIA[form][1])
+    try:
+        if form == "grib":
+            saved = lake.download(query, path)
+            assert isinstance(saved, Download)
+            return Product(str(path), form, saved.bytes, saved.fields, saved.missing, saved.bytes)
+        result = lake.extract(query, most_values=assignment.most_bytes // BYTES_A_VALUE)
+        _crop(result, assignment.order.crop)
+        _write(result, form, assignment.order, path)
+    except (OSError, BadRequest) as error:
+        cause = error if isinstance(error, OSError) else error.__cause__
+        if isinstance(cause, OSError) and cause.errno in (errno.ENOSPC, errno.EDQUOT):
+            raise StorageFull("the gateway's disk has no room for this answer") from error
+        raise
+    moved = result.whole_bytes, result.site_bytes, result.read_bytes
+    return Product(str(path), form, path.stat().st_size, len(result), result.missing, *moved)
+
+
+def _read(order: Order) -> tuple[Query, Format]:
+    try:
+        if order.format == "polytope":
+            query, form = read_submission(order.body)
+        else:
+            query, form = msgspec.json.decode(order.body, type=Query), order.format
+    except (msgspec.MsgspecError, UnicodeDecodeError, RecursionError) as error:
+        raise BadRequest(f"the body is not the JSON expected: {error}") from error
+    keys = jsonable(query.request)  # A Result reads its labels from plain keys.
+    if isinstance(feature := keys.pop("feature", None), str):
+        feature = read_structure("feature", feature)
+    query.request = keys if feature is None else keys | {"feature": feature}
+    return query, form
+
+
+def _write(result: Result, form: Format, order: Order, path: Path) -> None:
+    if form == "polytope":
+        write_json(polytope.collection(result), path)
+    elif form == "covjson":
+        write_json(standard.collection(result, order.crop), path)
+    else:
+        result.save(path)
+
+
+def _crop(result: Result, crop: Crop) -> None:
+    if crop.first is not None and crop.last is not None:
+        result.keep_times(crop.first, crop.last)
+        if not len(result) and not result.partial:
+            raise NotFound("no step lies in that interval of time")

@@ -1,0 +1,1 @@
+"""CoverageJSON, in the standard form and in the dialect that Polytope writes."""

@@ -1,0 +1,138 @@
+"""A Result along the axes that CoverageJSON has: parameter, member, level, time and cell."""
+
+from collections import Counter
+from collections.abc import Iterator
+from functools import cached_property
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from cubelake.client.export.cube import Cube
+from cubelake.client.export.labels import shared_keys, varying_keys
+from cubelake.client.result import Result
+from cubelake.client.series import BLOCK_VALUES, Floats, Series, natural
+from cubelake.model.moments import Ints
+
+GEOGRAPHIC = {"type": "GeographicCRS", "id": "http://www.opengis.net/def/crs/OGC/1.3/CRS84"}
+OWN_AXES = ("number", "levelist", "gridspec")
+
+
+class Layer(NamedTuple):
+    """One level of one grid. The surface has the level ""."""
+
+    level: str
+    grid: str
+
+    @property
+    def height(self) -> float | int:
+        return as_number(self.level)
+
+
+def as_number(text: str) -> float | int:
+    value = natural(text)[1]
+    return int(value) if value.is_integer() else value
+
+
+class Layout:
+    """Any other key that varies goes into the parameter's name, as in `2t_icon`."""
+
+    def __init__(self, result: Result) -> None:
+        series = result.series()
+        self._cube = Cube(series)
+        self.time = self._cube.time
+        self.keys = {k: v for k, v in shared_keys(series).items() if k not in ("param", *OWN_AXES)}
+        self.numbers = sorted({each.key.get("number", "") for each in series}, key=natural)
+        self.grids = {each.key["gridspec"]: each for each in series}
+        self.layers = sorted(set(map(_layer, series)), key=lambda at: (at.grid, natural(at.level)))
+        self.variables = self._name_variables(series)
+        self._members: dict[tuple[str, str, Layer], list[tuple[Series, Ints]]] = {}
+        for name, own in self.variables.items():
+            for each in own:
+                place = name, each.key.get("number", ""), _layer(each)
+                self._members.setdefault(place, []).append((each, self.time.positions(each)))
+
+    @cached_property
+    def valid(self) -> np.ndarray:
+        return self.time.valid.ravel()
+
+    def runs(self) -> list[slice]:
+        """The stretches of the time axis that are each one series: a forecast, or everything."""
+        length = len(self.time.leads) if len(self.time.leads) > 1 else self.time.size
+        return [slice(at, at + length) for at in range(0, self.time.size, length)]
+
+    def base(self, position: int) -> np.datetime64:
+        return np.datetime64(self.time.bases.item(position // len(self.time.leads)), "s")
+
+    def hours(self, position: int) -> float | int:
+        seconds = self.time.leads.item(position % len(self.time.leads))
+        return seconds / 3600 if seconds % 3600 else seconds // 3600
+
+    def cells(self, layer: Layer) -> int:
+        return len(self.grids[layer.grid].latitude)
+
+    def holds(self, name: str, number: str, layer: Layer) -> bool:
+        return (name, number, layer) in self._members
+
+    def read(self, name: str, number: str, layer: Layer, when: slice) -> Floats:
+        """[time, cell], with NaN where the answer has no field."""
+        shape = when.stop - when.start, self.cells(layer)
+        block = None
+        for series, positions in self._members.get((name, number, layer), ()):
+            start, stop = np.searchsorted(positions, [when.start, when.stop]).tolist()
+            if stop - start == shape[0]:
+                return series.read(start, stop)
+            if stop > start:
+                block = np.full(shape, np.nan) if block is None else block
+                block[positions[start:stop] - when.start] = series.read(start, stop)
+        return np.broadcast_to(np.nan, shape) if block is None else block
+
+    def across(self, name: str, number: str, layers: list[Layer], when: slice) -> Floats:
+        """[time, the cells of each layer in turn]"""
+        return np.hstack([self.read(name, number, layer, when) for layer in layers])
+
+    def stretches(self, layers: list[Layer], within: slice | None = None) -> Iterator[slice]:
+        """The time axis, in pieces small enough to hold."""
+        start, stop, _ = (within or slice(None)).indices(self.time.size)
+        length = max(1, BLOCK_VALUES // sum(map(self.cells, layers)))
+        return (slice(at, min(at + length, stop)) for at in range(start, stop, length))
+
+    def rows(
+        self, names: list[str], number: str, layers: list[Layer]
+    ) -> Iterator[tuple[int, dict[str, Floats]]]:
+        """Each position in time, with a row of `across` for each name."""
+        for when in self.stretches(layers):
+            blocks = {name: self.across(name, number, layers, when) for name in names}
+            for row, position in enumerate(range(when.start, when.stop)):
+                yield position, {name: block[row] for name, block in blocks.items()}
+
+    def layers_of(self, grid: str) -> list[Layer]:
+        return [layer for layer in self.layers if layer.grid == grid]
+
+    def _name_variables(self, series: list[Series]) -> dict[str, list[Series]]:
+        by_param: dict[str, list[Series]] = {}
+        for each in series:
+            by_param.setdefault(each.key["param"], []).append(each)
+        namesakes = Counter(own[0].name for own in by_param.values())
+        variables: dict[str, list[Series]] = {}
+        for param, own in by_param.items():
+            stem = own[0].name if namesakes[own[0].name] == 1 else f"{own[0].name}_{param}"
+            telling = [key for key in varying_keys(own) if key not in OWN_AXES]
+            if "timespan" in telling and not self._cube.periods_overlap(own):
+                telling.remove("timespan")
+            for each in own:
+                name = "_".join([stem, *(each.key.get(key, "none") for key in telling)])
+                variables.setdefault(name, []).append(each)
+        return variables
+
+
+def _layer(series: Series) -> Layer:
+    return Layer(series.key.get("levelist", ""), series.key["gridspec"])
+
+
+def describe_range(values: Any, shape: list[int], axes: list[str]) -> dict[str, Any]:
+    kind = {"type": "NdArray", "dataType": "float"}
+    return kind | {"shape": shape, "axisNames": axes, "values": values}
+
+
+def describe_tuples(coordinates: list[str], rows: Any) -> dict[str, Any]:
+    return {"dataType": "tuple", "coordinates": coordinates, "values": rows}

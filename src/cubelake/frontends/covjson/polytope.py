@@ -1,0 +1,160 @@
+"""The dialect that covjsonkit reads: latitude first, and every parameter in every coverage."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from cubelake.client.export.labels import partial_mark
+from cubelake.client.result import Result
+from cubelake.client.series import Series
+from cubelake.errors import Incomplete
+from cubelake.frontends.covjson.layout import (
+    GEOGRAPHIC,
+    Layer,
+    Layout,
+    as_number,
+    describe_range,
+    describe_tuples,
+)
+from cubelake.frontends.covjson.writing import encoded
+from cubelake.geometry import Trajectory, on_path
+from cubelake.query import incomplete
+
+Json = dict[str, Any]
+
+
+def collection(result: Result) -> Json:
+    if not len(result):  # covjsonkit cannot read a collection without coverages
+        message = str(incomplete(result.missing)).rpartition("\n")[0]
+        raise Incomplete(f"nothing at all can be delivered: {message}", missing=result.missing)
+    writer = _Coverages(result)
+    match getattr(result.feature, "kind", None):
+        case "timeseries" | "position":
+            kind, coverages = "PointSeries", writer.point_series()
+        case "verticalprofile":
+            kind, coverages = "VerticalProfile", writer.profiles()
+        case "trajectory":
+            kind, coverages = "Trajectory", writer.trajectories()
+        case _:
+            kind, coverages = "MultiPoint", writer.areas()
+    return {
+        "type": "CoverageCollection",
+        "domainType": kind,
+        "referencing": [
+            {"coordinates": ["latitude", "longitude", "levelist"], "system": GEOGRAPHIC}
+        ],
+        "parameters": {
+            name: _parameter(name, own[0]) for name, own in writer.layout.variables.items()
+        },
+        "coverages": coverages,
+    }
+
+
+def _parameter(name: str, series: Series) -> Json:
+    label = {"en": series.variable.long_name or name}
+    return {
+        "type": "Parameter",
+        "description": label,
+        "unit": {"symbol": series.variable.units},
+        "observedProperty": {"id": name, "label": label},
+    }
+
+
+class _Coverages:
+    def __init__(self, result: Result) -> None:
+        self.layout = layout = Layout(result)
+        self._result = result
+        self._names = list(layout.variables)
+        # Only `mars:metadata` reaches an xarray user, so the partial mark goes there.
+        self._keys = layout.keys | (partial_mark(result) if result.partial else {})
+
+    def point_series(self) -> Iterator[Json]:
+        layout, stations = self.layout, self._result.stations
+        monthly = all("month" in own[0].variable.axes for own in layout.variables.values())
+        times = [encoded({"values": layout.valid[run]}) for run in layout.runs()]
+        for layer in layout.layers:
+            for number in layout.numbers:
+                for run, t in zip(layout.runs(), times, strict=True):
+                    about = {} if monthly else {"Forecast date": layout.base(run.start)}
+                    blocks = {name: layout.read(name, number, layer, run) for name in self._names}
+                    for point in range(layout.cells(layer)):
+                        axes = self._place(layer.grid, point, [layer.height]) | {"t": t}
+                        label = {"label": stations[point]} if stations else {}
+                        values = {name: block[:, point] for name, block in blocks.items()}
+                        yield self._coverage(number, about | label, axes, values)
+
+    def profiles(self) -> Iterator[Json]:
+        layout = self.layout
+        for grid in layout.grids:
+            layers = layout.layers_of(grid)
+            levels, points = [layer.height for layer in layers], layout.cells(layers[0])
+            for number, position, rows in self._moments(layers):
+                about = {"Forecast date": layout.base(position), "step": layout.hours(position)}
+                t = {"t": {"values": [layout.valid[position]]}}
+                for point in range(points):
+                    values = {name: row[point::points] for name, row in rows.items()}
+                    yield self._coverage(
+                        number, about, self._place(grid, point, levels) | t, values
+                    )
+
+    def areas(self) -> Iterator[Json]:
+        layout = self.layout
+        composite = encoded(describe_tuples(["x", "y", "z"], self._cells()))
+        for number, position, rows in self._moments(layout.layers):
+            base = layout.base(position)
+            about = {"Forecast date": base, "step": layout.hours(position)}
+            axes = {"t": {"values": [base]}, "composite": composite}
+            yield self._coverage(number, about, axes, rows)
+
+    def trajectories(self) -> Iterator[Json]:
+        """One for each run and member, of the cells that the path sweeps at each step."""
+        layout, cells = self.layout, self._cells()
+        steps = [layout.hours(position) for position in range(len(layout.time.leads))]
+        swept = np.concatenate([self._swept(layer, s) for s in steps for layer in layout.layers])
+        table = np.column_stack([np.repeat(steps, len(cells)), np.tile(cells, (len(steps), 1))])
+        composite = encoded(describe_tuples(["t", "x", "y", "z"], table[swept]))
+        for number in layout.numbers:
+            for start in range(0, layout.time.size, len(steps)):
+                run = slice(start, start + len(steps))
+                values = {
+                    name: layout.across(name, number, layout.layers, run).ravel()[swept]
+                    for name in self._names
+                }
+                about = {"Forecast date": layout.base(start)}
+                yield self._coverage(number, about, {"composite": composite}, values)
+
+    def _swept(self, layer: Layer, step: float) -> np.ndarray:
+        path, grid = self._result.feature, self.layout.grids[layer.grid]
+        assert isinstance(path, Trajectory)
+        level = layer.height if layer.level else None
+        return on_path(path, grid.latitude, grid.longitude, levelist=level, step=step)
+
+    def _moments(self, layers: list[Layer]) -> Iterator[tuple[str, int, dict[str, np.ndarray]]]:
+        for number in self.layout.numbers:
+            for position, rows in self.layout.rows(self._names, number, layers):
+                yield number, position, rows
+
+    def _cells(self) -> np.ndarray:
+        """Rows of latitude, longitude and level."""
+        grids = [(self.layout.grids[layer.grid], layer.height) for layer in self.layout.layers]
+        columns = [np.broadcast_arrays(g.latitude, g.longitude, level) for g, level in grids]
+        return np.concatenate([np.column_stack(own) for own in columns])
+
+    def _place(self, grid: str, point: int, levels: list[float | int]) -> Json:
+        cells = self.layout.grids[grid]
+        return {
+            "latitude": {"values": [cells.latitude.item(point)]},
+            "longitude": {"values": [cells.longitude.item(point)]},
+            "levelist": {"values": levels},
+        }
+
+    def _coverage(self, number: str, about: Json, axes: Json, values: Json) -> Json:
+        return {
+            "type": "Coverage",
+            "mars:metadata": self._keys | {"number": as_number(number)} | about,
+            "domain": {"type": "Domain", "axes": axes},
+            "ranges": {
+                name: describe_range(own, [len(own)], [name]) for name, own in values.items()
+            },
+        }

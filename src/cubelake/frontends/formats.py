@@ -1,0 +1,29 @@
+"""`?format=` on the native API, for callers that would rather not read frames."""
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from cubelake.errors import BadRequest
+from cubelake.frontends.conversion.orders import Format, Order
+from cubelake.frontends.delivery import caller, convert_and_send
+from cubelake.gateway.http.common import MOST_JSON_BYTES, read_bytes
+
+FORMATS: dict[str, tuple[Format, ...]] = {
+    "/v1/extract": ("json", "csv", "netcdf", "parquet", "covjson"),
+    "/v1/download": ("grib",),
+}
+
+
+@web.middleware
+async def answer_in_format(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if not request.query_string or request.path not in FORMATS or request.method != "POST":
+        return await handler(request)
+    asked, offered = request.query.get("format", "frames"), FORMATS[request.path]
+    if asked == "frames":
+        return await handler(request)
+    subject, token = caller(request)
+    for form in offered:
+        if form == asked:
+            order = Order(token, form, bytes(await read_bytes(request, MOST_JSON_BYTES)))
+            return await convert_and_send(request, subject, order)
+    raise BadRequest(f"`format` must be one of frames, {', '.join(offered)}")

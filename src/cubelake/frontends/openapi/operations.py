@@ -1,0 +1,114 @@
+"""Every route of the native API, with the types that its handler reads and writes."""
+
+from dataclasses import dataclass
+from typing import Any, TypedDict
+
+from cubelake.frontends.conversion.orders import MEDIA
+from cubelake.frontends.formats import FORMATS
+from cubelake.gateway.http.events import EventsQuery
+from cubelake.gateway.http.operations import DrainOrder, Revocation, TokenOrder
+from cubelake.gateway.http.writes import AtSite, IngestQuery
+from cubelake.model import api
+from cubelake.model.answer import CONTENT_TYPE
+from cubelake.model.status import SiteStatus
+
+GRIB = "application/octet-stream"
+
+
+class Health(TypedDict):
+    status: str
+
+
+class IssuedToken(TypedDict):
+    token: str
+    id: str
+    expires: float
+
+
+class Reloaded(TypedDict):
+    """`config` is a fingerprint, equal at gateways that read the same file."""
+
+    config: str
+
+
+class Revoked(TypedDict):
+    """`unreached` sites are told when they return."""
+
+    unreached: list[str]
+
+
+@dataclass(frozen=True)
+class Operation:
+    id: str
+    method: str
+    path: str
+    role: str | None
+    summary: str
+    reply: Any = None  # the type of a JSON reply
+    body: Any = None  # the type of a JSON body, or GRIB
+    query: Any = None  # a Struct of the query parameters
+    media: tuple[str, ...] = ()  # of replies that are not JSON
+    example: Any = None  # of the body
+    formats: tuple[str, ...] = ()  # that `?format=` takes besides frames
+
+
+def _reading(id: str, summary: str, request: dict[str, Any]) -> Operation:
+    path = f"/v1/{id}"
+    formats = FORMATS.get(path, ())
+    media = (CONTENT_TYPE, *(MEDIA[form][0] for form in formats))
+    return Operation(
+        id,
+        "POST",
+        path,
+        "read",
+        summary,
+        body=api.Query,
+        media=media,
+        example={"request": request},
+        formats=formats,
+    )
+
+
+_FIELDS = {"model": "icon", "param": "2t", "date": "19900101/to/19900103"}
+_SERIES = _FIELDS | {"feature": {"type": "timeseries", "points": [[48.86, 2.35]]}}
+
+# fmt: off
+OPERATIONS = [
+    _reading("extract", "Cut a feature out of every field that a request names", _SERIES),
+    _reading("download", "Get whole GRIB messages", _FIELDS),
+    _reading("keys", "List the stored keys that match a selector", {"model": "icon"}),
+    Operation("cost", "POST", "/v1/cost", "read",
+              "Tell what a request would move, without reading values", api.Cost, api.Query,
+              example={"request": _SERIES}),
+    Operation("streams", "GET", "/v1/streams", "read",
+              "List what exists, where, and until when", api.Listing),
+    Operation("events", "GET", "/v1/events", "read",
+              "Wait for a stream's next steps", api.Events,
+              query=EventsQuery, media=("text/event-stream",)),
+    Operation("saveCursor", "PUT", "/v1/cursors", "read",
+              "Move a named subscriber's position forward", api.Cursor, api.Cursor),
+    Operation("sites", "GET", "/v1/sites", "read",
+              "List every site's gateways", api.Sites),
+    Operation("status", "GET", "/v1/status", "read",
+              "Report on this site's catalog, nodes, links and repairs", SiteStatus),
+    Operation("metrics", "GET", "/metrics", "read",
+              "Get this gateway's and its site's metrics, for Prometheus", media=("text/plain",)),
+    Operation("health", "GET", "/v1/health", None,
+              "Tell whether this gateway can serve", Health),
+    Operation("description", "GET", "/v1/openapi.json", None,
+              "Get this description", dict[str, Any]),
+    Operation("ingest", "POST", "/v1/ingest", "write",
+              "Save GRIB at this site", api.Receipt, GRIB, IngestQuery),
+    Operation("extend", "POST", "/v1/expiry", "write",
+              "Lengthen the expiry of steps at this site", api.Extended, api.Extension, AtSite),
+    Operation("issueToken", "POST", "/v1/admin/tokens", "admin",
+              "Issue a token", IssuedToken, TokenOrder, example={"subject": "ana"}),
+    Operation("revoke", "POST", "/v1/admin/revocations", "admin",
+              "Revoke one token, or all of a subject's so far", Revoked, Revocation,
+              example={"subject": "ana"}),
+    Operation("drain", "POST", "/v1/admin/drain", "admin",
+              "Move a node's copies elsewhere", DrainOrder, DrainOrder),
+    Operation("reload", "POST", "/v1/admin/reload", "admin",
+              "Reread nodes, sites and routes from the config", Reloaded),
+]
+# fmt: on

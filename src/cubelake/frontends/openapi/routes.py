@@ -1,0 +1,13 @@
+"""GET /v1/openapi.json"""
+
+from aiohttp import web
+
+from cubelake.frontends.openapi.document import document
+from cubelake.gateway.http.common import reply
+
+routes = web.RouteTableDef()
+
+
+@routes.get("/v1/openapi.json")
+async def description(request: web.Request) -> web.Response:
+    return reply(document())

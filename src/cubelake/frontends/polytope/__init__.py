@@ -1,0 +1,1 @@
+"""The protocol of polytope-client and earthkit-data."""

@@ -1,0 +1,110 @@
+"""Submitted requests, and their results while they are kept."""
+
+import asyncio
+import contextlib
+import secrets
+import time
+import uuid
+from dataclasses import dataclass, field
+
+from cubelake.errors import CubelakeError, NotFound, Overloaded, Unavailable
+from cubelake.frontends.conversion.converter import Converter
+from cubelake.frontends.conversion.orders import Order, Product
+from cubelake.gateway.site import Site
+
+MOST_JOBS, MOST_JOBS_EACH = 100_000, 1000  # remembered; the oldest finished ones make way
+UNAVAILABLE_PATIENCE = 10.0
+
+
+@dataclass(eq=False)
+class Job:
+    subject: str
+    token: str
+    collection: str
+    id: str = field(default_factory=lambda: str(uuid.uuid4()))
+    key: str = field(default_factory=lambda: secrets.token_urlsafe(24))  # lets its bearer fetch
+    submitted: float = field(default_factory=time.time)
+    status: str = "queued"  # then processing, and processed or failed
+    outcome: Product | CubelakeError | None = None
+    settled: asyncio.Event = field(default_factory=asyncio.Event)
+    task: asyncio.Task[None] | None = None
+
+
+class Jobs:
+    def __init__(self, site: Site, converter: Converter) -> None:
+        self._site, self._converter = site, converter
+        self._by_id: dict[str, Job] = {}
+        self._by_subject: dict[str, dict[str, Job]] = {}
+        converter.evict = self._evict
+
+    def submit(self, subject: str, collection: str, order: Order) -> Job:
+        admission = contextlib.ExitStack()
+        admission.enter_context(self._converter.admitting(subject, order))
+        own = self._by_subject.get(subject, {})
+        for jobs, most in ((own, MOST_JOBS_EACH), (self._by_id, MOST_JOBS)):
+            if len(jobs) >= most:
+                self.forget(next(job for job in jobs.values() if job.outcome))
+        job = Job(subject, order.token, collection)
+        self._by_id[job.id] = self._by_subject.setdefault(subject, {})[job.id] = job
+        job.task = self._site.background.spawn(self._run(job, order, admission))
+        job.task.add_done_callback(lambda _: admission.close())  # It may never have begun.
+        return job
+
+    def of(self, subject: str) -> list[Job]:
+        return list(self._by_subject.get(subject, {}).values())
+
+    def find(self, id: str, subject: str | None = None) -> Job:
+        job = self._by_id.get(id)
+        if job is None or subject not in (None, job.subject):
+            raise NotFound(
+                "no such request: it was revoked, its result is no longer kept, "
+                "or another gateway took it"
+            )
+        return job
+
+    def forget(self, job: Job) -> None:
+        if self._by_id.pop(job.id, None) is None:
+            return
+        del self._by_subject[job.subject][job.id]
+        if not self._by_subject[job.subject]:
+            del self._by_subject[job.subject]
+        if isinstance(job.outcome, Product):
+            self._converter.discard(job.outcome)
+        if job.task:
+            job.task.cancel()
+        job.settled.set()
+
+    async def _run(self, job: Job, order: Order, admission: contextlib.ExitStack) -> None:
+        with admission:
+            try:
+                job.outcome, job.status = await self._convert(job, order), "processed"
+            except CubelakeError as error:
+                job.outcome, job.status = CubelakeError.from_problem(error.to_problem()), "failed"
+        del order  # Its body can be large.
+        job.settled.set()
+        await asyncio.sleep(self._site.settings.result_lifetime)
+        self.forget(job)
+
+    async def _convert(self, job: Job, order: Order) -> Product:
+        """Waits out what a native client would try again, since this client is polling anyway."""
+
+        def started() -> None:
+            job.status = "processing"
+
+        began = time.monotonic()
+        while True:
+            try:
+                return await self._converter.convert(job.subject, order, started)
+            except (Overloaded, Unavailable) as error:
+                busy = isinstance(error, Overloaded)
+                patience = self._site.settings.request_deadline if busy else UNAVAILABLE_PATIENCE
+                if time.monotonic() > began + patience:
+                    raise
+                job.status = "queued"
+                await asyncio.sleep(error.retry_after or 1.0)
+
+    def _evict(self, subject: str) -> bool:
+        oldest = next((job for job in self.of(subject) if isinstance(job.outcome, Product)), None)
+        if oldest:
+            self.forget(oldest)
+        return oldest is not None

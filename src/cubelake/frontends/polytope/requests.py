@@ -1,0 +1,32 @@
+"""A Polytope submission as a Query. Runs in a worker, since YAML is slow to read."""
+
+import msgspec
+
+from cubelake.errors import BadRequest
+from cubelake.frontends.conversion.orders import Format
+from cubelake.model.api import Query
+from cubelake.query import jsonable
+
+
+class Submission(msgspec.Struct):
+    verb: str
+    request: str | dict[str, object]
+
+
+def read_submission(body: bytes) -> tuple[Query, Format]:
+    submission = msgspec.json.decode(body, type=Submission)
+    if submission.verb != "retrieve":
+        raise BadRequest("only the verb `retrieve` is served here; write with `cubelake ingest`")
+    keys = jsonable(submission.request)
+    partial = str(keys.pop("partial", "false")).lower()
+    if partial not in ("true", "false"):
+        raise BadRequest("`partial` must be true or false")
+    if "area" in keys:
+        raise BadRequest("GRIB is never cropped here: use a `boundingbox` feature for `area`")
+    whole = keys.get("feature") is None
+    offered = "grib" if whole else "covjson"
+    if str(keys.pop("format", offered)).lower() != offered:
+        raise BadRequest(
+            f"{'without' if whole else 'with'} a feature, `format` can only be {offered}"
+        )
+    return Query(keys, partial == "true"), "grib" if whole else "polytope"
