@@ -1,7 +1,8 @@
 # The baseline: one read for each field, through a byte index
 
 The first version that runs the main job, measured so that later designs have something to beat.
-It was the working tree at commit 69982d2 and the minutes after it.
+**The baseline is commit 62a46412a68f0b8498f2ac595ccb6c88ef5da680, tagged `baseline`.** The figures below are from
+the working tree at 69982d2, a few commits before it, with the same storage and kernel.
 
 ## Conditions
 
