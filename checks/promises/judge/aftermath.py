@@ -11,7 +11,7 @@ COPIES = 3
 # What a disk may hold besides live messages: indexes, derived copies, and the catalog's records.
 BYTES_PER_LIVE_BYTE = 4
 BYTES_PER_STEP = 1024
-BYTES_PER_NODE = 1 << 20
+BYTES_PER_NODE = 16 << 20  # a node sets room aside, so that it can work on a full disk
 
 
 def judge_expiry(history: History) -> Iterator[Finding]:

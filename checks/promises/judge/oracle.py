@@ -1,5 +1,6 @@
 """The right values: each whole field decoded by ecCodes, and cut by brute force."""
 
+from functools import lru_cache
 from typing import Any
 
 import eccodes
@@ -14,29 +15,27 @@ Floats = NDArray[np.float64]
 
 class Oracle:
     def __init__(self) -> None:
-        self._decoded: dict[bytes, tuple[str, Floats]] = {}
+        self._decoded = lru_cache(8192)(self._decode)
         self._grids: dict[str, tuple[Floats, Floats]] = {}
 
     def digests(self, messages: list[bytes], feature: dict[str, Any]) -> list[int]:
-        fields = [self._decode(message) for message in messages]
+        fields = [self._decoded(message) for message in messages]
         cells = {grid: _select(*self._grids[grid], feature) for grid in {g for g, _ in fields}}
         return [digest_values(values[cells[grid]]) for grid, values in fields]
 
     def _decode(self, message: bytes) -> tuple[str, Floats]:
-        if message not in self._decoded:
-            handle = eccodes.codes_new_from_message(message)
-            grid = eccodes.codes_get(handle, "md5GridSection")
-            if grid not in self._grids:
-                self._grids[grid] = (
-                    eccodes.codes_get_array(handle, "latitudes"),
-                    eccodes.codes_get_array(handle, "longitudes") % 360,
-                )
-            values = eccodes.codes_get_values(handle)
-            if eccodes.codes_get(handle, "bitmapPresent"):
-                values[eccodes.codes_get_array(handle, "bitmap") == 0] = np.nan
-            eccodes.codes_release(handle)
-            self._decoded[message] = grid, values
-        return self._decoded[message]
+        handle = eccodes.codes_new_from_message(message)
+        grid = eccodes.codes_get(handle, "md5GridSection")
+        if grid not in self._grids:
+            self._grids[grid] = (
+                eccodes.codes_get_array(handle, "latitudes"),
+                eccodes.codes_get_array(handle, "longitudes") % 360,
+            )
+        values = eccodes.codes_get_values(handle)
+        if eccodes.codes_get(handle, "bitmapPresent"):
+            values[eccodes.codes_get_array(handle, "bitmap") == 0] = np.nan
+        eccodes.codes_release(handle)
+        return grid, values
 
 
 def _select(latitude: Floats, longitude: Floats, feature: dict[str, Any]) -> NDArray[np.intp]:

@@ -129,7 +129,8 @@ class _Answer:
         if step is None or step.visible > read.start:
             return
         cut_off = any(g.reason == "unreachable" and step.stream.site in g.sites for g in gaps)
-        if "absent" in named or (gaps and not named and not cut_off and self._is_owed(step)):
+        denied = any(gap.reason == "absent" for gap in gaps) and not cut_off
+        if "absent" in named or (denied and self._is_owed(step)):
             if read.final:
                 yield Promise.SAVED, "an acknowledged step is lost", step
             else:

@@ -49,11 +49,11 @@ def ingest_files(clients: Clients, dice: random.Random, pace: float, site: str) 
 
 def simulate_bulky(clients: Clients, dice: random.Random, pace: float) -> None:
     """Larger fields that expire under their slow readers."""
-    while clients.rest(dice, 20 * pace):
+    while clients.rest(dice, 30 * pace):
         progress = clients.open_stream(clients.pick_entry(dice), list(PARAMS))
         progress.bulky = progress.continued = True
         writer = Writer(clients, progress, dice, LONGEST_BRIEF // 2)
-        for sequence in range(1, 13):
+        for sequence in range(1, 25):
             if not writer.save(sequence):
                 return
         progress.finished = True

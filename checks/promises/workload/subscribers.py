@@ -24,11 +24,9 @@ def consume(clients: Clients, dice: random.Random, pace: float, name: str) -> No
                 return
             if progress.name is None:
                 break
-            if dice.random() < 0.3:
-                heard = poll(clients, dice, progress, done, cursor)
-            else:
-                heard = _live_once(clients, dice, progress, done, cursor)
-            done = heard.events[-1].sequence if heard.events else done
+            for listen in (_live_once, poll):
+                heard = listen(clients, dice, progress, done, cursor)
+                done = heard.events[-1].sequence if heard.events else done
 
 
 def poll(
@@ -39,7 +37,9 @@ def poll(
     start = {"cursor": cursor} if cursor else {"after": after}
     query = {"site": progress.stream.site, "stream": progress.name, **start}
     with clients.calling(call):
-        path = "/v1/events?" + urlencode(query | {"wait": 0 if clients.final else QUIET})
+        path = "/v1/events?" + urlencode(
+            query | {"wait": 0 if clients.final else dice.choice([0, QUIET])}
+        )
         events = clients.lakes[call.entry].call("GET", path)["events"]
         call.events = [
             Heard(

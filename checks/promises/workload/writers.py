@@ -36,6 +36,7 @@ class Writer:
         self.lake = clients.lakes[self.stream.site]
         self._noise = np.random.default_rng(dice.getrandbits(64))
         self._made: dict[int, list[bytes]] = {}
+        self._grids: dict[Key, str] = {}  # part of a field's key, so its decoys share it
         self._forms = {param: self._any_form() for param in self.stream.params}
 
     def messages(self, sequence: int) -> list[bytes]:
@@ -129,7 +130,7 @@ class Writer:
     def _send_files(self, sequences: list[int], messages: list[bytes]) -> Write:
         call = self._write("save", sequences)
         with tempfile.TemporaryDirectory() as folder:
-            for number in range(2):
+            for number in range(min(2, len(messages))):
                 Path(folder, f"{number}.grib2").write_bytes(b"".join(messages[number::2]))
             with self.clients.calling(call):
                 call.receipt = _steps(self.lake.ingest(folder, expires=_expiry(call)))
@@ -147,7 +148,9 @@ class Writer:
         return self.dice.choice(fields.SMALL_GRIDS), self.dice.choice(fields.PACKINGS)
 
     def _make(self, key: Key, decoy: bool = False) -> bytes:
-        grib = fields.make_field(self.clients.expver, key, *self._forms[key.param], self._noise)
+        grid, packing = self._forms[key.param]
+        grid = self._grids.setdefault(key, grid)
+        grib = fields.make_field(self.clients.expver, key, grid, packing, self._noise)
         self.clients.recorder.add(Message(stream=self.stream.id, key=key, decoy=decoy, grib=grib))
         return grib
 

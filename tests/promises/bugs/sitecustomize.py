@@ -1,0 +1,71 @@
+"""On a server's PYTHONPATH, plants the bug that $PLANTED_BUG names. The product has no hooks."""
+
+import contextvars
+import os
+import sys
+
+
+def expire_kept_steps_early():
+    """The receipt states two hours, and the janitor waits for a few seconds."""
+    from cubelake.catalog.stream import Stream
+
+    expire = Stream.expire
+    Stream.expire = lambda stream, now: expire(stream, now + 7200)
+
+
+def misround_decoded_fields():
+    """The last bit of values that nodes decode with ecCodes."""
+    import numpy as np
+
+    from cubelake import kernel
+
+    float_tile = kernel.float_tile
+    kernel.float_tile = lambda values: float_tile(np.nextafter(values, np.inf))
+
+
+def read_a_stale_catalog():
+    """A request trusts what its gateway last heard, and does not ask the catalog."""
+    from cubelake.catalog.replica import Replica
+    from cubelake.gateway.reading.shares import Shares
+
+    reading = contextvars.ContextVar("reading", default=False)
+    open_share, sync = Shares._open, Replica.sync
+
+    async def open_hastily(*arguments):
+        reading.set(True)
+        return await open_share(*arguments)
+
+    async def sync_unless_reading(replica):
+        return replica.state if reading.get() else await sync(replica)
+
+    Shares._open, Replica.sync = open_hastily, sync_unless_reading
+
+
+def repeat_an_event():
+    """A subscriber that resumes hears its last step again. The Python client hides this."""
+    from cubelake.gateway.subscriptions import Subscriptions
+
+    events = Subscriptions._events
+
+    async def from_one_earlier(subscriptions, call, body):
+        call.after = max(0, call.after - 1)
+        return await events(subscriptions, call, body)
+
+    Subscriptions._events = from_one_earlier
+
+
+def keep_quiet_about_lost_sites():
+    from cubelake import query
+
+    judge = query.judge
+
+    def judge_leniently(*arguments, **options):
+        verdict = judge(*arguments, **options)
+        verdict.missing[:] = [gap for gap in verdict.missing if gap.reason != "unreachable"]
+        return verdict
+
+    query.judge = judge_leniently
+
+
+if "serve" in sys.orig_argv:
+    globals()[os.environ["PLANTED_BUG"]]()

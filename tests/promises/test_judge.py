@@ -1,0 +1,160 @@
+"""The judge on records made by hand, for the breaches that no planted bug reaches."""
+
+import numpy as np
+import pytest
+
+from checks.promises import record as r
+from checks.promises.census import take_census
+from checks.promises.judge import History, Promise, judge
+from checks.promises.judge.gaps import Gap
+from checks.promises.workload.fields import make_field
+from cubelake.errors import Missing
+
+STREAM = r.Stream(id=0, site="orca", generation=1, realization=1, params=[167, 151], first_day=0)
+KEYS = STREAM.keys(1)
+ONE_DAY = r.Selection(1, [1], [167, 151], [0])
+
+
+def message(key, decoy=False):
+    grib = make_field("test", key, "nested", "grid_simple", np.random.default_rng(int(decoy)))
+    return r.Message(stream=0, key=key, decoy=decoy, grib=grib)
+
+
+@pytest.fixture(scope="module")
+def sent():
+    return [*map(message, KEYS), message(KEYS[0], decoy=True)]
+
+
+@pytest.fixture
+def rules(sent):
+    """What is broken, after one step was sent at 10 and acknowledged at 11, to expire at 110."""
+
+    def broken(*entries):
+        run = r.Run(seed=0, expver="test", sites=["orca"], start=0, seconds=60, wall_offset=0)
+        verdict = judge(History([run, STREAM, *sent, write(10, "saved"), *entries]))
+        return {f.rule for f in verdict.findings if f.promise != Promise.PROGRESS}
+
+    return broken
+
+
+def write(at, status, intent="save", expires=110.0):
+    receipt = [r.Saved("run", 0, status, 1, expires)]
+    return r.Write(
+        start=at, end=at + 1, stream=0, intent=intent, sequences=[1], lifetime=100, receipt=receipt
+    )
+
+
+def download(at, messages=(), gap=None, site=None, **more):
+    missing = [Missing({"date": "20000101", "param": "151/167"}, gap, 2, site)] if gap else []
+    return r.Read(
+        start=at,
+        end=more.pop("end", at + 1),
+        verb="download",
+        entry="orca",
+        selection=ONE_DAY,
+        request={},
+        allow_partial=True,
+        marked_partial=bool(missing),
+        missing=missing,
+        fields=[(m.key, r.digest(m.grib)) for m in messages],
+        **more,
+    )
+
+
+def test_right_answers_pass(rules, sent):
+    assert not rules(
+        download(5, gap="absent"),
+        download(10.5, gap="absent"),
+        download(20, sent[:2]),
+        download(30, gap="unreachable", site="lynx/orca"),
+        download(115, sent[:2]),
+        download(120, gap="expired"),
+    )
+
+
+def test_half_a_step(rules, sent):
+    assert "half a step is delivered" in rules(download(10.2, sent[:1]))
+
+
+def test_a_step_from_the_future(rules, sent):
+    assert rules(download(5, sent[:2])) == {"a step is visible before all of it was sent"}
+
+
+def test_aborted_bytes(rules, sent):
+    assert rules(download(20, sent[1:])) == {"aborted or refused bytes are delivered"}
+
+
+def test_blaming_the_wrong_site(rules):
+    found = rules(download(20, gap="unreachable", site="lynx"))
+    assert found == {"a stored step is left out without a word"}
+
+
+def test_a_lost_step(rules):
+    assert rules(download(50, gap="absent", final=True)) == {"an acknowledged step is lost"}
+
+
+def test_an_extension_counts_only_if_acknowledged(rules):
+    def extension(**outcome):
+        return r.Extend(start=50, end=51, stream=0, sequences=[1], lifetime=100, **outcome)
+
+    late = download(120, gap="expired")
+    assert rules(extension(expires=150), late) == {"a step expires early"}
+    assert not rules(extension(error="unavailable"), late)
+
+
+def test_a_slow_reader_keeps_its_snapshot_unless_a_fault_restarts_it(rules):
+    slow = download(100, gap="expired", first_values=101, end=120)
+    assert rules(slow) == {"a step expires early"}
+    assert not rules(slow, r.Fault(kind="kill", targets=[], start=105, end=106))
+
+
+def test_expiry_is_for_good_and_does_come(rules, sent):
+    assert rules(download(111, gap="expired"), download(120, sent[:2])) == {
+        "an expired step is back"
+    }
+    assert rules(r.Healed(at=60), download(170, sent[:2], final=True)) == {"a step does not expire"}
+
+
+def test_receipts(rules):
+    assert rules(write(20, "replayed", "conflict")) == {
+        "different bytes for a saved key are accepted"
+    }
+    assert rules(write(20, "saved", expires=120)) == {"a step is saved a second time"}
+    assert rules(write(20, "replayed", expires=9999)) == {
+        "the stated expiry is later than ever asked"
+    }
+
+
+def test_cursors(rules):
+    def listen(*sequences, **more):
+        events = [r.Heard(30.5, sequence, sequence - 1, False) for sequence in sequences]
+        return r.Listen(start=30, end=31, stream=0, entry="orca", cursor="c", events=events, **more)
+
+    def ack(**outcome):
+        return r.Ack(start=20, end=21, stream=0, cursor="c", sequence=1, **outcome)
+
+    assert rules(ack(), listen(1)) == {"a step is announced again"}
+    assert not rules(ack(error="unavailable"), listen(1), listen(final=True))
+    assert rules(listen(final=True)) == {"a step is never announced"}
+    assert "a step is skipped" in rules(listen(2))
+
+
+def test_disks(rules, sent, tmp_path):
+    (tmp_path / "volume").write_bytes(b"GRIB, but not".join(m.grib for m in sent[:2]) + bytes(9))
+    disks = [take_census(f"node-{number}", tmp_path) for number in range(3)]
+    live, gone = download(50, sent[:2], final=True), download(120, gap="expired", final=True)
+    assert not rules(live, *disks)
+    assert rules(live, *disks[:2]) == {"copies are not restored"}
+    assert rules(gone, *disks) == {"dead bytes stay on disk"}
+
+
+def test_a_lake_that_refuses_everything_fails():
+    run = r.Run(seed=0, expver="test", sites=["orca"], start=0, seconds=60, wall_offset=0)
+    refusal = r.Write(stream=0, intent="save", sequences=[1], lifetime=9, error="unavailable")
+    verdict = judge(History([run, STREAM, refusal, r.Healed(at=60)]))
+    assert {finding.rule for finding in verdict.findings} == {"too few calls are served"}
+
+
+def test_missing_ranges_are_expanded():
+    gap = Gap.of(Missing({"param": "all", "date": "20000101/to/20000105/by/2/20000110"}, "absent"))
+    assert [day for day in range(12) if gap.covers(r.Key(7, 7, 167, day))] == [0, 2, 4, 9]

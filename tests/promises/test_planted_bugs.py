@@ -1,0 +1,55 @@
+"""The check must catch a bug against each promise. bugs/sitecustomize.py plants them."""
+
+import os
+import threading
+from pathlib import Path
+
+import pytest
+
+from checks.promises import record
+from checks.promises.judge import History, Promise, judge
+from checks.promises.workload import run_workload
+from checks.promises.workload.clients import Target
+
+SECONDS = 15
+
+
+@pytest.fixture
+def check_with(make_cluster, tmp_path):
+    def check(bug, *, sites=("kestrel",), cut_after=None, **shape):
+        cluster = make_cluster(sites=sites, start=False, **shape)
+        paths = [str(Path(__file__).with_name("bugs")), os.environ.get("PYTHONPATH")]
+        environment = {"PLANTED_BUG": bug, "PYTHONPATH": os.pathsep.join(filter(None, paths))}
+        cluster.start(*cluster.names(), env=environment)
+        if cut_after:
+            (cut := threading.Timer(cut_after, cluster.links.cut, sites)).start()
+        run_workload(Target(str(cluster.folder)), tmp_path, seed=1, seconds=SECONDS, analysts=8)
+        if cut_after:
+            cut.join()
+        verdict = judge(History(record.load(tmp_path)))
+        print(verdict)
+        return {(finding.promise, finding.rule) for finding in verdict.findings}
+
+    return check
+
+
+def test_saved(check_with):
+    assert (Promise.SAVED, "a step expires early") in check_with("expire_kept_steps_early")
+
+
+def test_exact(check_with):
+    assert (Promise.EXACT, "values differ from ecCodes") in check_with("misround_decoded_fields")
+
+
+def test_snapshot(check_with):
+    found = check_with("read_a_stale_catalog", gateways=2, settings={"heartbeat": 2, "silence": 8})
+    assert (Promise.SNAPSHOT, "a step acknowledged earlier is called absent") in found
+
+
+def test_exactly_once(check_with):
+    assert (Promise.EXACTLY_ONCE, "a step is announced again") in check_with("repeat_an_event")
+
+
+def test_never_silently_incomplete(check_with):
+    found = check_with("keep_quiet_about_lost_sites", sites=("kestrel", "orca"), cut_after=5)
+    assert (Promise.NEVER_SILENT, "a key is neither delivered nor listed") in found
