@@ -9,8 +9,9 @@ from aiohttp import BasicAuth, web
 
 from cubelake.errors import NotFound, Unauthorized
 from cubelake.frontends.conversion.converter import CONVERTER
-from cubelake.frontends.conversion.orders import MEDIA, Order, Product
-from cubelake.gateway.http.common import GATEWAY, note
+from cubelake.frontends.conversion.orders import MEDIA, Format, Order, Product
+from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, note, read_bytes
+from cubelake.gateway.http.reads import body_turn
 
 CHUNK = 256 << 10
 MOST_HEADER_BYTES = 4000
@@ -40,6 +41,12 @@ def _password(credential: str) -> str:
         return BasicAuth.decode(credential).password
     except ValueError:
         raise Unauthorized("the Basic credentials are malformed") from None
+
+
+async def read_order(request: web.Request, subject: str, token: str, form: Format) -> Order:
+    """The body is left for a worker to parse."""
+    async with body_turn(request, subject):
+        return Order(token, form, bytes(await read_bytes(request, MOST_JSON_BYTES)))
 
 
 async def convert_and_send(request: web.Request, subject: str, order: Order) -> web.StreamResponse:

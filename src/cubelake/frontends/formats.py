@@ -4,9 +4,8 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from cubelake.errors import BadRequest
-from cubelake.frontends.conversion.orders import Format, Order
-from cubelake.frontends.delivery import caller, convert_and_send
-from cubelake.gateway.http.common import MOST_JSON_BYTES, read_bytes
+from cubelake.frontends.conversion.orders import Format
+from cubelake.frontends.delivery import caller, convert_and_send, read_order
 
 FORMATS: dict[str, tuple[Format, ...]] = {
     "/v1/extract": ("json", "csv", "netcdf", "parquet", "covjson"),
@@ -24,6 +23,6 @@ async def answer_in_format(request: web.Request, handler: Handler) -> web.Stream
     subject, token = caller(request)
     for form in offered:
         if form == asked:
-            order = Order(token, form, bytes(await read_bytes(request, MOST_JSON_BYTES)))
+            order = await read_order(request, subject, token, form)
             return await convert_and_send(request, subject, order)
     raise BadRequest(f"`format` must be one of frames, {', '.join(offered)}")

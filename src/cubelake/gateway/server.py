@@ -9,6 +9,7 @@ from pathlib import Path
 from aiohttp import web
 
 from cubelake.config import GatewayConfig
+from cubelake.frontends.attach import LONGEST_URL
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.app import make_app
 from cubelake.gateway.reading.shares import OpenShare
@@ -40,6 +41,7 @@ async def serve(config_path: Path, name: str) -> None:
         shutdown_timeout=1.0,
         read_bufsize=2 << 20,
         auto_decompress=False,
+        max_line_size=LONGEST_URL,
     )
     await runner.setup()
     context = tls.server_context(config, name, mutual=False)

@@ -8,8 +8,9 @@ import msgspec
 from cubelake.client.download import Download
 from cubelake.client.lake import Lake
 from cubelake.client.result import Result
-from cubelake.errors import BadRequest, NotFound, StorageFull
-from cubelake.frontends.conversion.orders import MEDIA, Assignment, Crop, Format, Order, Product
+from cubelake.errors import BadRequest, StorageFull
+from cubelake.frontends.conversion.cropping import crop_times
+from cubelake.frontends.conversion.orders import MEDIA, Assignment, Format, Order, Product
 from cubelake.frontends.covjson import polytope, standard
 from cubelake.frontends.covjson.writing import write_json
 from cubelake.frontends.polytope.requests import read_submission
@@ -28,8 +29,7 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
             saved = lake.download(query, path)
             assert isinstance(saved, Download)
             return Product(str(path), form, saved.bytes, saved.fields, saved.missing, saved.bytes)
-        result = lake.extract(query, most_values=assignment.most_bytes // BYTES_A_VALUE)
-        _crop(result, assignment.order.crop)
+        result = _extract(lake, query, assignment)
         _write(result, form, assignment.order, path)
     except (OSError, BadRequest) as error:
         cause = error if isinstance(error, OSError) else error.__cause__
@@ -38,6 +38,15 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
         raise
     moved = result.whole_bytes, result.site_bytes, result.read_bytes
     return Product(str(path), form, path.stat().st_size, len(result), result.missing, *moved)
+
+
+def _extract(lake: Lake, query: Query, assignment: Assignment) -> Result:
+    crop, most_values = assignment.order.crop, assignment.most_bytes // BYTES_A_VALUE
+    if crop.first is None or crop.last is None:
+        return lake.extract(query, most_values=most_values)
+    result = lake.extract(Query(query.request, partial=True), most_values=most_values)
+    crop_times(result, crop.first, crop.last, query.partial)
+    return result
 
 
 def _read(order: Order) -> tuple[Query, Format]:
@@ -62,10 +71,3 @@ def _write(result: Result, form: Format, order: Order, path: Path) -> None:
         write_json(standard.collection(result, order.crop), path)
     else:
         result.save(path)
-
-
-def _crop(result: Result, crop: Crop) -> None:
-    if crop.first is not None and crop.last is not None:
-        result.keep_times(crop.first, crop.last)
-        if not len(result) and not result.partial:
-            raise NotFound("no step lies in that interval of time")

@@ -18,6 +18,7 @@ from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.query.spelling import DAY, parse_step, parse_time
 
 FREE_KEYS = ("param", "levelist", "number", *SOFT_KEYS)
+USUAL = (("domain", "g"), ("type", "fc"))  # left out of ids
 REUSE_FOR = 5.0  # seconds for which a listing may name the collection of a query
 Moment = tuple[int, int]  # base and lead
 
@@ -112,9 +113,7 @@ def _name(variable: Variable, keys: dict[str, str]) -> str:
         without = {k: v for k, v in variable.key.items() if k != name}
         return simulation_name(Variable(without, variable.axes)) != stem
 
-    rest = [
-        value for name, value in sorted(keys.items()) if name != "domain" and not is_in_stem(name)
-    ]
+    rest = [v for k, v in sorted(keys.items()) if (k, v) not in USUAL and not is_in_stem(k)]
     return re.sub(r"[^A-Za-z0-9._-]+", "-", "_".join([stem, *rest]))
 
 

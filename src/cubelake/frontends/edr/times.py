@@ -35,7 +35,11 @@ def covering_interval(first: int, last: int, collection: Collection) -> dict[str
     if first == last:
         return covering_instants([first], collection)
     if "step" not in collection.axes:
-        return {"date": f"{_day(first)}/to/{_day(last)}"} | _every(collection, "time")
+        keys = {"date": f"{_day(first)}/to/{_day(last)}"} | _every(collection, "time")
+        # Unlike `all`, a range finds the gaps in a day. It needs two steps to learn their rhythm.
+        if "time" in keys and len(set(collection.ends)) > 1:
+            keys["time"] = "0000/to/2359"
+        return keys
     if (base := _only_run(collection)) is not None:
         return {"step": "/to/".join(_step(when, base) for when in (first, last))}
     return _earlier_runs(first, last, collection)

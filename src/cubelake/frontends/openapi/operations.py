@@ -95,7 +95,7 @@ OPERATIONS = [
               "Get this gateway's and its site's metrics, for Prometheus", media=("text/plain",)),
     Operation("health", "GET", "/v1/health", None,
               "Tell whether this gateway can serve", Health),
-    Operation("description", "GET", "/v1/openapi.json", None,
+    Operation("description", "GET", "/openapi.json", None,
               "Get this description", dict[str, Any]),
     Operation("ingest", "POST", "/v1/ingest", "write",
               "Save GRIB at this site", api.Receipt, GRIB, IngestQuery),

@@ -1,4 +1,4 @@
-"""GET /v1/openapi.json"""
+"""GET /openapi.json"""
 
 from aiohttp import web
 
@@ -8,6 +8,6 @@ from cubelake.gateway.http.common import reply
 routes = web.RouteTableDef()
 
 
-@routes.get("/v1/openapi.json")
+@routes.get("/openapi.json")
 async def description(request: web.Request) -> web.Response:
     return reply(document())

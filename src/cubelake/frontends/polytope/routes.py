@@ -11,10 +11,10 @@ from datetime import UTC, datetime
 from aiohttp import web
 
 from cubelake.errors import BadRequest, CubelakeError, Incomplete, NotFound
-from cubelake.frontends.conversion.orders import MEDIA, Order, Product
-from cubelake.frontends.delivery import caller, send
+from cubelake.frontends.conversion.orders import MEDIA, Product
+from cubelake.frontends.delivery import caller, read_order, send
 from cubelake.frontends.polytope.jobs import Job, Jobs
-from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, note_failure, read_bytes, reply
+from cubelake.gateway.http.common import GATEWAY, note_failure, reply
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 JOBS = web.AppKey("polytope_jobs", Jobs)
@@ -68,7 +68,7 @@ async def submit(request: web.Request) -> web.Response:
     subject, token = caller(request)
     if len(collection := request.match_info["name"]) > 200:
         raise BadRequest("a collection's name has at most 200 characters")
-    order = Order(token, "polytope", bytes(await read_bytes(request, MOST_JSON_BYTES)))
+    order = await read_order(request, subject, token, "polytope")
     return _pending(request, request.app[JOBS].submit(subject, collection, order))
 
 

@@ -57,11 +57,16 @@ async def cost(request: web.Request) -> web.Response:
         return reply(await answer.cost())
 
 
+def body_turn(request: web.Request, analyst: str) -> contextlib.AbstractAsyncContextManager[object]:
+    """Large bodies are read a few at a time."""
+    size, admission = request.content_length or MOST_JSON_BYTES, request.app[GATEWAY].admission
+    return admission.large_bodies.turn(analyst, size) if size > LARGE_BODY_BYTES else NO_TURN
+
+
 async def _new_answer(request: web.Request, want: Want) -> Answer:
     analyst = authorize(request, "read").subject
-    gateway, size = request.app[GATEWAY], request.content_length or MOST_JSON_BYTES
-    large = size > LARGE_BODY_BYTES
-    async with gateway.admission.large_bodies.turn(analyst, size) if large else NO_TURN:
+    gateway = request.app[GATEWAY]
+    async with body_turn(request, analyst):
         query = await read_body(request, Query, MOST_JSON_BYTES)
         if request.content.total_bytes < PARSE_INLINE_BYTES:
             parsed = parse_request(query.request)
