@@ -1,6 +1,6 @@
 """The native kernel: byte indexes, extraction and tiles. Every long call releases the GIL."""
 
-from cubelake.kernel.extraction import DAMAGED, OK, OPAQUE, Extraction, extract
+from cubelake.kernel.extraction import DAMAGED, OK, OPAQUE, Extraction, StoredFields, extract
 from cubelake.kernel.index import build_index, seal
 from cubelake.kernel.tiles import decode_tile, float_tile
 
@@ -9,6 +9,7 @@ __all__ = [
     "OK",
     "OPAQUE",
     "Extraction",
+    "StoredFields",
     "build_index",
     "decode_tile",
     "extract",

@@ -18,6 +18,24 @@ class Extraction(NamedTuple):
     read_bytes: int
 
 
+class StoredFields(NamedTuple):
+    """Field i is the message at `offsets[i]` of the open file `fds[i]`, followed by its index."""
+
+    fds: NDArray[np.int32]
+    offsets: NDArray[np.int64]
+    message_lengths: NDArray[np.int64]
+    index_lengths: NDArray[np.int64]
+    seals: NDArray[np.uint32]
+
+    @classmethod
+    def of(cls, *columns: ArrayLike) -> "StoredFields":
+        types = (np.int32, np.int64, np.int64, np.int64, np.uint32)
+        arrays = [np.require(*pair, ("C", "A")) for pair in zip(columns, types, strict=True)]
+        if len({array.size for array in arrays}) != 1:
+            raise ValueError("the arrays that describe the fields differ in length")
+        return cls(*arrays)
+
+
 def extract(
     fds: ArrayLike,
     offsets: ArrayLike,
@@ -26,28 +44,16 @@ def extract(
     seals: ArrayLike,
     ranges: ArrayLike,
 ) -> Extraction:
-    """Cut `ranges`, ascending disjoint [start, stop) pairs of cells, from every field.
-
-    Field i is the message at `offsets[i]` of the open file `fds[i]`, directly
-    followed by its index.
-    """
-    fields = (
-        np.require(fds, np.int32, ("C", "A")),
-        np.require(offsets, np.int64, ("C", "A")),
-        np.require(message_lengths, np.int64, ("C", "A")),
-        np.require(index_lengths, np.int64, ("C", "A")),
-        np.require(seals, np.uint32, ("C", "A")),
-    )
-    if len({column.size for column in fields}) != 1:
-        raise ValueError("the arrays that describe the fields differ in length")
-    pairs = _checked_ranges(ranges)
+    """Cut `ranges`, ascending disjoint [start, stop) pairs of cells, from every field."""
+    fields = StoredFields.of(fds, offsets, message_lengths, index_lengths, seals)
+    pairs = checked_ranges(ranges)
     cells = int((pairs[:, 1] - pairs[:, 0]).sum())
     status = np.empty(fields[0].size, np.uint8)
-    tile, read_bytes = _native.extract(*fields, pairs, cells, status)
+    tile, read_bytes = _native.extract(*fields, status, pairs, cells)
     return Extraction(tile, status, read_bytes)
 
 
-def _checked_ranges(ranges: ArrayLike) -> NDArray[np.int64]:
+def checked_ranges(ranges: ArrayLike) -> NDArray[np.int64]:
     pairs = np.asarray(ranges, np.int64).reshape(-1, 2)
     edges = pairs.ravel()
     if edges.size and (edges[0] < 0 or edges[-1] >= 2**32 or (edges[1:] < edges[:-1]).any()):

@@ -1,7 +1,6 @@
 #include "extract.h"
 
 #include "bitpack.h"
-#include "tile.h"
 
 /* The work on one field. Its buffers are reused for the next. */
 typedef struct {
@@ -78,7 +77,7 @@ static bool cut_field(Cut *cut, const Batch *batch, Row *row) {
     const Range *ranges = batch->ranges;
     size_t range_count = batch->range_count;
     *row = (Row){
-        .scaling = {header->reference, header->binary_scale, header->decimal_scale, !header->bits},
+        .scaling = scaling_of(header),
         .integers = cut->integers,
         .present = batch->cells,
         .mask = cut->mask,
@@ -98,31 +97,30 @@ static bool cut_field(Cut *cut, const Batch *batch, Row *row) {
                         header->kind == KIND_CCSDS ? cut_ccsds : cut_simple, cut);
 }
 
-static ExtractResult cut_fields(Cut *cut, Batch *batch) {
-    const IndexHeader *header = &cut->reader.layout.header;
+Status open_field(Reader *reader, const Batch *batch, size_t i) {
+    StoredField field = {batch->fds[i], batch->offsets[i], batch->message_lengths[i],
+                         batch->index_lengths[i], batch->seals[i]};
+    if (!reader_open(reader, &field)) return STATUS_DAMAGED;
+    return reader->layout.header.kind == KIND_OPAQUE ? STATUS_OPAQUE : STATUS_OK;
+}
+
+static ExtractResult cut_fields(Cut *cut, Batch *batch, RowSink sink, void *context) {
     uint64_t last_stop = batch->range_count ? batch->ranges[batch->range_count - 1].stop : 0;
-    TileWriter tile = tile_start(batch->tile, batch->cells);
     for (size_t i = 0; i < batch->fields; i++) {
-        StoredField field = {batch->fds[i], batch->offsets[i], batch->message_lengths[i],
-                             batch->index_lengths[i], batch->seals[i]};
         Row row;
-        batch->statuses[i] = STATUS_DAMAGED;
-        if (!reader_open(&cut->reader, &field)) continue;
-        if (header->kind == KIND_OPAQUE) {
-            batch->statuses[i] = STATUS_OPAQUE;
-        } else if (last_stop > header->cells) {
-            return RANGE_OUTSIDE_FIELD;
-        } else if (cut_field(cut, batch, &row)) {
-            batch->statuses[i] = STATUS_OK;
-            tile_add(&tile, &row);
-        }
+        batch->statuses[i] = open_field(&cut->reader, batch, i);
+        if (batch->statuses[i] != STATUS_OK) continue;
+        if (last_stop > cut->reader.layout.header.cells) return RANGE_OUTSIDE_FIELD;
+        if (cut_field(cut, batch, &row))
+            sink(context, i, &row);
+        else
+            batch->statuses[i] = STATUS_DAMAGED;
     }
-    batch->tile_length = tile_finish(&tile);
     batch->read_bytes = cut->reader.read_bytes;
     return cut->reader.out_of_memory ? EXTRACT_NO_MEMORY : EXTRACTED;
 }
 
-ExtractResult extract_batch(Batch *batch) {
+ExtractResult cut_batch(Batch *batch, RowSink sink, void *context) {
     Cut *cut = calloc(1, sizeof *cut);
     if (!cut) return EXTRACT_NO_MEMORY;
     cut->mask = malloc(batch->cells / 8 + 1);
@@ -132,11 +130,21 @@ ExtractResult extract_batch(Batch *batch) {
     cut->value_ranges =
         malloc((2 * batch->range_count + batch->cells / BITMAP_PIECE_CELLS + 1) * sizeof(Range));
     ExtractResult result = EXTRACT_NO_MEMORY;
-    if (cut->mask && cut->integers && cut->value_ranges) result = cut_fields(cut, batch);
+    if (cut->mask && cut->integers && cut->value_ranges)
+        result = cut_fields(cut, batch, sink, context);
     reader_free(&cut->reader);
     free(cut->mask);
     free(cut->integers);
     free(cut->value_ranges);
     free(cut);
+    return result;
+}
+
+static void add_to_tile(void *tile, size_t field, const Row *row) { tile_add(tile, row); }
+
+ExtractResult extract_batch(Batch *batch) {
+    TileWriter tile = tile_start(batch->tile, batch->cells);
+    ExtractResult result = cut_batch(batch, add_to_tile, &tile);
+    batch->tile_length = tile_finish(&tile);
     return result;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "pieces.h"
+#include "tile.h"
 
 typedef enum { STATUS_OK, STATUS_DAMAGED, STATUS_OPAQUE } Status;
 typedef enum { EXTRACTED, EXTRACT_NO_MEMORY, RANGE_OUTSIDE_FIELD } ExtractResult;
@@ -21,4 +22,15 @@ typedef struct {
     uint64_t read_bytes;
 } Batch;
 
+/* Fills the batch's statuses and tile. */
 ExtractResult extract_batch(Batch *batch);
+
+/* Fills the statuses, and hands each OK field's row to `sink` in place of making a tile. */
+typedef void (*RowSink)(void *context, size_t field, const Row *row);
+ExtractResult cut_batch(Batch *batch, RowSink sink, void *context);
+
+Status open_field(Reader *reader, const Batch *batch, size_t field);
+
+INLINE Scaling scaling_of(const IndexHeader *header) {
+    return (Scaling){header->reference, header->binary_scale, header->decimal_scale, !header->bits};
+}

@@ -1,16 +1,7 @@
 /* The Python binding. The package's Python files check arguments and word the errors. */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-
+#include "binding.h"
 #include "build.h"
 #include "crc32c.h"
-#include "extract.h"
-#include "tile.h"
-
-static PyObject *fail(const char *cause) {
-    PyErr_SetString(PyExc_ValueError, cause);
-    return NULL;
-}
 
 static PyObject *index_of(Layout *layout, const Py_buffer *message) {
     Py_BEGIN_ALLOW_THREADS
@@ -70,35 +61,25 @@ static PyObject *run_batch(Batch *batch) {
     Py_END_ALLOW_THREADS
     if (result != EXTRACTED) {
         Py_DECREF(tile);
-        return result == EXTRACT_NO_MEMORY ? PyErr_NoMemory()
-                                           : fail("a range lies outside a field's cells");
+        return fail_extraction(result);
     }
     if (_PyBytes_Resize(&tile, batch->tile_length) < 0) return NULL;
     return Py_BuildValue("NK", tile, (unsigned long long)batch->read_bytes);
 }
 
 static PyObject *py_extract(PyObject *module, PyObject *args) {
-    Py_buffer fds, offsets, message_lengths, index_lengths, seals, ranges, statuses;
+    HeldBatch held;
+    Py_buffer ranges;
     Py_ssize_t cells;
-    if (!PyArg_ParseTuple(args, "y*y*y*y*y*y*nw*", &fds, &offsets, &message_lengths,
-                          &index_lengths, &seals, &ranges, &cells, &statuses))
+    if (!PyArg_ParseTuple(args, BATCH_FORMAT "y*n", BATCH_BUFFERS(held), &ranges, &cells))
         return NULL;
-    Batch batch = {
-        .fields = statuses.len,
-        .fds = fds.buf,
-        .offsets = offsets.buf,
-        .message_lengths = message_lengths.buf,
-        .index_lengths = index_lengths.buf,
-        .seals = seals.buf,
-        .ranges = ranges.buf,
-        .range_count = ranges.len / sizeof(Range),
-        .cells = cells,
-        .statuses = statuses.buf,
-    };
+    Batch batch = batch_of(&held);
+    batch.ranges = ranges.buf;
+    batch.range_count = ranges.len / sizeof(Range);
+    batch.cells = cells;
     PyObject *answer = run_batch(&batch);
-    Py_buffer *held[] = {&fds, &offsets, &message_lengths, &index_lengths, &seals, &ranges,
-                         &statuses};
-    for (size_t i = 0; i < sizeof held / sizeof *held; i++) PyBuffer_Release(held[i]);
+    release_batch(&held);
+    PyBuffer_Release(&ranges);
     return answer;
 }
 
@@ -136,5 +117,8 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, met
 PyMODINIT_FUNC PyInit__native(void) {
     crc32c_init();
     ccsds_init();
-    return PyModule_Create(&definition);
+    strips_init();
+    PyObject *module = PyModule_Create(&definition);
+    if (module && PyModule_AddFunctions(module, segment_methods) < 0) Py_CLEAR(module);
+    return module;
 }

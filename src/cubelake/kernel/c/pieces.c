@@ -8,15 +8,19 @@
 #define LARGEST_GAP 8      /* unwanted pieces that are cheaper to read than to skip */
 #define LONGEST_READ 512   /* pieces; keeps a read within the processor's cache */
 
-static bool read_exactly(Reader *reader, uint64_t offset, size_t length, uint8_t *to) {
-    while (length) {
-        ssize_t got = pread(reader->field.fd, to, length, reader->field.offset + offset);
+bool read_fully(int fd, uint64_t offset, size_t length, void *to) {
+    for (uint8_t *at = to; length;) {
+        ssize_t got = pread(fd, at, length, offset);
         if (got < 0 && errno == EINTR) continue;
         if (got <= 0) return false;
-        reader->read_bytes += got;
-        to += got, offset += got, length -= got;
+        at += got, offset += got, length -= got;
     }
     return true;
+}
+
+static bool read_exactly(Reader *reader, uint64_t offset, size_t length, uint8_t *to) {
+    reader->read_bytes += length;
+    return read_fully(reader->field.fd, reader->field.offset + offset, length, to);
 }
 
 static const uint8_t *read_into(Reader *reader, Scratch *scratch, uint64_t offset, size_t length) {

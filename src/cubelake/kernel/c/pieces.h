@@ -42,6 +42,8 @@ typedef struct {
 
 typedef bool (*Visitor)(void *context, const Piece *piece);
 
+bool read_fully(int fd, uint64_t offset, size_t length, void *to);
+
 /* These two return false for a field that is damaged or cannot be read. */
 bool reader_open(Reader *reader, const StoredField *field);
 bool visit_pieces(Reader *reader, const Table *table, const Range *ranges, size_t count,

@@ -10,6 +10,13 @@ static double decimal_factor(int scale) {
     return factor;
 }
 
+Factors factors_of(const Scaling *scaling) {
+    /* Adding -0.0 changes no number, not even the sign of a zero. */
+    if (scaling->constant) return (Factors){-0.0, scaling->reference, 1};
+    return (Factors){ldexp(1, scaling->binary_scale), scaling->reference,
+                     decimal_factor(scaling->decimal_scale)};
+}
+
 VECTORISED void scale_values(const Scaling *scaling, uint32_t base, const uint32_t *integers,
                              size_t count, double *out) {
     double reference = scaling->reference;
@@ -17,12 +24,11 @@ VECTORISED void scale_values(const Scaling *scaling, uint32_t base, const uint32
         for (size_t i = 0; i < count; i++) out[i] = reference;
         return;
     }
-    double binary = ldexp(1, scaling->binary_scale);
-    double decimal = decimal_factor(scaling->decimal_scale);
+    Factors factors = factors_of(scaling);
     for (size_t i = 0; i < count; i++) {
         /* AVX2 converts only signed integers. The detour is exact. */
         double integer = (int32_t)(integers[i] + base + 0x80000000u) + 2147483648.0;
-        out[i] = (integer * binary + reference) * decimal;
+        out[i] = SCALED(&factors, integer);
     }
 }
 

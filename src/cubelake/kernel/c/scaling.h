@@ -10,6 +10,28 @@ typedef struct {
     bool constant; /* a field of 0 bits: the reference itself, without the decimal scale */
 } Scaling;
 
+/* A scaling, ready to apply. */
+typedef struct {
+    double binary, reference, decimal;
+} Factors;
+
+/* Those of a constant field give its reference for the integer 0. */
+Factors factors_of(const Scaling *scaling);
+
+/* Of one double, or of a vector of them. */
+#define SCALED(factors, integer) \
+    (((integer) * (factors)->binary + (factors)->reference) * (factors)->decimal)
+
+INLINE double scale_value(const Factors *factors, uint32_t integer) {
+    return SCALED(factors, (double)integer);
+}
+
+/* Whether their factors differ only in the reference. */
+INLINE bool same_scales(const Scaling *one, const Scaling *other) {
+    return one->binary_scale == other->binary_scale &&
+           one->decimal_scale == other->decimal_scale && one->constant == other->constant;
+}
+
 void scale_values(const Scaling *scaling, uint32_t base, const uint32_t *integers, size_t count,
                   double *out);
 

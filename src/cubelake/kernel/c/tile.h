@@ -3,7 +3,10 @@
 
 #include "scaling.h"
 
-typedef enum { TILE_FLOAT = 1, TILE_PACKED = 2 } Encoding;
+typedef enum { TILE_FLOAT = 1, TILE_PACKED = 2, TILE_STRIPS = 3 } Encoding;
+
+/* Zeros that end a tile of strips, so that its last records can be read by whole vectors. */
+#define STRIPS_PADDING SLACK
 
 typedef struct __attribute__((packed)) {
     uint8_t encoding;
@@ -46,6 +49,9 @@ TileWriter tile_start(uint8_t *buffer, size_t cells);
 void tile_add(TileWriter *tile, const Row *row);
 size_t tile_finish(TileWriter *tile);
 
+/* Writes a row's header and reference, and returns where they end. */
+uint8_t *add_scaling(uint8_t *start, const Scaling *scaling);
+
 /* Consecutive rows of a matrix. */
 typedef struct {
     int64_t first, count;
@@ -63,6 +69,8 @@ typedef enum {
     SHAPE_DISAGREES,
     TILE_DAMAGED,
 } DecodeResult;
+
+void strips_init(void);
 
 DecodeResult tile_decode(const uint8_t *tile, size_t length, const Matrix *out, const Span *spans,
                          size_t span_count);

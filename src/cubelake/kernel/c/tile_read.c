@@ -1,34 +1,8 @@
 #include "bitpack.h"
-#include "tile.h"
+#include "tile_input.h"
 
 /* Values unpacked at a time: whole bytes at any width, and within the first-level cache. */
 #define STRIDE 1024
-
-typedef struct {
-    const uint8_t *at, *end;
-} Input;
-
-static const uint8_t *skip(Input *input, size_t length) {
-    if (length > (size_t)(input->end - input->at)) return NULL;
-    input->at += length;
-    return input->at - length;
-}
-
-INLINE bool take(Input *input, void *to, size_t length) {
-    const uint8_t *from = skip(input, length);
-    if (from) memcpy(to, from, length);
-    return from;
-}
-
-static bool take_scaling(Input *input, const RowHeader *header, Scaling *scaling) {
-    *scaling = (Scaling){0, header->binary_scale, header->decimal_scale,
-                         header->flags & ROW_CONSTANT};
-    if (header->flags & ROW_WIDE_REFERENCE) return take(input, &scaling->reference, sizeof(double));
-    float narrow;
-    if (!take(input, &narrow, sizeof narrow)) return false;
-    scaling->reference = narrow;
-    return true;
-}
 
 static const uint8_t *take_holes(Input *input, size_t cells, uint8_t *mask) {
     uint8_t holes;
@@ -61,8 +35,6 @@ static bool take_packed_row(Input *input, size_t cells, uint8_t *spare_mask, dou
     RowHeader header;
     Scaling scaling;
     uint32_t base = 0;
-    if (!take(input, &header, sizeof header) || header.flags > ROW_ALL_FLAGS || header.width > 32)
-        return false;
     if (!take_scaling(input, &header, &scaling)) return false;
     if (header.flags & ROW_BASE && !take(input, &base, sizeof base)) return false;
 
@@ -120,6 +92,7 @@ DecodeResult tile_decode(const uint8_t *tile, size_t length, const Matrix *out, 
     switch (header.encoding) {
     case TILE_FLOAT: result = decode_floats(&input, out, spans, span_count); break;
     case TILE_PACKED: result = decode_packed(&input, out, spans, span_count); break;
+    case TILE_STRIPS: result = decode_strips(&input, out, spans, header.rows); break;
     default: return UNKNOWN_ENCODING;
     }
     return result == DECODED && input.at != input.end ? TILE_DAMAGED : result;

@@ -52,23 +52,22 @@ static uint8_t *add_missing(uint8_t *at, const Row *row, size_t cells, RowHeader
     return at;
 }
 
-static uint8_t *add_packed(uint8_t *start, const Row *row, size_t cells) {
-    const Scaling *scaling = &row->scaling;
-    RowHeader header = {0, 0, scaling->binary_scale, scaling->decimal_scale};
-    uint8_t *at = start + sizeof header;
-
+uint8_t *add_scaling(uint8_t *start, const Scaling *scaling) {
     float narrow = scaling->reference;
-    if (narrow == scaling->reference) {
-        at = append(at, &narrow, sizeof narrow);
-    } else {
-        header.flags |= ROW_WIDE_REFERENCE;
-        at = append(at, &scaling->reference, sizeof scaling->reference);
-    }
+    bool is_wide = narrow != scaling->reference;
+    RowHeader header = {is_wide * ROW_WIDE_REFERENCE | scaling->constant * ROW_CONSTANT, 0,
+                        scaling->binary_scale, scaling->decimal_scale};
+    uint8_t *at = append(start, &header, sizeof header);
+    return is_wide ? append(at, &scaling->reference, sizeof scaling->reference)
+                   : append(at, &narrow, sizeof narrow);
+}
+
+static uint8_t *add_packed(uint8_t *start, const Row *row, size_t cells) {
+    uint8_t *at = add_scaling(start, &row->scaling);
+    RowHeader header;
+    memcpy(&header, start, sizeof header);
     uint32_t base = 0;
-    if (scaling->constant)
-        header.flags |= ROW_CONSTANT;
-    else
-        header.width = choose_width(row->integers, row->present, &base);
+    if (!row->scaling.constant) header.width = choose_width(row->integers, row->present, &base);
     if (base) {
         header.flags |= ROW_BASE;
         at = append(at, &base, sizeof base);

@@ -1,0 +1,45 @@
+#include "record.h"
+
+VECTORISED uint8_t *write_record(const uint32_t *integers, CellSet present, unsigned cells,
+                                 uint8_t *to) {
+    if (!present) {
+        *to = ALL_MISSING;
+        return to + 1;
+    }
+    unsigned count = __builtin_popcount(present), form;
+    uint32_t base = UINT32_MAX, most = 0;
+    for (unsigned i = 0; i < count; i++) {
+        base = MIN(base, integers[i]);
+        most = MAX(most, integers[i]);
+    }
+    unsigned width = bit_length(most - base);
+    if (count < cells || base >> 24)
+        form = MASKED;
+    else if (base > UINT16_MAX)
+        form = LONG_BASE;
+    else /* The base's low byte can go if that widens no offset. */
+        form = bit_length(most - (base & 0xFF00)) == width ? COARSE_BASE : SHORT_BASE;
+
+    unsigned dropped = 8 * (form == COARSE_BASE);
+    uint32_t stored = base >> dropped;
+    to[0] = form << 6 | width;
+    memcpy(to + 1, &stored, sizeof stored);
+    to[5] = present >> 8, to[6] = present;
+    to += form == MASKED ? RECORD_FRAME : 2 + form;
+    return pack_bits(integers, count, stored << dropped, width, to);
+}
+
+uint8_t *write_some_cells(const Record *record, CellSet wanted, uint8_t *to) {
+    uint32_t integers[STRIP_CELLS];
+    unsigned cells = 0, count = 0;
+    CellSet present = 0;
+    for (unsigned cell = 0; cell < STRIP_CELLS; cell++) {
+        if (!has_cell(wanted, cell)) continue;
+        if (has_cell(record->present, cell)) {
+            integers[count++] = record_integer(record, cell);
+            present |= 0x8000 >> cells;
+        }
+        cells++;
+    }
+    return write_record(integers, present, cells, to);
+}

@@ -1,0 +1,61 @@
+/* A record: up to 16 neighbouring cells of one field, as offsets from a base. The series copy
+ * stores records, and tiles carry them unchanged. docs/series-copy.md describes the format.
+ * All buffers need SLACK. */
+#pragma once
+
+#include "bitpack.h"
+
+#define STRIP_CELLS 16
+#define RECORD_FRAME 7 /* the most bytes before the offsets */
+#define LARGEST_RECORD (RECORD_FRAME + STRIP_CELLS * 4)
+
+/* A record's first byte is `form << 6 | width`. The base then takes `form + 1` bytes. */
+enum { COARSE_BASE, SHORT_BASE, LONG_BASE, MASKED };
+#define ALL_MISSING 255
+
+/* Which of a record's cells are meant: the first cell is the most significant bit. */
+typedef uint16_t CellSet;
+
+typedef struct {
+    uint32_t base;
+    unsigned width; /* over 32 only in damaged data */
+    CellSet present;
+    const uint8_t *offsets; /* of the present cells */
+    const uint8_t *end;
+} Record;
+
+INLINE CellSet first_cells(unsigned count) { return 0xFFFF0000u >> count; }
+
+INLINE Record parse_record(const uint8_t *at, unsigned cells) {
+    unsigned form = *at >> 6;
+    Record record = {0, *at & 63, first_cells(cells), at + 2 + form, NULL};
+    memcpy(&record.base, at + 1, sizeof record.base);
+    if (__builtin_expect(form != MASKED, 1)) {
+        static const uint32_t kept[] = {0xFF00, 0xFFFF, 0xFFFFFF};
+        record.base = record.base << 8 * (form == COARSE_BASE) & kept[form];
+    } else if (*at == ALL_MISSING) {
+        return (Record){0, 0, 0, at + 1, at + 1};
+    } else {
+        record.present &= at[5] << 8 | at[6];
+        record.offsets = at + RECORD_FRAME;
+        cells = __builtin_popcount(record.present);
+    }
+    record.end = record.offsets + (cells * record.width + 7) / 8;
+    return record;
+}
+
+/* `integers` are those of the present cells. These two return where the new record ends. */
+uint8_t *write_record(const uint32_t *integers, CellSet present, unsigned cells, uint8_t *to);
+
+/* Writes the record of the `wanted` cells alone, in whichever form suits them. */
+uint8_t *write_some_cells(const Record *record, CellSet wanted, uint8_t *to);
+
+/* The integer of a present cell. */
+INLINE uint32_t record_integer(const Record *record, unsigned cell) {
+    unsigned rank = record->present == first_cells(STRIP_CELLS)
+                        ? cell
+                        : (unsigned)__builtin_popcount(record->present & first_cells(cell));
+    return record->base + read_bits(record->offsets, rank * record->width, record->width);
+}
+
+INLINE bool has_cell(CellSet set, unsigned cell) { return set & 0x8000 >> cell; }
