@@ -80,6 +80,8 @@ class Settings(Section):
     most_fields: int = 10_000_000  # that one request may ask of a site
     most_values: int = 10_000_000_000
     threads: int = 4  # of each process, for work that releases the GIL
+    series_copy: bool = True  # nodes keep each variable again in time order, for fast series
+    series_params: list[str | int] | None = None  # if set, only for these ids or short names
     format_workers: int = 4  # processes of a gateway that write CoverageJSON and other formats
     spool_bytes: int = 16 << 30  # of such answers, on a gateway's disk
     result_lifetime: float = 3600.0  # a Polytope result can be fetched for this long

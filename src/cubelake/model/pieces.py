@@ -13,6 +13,8 @@ from cubelake.model.moments import Ints, ramps, run_starts
 
 VOLUME, COLUMN, POSITION, COUNT, STRIDE, ROW = range(6)
 Address = tuple[int, int, int]
+# Set in the number of a column that gets no series copy, so that every copy of it knows.
+PLAIN_COLUMN = 1 << 30
 
 
 def table_of(packed: Buffer, width: int = 6) -> Ints:

@@ -7,6 +7,7 @@ import shutil
 import threading
 import weakref
 from collections import Counter, OrderedDict
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +15,7 @@ import numpy as np
 from cubelake.errors import BadRequest, StorageFull, Unavailable
 from cubelake.model.moments import Ints
 from cubelake.node.files import sync_folder
+from cubelake.node.series.shelf import Shelf
 from cubelake.node.table import OFFSET
 from cubelake.node.volume import Volume, address_keys, volume_files
 
@@ -22,6 +24,7 @@ log = logging.getLogger(__name__)
 LAYOUT = "v1"  # the format version is a folder's name, which no flipped bit can change
 OPEN_VOLUMES = 256
 RESERVE_BYTES = 32 << 20  # left for the journal, so that a full disk can still record expiry
+MOST_HEADROOM = 2 << 30
 
 
 class Disk:
@@ -42,8 +45,12 @@ class Disk:
         self._sizes = {
             int(path.stem): path.stat().st_blocks * 512 for path in self.folder.glob("*.data")
         }
-        self.used = sum(self._sizes.values())
+        self._field_bytes = sum(self._sizes.values())
         self.counters: Counter[str] = Counter()
+        self.series = Shelf(self.root / "series", self.counters)
+        # The series copy leaves this much spare, so that appends seldom have to displace it.
+        self.headroom = min(MOST_HEADROOM, (capacity or shutil.disk_usage(self.root).total) // 20)
+        self.on_append: Callable[[int, Ints], None] = lambda number, entries: None
         self.damage: dict[int, set[int]] = {}  # address keys by volume
         self.finished: set[int] = set()  # volumes that a late writer must not add to
         self._open: weakref.WeakValueDictionary[int, Volume] = weakref.WeakValueDictionary()
@@ -56,17 +63,28 @@ class Disk:
     def holds(self, number: int) -> bool:
         return number in self._sizes
 
+    @property
+    def used(self) -> int:
+        return self._field_bytes + self.series.bytes
+
+    def spare(self) -> int:
+        """Bytes that nothing takes. Negative on a disk that is overfull."""
+        spare = shutil.disk_usage(self.root).free - RESERVE_BYTES
+        return spare if self._capacity is None else min(spare, self._capacity - self.used)
+
     def free(self) -> int:
-        free = shutil.disk_usage(self.root).free - RESERVE_BYTES
-        return max(0, free if self._capacity is None else min(free, self._capacity - self.used))
+        """Bytes that fields may still take, since the series copy gives way to them."""
+        return max(0, self.spare() + self.series.bytes)
 
     def volume(self, number: int) -> Volume | None:
         with self._lock:
             return self._load(number) if number in self._sizes else None
 
     def append(self, number: int, entries: Ints, records: memoryview) -> None:
-        if len(records) > self.free():
-            raise StorageFull("the node's disk is full")
+        if (short := len(records) - self.spare()) > 0:
+            if short > self.series.bytes:
+                raise StorageFull("the node's disk is full")
+            self.series.give_up(short)
         try:
             with self._lock:
                 volume = self._load(number)
@@ -74,27 +92,32 @@ class Disk:
             volume.append(entries, records)
         except OSError as error:
             kind = StorageFull if error.errno in (errno.ENOSPC, errno.EDQUOT) else Unavailable
+            if kind is StorageFull and self.series.bytes:
+                self.series.give_up(self.series.bytes)
+                return self.append(number, entries, records)
             raise kind(f"the node cannot write: {error.strerror}") from error
         self.recount(volume)
         self.counters["written_bytes"] += len(records)
+        self.on_append(number, entries)
 
     def recount(self, volume: Volume) -> None:
         with self._lock:
             if volume.number in self._sizes:
                 size = volume.stored_bytes()
-                self.used += size - self._sizes[volume.number]
+                self._field_bytes += size - self._sizes[volume.number]
                 self._sizes[volume.number] = size
 
     def delete(self, number: int) -> None:
         with self._lock:
             self.finished.add(number)
-            self.used -= self._sizes.pop(number, 0)
+            self._field_bytes -= self._sizes.pop(number, 0)
             self.damage.pop(number, None)
             self._open.pop(number, None)
             last_reference = self._recent.pop(number, None)
             for path in reversed(volume_files(self.folder, number)):
                 path.unlink(missing_ok=True)
         del last_reference  # Closing frees the blocks, which is too slow to do under the lock.
+        self.series.remove_volume(number)
 
     def report_damage(self, volume: Volume, entries: Ints) -> None:
         """Those that were released or replaced since they were looked up are no damage."""

@@ -11,7 +11,8 @@ from cubelake.model.moments import Ints, ramps
 from cubelake.model.pieces import VOLUME, expand, gather, spans_of, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.disk import Disk
-from cubelake.node.table import DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL
+from cubelake.node.series.reading import SeriesReading
+from cubelake.node.table import DIGEST, LENGTH
 from cubelake.node.volume import Volume
 from cubelake.transport import Reply
 
@@ -41,7 +42,9 @@ class Reading:
     def run(self) -> Reply[Tiles]:
         read = {"values": self._values, "messages": self._messages, "digests": self._digests}
         pieces = table_of(self._call.pieces)
-        for number in np.unique(pieces[:, VOLUME]).tolist():
+        if self._call.want == "values" and self._disk.series.bytes:
+            pieces = self._from_series_copy(pieces)
+        for number in sorted(set(pieces[:, VOLUME].tolist())):
             own = pieces[pieces[:, VOLUME] == number]
             volume = self._disk.volume(number)
             if volume is None:
@@ -58,16 +61,19 @@ class Reading:
         self._disk.counters["read_bytes"] += self._answer.read_bytes
         return Reply(self._answer, self._buffers)
 
+    def _from_series_copy(self, pieces: Ints) -> Ints:
+        """Returns the pieces that are left."""
+        served = SeriesReading(self._disk, self._call.ranges).run(pieces)
+        self._answer.read_bytes += served.read_bytes
+        if served.spans:
+            self._answer.tiles.append(Tile(served.spans, len(served.tile)))
+            self._buffers.append(served.tile)
+        return served.left
+
     def _values(self, found: Found) -> None:
         entries, ranges = found.entries, table_of(self._call.ranges, 2)
-        result = kernel.extract(
-            np.full(len(entries), found.volume.fd, np.int32),
-            entries[:, OFFSET].copy(),
-            entries[:, LENGTH].copy(),
-            entries[:, INDEX_LENGTH].copy(),
-            entries[:, SEAL].astype(np.uint32),
-            ranges,
-        )
+        result = kernel.extract(*found.volume.stored_fields(entries), ranges)
+        self._disk.counters["indexed_fields"] += len(entries)
         self._answer.read_bytes += result.read_bytes
         done = result.status == kernel.OK
         if done.any():

@@ -20,6 +20,7 @@ from cubelake.node.disk import Disk
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
 from cubelake.node.mending import Mender, serve_fetch
 from cubelake.node.reading import Reading
+from cubelake.node.series.keeper import TICK, Keeper
 from cubelake.node.table import ENTRY_WIDTH
 from cubelake.node.volume import address_keys
 from cubelake.process import Background, log_as, until_stopped
@@ -47,6 +48,7 @@ class Node:
         self.journal = Journal(self.disk.root)
         self.credentials = Credentials.of(config, section.name)
         self.mender = Mender(self.disk, self.credentials, config.settings)
+        self.keeper = Keeper(self.disk, config.settings)
         self._incarnation = secrets.randbits(48)
         # Apart, so that neither reads nor commits wait behind the other's disk work.
         self._readers = ThreadPoolExecutor(config.settings.threads, "read")
@@ -75,6 +77,7 @@ class Node:
     async def scrub(self) -> None:
         await asyncio.to_thread(self.journal.verify)
         await self.mender.scrub()
+        await self.keeper.scrub()
 
     async def _pulse(self, call: calls.Pulse, body: memoryview) -> calls.Vitals:
         return calls.Vitals(
@@ -84,7 +87,7 @@ class Node:
             used=self.disk.used,
             witnessed=self.journal.highest,
             damaged=list(self.disk.damage),
-            counters=dict(self.disk.counters),
+            counters=dict(self.disk.counters) | self.keeper.gauges(),
         )
 
     async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
@@ -117,11 +120,13 @@ class Node:
                 entries = held[~np.isin(address_keys(held), address_keys(entries))]
             volume.release(entries)
             self.disk.recount(volume)
+            self.keeper.review(call.volume)
 
     def _delete(self, call: calls.Delete, body: memoryview) -> None:
         for number in call.volumes:
             if self.journal.fence(number) <= call.index:
                 self.disk.delete(number)
+                self.keeper.forget(number)
                 self.journal.drop_fence(number, call.index)
 
     def _save(self, call: calls.Witness, body: memoryview) -> None:
@@ -140,8 +145,11 @@ async def serve(config_path: Path, name: str) -> None:
     await server.start(address, section.port)
     background = Background()
     background.repeat(node.scrub, config.settings.scrub_pause)
+    background.spawn(node.keeper.catch_up())
+    background.repeat(node.keeper.tick, TICK)
     gc.freeze()
     log.info("serving %d volumes", len(node.disk.numbers()))
     await until_stopped()
     background.cancel()
+    node.keeper.close()
     server.close()

@@ -8,10 +8,20 @@ from pathlib import Path
 import numpy as np
 
 from cubelake.errors import Unavailable
+from cubelake.kernel import StoredFields
 from cubelake.model.moments import Ints
 from cubelake.node import table
 from cubelake.node.files import punch_hole, read_into, sync_folder, write_at
-from cubelake.node.table import AT_COLUMN, AT_POSITION, LENGTH, OFFSET, ROW_BYTES, Table
+from cubelake.node.table import (
+    AT_COLUMN,
+    AT_POSITION,
+    INDEX_LENGTH,
+    LENGTH,
+    OFFSET,
+    ROW_BYTES,
+    SEAL,
+    Table,
+)
 
 PAGE = 4096
 
@@ -55,6 +65,18 @@ class Volume:
     def entries(self) -> Ints:
         with self._lock:
             return self._table.entries()
+
+    def version(self, column: int) -> int:
+        return self._table.versions.get(column, 0)
+
+    def column_lengths(self) -> dict[int, int]:
+        """Each is past the column's last position."""
+        with self._lock:
+            return {number: len(column) for number, column in self._table.columns.items()}
+
+    def stored_fields(self, entries: Ints) -> StoredFields:
+        columns = entries.T[[OFFSET, LENGTH, INDEX_LENGTH, SEAL]]
+        return StoredFields.of(np.full(len(entries), self.fd), *columns)
 
     def stored_bytes(self) -> int:
         return os.fstat(self.fd).st_blocks * 512

@@ -17,7 +17,7 @@ from cubelake.gateway.writing.commit import Field, Terms, already_saved
 from cubelake.gateway.writing.volumes import OpenVolume, Volumes, choose_nodes
 from cubelake.membership.nodes import NodeLink
 from cubelake.model.answer import Buffer
-from cubelake.model.field import FieldHeader
+from cubelake.model.field import FieldHeader, Variable
 from cubelake.model.pieces import Address
 from cubelake.node import table
 from cubelake.node.calls import Append
@@ -136,7 +136,7 @@ class Upload:
                 volume = await self._volumes.volume_for(source, variable, size)
                 volume.uploads += volume not in self._used
                 self._used.add(volume)
-                address = volume.allot(variable, size)
+                address = volume.allot(variable, size, plain=self._is_plain(header.variable))
                 seal, checks = kernel.seal(one.index), table.checks(one.digest, one.index)
                 entries[volume].append((*address[1:], 0, size, len(one.index), seal, *checks))
                 bodies[volume] += [one.message, one.index]
@@ -150,6 +150,12 @@ class Upload:
             v: Append(v.number, np.array(rows, "<i8").tobytes()) for v, rows in entries.items()
         }
         await all_of([self._append(n, calls[v], bodies[v]) for v in calls for n in v.nodes])
+
+    def _is_plain(self, variable: Variable) -> bool:
+        chosen = self._site.settings.series_params
+        if chosen is None:
+            return False
+        return {variable.key["param"], variable.short_name}.isdisjoint(map(str, chosen))
 
     def _is_saved(self, header: FieldHeader) -> bool:
         state = self._site.state

@@ -11,7 +11,7 @@ from cubelake.errors import StorageFull, Unavailable
 from cubelake.gateway.site import Site
 from cubelake.membership.nodes import NodeLink
 from cubelake.model.field import Identity
-from cubelake.model.pieces import Address
+from cubelake.model.pieces import PLAIN_COLUMN, Address
 
 VOLUME_BYTES = 32 << 30
 VOLUME_STEPS = 4096
@@ -54,8 +54,9 @@ class OpenVolume:
     retired: bool = False  # takes no more fields, and closes after its last upload
     used: float = field(default_factory=time.monotonic)
 
-    def allot(self, variable: Identity, size: int) -> Address:
-        column = self.columns.setdefault(variable, [len(self.columns), 0])
+    def allot(self, variable: Identity, size: int, *, plain: bool = False) -> Address:
+        """A plain column gets no series copy."""
+        column = self.columns.setdefault(variable, [len(self.columns) + plain * PLAIN_COLUMN, 0])
         column[1] += 1
         self.bytes += size
         return self.number, column[0], column[1] - 1

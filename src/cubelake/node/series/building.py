@@ -1,0 +1,98 @@
+"""Decides whether a slot's segment is out of date, and builds it from the stored fields."""
+
+import os
+import secrets
+
+import numpy as np
+
+from cubelake import kernel
+from cubelake.kernel import segments
+from cubelake.model.moments import Ints
+from cubelake.model.pieces import PLAIN_COLUMN
+from cubelake.node.disk import Disk
+from cubelake.node.files import write_at
+from cubelake.node.series.segment import STEP, Slot, encode_header, header_bytes
+from cubelake.node.table import DIGEST, LENGTH
+from cubelake.node.volume import Volume, address_keys
+
+FEWEST_STEPS = 16  # fewer are read as fast through their byte indexes
+
+
+def is_outdated(disk: Disk, volume: Volume, slot: Slot) -> bool:
+    """True if the segment lacks a field that it could have, or has mostly released ones."""
+    entries = slot.entries(volume)
+    held = entries[:, LENGTH] > 0
+    segment = disk.series.segment(slot)
+    if held.sum() < FEWEST_STEPS or slot.column & PLAIN_COLUMN:
+        return segment is not None
+    if segment is None:
+        return True
+    usable = segment.built_from(entries, kernel.OK)
+    lacking = held & ~usable & ~segment.built_from(entries, kernel.OPAQUE)
+    lacking &= ~np.isin(address_keys(entries), list(disk.damage.get(volume.number, ())))
+    built = (segment.steps["status"] == kernel.OK).sum()
+    return bool(lacking.any() or 2 * usable.sum() <= built)
+
+
+def build(disk: Disk, volume: Volume, slot: Slot) -> int:
+    """Replaces or removes the slot's segment. Returns the steps in the new one, if any."""
+    entries = slot.entries(volume)
+    survey = segments.survey(volume.stored_fields(entries))
+    taken = np.flatnonzero(survey.status == kernel.OK)
+    if len(taken) < FEWEST_STEPS or slot.column & PLAIN_COLUMN:
+        disk.series.remove(slot)
+        return 0
+    if disk.spare() - entries[:, LENGTH].sum() * 3 // 2 < disk.headroom:
+        # No room for a second one. The old one goes too, if it mostly holds released fields.
+        old = disk.series.segment(slot)
+        if old and 2 * len(taken) <= len(old.steps):
+            disk.series.remove(slot)
+        return 0
+    first, last = np.flatnonzero(entries[:, LENGTH])[[0, -1]].tolist()
+    own = slice(first, last + 1)
+    steps = np.zeros(last + 1 - first, STEP)
+    steps["digest"], steps["scaling"] = entries[own, DIGEST:], survey.scalings[own]
+    steps["status"] = survey.status[own]
+    try:
+        with disk.series.start_draft(slot).open("wb", buffering=0) as file:
+            cells = int(survey.cells[taken].min())
+            if not _write(disk, volume, slot, file.fileno(), entries[own], steps, first, cells):
+                return 0
+        disk.series.publish_draft(slot)
+    finally:
+        disk.series.drop_draft(slot)
+    if not disk.holds(slot.volume):
+        disk.series.remove(slot)
+    damaged = (steps["status"] == kernel.DAMAGED) & (entries[own, LENGTH] > 0)
+    if damaged.any():
+        disk.report_damage(volume, entries[own][damaged])
+    disk.counters["series_built"] += 1
+    disk.counters["series_built_fields"] += len(taken)
+    return len(taken)
+
+
+def _write(
+    disk: Disk,
+    volume: Volume,
+    slot: Slot,
+    fd: int,
+    entries: Ints,
+    steps: np.ndarray,
+    skipped: int,
+    cells: int,
+) -> bool:
+    """Marks the steps that turn out damaged. False if the draft was given up."""
+    seed, directory = secrets.randbits(32), header_bytes(len(steps))
+    end = directory + segments.count_runs(len(steps), cells) * segments.RUN_ENTRY.itemsize
+    disk.series.grow_draft(slot, end)
+    for band in segments.bands(volume.stored_fields(entries), cells, seed, end):
+        kept = disk.series.grow_draft(slot, len(band.runs))
+        if not (kept and disk.holds(slot.volume)) or disk.spare() < disk.headroom:
+            return False
+        write_at(fd, band.entries.tobytes(), directory)
+        write_at(fd, band.runs, end)
+        directory, end = directory + band.entries.nbytes, end + len(band.runs)
+        steps["status"][band.status == kernel.DAMAGED] = kernel.DAMAGED
+    write_at(fd, encode_header(slot, seed, skipped, cells, steps), 0)
+    os.fdatasync(fd)
+    return True

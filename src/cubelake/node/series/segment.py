@@ -1,0 +1,125 @@
+"""One file of the series copy: a header, a directory of runs, and the runs."""
+
+import io
+import os
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from cubelake import kernel
+from cubelake.kernel import segments
+from cubelake.model.moments import Ints
+from cubelake.node.files import read_into
+from cubelake.node.table import DIGEST, LENGTH
+from cubelake.node.volume import Volume
+
+SEGMENT_STEPS = 1024
+MAGIC = b"series\x00\x01"  # ends with the format's version
+FACTS = struct.Struct("<8s7q")  # magic, volume, column, slot number, seed, skipped, steps, cells
+STEP = np.dtype([("digest", "<i8", 2), ("scaling", segments.SCALING), ("status", "u1")])
+CHECK_BYTES = 8
+SCRUB_RUNS = 1024
+
+Mask = NDArray[np.bool_]
+
+
+class Slot(NamedTuple):
+    """The positions of a column that one segment may cover."""
+
+    volume: int
+    column: int
+    number: int
+
+    def entries(self, volume: Volume) -> Ints:
+        piece = [self.volume, self.column, self.number * SEGMENT_STEPS, SEGMENT_STEPS, 1, 0]
+        return volume.look_up(np.array([piece]))
+
+
+class DamagedSegment(Exception):
+    pass
+
+
+def header_bytes(steps: int) -> int:
+    return FACTS.size + steps * STEP.itemsize + CHECK_BYTES
+
+
+def encode_header(
+    slot: Slot, seed: int, skipped: int, cells: int, steps: NDArray[np.void]
+) -> bytes:
+    """`skipped` positions of the slot come before the first step."""
+    body = FACTS.pack(MAGIC, *slot, seed, skipped, len(steps), cells) + steps.tobytes()
+    return body + xxhash.xxh3_64_digest(body)
+
+
+class Cover(NamedTuple):
+    """The positions of a slot that a segment can serve, as of one version of the column."""
+
+    version: int
+    usable: Mask
+    unbroken: int  # every position from the first step up to this one is usable
+
+
+class Segment:
+    """The file closes with the last reference, so no reader loses its descriptor."""
+
+    def __init__(self, path: Path, slot: Slot) -> None:
+        self.slot = slot
+        self._file = io.FileIO(path)
+        fd = self._file.fileno()
+        if hasattr(os, "posix_fadvise"):  # The kernel announces just what it will read.
+            os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_RANDOM)
+        header = os.pread(fd, header_bytes(SEGMENT_STEPS), 0)
+        magic, *named, seed, skipped, steps, cells = FACTS.unpack_from(header.ljust(FACTS.size))
+        end = header_bytes(steps) - CHECK_BYTES
+        checksum = xxhash.xxh3_64_digest(header[:end])
+        if (magic, tuple(named), header[end : end + CHECK_BYTES]) != (MAGIC, slot, checksum):
+            raise DamagedSegment
+        self.skipped: int = skipped
+        self.cells: int = cells
+        self.steps = np.frombuffer(header, STEP, steps, FACTS.size)
+        self.stored = segments.Stored(fd, seed, end + CHECK_BYTES, self.steps["scaling"].tobytes())
+        self._cover: Cover | None = None
+
+    def built_from(self, entries: Ints, status: int) -> Mask:
+        """Which of its slot's entries are the very fields that had this status in the build."""
+        own = slice(self.skipped, self.skipped + len(self.steps))
+        same = (entries[own, DIGEST:] == self.steps["digest"]).all(axis=1)
+        found = np.zeros(SEGMENT_STEPS, bool)
+        found[own] = same & (self.steps["status"] == status) & (entries[own, LENGTH] > 0)
+        return found
+
+    def cover(self, volume: Volume) -> Cover:
+        cover, version = self._cover, volume.version(self.slot.column)
+        if cover is None or cover.version != version:
+            usable = self.built_from(self.slot.entries(volume), kernel.OK)
+            unbroken = self.skipped + int(np.append(usable[self.skipped :], False).argmin())
+            cover = self._cover = Cover(version, usable, unbroken)
+        return cover
+
+    def verify(self) -> Iterator[int]:
+        """Rereads the whole file, and yields the bytes of each part. Raises DamagedSegment."""
+        total = segments.count_runs(len(self.steps), self.cells)
+        size = os.fstat(self.stored.fd).st_size
+        for place in range(0, total, SCRUB_RUNS):
+            entry_bytes = segments.RUN_ENTRY.itemsize
+            at, count = self.stored.directory + place * entry_bytes, min(SCRUB_RUNS, total - place)
+            entries = np.frombuffer(self._read(at, count * entry_bytes), segments.RUN_ENTRY)
+            start, last = int(entries["offset"][0]), entries[-1]
+            length = int(last["offset"]) + int(last["length"]) - start
+            if length != entries["length"].sum() or start + length > size:
+                raise DamagedSegment
+            runs = self._read(start, length)
+            if not segments.runs_are_intact(self.stored.seed, place, entries, runs):
+                raise DamagedSegment
+            yield entries.nbytes + length
+
+    def _read(self, offset: int, length: int) -> memoryview:
+        view = np.empty(length, np.uint8).data
+        if not read_into(self.stored.fd, view, offset):
+            raise DamagedSegment
+        return view

@@ -1,0 +1,136 @@
+"""The folder of segments: which exist, how large they are, and the few that are open."""
+
+import contextlib
+import logging
+import os
+import re
+import threading
+from collections import Counter, OrderedDict
+from collections.abc import Callable
+from pathlib import Path
+
+from cubelake.node.series.segment import DamagedSegment, Segment, Slot
+
+log = logging.getLogger(__name__)
+
+OPEN_SEGMENTS = 256
+DRAFT = ".draft"
+
+
+class Shelf:
+    """Thread-safe. Any file may be given up at any time, since the fields themselves remain."""
+
+    def __init__(self, folder: Path, counters: Counter[str]) -> None:
+        self.bytes = 0
+        self.on_loss: Callable[[Slot], None] = lambda slot: None
+        self._folder = folder
+        self._counters = counters
+        self._sizes: dict[int, dict[Slot, int]] = {}  # by volume
+        self._drafts: dict[Slot, int] = {}
+        self._open: OrderedDict[Slot, Segment] = OrderedDict()
+        self._lock = threading.Lock()
+        for path in folder.glob("*"):
+            if re.fullmatch(r"\d+-\d+-\d+", path.name):
+                slot, size = Slot(*map(int, path.name.split("-"))), path.stat().st_size
+                self._sizes.setdefault(slot.volume, {})[slot] = size
+                self.bytes += size
+            elif path.suffix == DRAFT:
+                path.unlink()
+
+    def volumes(self) -> list[int]:
+        return list(self._sizes)
+
+    def slots(self, volume: int) -> list[Slot]:
+        return list(self._sizes.get(volume, ()))
+
+    def segment(self, slot: Slot, *, reopen: bool = False) -> Segment | None:
+        """`reopen` notices a file that was removed or changed while it was open."""
+        segment = None if reopen else self._open.get(slot)
+        if segment is None:
+            if slot not in self._sizes.get(slot.volume, ()):
+                return None
+            try:
+                segment = Segment(self._path(slot), slot)
+            except (OSError, DamagedSegment):
+                self.report_damage(slot)
+                return None
+        with self._lock:
+            if slot in self._sizes.get(slot.volume, ()):
+                self._open[slot] = segment
+                self._open.move_to_end(slot)
+                if len(self._open) > OPEN_SEGMENTS:
+                    self._open.popitem(last=False)
+        return segment
+
+    def report_damage(self, slot: Slot, segment: Segment | None = None) -> None:
+        """A segment that was replaced or given up while it was being read is no damage."""
+        if (segment is None or self._is_current(segment)) and self.remove(slot):
+            log.warning("the series copy %s is lost or damaged", self._path(slot).name)
+            self._counters["series_damaged"] += 1
+            self.on_loss(slot)
+
+    def start_draft(self, slot: Slot) -> Path:
+        self._folder.mkdir(exist_ok=True)
+        with self._lock:
+            self._drafts[slot] = 0
+        return self._path(slot, DRAFT)
+
+    def grow_draft(self, slot: Slot, size: int) -> bool:
+        """False if the draft has been given up."""
+        with self._lock:
+            if slot in self._drafts:
+                self._drafts[slot] += size
+                self.bytes += size
+            return slot in self._drafts
+
+    def publish_draft(self, slot: Slot) -> None:
+        self.remove(slot)
+        with self._lock:
+            if slot in self._drafts:
+                self._path(slot, DRAFT).rename(self._path(slot))
+                self._sizes.setdefault(slot.volume, {})[slot] = self._drafts.pop(slot)
+
+    def drop_draft(self, slot: Slot) -> None:
+        with self._lock:
+            self.bytes -= self._drafts.pop(slot, 0)
+        _erase(self._path(slot, DRAFT))
+
+    def remove(self, slot: Slot) -> bool:
+        with self._lock:
+            sizes = self._sizes.get(slot.volume, {})
+            if slot not in sizes:
+                return False
+            self.bytes -= sizes.pop(slot)
+            if not sizes:
+                del self._sizes[slot.volume]
+            self._open.pop(slot, None)
+        _erase(self._path(slot))
+        return True
+
+    def remove_volume(self, number: int) -> None:
+        for slot in self.slots(number):
+            self.remove(slot)
+
+    def give_up(self, size: int) -> None:
+        """Frees at least this much if it can: drafts first, then the oldest volumes' segments."""
+        target = self.bytes - size
+        for slot in list(self._drafts):
+            self.drop_draft(slot)
+        for number in sorted(self._sizes):
+            for slot in self.slots(number):
+                if self.bytes <= target:
+                    return
+                self._counters["series_given_up"] += self.remove(slot)
+
+    def _is_current(self, segment: Segment) -> bool:
+        return self._open.get(segment.slot, segment).stored.seed == segment.stored.seed
+
+    def _path(self, slot: Slot, suffix: str = "") -> Path:
+        return self._folder / ("-".join(map(str, slot)) + suffix)
+
+
+def _erase(path: Path) -> None:
+    """Truncated first, so that the space comes back even while a reader has the file open."""
+    with contextlib.suppress(OSError):
+        os.truncate(path, 0)
+        path.unlink()

@@ -1,0 +1,86 @@
+"""One node's disk and series copy, driven without a process or a clock."""
+
+import numpy as np
+
+from cubelake import kernel
+from cubelake.model.pieces import rows_of, table_of
+from cubelake.node import table
+from cubelake.node.calls import Read
+from cubelake.node.disk import Disk
+from cubelake.node.reading import Reading
+from cubelake.node.series.building import build, is_outdated
+from cubelake.node.series.segment import SEGMENT_STEPS, Slot
+from tests.kernel.fields import cut, encode, patchwork, with_holes
+
+VOLUME = 7
+CELLS = 1003  # the last strip is not whole
+
+
+def varied_fields(rng, count, cells=CELLS):
+    """Every width, both packings and editions, bitmaps and constant fields."""
+    fields = []
+    for _ in range(count):
+        bits = int(rng.choice([rng.integers(1, 33), 16, 24, 32]))
+        decimal = int(rng.choice([0, 0, -2, 2])) if bits < 32 else 0
+        values = (patchwork(rng, cells, bits) + rng.integers(-300, 300)) / 10.0**decimal
+        if rng.random() < 0.1:
+            values[:] = values[0]
+        if rng.random() < 0.3:
+            values = with_holes(rng, values)
+        options = rng.choice([{"edition": 1}, {}, {"ccsds": (14, 32, 128)}])
+        fields.append(encode(values, bits=bits, decimal=decimal, **options))
+    return fields
+
+
+class Bench:
+    def __init__(self, folder, capacity=None):
+        self.disk = Disk(folder, capacity)
+        self.held = {}
+
+    def append(self, fields, first=0, column=0):
+        rows, body = [], []
+        for position, field in enumerate(fields, first):
+            index = kernel.build_index(field.message, field.packing)
+            checks = table.checks(table.digest(field.message), index)
+            sizes = len(field.message), len(index)
+            rows.append((column, position, 0, *sizes, kernel.seal(index), *checks))
+            body += [field.message, index]
+            self.held[column, position] = field
+        self.disk.append(VOLUME, np.array(rows), memoryview(b"".join(body)))
+
+    def release(self, first, count):
+        volume = self.disk.volume(VOLUME)
+        volume.release(volume.look_up(np.array([[VOLUME, 0, first, count, 1, 0]])))
+        for position in range(first, first + count):
+            self.held.pop((0, position), None)
+
+    def build(self):
+        """Returns how many segments were out of date."""
+        volume = self.disk.volume(VOLUME)
+        slots = {Slot(VOLUME, column, at // SEGMENT_STEPS) for column, at in self.held}
+        slots |= set(self.disk.series.slots(VOLUME))
+        outdated = [slot for slot in slots if is_outdated(self.disk, volume, slot)]
+        for slot in outdated:
+            build(self.disk, volume, slot)
+        return len(outdated)
+
+    def files(self):
+        return sorted((self.disk.root / "series").glob("*"))
+
+    def check(self, ranges, first, count, stride=1, column=0):
+        """Asserts ecCodes' bytes for all held fields. Returns how many the series copy served."""
+        ranges, before = np.array(ranges), self.disk.counters["series_fields"]
+        piece = np.array([VOLUME, column, first, count, stride, 0])
+        reply = Reading(self.disk, Read("values", piece.tobytes(), ranges.tobytes())).run()
+        values = np.full((count, int(np.diff(ranges).sum())), -1.0)
+        expected = values.copy()
+        for tile, body in zip(reply.value.tiles, reply.buffers, strict=True):
+            kernel.decode_tile(body, values, table_of(tile.spans, 2))
+        rows = [r for r in range(count) if (column, first + r * stride) in self.held]
+        for row in rows:
+            expected[row] = cut(self.held[column, first + row * stride].values, ranges)
+        assert sorted(rows_of(b"".join(tile.spans for tile in reply.value.tiles))) == rows
+        assert table_of(reply.value.lacking)[:, 3].sum() == count - len(rows)
+        assert values.tobytes() == expected.tobytes()
+        self.tiles = reply.buffers
+        return self.disk.counters["series_fields"] - before

@@ -1,0 +1,35 @@
+from cubelake.node.series.schedule import Schedule
+from cubelake.node.series.segment import SEGMENT_STEPS, Slot
+
+SLOT = Slot(1, 0, 0)
+
+
+def builds(period):
+    """The steps in each build, while a stream fills one slot."""
+    schedule, built = Schedule(), []
+    for step in range(1, SEGMENT_STEPS + 1):
+        schedule.grew(SLOT, 1, step * period, to_its_end=step == SEGMENT_STEPS)
+        if schedule.due((step + 0.99) * period + (step == SEGMENT_STEPS)):
+            schedule.take(SLOT)
+            schedule.built(SLOT, step)
+            built.append(step)
+    return built
+
+
+def test_a_fast_stream_is_built_once():
+    assert builds(0.01) == [SEGMENT_STEPS]
+
+
+def test_a_slow_stream_is_not_rebuilt_over_and_over():
+    for period in (1, 5, 60, 3600):
+        built = builds(period)
+        assert built[-1] == SEGMENT_STEPS
+        assert len(built) > 2
+        assert sum(built) < 2 * SEGMENT_STEPS
+
+
+def test_a_tail_is_built_once_idle():
+    schedule = Schedule()
+    schedule.grew(SLOT, 365, 100, to_its_end=False)
+    schedule.ask(SLOT, 100)
+    assert (schedule.due(101), schedule.due(102)) == ([], [SLOT])
