@@ -1,0 +1,1 @@
+"""Runs GRIB files through a live lake, with ecCodes and shapely as the referees."""

@@ -1,0 +1,65 @@
+"""A folder of GRIB files and polygons, tried file by file in worker processes."""
+
+import multiprocessing
+import secrets
+from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import shapely
+
+from cubelake.client import Lake
+from cubelake.client.features import read_text
+from cubelake.errors import BadRequest
+from cubelake.verify.trial import Report, Trial
+
+HEAD_BYTES = 4096  # room for a bulletin header
+GRIB_SUFFIXES = (".grib", ".grib1", ".grib2", ".grb", ".grb1", ".grb2")
+
+
+def verify(connect: Callable[[], Lake], folder: Path, jobs: int) -> Iterator[Report]:
+    """A report for each GRIB file, in name order. `connect` must be picklable."""
+    paths = sorted(path for path in folder.rglob("*") if path.is_file())
+    files = [path for path in paths if _is_grib(path)]
+    if not files:
+        raise BadRequest(f"{folder} holds no GRIB file")
+    shapes = {path.name: _shape(path) for path in paths if path.suffix.lower() == ".geojson"}
+    attempt = partial(_attempt, connect, secrets.token_hex(4), shapes)
+    pool = ProcessPoolExecutor(min(jobs, len(files)), multiprocessing.get_context("spawn"))
+    try:
+        yield from pool.map(attempt, range(len(files)), files)
+    finally:
+        pool.shutdown(cancel_futures=True)
+
+
+def _attempt(
+    connect: Callable[[], Lake],
+    run: str,
+    shapes: dict[str, shapely.Geometry],
+    number: int,
+    path: Path,
+) -> Report:
+    with connect() as lake:
+        sites = list(lake.sites)
+        return Trial(lake, path, f"v{run}-{number}", shapes).run(sites[number % len(sites)])
+
+
+def _is_grib(path: Path) -> bool:
+    if path.suffix.lower() in GRIB_SUFFIXES:
+        return True
+    with path.open("rb") as file:
+        _, mark, rest = file.read(HEAD_BYTES).partition(b"GRIB")
+    return bool(mark) and rest[3:4] in (b"\1", b"\2")
+
+
+def _shape(path: Path) -> shapely.Geometry:
+    try:
+        shape = shapely.from_geojson(read_text(path))
+    except shapely.GEOSException as error:
+        raise BadRequest(f"{path} is not GeoJSON: {error}") from error
+    if shape.geom_type == "GeometryCollection":
+        shape = shapely.union_all(shapely.make_valid(shapely.get_parts(shape)))
+    if not shape.area:
+        raise BadRequest(f"{path} holds no polygon")
+    return shape

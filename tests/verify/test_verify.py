@@ -1,0 +1,97 @@
+"""`cubelake verify` on generated files of every kind, and proof that it can fail."""
+
+import json
+
+import numpy as np
+import pytest
+import shapely
+
+from cubelake.verify import reference
+from cubelake.verify.cuts import cuts
+from cubelake.verify.trial import Trial
+from tests import gribs
+
+RING = shapely.box(-30, -20, 40, 55).difference(shapely.box(5, 10, 22, 31))
+ISLANDS = shapely.MultiPolygon([shapely.box(165, -30, 180, 5), shapely.box(-180, -30, -160, 5)])
+POLAR = {"DxInMetres": 90_000, "DyInMetres": 90_000, "scanningMode": 64}
+FLIPPED = {
+    "scanningMode": 192,
+    "latitudeOfFirstGridPointInDegrees": 0,
+    "latitudeOfLastGridPointInDegrees": 60,
+    "longitudeOfFirstGridPointInDegrees": 30,
+    "longitudeOfLastGridPointInDegrees": 0,
+}
+
+
+def files():
+    for grid in gribs.GRIDS:
+        for edition in (2,) if "healpix" in grid else (1, 2):
+            keys = POLAR if "polar" in grid else {}
+            field = gribs.message(keys, grid=grid, edition=edition, missing=0.1)
+            yield f"{grid}{edition}", [field]
+    for edition, packings in gribs.PACKINGS.items():
+        fields = [
+            gribs.message({"step": step}, edition=edition, packing=packing, seed=step)
+            for step, packing in enumerate(packings)
+        ]
+        yield f"packings{edition}", fields
+    changing = [("global_ll", "grid_simple"), ("healpix_ring", "grid_ccsds")] * 2
+    fields = [
+        gribs.message({"dataDate": 20200101 + day}, grid=grid, packing=packing, seed=day)
+        for day, (grid, packing) in enumerate([*changing, ("reduced_gg", "grid_complex")])
+    ]
+    yield "changing", fields
+    yield "flipped", [gribs.message(FLIPPED)]
+    yield "by-columns", [gribs.message({"scanningMode": 32})]
+    yield "alternating", [gribs.message({"scanningMode": 16})]
+    yield "real-9999", [gribs.message(values=np.resize([9999, 1, np.nan], 496))]
+    yield "constant", [gribs.message(values=np.full(496, 2.5))]
+    yield "minutes", [gribs.message({"stepUnits": "m", "step": m}) for m in ("15m", "30m")]
+    members = [{"productDefinitionTemplateNumber": 1, "number": n} for n in (1, 2)]
+    yield "members", [gribs.message(keys, mars=False) for keys in members]
+    spans = [{"stepType": "accum", "stepRange": span} for span in ("0-6", "0-12", "6-12")]
+    yield "ranges", [gribs.message(keys, seed=n) for n, keys in enumerate(spans)]
+    yield "multi", [gribs.multi_field([gribs.message({"step": n}, seed=n) for n in range(3)])]
+    yield "bulletin", [gribs.bulletin(gribs.message(mars=False))]
+    yield "spectral", [gribs.spectral()]
+
+
+def test_every_kind_of_file_is_clean(shared_cluster, run_cli, tmp_path):
+    made = dict(files())
+    for name, fields in made.items():
+        (tmp_path / name).write_bytes(b"".join(fields))
+    for name, shape in {"ring": RING, "islands": ISLANDS}.items():
+        (tmp_path / f"{name}.geojson").write_text(json.dumps(shape.__geo_interface__))
+    (tmp_path / "README").write_text("GRIB files")
+    lines = run_cli("verify", shared_cluster, tmp_path, "--jobs", 2).stdout.splitlines()
+    reports = {line.split()[1].rstrip(":"): line for line in lines if line.startswith("ok ")}
+    assert set(reports) == set(made)
+    assert "5 fields on healpix, reduced_gg, regular_ll, 35 cuts" in reports["changing"]
+    assert "refused by name" in reports["spectral"]
+
+
+def test_a_bad_file_fails_by_name_on_a_cluster_of_its_own(run_cli, tmp_path):
+    (tmp_path / "good.grib").write_bytes(gribs.message())
+    (tmp_path / "cut.grib").write_bytes(gribs.message()[:-9])
+    done = run_cli("verify", tmp_path, check=False)
+    assert done.returncode == 1 and "1 of 2 files failed" in done.stderr
+    assert "FAILED cut.grib" in done.stdout and "ok     good.grib" in done.stdout
+
+
+def test_one_wrong_bit_is_noticed(shared_cluster, tmp_path, monkeypatch):
+    def nudged(message, exact=reference.values):
+        values = exact(message)
+        values[77] = np.nextafter(values[77], 0)
+        return values
+
+    monkeypatch.setattr(reference, "values", nudged)
+    (path := tmp_path / "a.grib").write_bytes(gribs.message())
+    report = Trial(shared_cluster.connect(), path, "nudged", {}).run("orca")
+    assert "differs from ecCodes" in report.failure
+
+
+@pytest.mark.parametrize("name", ["points", "box", "triangle", "circle", "ring"])
+def test_wrong_cells_are_noticed(name):
+    grid = reference.centres(gribs.message(grid="healpix_nested"))
+    cut = {cut.name: cut for cut in cuts(grid, 1e-8, {"ring": RING})}[name]
+    assert cut.misplaced(np.arange(12))
