@@ -1,6 +1,7 @@
 """The jobs that read: the design's analysts, a greedy one, and slow ones."""
 
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -23,15 +24,21 @@ class Analysts(Job):
     """Open loop: each request leaves when it is due, whatever became of the earlier ones."""
 
     def __init__(
-        self, target: Target, oracles: list[Oracle], arrivals: list[Arrival], tokens: dict[int, str]
+        self,
+        target: Target,
+        sites: Sequence[str],
+        oracles: list[Oracle],
+        arrivals: list[Arrival],
+        tokens: dict[int, str],
     ) -> None:
         super().__init__()
         self._target, self._oracles, self._arrivals = target, oracles, arrivals
+        self._sites = sites  # to enter by
         self._tokens = {arrival.identity: tokens[arrival.identity] for arrival in arrivals}
         self._answers: dict[int, Record] = {}
 
     def prepare(self) -> None:
-        entries = [self._target.connect(site) for site in self._target.sites()]
+        entries = [self._target.connect(site) for site in self._sites]
         for entry in entries:  # opens a connection
             entry.status()
         self._lakes = {

@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
@@ -38,6 +39,7 @@ def run_mix(
     side: SideLoad,
     *,
     patience: float,
+    sites: Sequence[str] = (),
     processes: int | None = None,
     start_at: float | None = None,
 ) -> Run:
@@ -46,7 +48,8 @@ def run_mix(
     arrivals = draw_arrivals(traffic, oracles[0].atlas(), len(oracles))
     tokens = _issue_tokens(target, sorted({arrival.identity for arrival in arrivals}))
     hands = _deal(arrivals, traffic.seconds, processes)
-    jobs: list[Job] = [Analysts(target, oracles, hand, tokens) for hand in hands]
+    entries = sites or target.sites()
+    jobs: list[Job] = [Analysts(target, entries, oracles, hand, tokens) for hand in hands]
     with Crew(jobs + _side_jobs(target, oracles[0], traffic, side)) as crew:
         start = start_at or time.time() + 0.2
         if start < time.time():

@@ -128,6 +128,7 @@ def once(target: "Target", as_json: bool, oracle_folder: Path | None, **options:
     callback=assignments,
     help="Classes left out then get none.  [default: point=90, small=9, full=1]",
 )
+@option("--site", "sites", multiple=True, help="Enter only by this site.  [default: by all]")
 @option("--identities", type=click.IntRange(1, 100_000), default=2000)
 @option("--ingest", type=click.FloatRange(0, 1000), default=0, help="Fields a second a site.")
 @option("--expires", default="20s", help="Of what is ingested meanwhile.")
