@@ -72,7 +72,7 @@ class Settings(Section):
     site_deadline: float = 5.0  # a site that has not begun to answer by then is unreachable
     request_deadline: float = 900.0  # how long an admitted request may take, and pin its steps
     default_expiry: float = 28 * 86400.0
-    abandon_after: float = 3600.0  # a step still lacking parts is then given up
+    abandon_after: float = 3600.0  # a step still lacking parts is given up, an idle volume closed
     repair_after: float = 30.0  # a node that is down for this long has its copies made anew
     repair_rate: float = 200e6  # bytes a second that a node fetches for repair
     scrub_rate: float = 20e6  # bytes a second that a node rereads

@@ -1,6 +1,7 @@
 """What every part of a gateway works with: its site's nodes and catalog, and the other gateways."""
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -57,6 +58,15 @@ class Site:
         self.config, self.config_fingerprint = config, config.fingerprint()
         self.nodes.configure(self.config.sites[self.name])
         self.gateways.configure(self.config)
+
+    def siblings_agree(self) -> bool:
+        return all(link.agrees_on(self.config_fingerprint) for link in self.gateways.siblings)
+
+    async def reload_if_behind(self) -> None:
+        """A gateway that was paused or cut off may have missed the order to reload."""
+        if not self.siblings_agree():
+            with contextlib.suppress(BadRequest):  # Status shows the disagreement meanwhile.
+                self.reload()
 
     def check_site(self, name: str) -> str:
         if name not in self.config.sites:

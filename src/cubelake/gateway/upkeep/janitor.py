@@ -43,10 +43,9 @@ class Janitor:
         if state is not self._state:  # Whatever the last janitor left undone is unknown.
             self._state, self._standings = state, {}
             self._short = set(state.tables.volumes)
-        # Gateways with different lists of nodes would undo each other's placements.
-        if all(link.agrees_on(site.config_fingerprint) for link in site.gateways.siblings):
-            self._watch_nodes(state)
-            self._watch_volumes(state)
+        self._watch_nodes(state)
+        self._watch_volumes(state)
+        if site.siblings_agree():
             await self._forget_removed(state)
         await self._close_orphans(state)
         await self._expire(state)

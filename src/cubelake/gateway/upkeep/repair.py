@@ -40,6 +40,8 @@ class Repairer:
         volume = site.state.tables.volumes.get(number)
         if volume is None:
             return True
+        if not (site.siblings_agree() or site.nodes.all.keys() >= set(volume.nodes)):
+            return False  # A holder that is unknown here may be new, not removed.
         await self._add_holders(number, volume)
         placed, holders = volume.placed, [n for n in site.nodes.named(volume.nodes) if n.up]
         pieces = site.state.contents(number)[0].tobytes()

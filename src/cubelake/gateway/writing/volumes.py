@@ -17,7 +17,6 @@ VOLUME_BYTES = 32 << 30
 VOLUME_STEPS = 4096
 LANE_STEP_BYTES = 64 << 20  # a step's variables spread over more volumes beyond this
 MOST_LANES = 32
-IDLE_CLOSE = 3600.0
 
 Source = tuple[str, int | None]  # stream and part
 
@@ -113,7 +112,7 @@ class Volumes:
 
     async def close_unused(self) -> None:
         await self.review()
-        idle_since = time.monotonic() - IDLE_CLOSE
+        idle_since = time.monotonic() - self._site.settings.abandon_after
         done = {v for v in self._open if not v.uploads and (v.retired or v.used < idle_since)}
         for volume in done:
             volume.retired = True
