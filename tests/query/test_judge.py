@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from cubelake.errors import BadRequest, TooLarge
-from cubelake.query import incomplete, is_ambiguous, judge, parse_request
+from cubelake.query import incomplete, judge, parse_request
 from tests.query.lake import Lake, every, forecast, monthly, variable
 
 JANUARY = every("2020-01-01", 31)
@@ -221,12 +221,3 @@ def test_a_range_too_long_for_its_cadence():
     lake = Lake().add(variable(), every("2020-01-01", 48, hours=1))
     with pytest.raises(TooLarge):
         lake.ask("date=00010101/to/99991231, time=0/to/23")
-
-
-def test_a_site_can_tell_that_reading_is_pointless():
-    site = (
-        Lake().add(variable(model="a"), JANUARY).add(variable(model="b"), JANUARY).sites["kestrel"]
-    )
-    for raw, expected in [(MONTH, True), ("model=a", True), (f"model=a, {MONTH}", False)]:
-        request = parse_request(raw)
-        assert is_ambiguous(request, site.share(request)) is expected

@@ -7,7 +7,7 @@ from cubelake.query.parse import jsonable, parse_request
 from cubelake.query.request import Request
 from cubelake.query.rows import Twin
 from cubelake.query.spelling import canonical_value, parse_expiry
-from cubelake.query.verdict import Verdict, is_ambiguous, judge
+from cubelake.query.verdict import Verdict, judge
 
 __all__ = [
     "Cadence",
@@ -17,7 +17,6 @@ __all__ = [
     "Verdict",
     "canonical_value",
     "incomplete",
-    "is_ambiguous",
     "jsonable",
     "judge",
     "parse_expiry",

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from itertools import chain, product
 from math import prod
 
-from cubelake.errors import BadRequest, Missing
+from cubelake.errors import Missing
 from cubelake.model.answer import Omission, Share
 from cubelake.model.api import Sighting
 from cubelake.model.field import SOFT_KEYS
@@ -64,25 +64,6 @@ def judge(
     absent = any(entry.reason == "absent" for entry in missing)
     hints = near_misses(request, shares) if absent else []
     return Verdict(merge_missing(missing), ledger.omissions(shares), ledger.twins, hints)
-
-
-def is_ambiguous(request: Request, share: Share) -> bool:
-    """Whether a site can skip reading its share.
-
-    If so, `judge` either refuses the request or omits all of this share, whatever the others hold.
-    """
-    timelines = Timelines()
-    holdings = list(_holdings([share], {}))
-    for part in request.parts:
-        hearing = _Hearing(request, part, holdings, [], timelines, RowLedger(timelines))
-        for rivals in hearing.groups():
-            if any(map(delivers, rivals)):
-                try:
-                    hearing.decide_group(rivals)
-                except BadRequest:
-                    continue
-                return False
-    return any(holding.timeline for holding in holdings)
 
 
 def _holdings(shares: list[Share], unreachable: Mapping[str, list[Sighting]]) -> Iterator[Holding]:

@@ -16,16 +16,18 @@ from cubelake.errors import TooLarge, Unavailable
 from cubelake.gateway.racing import all_of
 from cubelake.gateway.reading.fanout import Fanout, read_digests
 from cubelake.gateway.reading.plan import Plan, Planner
+from cubelake.gateway.reading.reducing import COST_A_CELL, NO_CUTS, SHRINKING, GridReduction
 from cubelake.gateway.reading.sharing import FairQueue
 from cubelake.gateway.site import Site
-from cubelake.model.answer import Buffer, Messages, Share, Values, frame_head
+from cubelake.model.answer import Buffer, Messages, Partials, Share, Values, frame_head
 from cubelake.model.api import SiteCost
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
 from cubelake.model.pieces import cut
 from cubelake.node.calls import Read
 from cubelake.process import request_id
-from cubelake.query import Request, is_ambiguous
+from cubelake.query import Request
+from cubelake.reductions.runs import period_cuts
 from cubelake.transport import Call, Reply
 
 Want = Literal["values", "messages", "keys", "cost"]
@@ -61,6 +63,7 @@ class ReadBatch(Call[int]):
 
     ticket: str
     number: int
+    cuts: dict[str, bytes] = {}  # as from `reductions.runs.omission_cuts`
 
 
 class Digests(Call[list[bytes]]):
@@ -85,6 +88,7 @@ class Snapshot:
     analyst: str
     cost: SiteCost = field(default_factory=SiteCost)
     calls: dict[str, tuple[Read, float]] = field(default_factory=dict)  # by grid, with the cost
+    reductions: dict[str, GridReduction] = field(default_factory=dict)
     batches: list[list[Slice]] = field(default_factory=list)
     pin: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
     lapse: asyncio.TimerHandle | None = None
@@ -112,13 +116,14 @@ class Shares:
             state = await site.catalog.sync()
             plan = Planner(state, site.name, call.request, site.settings.most_fields).plan()
             snapshot = Snapshot(plan, call.analyst)
-            if call.want != "keys" and not is_ambiguous(call.request, plan.share):
+            if call.want != "keys":
                 await self._divide(snapshot, call)
             if call.want == "cost":
                 return Reply(Opened(plan.share, snapshot.cost, 0))
-            if len(snapshot.batches) <= 1:
+            # Periods stay open to be read again, in case some of their fields are omitted.
+            if len(snapshot.batches) <= (0 if call.request.period else 1):
                 async with self._small.turn(call.analyst, snapshot.cost.node_seconds):
-                    batch = await self._read(snapshot, 0)
+                    batch = await self._read(snapshot, 0, {})
                 return Reply(Opened(plan.share, snapshot.cost, 0, batch.value), batch.buffers)
             snapshot.pin = pin.pop_all()
         snapshot.lapse = asyncio.get_running_loop().call_later(HOLD_WAIT, self._drop, call.ticket)
@@ -130,6 +135,9 @@ class Shares:
     async def _divide(self, snapshot: Snapshot, call: OpenShare) -> None:
         share, total, room = snapshot.plan.share, snapshot.cost, 0
         total.whole_bytes = share.whole_bytes
+        share.reduction = reduction = call.request.reduce
+        period = call.request.period
+        cuts = await self._site.compute(period_cuts, share, period) if period else {}
         for name in snapshot.plan.pieces:
             grid, rows = self._site.state.tables.grids[name], share.rows[name]
             if call.request.feature is None:
@@ -143,11 +151,24 @@ class Shares:
                 row_bytes = min(8 * cells, 2 * cells + 16)
                 read = Read("values", b"", selection.ranges.tobytes(), call.request_id)
                 cost = 4e-6 + 1e-6 * len(selection.ranges) + 1e-8 * cells
+            sent_bytes = row_bytes
+            if reduction:
+                if reduction.weighs_cells:
+                    weights = await self._site.compute(selection.weights)
+                    share.cells[name].weights = weights.tobytes()
+                own = GridReduction(
+                    reduction, share.cells[name].weights or b"", cuts.get(name, NO_CUTS)
+                )
+                snapshot.reductions[name], sent_bytes = own, own.row_bytes(rows, cells)
+                row_bytes, cost = (
+                    max(sent_bytes, row_bytes // SHRINKING),
+                    cost + COST_A_CELL * cells,
+                )
             if total.values > self._site.settings.most_values:
                 raise TooLarge(f"the answer has over {self._site.settings.most_values:,} values")
             snapshot.calls[name] = read, cost
             total.fields += rows
-            total.answer_bytes += rows * row_bytes
+            total.answer_bytes += rows * sent_bytes
             total.node_seconds += rows * cost
             start = 0
             while start < rows:
@@ -180,15 +201,20 @@ class Shares:
         snapshot = self._held[call.ticket]
         cost = snapshot.cost.node_seconds / len(snapshot.batches)
         async with self._batches.turn(snapshot.analyst, cost):
-            return await self._read(snapshot, call.number)
+            return await self._read(snapshot, call.number, call.cuts)
 
-    async def _read(self, snapshot: Snapshot, number: int) -> Reply[int]:
+    async def _read(self, snapshot: Snapshot, number: int, cuts: dict[str, bytes]) -> Reply[int]:
         slices = snapshot.batches[number] if number < len(snapshot.batches) else []
-        parts = await all_of([self._read_slice(snapshot, one) for one in slices])
+        parts = await all_of([self._read_slice(snapshot, one, cuts) for one in slices])
         return Reply(sum(part.value for part in parts), [b for part in parts for b in part.buffers])
 
-    async def _read_slice(self, snapshot: Snapshot, part: Slice) -> Reply[int]:
+    async def _read_slice(
+        self, snapshot: Snapshot, part: Slice, cuts: dict[str, bytes]
+    ) -> Reply[int]:
         read, cost = snapshot.calls[part.grid]
+        if own := snapshot.reductions.get(part.grid):
+            read = own.call(read, part.start, part.stop, cuts.get(part.grid, b""))
+        kind = Partials if own and own.reduction.time else Values
         fanout = Fanout(self._site, read, cost, bulk=len(snapshot.batches) > 1)
         replies = await fanout.read(cut(snapshot.plan.pieces[part.grid], part.start, part.stop))
         frames: list[Buffer] = []
@@ -196,7 +222,7 @@ class Shares:
             at = 0
             for tile in reply.value.tiles:
                 place = (self._site.name, part.grid, tile.spans)
-                frame = Messages(*place, tile.lengths) if tile.lengths else Values(*place)
+                frame = Messages(*place, tile.lengths) if tile.lengths else kind(*place)
                 frames += [frame_head(frame, tile.length), reply.body[at : at + tile.length]]
                 at += tile.length
         return Reply(sum(reply.value.read_bytes for reply in replies), frames)
