@@ -63,7 +63,8 @@ class Replica:
         self._readers.append(reader)
         self._wanted["read"].set()
         try:
-            await asyncio.wait_for(reader, self._read_wait)
+            async with asyncio.timeout(self._read_wait):
+                await reader
         except TimeoutError:
             raise Unavailable(f"the site's catalog is not available: {self._trouble}") from None
         return self.state
@@ -74,7 +75,8 @@ class Replica:
         self._proposals.append((record, outcome))
         self._wanted["write"].set()
         try:
-            return await asyncio.wait_for(outcome, PROPOSAL_WAIT)
+            async with asyncio.timeout(PROPOSAL_WAIT):
+                return await outcome
         except TimeoutError:
             raise Unavailable(f"the site's catalog takes no changes: {self._trouble}") from None
 
@@ -163,7 +165,8 @@ class Replica:
 
     async def _try_append(self, state: State, entry: bytes) -> None:
         index = state.index + 1
-        if await self._store.append(state.generation, index, entry):
+        taken = self._witnesses.highest() >= index  # even if the store has forgotten that
+        if not taken and await self._store.append(state.generation, index, entry):
             await self._show(state, index, entry)
         else:
             await self._finish_pending(await self._catch_up())
@@ -192,12 +195,14 @@ class Replica:
             elif not same or (page.head > after and not page.entries):
                 await self._load(state)
             else:
-                self._trusted = True
                 if page.checkpoint > self.checkpointed:
                     self.checkpointed, self.logged_bytes = page.checkpoint, 0
                 self._apply(state, after + 1, page.entries[: max(page.shown - after, 0)])
                 if after + len(page.entries) < page.head or self.state is not state:
                     continue
+                if not (self._trusted or self._store.guards_against_rollback):
+                    await self._finish_pending(page)  # An old copy may predate its showing.
+                self._trusted = True
                 if state.tables.anchored == state.generation:
                     return page
                 await self._anchor(state, page)

@@ -62,7 +62,8 @@ class Reporter:
 
     async def _catalog_answers(self) -> bool:
         try:
-            await asyncio.wait_for(self._site.catalog.sync(), CATALOG_WAIT)
+            async with asyncio.timeout(CATALOG_WAIT):
+                await self._site.catalog.sync()
         except (Unavailable, TimeoutError):
             return False
         return True

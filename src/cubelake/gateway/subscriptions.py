@@ -48,7 +48,8 @@ class Subscriptions:
         try:
             while self._last(call.stream) <= after and time.monotonic() < until:
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(site.catalog.changed.wait(), until - time.monotonic())
+                    async with asyncio.timeout(until - time.monotonic()):
+                        await site.catalog.changed.wait()
         finally:
             self._waiting -= 1
         events = []

@@ -92,7 +92,8 @@ class Member:
         self._begin("waiting")
         self._etcd.signal(signal.SIGTERM)  # a leader hands over, which spares an election
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._etcd.exited(), HANDOVER_WAIT)
+            async with asyncio.timeout(HANDOVER_WAIT):
+                await self._etcd.exited()
         await self._etcd.kill()
         await self.membership.client.close()
 

@@ -1,0 +1,101 @@
+"""A replica on a real SQLite store, with witnesses in memory."""
+
+import asyncio
+import contextlib
+import sqlite3
+
+import pytest
+
+from cubelake.catalog.records import Drain
+from cubelake.catalog.replica import Replica
+from cubelake.catalog.stores.base import Checkpoint
+from cubelake.catalog.stores.sqlite import SqliteStore
+from cubelake.errors import Unavailable
+from cubelake.process import Background
+
+
+class Witnesses:
+    def __init__(self):
+        self.checkpoint, self.entries = Checkpoint(0, 0, b""), {}
+
+    def highest(self):
+        return max(self.entries, default=0)
+
+    async def hear(self, *, enough):
+        pass
+
+    async def save_entry(self, generation, index, entry):
+        self.entries[index] = entry
+
+    async def save_checkpoint(self, checkpoint):
+        self.checkpoint = checkpoint
+
+    async def recover(self):
+        later = range(self.checkpoint.index + 1, self.highest() + 1)
+        return self.checkpoint, [self.entries[index] for index in later]
+
+
+@contextlib.asynccontextmanager
+async def gateway(path, witnesses):
+    store, background = SqliteStore(path), Background()
+    replica = Replica(store, witnesses, 30)
+    replica.start(background)
+    try:
+        yield replica
+    finally:
+        background.cancel()
+        await store.close()
+
+
+def set_back(path, *statements):
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
+        for statement in statements:
+            database.execute(statement)
+
+
+@pytest.mark.parametrize("call", ["sync", "propose"])
+def test_a_cancellation_that_comes_with_the_answer_is_not_lost(call):
+    """A caller that ran on would take a pin or a volume after its owner had cleaned up."""
+
+    async def main():
+        replica = Replica(None, Witnesses(), 30)
+        work = replica.sync() if call == "sync" else replica.propose(Drain("a", True))
+        task = asyncio.create_task(work)
+        await asyncio.sleep(0)
+        (answer,) = replica._readers or [future for _, future in replica._proposals]
+        answer.set_result(1)
+        task.cancel()
+        await asyncio.wait([task])
+        assert task.cancelled()
+
+    asyncio.run(main())
+
+
+def test_a_store_copied_just_before_its_last_entry_was_shown_hides_nothing(tmp_path):
+    async def main():
+        path, witnesses = tmp_path / "catalog", Witnesses()
+        async with gateway(path, witnesses) as replica:
+            await replica.propose(Drain("a", True))
+        set_back(path, "UPDATE state SET shown = shown - 1")
+        async with gateway(path, witnesses) as replica:
+            assert (await replica.sync()).tables.draining == {"a"}
+
+    asyncio.run(main())
+
+
+def test_a_lagging_gateway_does_not_write_over_what_an_old_store_forgot(tmp_path):
+    async def main():
+        path, witnesses = tmp_path / "catalog", Witnesses()
+        async with gateway(path, witnesses) as first, gateway(path, witnesses) as lagging:
+            await lagging.sync()
+            await first.propose(Drain("a", True))
+            set_back(
+                path,
+                "DELETE FROM entries WHERE number = (SELECT head FROM state)",
+                "UPDATE state SET head = head - 1, shown = shown - 1",
+            )
+            with contextlib.suppress(Unavailable):
+                await lagging.propose(Drain("b", True))
+            assert "a" in (await lagging.sync()).tables.draining
+
+    asyncio.run(main())
