@@ -57,6 +57,15 @@ class Disk:
         self._recent: OrderedDict[int, Volume] = OrderedDict()
         self._lock = threading.Lock()
 
+    def dedicate(self, site: str) -> None:
+        """Every site counts its volumes from 1, so another's would pass for this one's."""
+        mark = self.root / f"site.{site}"
+        if others := [path.name for path in self.root.glob("site.*") if path != mark]:
+            owner = others[0].removeprefix("site.")
+            raise BadRequest(f"{self.root.parent} belongs to the site {owner}, not {site}")
+        mark.touch()
+        sync_folder(self.root)
+
     def numbers(self) -> list[int]:
         return list(self._sizes)
 

@@ -25,6 +25,12 @@ CREATE TABLE IF NOT EXISTS records (
 """
 # `floor` has no body. A `fence` is the catalog index at which a volume (its generation) came here.
 ENTRY, CHECKPOINT, FLOOR, FENCE = "entry", "checkpoint", "floor", "fence"
+FULL = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN)
+NO_DAMAGE = (*FULL, sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED, sqlite3.SQLITE_TOOBIG)
+
+
+def _code(error: Exception) -> int:
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF
 
 
 def _checksum(number: int, generation: int, kind: str, body: bytes) -> int:
@@ -97,9 +103,10 @@ class Journal:
                 rows = self._database.execute(query).fetchall()
                 intact = all(_checksum(*row[:4]) == row[4] for row in rows)
             except (sqlite3.DatabaseError, TypeError, ValueError) as error:
-                if self._is_full(error):
-                    self._ballast.unlink(missing_ok=True)
-                    raise Unavailable("the node's disk is full") from error
+                if self._made_room(error):
+                    return self.verify()
+                if _code(error) in NO_DAMAGE:
+                    raise Unavailable(f"the node's journal failed: {error}") from error
                 intact = False
             if not intact:
                 self._reset()
@@ -112,17 +119,16 @@ class Journal:
             try:
                 return self._database.execute(query, values).fetchall()
             except sqlite3.DatabaseError as error:
-                if not self._is_full(error):
-                    self._reset()
-                elif self._ballast.exists():
-                    self._ballast.unlink()
+                if self._made_room(error):
                     return self._run(query, *values)
+                if _code(error) not in NO_DAMAGE:
+                    self._reset()
                 raise Unavailable(f"the node's journal failed: {error}") from error
 
-    @staticmethod
-    def _is_full(error: Exception) -> bool:
-        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-        return code in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN)
+    def _made_room(self, error: Exception) -> bool:
+        if helps := _code(error) in FULL and self._ballast.exists():
+            self._ballast.unlink()
+        return helps
 
     def _connect(self) -> sqlite3.Connection:
         return sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)

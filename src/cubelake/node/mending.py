@@ -61,7 +61,9 @@ class Mender:
         for source in call.sources:
             if wanted.shape[1]:
                 wanted = await self._fetch_from(source, call.volume, wanted)
-        if not wanted.shape[1] and not self._disk.damage.get(call.volume, set()) - reported:
+        damage = self._disk.damage.get(call.volume, set())
+        damage -= reported.difference((wanted[1] << 32 | wanted[2]).tolist())  # mended
+        if not (wanted.shape[1] or damage):
             self._disk.damage.pop(call.volume, None)
         return wanted.shape[1]
 

@@ -1,5 +1,6 @@
 """One volume on one disk: a data file of messages with their indexes, and its table."""
 
+import errno
 import io
 import os
 import threading
@@ -51,11 +52,13 @@ class Volume:
         self._table = Table()
         self._table.put(entries)
         self._rows_end = len(stored) - len(stored) % ROW_BYTES
-        # After a power loss, rows can point past the data. That space is never used again.
+        # If the data file was cut, rows point past it. That space is never used again.
         claimed = int((entries[:, OFFSET] + table.sizes(entries)).max(initial=0))
         self._data_end = max(os.fstat(self.fd).st_size, claimed)
         self._being_written: dict[int, int] = {}
         self._name_is_synced = False
+        self._failed_syncs = 0
+        self._syncing = threading.Lock()
         self._lock = threading.Lock()
 
     def look_up(self, pieces: Ints) -> Ints:
@@ -94,11 +97,12 @@ class Volume:
         try:
             placed = entries.copy()
             placed[:, OFFSET] = offset + starts
+            failures = self._failed_syncs
             write_at(self.fd, records, offset)
+            self._sync(self.fd, failures)  # First, since repair takes a row for a good copy.
             with self._lock:
                 self._write_rows(placed)
-            os.fdatasync(self.fd)
-            os.fdatasync(self._rows.fileno())
+            self._sync(self._rows.fileno(), failures)
             if not self._name_is_synced:
                 sync_folder(self._folder)
                 self._name_is_synced = True
@@ -141,9 +145,21 @@ class Volume:
         return bool(np.isin(known[:, OFFSET], on_disk.entries()[:, OFFSET]).all())
 
     def write_table_again(self) -> None:
+        failures = self._failed_syncs
         with self._lock:
             self._write_rows(self._table.entries())
-        os.fdatasync(self._rows.fileno())
+        self._sync(self._rows.fileno(), failures)
+
+    def _sync(self, fd: int, failures_before_writing: int) -> None:
+        """Linux tells only one caller of a failed write-back, which may have held others' pages."""
+        with self._syncing:
+            if self._failed_syncs != failures_before_writing:
+                raise OSError(errno.EIO, "a sync failed during the write")
+            try:
+                os.fdatasync(fd)
+            except OSError:
+                self._failed_syncs += 1
+                raise
 
     def _write_rows(self, entries: Ints) -> None:
         rows = table.encode_rows(entries, self.number)

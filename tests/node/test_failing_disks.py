@@ -1,0 +1,107 @@
+"""What a node does when its disk, or a system call, lets it down."""
+
+import asyncio
+import errno
+import os
+import sqlite3
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from cubelake.config import Settings
+from cubelake.errors import Unavailable
+from cubelake.model.pieces import pieces_at
+from cubelake.node import calls, table
+from cubelake.node.disk import Disk
+from cubelake.node.journal import ENTRY, Journal
+from cubelake.node.mending import Mender, read_verified, serve_fetch
+from cubelake.node.volume import Volume
+from cubelake.transport import Credentials, Server
+
+SIZE = 5000
+
+
+def field(position):
+    message = bytes([position + 1]) * SIZE
+    entry = (0, position, 0, SIZE, 1, 0, *table.checks(table.digest(message), b"i"))
+    return np.array([entry], np.int64), memoryview(message + b"i")
+
+
+def test_a_field_whose_bytes_were_never_synced_is_not_held_after_a_restart(tmp_path, monkeypatch):
+    def lose_power(fd):
+        raise OSError(errno.EIO, "no power")
+
+    with monkeypatch.context() as patch, pytest.raises(OSError):
+        patch.setattr(os, "fdatasync", lose_power)
+        Volume(tmp_path, 1).append(*field(0))
+    assert not len(Volume(tmp_path, 1).entries())
+
+
+def test_a_failed_sync_fails_every_append_that_it_may_have_covered(tmp_path, monkeypatch):
+    """Linux reports a write-back error to one caller on a descriptor, and drops the pages."""
+    volume, write = Volume(tmp_path, 1), os.pwrite
+    both_written, errors = threading.Barrier(2), [OSError(errno.EIO, "lost")]
+
+    def write_together(fd, data, offset):
+        written = write(fd, data, offset)
+        if fd == volume.fd:
+            both_written.wait(30)
+        return written
+
+    def report_once(fd):
+        if errors:
+            raise errors.pop()
+
+    with monkeypatch.context() as patch, ThreadPoolExecutor(2) as threads:
+        patch.setattr(os, "pwrite", write_together)
+        patch.setattr(os, "fdatasync", report_once)
+        appends = [threads.submit(volume.append, *field(position)) for position in (0, 1)]
+        assert all(isinstance(append.exception(), OSError) for append in appends)
+    volume.append(*field(2))
+    assert len(volume.entries()) == 1
+
+
+def test_a_field_that_cannot_be_mended_does_not_have_the_others_fetched_again(tmp_path):
+    ours, theirs = Disk(tmp_path / "ours", None), Disk(tmp_path / "theirs", None)
+    theirs.append(1, *field(0))
+    for position in (0, 1):
+        ours.append(1, *field(position))
+    volume = ours.volume(1)
+    os.pwrite(volume.fd, bytes(2 * SIZE), 0)
+    read_verified(ours, volume, volume.entries())
+
+    async def fetch(call, body):
+        return serve_fetch(theirs, call)
+
+    async def fill_three_times():
+        credentials = Credentials(b"secret")
+        server = Server("theirs", credentials, {calls.Fetch: fetch})
+        await server.start("127.0.0.1", 0)
+        source = calls.Source("theirs", *server._listener.sockets[0].getsockname())
+        call = calls.Fill(1, 0, pieces_at([(1, 0, 0), (1, 0, 1)]).tobytes(), [source])
+        mender = Mender(ours, credentials, Settings())
+        lacking = [await mender.fill(call) for _ in range(3)]
+        server.close()
+        return lacking
+
+    assert asyncio.run(fill_three_times()) == [1, 1, 1]
+    assert ours.counters["repaired_bytes"] == SIZE + 1
+    assert 1 in ours.damage
+
+
+@pytest.mark.parametrize("trouble", ["locked", "too large"])
+def test_a_journal_that_cannot_take_a_record_keeps_the_others(tmp_path, trouble):
+    journal = Journal(tmp_path)
+    journal.save(7, 1, ENTRY, b"kept")
+    other = sqlite3.connect(tmp_path / "journal.sqlite", isolation_level=None)
+    if trouble == "locked":
+        journal._database.execute("PRAGMA busy_timeout = 0")
+        other.execute("BEGIN IMMEDIATE")
+    else:
+        journal._database.setlimit(sqlite3.SQLITE_LIMIT_LENGTH, SIZE)
+    with pytest.raises(Unavailable):
+        journal.save(7, 2, ENTRY, bytes(2 * SIZE))
+    other.close()
+    assert journal.testify(0).entries == [(7, 1, b"kept")]
