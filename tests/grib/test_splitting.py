@@ -122,8 +122,13 @@ def test_a_cut_message_before_a_whole_one_is_refused():
 
 
 def test_the_tail_of_an_overwritten_file_is_reported(caplog):
-    assert split(ONE + TWO[500:]) == [ONE]
+    assert list(scan(ONE + TWO[500:])) == [ONE]
     assert f"ignored {len(TWO) - 500} bytes" in caplog.text
+
+
+def test_a_last_message_whose_start_was_blanked_is_refused():
+    with pytest.raises(BadGrib, match="start is damaged"):
+        list(scan(ONE + bytes(500) + TWO[500:]))
 
 
 def test_a_reused_bitmap_needs_an_earlier_one():

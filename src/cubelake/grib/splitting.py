@@ -37,6 +37,7 @@ _HEADER_TRACES = re.compile(
     rb"\x01\0\0[\x1c-\xff].{4}[\0\x40\x80\xc0]|\x02\0{4}.{4}\0\0\0.\x01|\0\0\0\x06\x06\xff", re.S
 )
 _LOST_START = "a message's end has no 'GRIB' before it: its start is damaged"
+_BLANK_SECTOR = bytes(16)
 _SIGNATURE_BYTES = 16
 _FILLER = bytes(range(0x20, 0x7F)) + b"\0\x01\x03\t\n\r"
 _READ_BYTES = 4 << 20
@@ -68,8 +69,9 @@ class _Gap:
             self._binary += len(piece.translate(None, _FILLER))
             self._tail = (self._tail + piece)[-3:]
 
-    def holds_headers(self) -> bool:
-        return self.holds_an_end and bool(_HEADER_TRACES.search(self._start))
+    def may_be_leftover(self) -> bool:
+        """What writing over a longer file leaves: no header, and no blank where one was."""
+        return not (_HEADER_TRACES.search(self._start) or self._start.startswith(_BLANK_SECTOR))
 
 
 class Splitter:
@@ -107,18 +109,19 @@ class Splitter:
         except BadGrib as error:
             raise self._error(f"at byte {self._offset}: {error}") from None
 
-    def finish(self) -> None:
+    def finish(self, *, allow_leftover: bool = False) -> None:
+        """Allow it only where the data's owner sees the warning: it may be a lost field."""
         if self._body is not None:
             had = f"after {self._filled} of its {len(self._body)} bytes"
             raise self._error(f"at byte {self._offset}: the message is cut {had}")
         if self._head and (self._found or len(self._head) == self._fed or len(self._head) >= 4):
             start = self._fed - len(self._head)
             raise self._error(f"at byte {start}: the message is cut inside its header")
-        if self._gap.holds_headers():
+        gap = self._gap
+        if gap.holds_an_end and (not gap.may_be_leftover() or (self._found and not allow_leftover)):
             raise self._error(f"at byte {self._offset}: {_LOST_START}")
-        if self._gap.holds_an_end and self._found:
-            # Writing over a longer file without truncating it leaves just this.
-            leftover = f"ignored {self._gap.length} bytes of an older message after the last one"
+        if gap.holds_an_end and self._found:
+            leftover = f"ignored {gap.length} bytes after the last message: the end of another one"
             _log.warning("%s", self._error(leftover))
         if not self._found:
             raise self._error(
@@ -184,7 +187,7 @@ def locate(source: Source) -> Iterator[tuple[int, int, list[Buffer]]]:
         splitter, chunks = Splitter(), iter([source])
     for chunk in chunks:
         yield from splitter.messages(chunk)
-    splitter.finish()
+    splitter.finish(allow_leftover=True)  # Some centres publish such files.
 
 
 def _file_chunks(path: str | os.PathLike[str]) -> Iterator[Buffer]:
