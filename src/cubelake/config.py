@@ -1,5 +1,6 @@
 """The federation's config file: every site, process and setting. All processes read it."""
 
+import os
 import zlib
 from pathlib import Path
 from typing import Literal
@@ -145,5 +146,8 @@ def load_config(path: Path) -> LakeConfig:
 
 def save_config(config: LakeConfig, path: Path) -> None:
     draft = path.with_suffix(".draft")
-    draft.write_bytes(msgspec.yaml.encode(config))
+    with draft.open("wb") as file:
+        file.write(msgspec.yaml.encode(config))
+        file.flush()
+        os.fsync(file.fileno())
     draft.replace(path)

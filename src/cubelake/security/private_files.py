@@ -10,4 +10,6 @@ def write_private(path: Path, content: bytes) -> None:
     draft.unlink(missing_ok=True)
     with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
         file.write(content)
+        file.flush()
+        os.fsync(file.fileno())  # Or a power loss can leave the name, with no content.
     draft.replace(path)
