@@ -40,6 +40,7 @@ class Gateway:
         site.background.repeat(self.ingest.volumes.close_unused, beat)
         site.background.repeat(self._janitor.look_around, beat)
         site.background.repeat(self._janitor.checkpoint, beat)
+        site.background.repeat(self._janitor.take_stock, site.settings.scrub_pause)
         site.background.repeat(site.reload_if_behind, 10 * beat)
         site.background.repeat(self.access.spread_revocations, 2 * beat)
 

@@ -130,9 +130,9 @@ class Gateways:
         async def check() -> None:
             links = self.by_site[site]
             spare = sum(other.serving for other in links[: links.index(link)]) >= PARTNERS
-            if not (distant and spare):
+            if link.requests or not (distant and spare):  # Only a heartbeat ends a hung call.
                 await link.check()
-            elif link.up and not link.requests:
+            elif link.up:
                 link.close()
 
         self._heartbeats[link] = self._background.repeat(check, config.settings.heartbeat)

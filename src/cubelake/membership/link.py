@@ -45,5 +45,6 @@ class Link:
 
     def close(self) -> None:
         self.up = False
+        self.tried.set()  # It may have left the config before its first heartbeat.
         for peer in (self.control, *self._others):
             peer.close()

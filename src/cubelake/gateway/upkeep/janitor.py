@@ -4,10 +4,12 @@ Every action goes through the catalog's log or is safe to repeat, so nothing
 breaks if two gateways do this at once, or if one wakes from a pause.
 """
 
+import contextlib
 import time
 
 from cubelake.catalog.records import Abandon, Close, Drain, Expire
 from cubelake.catalog.state import State
+from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.repair import Repairer
@@ -68,6 +70,12 @@ class Janitor:
             finally:
                 self._next_checkpoint = time.monotonic() + 10 * (time.monotonic() - began)
 
+    async def take_stock(self) -> None:
+        """A deletion can be lost, or undone by a late copy, with no change that is noticed."""
+        for node in self._site.nodes.up() if self._state else []:
+            with contextlib.suppress(Unavailable):
+                await self.reclaimer.take_stock(node)
+
     def _standing(self, node: NodeLink) -> tuple[object, ...]:
         """Whenever this changes, the node's volumes need a look."""
         return (
@@ -98,6 +106,8 @@ class Janitor:
         self._short |= state.shrunk | state.open_volumes
         self.reclaimer.worklist.add(state.shrunk)
         state.shrunk.clear()
+        self.repairer.worklist.add(self.repairer.repaired_while_open - state.open_volumes)
+        self.repairer.repaired_while_open &= state.open_volumes
         spare = {n.name for n in site.nodes.up() if n.free} - state.tables.draining
         for number in list(self._short):
             volume = state.tables.volumes.get(number)

@@ -23,6 +23,8 @@ class Repairer:
         self._reclaimer = reclaimer
         workers = max(LEAST_WORKERS, len(site.config.sites[site.name].nodes) // 2)
         self.worklist = Worklist(self._repair, workers, site.background)
+        # A later commit may name fields that a holder took, and lost, before the repair.
+        self.repaired_while_open: set[int] = set()
 
     def staying(self, volume: Volume) -> list[NodeLink]:
         """Its holders, less those that are draining or have been down for too long."""
@@ -44,6 +46,8 @@ class Repairer:
             return False  # A holder that is unknown here may be new, not removed.
         await self._add_holders(number, volume)
         placed, holders = volume.placed, [n for n in site.nodes.named(volume.nodes) if n.up]
+        if volume.writer:
+            self.repaired_while_open.add(number)
         pieces = site.state.contents(number)[0].tobytes()
         targets = [node for node in self.staying(volume) if node.up]
         fills = [self._fill(node, Fill(number, placed, pieces, []), holders) for node in targets]

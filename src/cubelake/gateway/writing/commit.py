@@ -96,7 +96,12 @@ async def commit(
 ) -> Receipt | None:
     """None if the staged step that this `completes` was settled by someone else."""
     for _ in range(ATTEMPTS):
+        seen = site.state.index
         sorting = await sort_out(site, fields, terms)
+        if site.state.index != seen and any(
+            already_saved(site.state, one.variable, one.moment, terms) for one in sorting.new
+        ):
+            continue  # An earlier attempt was committed while digests were read.
         if completes:
             staged = site.state.tables.staged.get(completes[0])
             if staged is None or staged.begun != completes[1]:

@@ -116,12 +116,20 @@ class Volumes:
         done = {v for v in self._open if not v.uploads and (v.retired or v.used < idle_since)}
         for volume in done:
             volume.retired = True
-        if done:
-            await self._site.catalog.propose(Close([volume.number for volume in done]))
+        if numbers := [*(volume.number for volume in done), *self._unheard()]:
+            await self._site.catalog.propose(Close(numbers))
             self._open -= done
             for source, lanes in list(self._lanes.items()):
                 if not lanes.opening.locked() and self._open.isdisjoint(lanes.volumes.values()):
                     del self._lanes[source]
+
+    def _unheard(self) -> set[int]:
+        """Volumes whose Open took effect after its proposer had given up."""
+        if any(lanes.opening.locked() for lanes in self._lanes.values()):
+            return set()
+        state, me = self._site.state, (self._site.gateway, self._site.incarnation)
+        own = {number for number in state.open_volumes if state.tables.volumes[number].writer == me}
+        return own - {volume.number for volume in self._open}
 
     async def _open_volume(self, size: int) -> OpenVolume:
         site = self._site
