@@ -165,6 +165,12 @@ class Healed(Entry):
     at: float
 
 
+class Counters(Entry):
+    """Those of a site's nodes, each since its last start. They show which paths a run reached."""
+
+    sums: dict[str, int]
+
+
 class Census(Entry):
     """The whole GRIB messages that one node's disk holds at the end."""
 
@@ -191,6 +197,7 @@ AnyEntry = (
     | Ack
     | Fault
     | Healed
+    | Counters
     | Census
     | Trouble
 )

@@ -11,7 +11,7 @@ from checks.promises.judge.progress import judge_progress
 from checks.promises.judge.reads import judge_reads
 from checks.promises.judge.subscriptions import judge_subscriptions
 from checks.promises.judge.writes import judge_writes
-from checks.promises.record import Census, Fault, Listen, Read
+from checks.promises.record import Census, Counters, Fault, Listen, Read
 
 EXAMPLES = 3
 
@@ -45,6 +45,8 @@ class Verdict:
         fields = sum(len(read.fields) for read in reads)
         events = sum(len(listen.events) for listen in history.all(Listen))
         disks = len(history.all(Census))
+        counted = sum((Counter(each.sums) for each in history.all(Counters)), Counter[str]())
+        lines.append("nodes: " + ", ".join(f"{k} {n:,}" for k, n in sorted(counted.items())))
         return [
             *lines,
             f"checked: {steps:,} steps, {fields:,} fields, {events:,} events, {disks} disks",

@@ -55,7 +55,8 @@ class _Answer:
         yield from self._marks()
         yield from self._delivered(oracle)
         yield from self._whole_steps()
-        for key in map(Key._make, product(*self.axes)) if self.spelled_out else self.sent:  # type: ignore[arg-type]
+        spelled = map(Key._make, product(*(axis or [] for axis in self.axes)))
+        for key in spelled if self.spelled_out else self.sent:
             gaps = [gap for gap in self.gaps if gap.covers(key)]
             if key not in self.keys:
                 yield from self._undelivered(key, gaps)

@@ -77,8 +77,9 @@ def read(
 
 
 def _key(key: Mapping[str, str]) -> Key:
-    numbers = (int(key[name]) for name in ("generation", "realization", "param"))
-    return Key(*numbers, day_of(key["date"]))  # type: ignore[call-arg]
+    return Key(
+        int(key["generation"]), int(key["realization"]), int(key["param"]), day_of(key["date"])
+    )
 
 
 def _any_selection(clients: Clients, dice: random.Random) -> Selection:

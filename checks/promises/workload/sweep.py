@@ -1,18 +1,22 @@
 """Once nothing is broken: waits for repair and expiry, then reads everything back."""
 
+import contextlib
 import random
 import time
 from collections import Counter
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from checks.promises import record
-from checks.promises.health import RECOVERY, await_no_complaint, site_complaint
+from checks.promises.health import RECOVERY, await_no_complaint, site_complaint, site_status
 from checks.promises.workload.clients import Clients, Progress, Target
 from checks.promises.workload.fields import PARAMS
 from checks.promises.workload.readers import read, whole_stream
 from checks.promises.workload.subscribers import poll
 from checks.promises.workload.writers import KEPT, LONGEST_BRIEF, Writer
+from cubelake import CubelakeError
 
 EXPIRY_LAG = 4.0  # how long a healthy site may take to see that a step has expired
 
@@ -25,7 +29,7 @@ def sweep(target: Target, folder: Path) -> None:
     clients.recorder.add(record.Healed(at=time.monotonic()))
     expired = time.monotonic() + LONGEST_BRIEF + EXPIRY_LAG
     for site, lake in clients.lakes.items():
-        if complaint := await_no_complaint(lambda: site_complaint(lake, repaired=True)):  # noqa: B023
+        if complaint := await_no_complaint(partial(site_complaint, lake, repaired=True)):
             clients.recorder.trouble(f"{site}, {RECOVERY:g} s after the last fault: {complaint}")
     time.sleep(max(0.0, expired - time.monotonic()))
 
@@ -44,9 +48,13 @@ def sweep(target: Target, folder: Path) -> None:
 
     with ThreadPoolExecutor(4) as threads:
         list(threads.map(read_back, clients.streams))
+    for lake in clients.lakes.values():
+        with contextlib.suppress(CubelakeError):  # which the reads have already recorded
+            counters = (Counter(node.counters) for node in site_status(lake).nodes)
+            clients.recorder.add(record.Counters(sums=sum(counters, Counter())))
 
 
-def _recall(clients: Clients, entries: list) -> dict[int, set[str]]:
+def _recall(clients: Clients, entries: Sequence[record.Entry]) -> dict[int, set[str]]:
     """Rebuild `clients.streams`, counting every step that was sent. Returns their cursors."""
     cursors: dict[int, set[str]] = {}
     names: dict[int, str] = {}
