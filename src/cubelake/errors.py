@@ -13,7 +13,7 @@ class Missing(msgspec.Struct, frozen=True):
     """
 
     key: dict[str, str]
-    reason: str  # absent, expired or unreachable
+    reason: str  # absent, expired or unreachable; incomplete for a reduced period
     count: int | None = None
     site: str | None = None
 

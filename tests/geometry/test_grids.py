@@ -101,17 +101,17 @@ def test_a_fine_healpix_grid_nests_inside_a_coarse_one():
 def test_weights_cover_the_sphere(name):
     cells = case(name).select(WORLD)
     weights = cells.weights()
-    assert weights.sum() == pytest.approx(4 * np.pi)
+    assert weights.sum() == pytest.approx(4 * np.pi * 6_371_229**2)
     mean = np.average(np.sin(np.radians(cells.latitude)) ** 2, weights=weights)
     assert mean == pytest.approx(1 / 3, abs=2e-3)
 
 
 def test_weights_of_equal_area_and_conformal_grids():
-    assert (case("healpix-nested").select(WORLD).weights() == 1).all()
-    assert case("equal-area").select(WORLD).weights() == pytest.approx(1)
+    assert case("healpix-nested").select(WORLD).weights() == pytest.approx(5.1010e14 / 768, 1e-4)
+    assert case("equal-area").select(WORLD).weights() == pytest.approx(50_000**2)
     cells = case("mercator").select(WORLD)
     shrinking = np.cos(np.radians(cells.latitude)) / np.cos(np.radians(20))
-    assert cells.weights() == pytest.approx(shrinking**2)
+    assert cells.weights() == pytest.approx((90_000 * shrinking) ** 2)
 
 
 @pytest.mark.parametrize("name", EVERY)

@@ -11,6 +11,7 @@ import click
 from cubelake.cli.access import lake_options, open_lake
 from cubelake.cli.display import counted, print_table, size_text, warn_missing
 from cubelake.cli.options import partial_option, request_text
+from cubelake.model.api import Cost
 
 if TYPE_CHECKING:
     from cubelake.client import Result
@@ -46,6 +47,8 @@ class Destination(click.Path):
     help="A .nc, .csv, .parquet, .zarr or .json file.",
 )
 @click.option("--feature", metavar="FILE", help="GeoJSON, a shapefile or a CSV of stations.")
+@click.option("--reduce", metavar="HOW", help="Such as area-mean, or area-mean/monthly-sum.")
+@click.option("--cost", is_flag=True, help="Only say what the request would take.")
 @click.option("--plot", type=Destination(".png", ".svg", ".pdf"), help="Draw a series or a map.")
 @partial_option
 def extract(
@@ -53,6 +56,8 @@ def extract(
     request: str,
     output: Path | None,
     feature: str | None,
+    reduce: str | None,
+    cost: bool,
     plot: Path | None,
     partial: bool,
     site: str | None,
@@ -64,7 +69,11 @@ def extract(
     """
     progress = sys.stderr.isatty()
     with open_lake(lake, site) as connected:
-        result = connected.extract(request, partial, feature=feature, progress=progress)
+        if cost:
+            return _print_cost(connected.cost(request, feature=feature, reduce=reduce))
+        result = connected.extract(
+            request, partial, feature=feature, reduce=reduce, progress=progress
+        )
     click.echo(
         f"{counted(len(result), 'field')} in {result.seconds:.2f} s:"
         f" moved {size_text(result.bytes_moved)}, against {size_text(result.whole_bytes)} whole",
@@ -77,6 +86,19 @@ def extract(
         click.echo(f"Wrote {result.plot(plot)}", err=True)
     if not (output or plot):
         (_print_summary if sys.stdout.isatty() else _print_csv)(result)
+
+
+def _print_cost(cost: Cost) -> None:
+    rows = [
+        [
+            name,
+            *(f"{own.fields:,}", f"{own.values:,}"),
+            *(size_text(own.answer_bytes), size_text(own.whole_bytes), f"{own.node_seconds:.2f}"),
+        ]
+        for name, own in [*cost.sites.items(), ("total", cost.total)]
+    ]
+    print_table(["site", "fields", "values", "answer", "whole fields", "node seconds"], rows)
+    warn_missing(cost.missing)
 
 
 def _print_csv(result: "Result") -> None:

@@ -2,6 +2,7 @@
 
 from collections import deque
 from concurrent.futures import Future
+from contextlib import closing
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,11 +12,13 @@ from cubelake.client.frames import FrameReader, Source
 from cubelake.client.ledger import Ledger
 from cubelake.client.memory import Budget
 from cubelake.client.progress import Progress
+from cubelake.client.reduced import PartialsSpool, area_series, period_series
 from cubelake.client.result import Result
 from cubelake.client.threads import pool
 from cubelake.errors import TooLarge
-from cubelake.model.answer import End, Share, Values
+from cubelake.model.answer import End, Partials, Share, Values
 from cubelake.model.moments import Ints
+from cubelake.reductions.runs import period_cuts
 
 HAND_OVER_FROM = 1 << 18  # a smaller tile decodes faster than another thread wakes
 IN_FLIGHT = 32 << 20  # bytes of tiles that may wait for a thread
@@ -63,25 +66,45 @@ def assemble(
     budget = Budget(memory_limit)
     sizes: dict[tuple[str, str], int] = {}
 
+    def count_in(share: Share, grid: str, values: int) -> None:
+        sizes[share.site, grid] = values
+        if most_values is not None and sum(sizes.values()) > most_values:
+            raise TooLarge(f"the answer has more than {most_values:,} values")
+
     def allocate(share: Share, grid: str) -> NDArray[np.float64]:
         cells = share.cells.get(grid)
-        if cells and most_values is not None:
+        if cells and share.reduction:
+            width, period = share.reduction.width(cells.count), share.reduction.period
+            runs = len(period_cuts(share, period).get(grid, ())) if period and most_values else 0
+            count_in(share, grid, width * (runs if period else share.rows[grid]))
+            return budget.matrix(share.rows[grid], 0 if period else width)
+        if cells:
             asked = cells.count if cells.order is None else len(cells.order) // 8
-            sizes[share.site, grid] = share.rows[grid] * asked
-            if sum(sizes.values()) > most_values:
-                raise TooLarge(f"the answer has more than {most_values:,} values")
+            count_in(share, grid, share.rows[grid] * asked)
         return budget.matrix(share.rows[grid], cells.count if cells else 0)
 
     reader, ledger = FrameReader(source), Ledger(allocate)
     decoder = _TileDecoder(reader)
-    for frame, length in reader:
-        if isinstance(frame, Values):
-            decoder.decode_next(length, *ledger.receive(frame))
-            if progress:
-                progress(*ledger.progress(frame))
-        elif isinstance(frame, Share):
-            ledger.announce(frame)
-        elif isinstance(frame, End):
-            ledger.close(frame)
-    decoder.finish()
-    return Result(ledger, reader.bytes_read, memory_limit)
+    reduction = series = None
+    with closing(PartialsSpool()) as spool:
+        for frame, length in reader:
+            if isinstance(frame, Values | Partials):
+                place = ledger.receive(frame)
+                if isinstance(frame, Values):
+                    decoder.decode_next(length, *place)
+                else:
+                    spool.add(frame, reader.read(length))
+                if progress:
+                    progress(*ledger.progress(frame))
+            elif isinstance(frame, Share):
+                reduction = reduction or frame.reduction
+                ledger.announce(frame)
+                spool.withdraw(frame.site)
+            elif isinstance(frame, End):
+                ledger.close(frame)
+        decoder.finish()
+        if reduction and reduction.time:
+            series = period_series(ledger, reduction, spool, budget)
+        elif reduction:
+            series = area_series(ledger, reduction)
+    return Result(ledger, reader.bytes_read, memory_limit, series)

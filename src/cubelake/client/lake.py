@@ -117,6 +117,7 @@ class Lake:
         partial: bool = False,
         *,
         feature: Any = None,
+        reduce: Any = None,
         progress: Progress | bool | None = None,
         most_values: int | None = None,
     ) -> Result:
@@ -125,7 +126,7 @@ class Lake:
         An answer of more than `most_values` raises TooLarge before its values arrive.
         """
         began = time.perf_counter()
-        query = encode_query(request, partial, feature)
+        query = encode_query(request, partial, feature, reduce)
         with reporting(progress, "extracting") as report:
             result = self._ask(
                 "/v1/extract",
@@ -160,9 +161,9 @@ class Lake:
                     "/v1/download", query, lambda got: download_file(got, file, draft, report)
                 )
 
-    def cost(self, request: RequestLike, *, feature: Any = None) -> Cost:
+    def cost(self, request: RequestLike, *, feature: Any = None, reduce: Any = None) -> Cost:
         """What an extraction would take, or without a feature a download. Nothing is read."""
-        query = msgspec.Raw(encode_query(request, True, feature))
+        query = msgspec.Raw(encode_query(request, True, feature, reduce))
         return self._gateways.json(Cost, "POST", "/v1/cost", query)
 
     def keys(self, selector: RequestLike | None = None, partial: bool = False) -> Keys:

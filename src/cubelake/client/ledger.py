@@ -7,7 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.errors import CubelakeError, Unavailable
-from cubelake.model.answer import Cells, End, Messages, Share, Values
+from cubelake.model.answer import Cells, End, Messages, Partials, Share, Values
+from cubelake.model.delivery import deliveries
 from cubelake.model.field import Variable
 from cubelake.model.moments import Ints, Moments, ramps
 
@@ -49,7 +50,7 @@ class Ledger:
         matrices = {grid: self._allocate(share, grid) for grid in share.rows}
         self._accounts[share.site] = _Account(share, matrices)
 
-    def receive(self, frame: Values | Messages) -> tuple[NDArray, Ints]:
+    def receive(self, frame: Values | Partials | Messages) -> tuple[NDArray, Ints]:
         """Note a frame's rows as arrived, and return the matrix and spans that they go to."""
         account = self._accounts.get(frame.site)
         if account is None or frame.grid not in account.matrices:
@@ -57,7 +58,7 @@ class Ledger:
         account.spans.setdefault(frame.grid, []).append(frame.spans)
         return account.matrices[frame.grid], np.frombuffer(frame.spans, "<i8").reshape(-1, 2)
 
-    def progress(self, frame: Values | Messages) -> tuple[int, int]:
+    def progress(self, frame: Values | Partials | Messages) -> tuple[int, int]:
         """Count a frame in, and return the fields received and announced so far."""
         self._accounts[frame.site].rows_received += int(
             np.frombuffer(frame.spans, "<i8")[1::2].sum()
@@ -87,24 +88,11 @@ class Ledger:
         }
 
     def pieces(self) -> Iterator[Piece]:
-        omitted: dict[tuple[str, int], list[bytes | None]] = {}
-        for omission in self.end.omitted:
-            omitted.setdefault((omission.site, omission.series), []).append(omission.rows)
-        for site, account in self._accounts.items():
-            share = account.share
-            timelines = [Moments.unpack(packed) for packed in share.timelines]
-            for number, series in enumerate(share.series):
-                moments = timelines[series.timeline]
-                rows = np.arange(series.row, series.row + len(moments))
-                if cuts := omitted.get((site, number)):
-                    kept = np.ones(len(moments), bool)
-                    for cut in cuts:
-                        kept[slice(None) if cut is None else np.frombuffer(cut, "<i8")] = False
-                    moments, rows = moments[kept], rows[kept]
-                if len(rows):
-                    grid = series.variable.key["gridspec"]
-                    matrix, cells = account.matrices[grid], share.cells.get(grid)
-                    yield Piece(series.variable, site, moments, rows, matrix, cells)
+        shares = [account.share for account in self._accounts.values()]
+        for own in deliveries(shares, self.end.omitted):
+            site, cells = own.share.site, own.share.cells.get(own.grid)
+            matrix = self._accounts[site].matrices[own.grid]
+            yield Piece(own.series.variable, site, own.moments, own.rows, matrix, cells)
 
     def _check_row_by_row(self) -> None:
         """Rows that are omitted from the answer need not have been sent."""

@@ -16,7 +16,9 @@ from cubelake.query.native import plain_value
 RequestLike = Mapping[str, Any] | str | os.PathLike[str] | Query
 
 
-def encode_query(request: RequestLike, partial: bool, feature: Any = None) -> bytes:
+def encode_query(
+    request: RequestLike, partial: bool, feature: Any = None, reduce: Any = None
+) -> bytes:
     """From a mapping, from MARS, JSON or YAML text, or from a Path to such text."""
     if isinstance(request, Query):  # Someone else's, so no file that it names is opened.
         return msgspec.json.encode(request)
@@ -29,6 +31,8 @@ def encode_query(request: RequestLike, partial: bool, feature: Any = None) -> by
             raise BadRequest("the request has a feature already; give only one")
         feature = feature if own is None else own
     keys = jsonable(given)
+    if reduce is not None and keys.setdefault("reduce", reduce) is not reduce:
+        raise BadRequest("the request has a `reduce` already; give only one")
     if feature is not None:
         keys["feature"] = load_feature(feature)  # its many vertices are left to the encoder
     try:

@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Iterator
-from dataclasses import replace
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -22,8 +21,16 @@ if TYPE_CHECKING:
 
 
 class Result:
-    def __init__(self, ledger: Ledger, bytes_moved: int, memory_limit: int | None = None) -> None:
+    def __init__(
+        self,
+        ledger: Ledger,
+        bytes_moved: int,
+        memory_limit: int | None = None,
+        reduced: list[Series] | None = None,
+    ) -> None:
         self._ledger = ledger
+        if reduced is not None:
+            self._series = reduced
         self.missing: list[Missing] = ledger.end.missing
         self.bytes_moved = bytes_moved  # from the gateway to this client
         self.whole_bytes = ledger.whole_bytes  # about the size of the same fields as GRIB
@@ -61,7 +68,7 @@ class Result:
         return f"<Result: {len(self):,} fields in {len(self._series):,} series{mark}>"
 
     def series(self) -> list[Series]:
-        """One for each variable and grid, in key order."""
+        """One for each variable, grid and statistic, in key order."""
         return list(self._series)
 
     def fields(self) -> Iterator[Field]:
@@ -71,12 +78,7 @@ class Result:
 
     def keep_times(self, first: int, last: int) -> None:
         """Drop the fields whose valid time, in seconds since 1970, is outside these."""
-        kept = []
-        for piece in self._ledger.pieces():
-            valid = piece.moments.base + piece.moments.lead
-            if (inside := (first <= valid) & (valid <= last)).any():
-                kept.append(replace(piece, moments=piece.moments[inside], rows=piece.rows[inside]))
-        self._series = merge(kept, self._path_through_fields())
+        self._series = [own for each in self._series if (own := each.between(first, last))]
 
     def to_xarray(self) -> "xarray.Dataset":
         from cubelake.client.export.dataset import to_dataset

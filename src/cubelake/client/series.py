@@ -1,18 +1,21 @@
 """One variable of an answer, merged over streams and sites and sorted by time."""
 
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import pairwise
 from typing import TYPE_CHECKING
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.client.ledger import Piece
 from cubelake.client.threads import concatenate
+from cubelake.model.answer import Cells
 from cubelake.model.field import SOFT_KEYS, Identity, key_text
 from cubelake.model.moments import Ints, Moments
+from cubelake.model.reduction import Reduction, Statistic
 
 if TYPE_CHECKING:
     from cubelake.geometry import Trajectory
@@ -30,18 +33,63 @@ class Field:
     short_name: str = ""
 
 
+@dataclass(frozen=True, slots=True, eq=False)
+class Region:
+    """The cells that an area was reduced over."""
+
+    index: Ints
+    latitude: Floats
+    longitude: Floats
+    weights: Floats | None  # their areas in m², if a mean or a sum was asked for
+    centre: Cells
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Reduced:
+    """Which of a request's statistics a series holds."""
+
+    asked: Reduction
+    area: Statistic | None
+    time: Statistic | None
+    region: Region | None
+    steps: Ints | None = None
+    whole: NDArray[np.bool_] | None = None
+
+    @property
+    def suffix(self) -> str:
+        """Tells it from the others."""
+        over_area = f"_area_{self.area}" * (len(self.asked.area) > 1)
+        return over_area + f"_{self.asked.period}_{self.time}" * (len(self.asked.time) > 1)
+
+    @property
+    def words(self) -> str:
+        """Such as `monthly sum of area mean`."""
+        every = "daily" if self.asked.period == "day" else f"{self.asked.period}ly"
+        stages = [(every, self.time), ("area", self.area)]
+        return " of ".join(f"{over} {statistic}" for over, statistic in stages if statistic)
+
+
 class Series:
     """`values[time, cell]`, with `times` down and `latitude` and `longitude` across."""
 
-    def __init__(self, pieces: list[Piece], path: "Trajectory | None" = None) -> None:
+    def __init__(
+        self, pieces: list[Piece], path: "Trajectory | None" = None, reduced: Reduced | None = None
+    ) -> None:
         self._path = path
-        self._pieces = sorted(pieces, key=lambda piece: _moment(piece, 0))
+        self.reduced = reduced
+        self.region = reduced.region if reduced else None
+        self.steps = reduced.steps if reduced else None  # the fields in each period
+        self.whole = reduced.whole if reduced else None  # whether those are all of its steps
+        self.pieces = sorted(pieces, key=lambda piece: _moment(piece, 0))
         self.variable = pieces[0].variable
+        if reduced and reduced.area == "sum":
+            units = f"{self.variable.units} m**2".strip()
+            self.variable = msgspec.structs.replace(self.variable, units=units, standard_name="")
         self.key = self.variable.key
         self.sites = sorted({piece.site for piece in pieces})
 
     def __len__(self) -> int:
-        return sum(len(piece.rows) for piece in self._pieces)
+        return sum(len(piece.rows) for piece in self.pieces)
 
     def __repr__(self) -> str:
         return f"<Series {key_text(self.key)}: {len(self)} fields>"
@@ -49,7 +97,18 @@ class Series:
     @property
     def name(self) -> str:
         short_name = self.variable.short_name
-        return short_name if short_name not in ("", "unknown", "~") else f"param{self.key['param']}"
+        name = short_name if short_name not in ("", "unknown", "~") else f"param{self.key['param']}"
+        return name + self.reduced.suffix if self.reduced else name
+
+    @property
+    def units(self) -> str:
+        return self.variable.units
+
+    @property
+    def rank(self) -> tuple:
+        """Key order. The parts of a series whose grid changes follow each other in time."""
+        firm = [(k, natural(v)) for k, v in sorted(self.key.items()) if k not in SOFT_KEYS]
+        return firm, _moment(self.pieces[0], 0), self.variable.identity
 
     @cached_property
     def moments(self) -> Moments:
@@ -57,7 +116,7 @@ class Series:
 
     @property
     def times(self) -> NDArray[np.datetime64]:
-        """Valid times."""
+        """Valid times, or the starts of reduced periods."""
         return (self.moments.base + self.moments.lead).astype("datetime64[s]")
 
     @cached_property
@@ -91,6 +150,17 @@ class Series:
         swept = [on_path(*place, levelist=None if kind else level, step=s / 3600) for s in leads]
         return np.array(swept)[which]
 
+    def between(self, first: int, last: int) -> "Series | None":
+        """The part whose `times`, in seconds since 1970, are from `first` to `last`."""
+        kept, reduced = [], self.reduced
+        for piece in self.pieces:
+            valid = piece.moments.base + piece.moments.lead
+            if (inside := (first <= valid) & (valid <= last)).any():
+                kept.append(replace(piece, moments=piece.moments[inside], rows=piece.rows[inside]))
+        if reduced and self.steps is not None and self.whole is not None:  # periods are one piece
+            reduced = replace(reduced, steps=self.steps[inside], whole=self.whole[inside])
+        return Series(kept, self._path, reduced) if kept else None
+
     def keys(self) -> Iterator[dict[str, str]]:
         for base, lead in zip(self.moments.base.tolist(), self.moments.lead.tolist(), strict=True):
             yield self.variable.key_at(base, lead)
@@ -106,7 +176,7 @@ class Series:
 
     def blocks(self, values: int = BLOCK_VALUES) -> Iterator[tuple[slice, Floats]]:
         """`values` in pieces of about this many numbers, each with its slice of `times`."""
-        width = self._pieces[0].matrix.shape[1] if self._order is None else len(self._order)
+        width = self.pieces[0].matrix.shape[1] if self._order is None else len(self._order)
         step, count = max(1, values // max(1, width)), len(self)
         for start in range(0, count, step):
             stop = min(start + step, count)
@@ -122,13 +192,13 @@ class Series:
     @cached_property
     def _is_end_to_end(self) -> bool:
         """The usual case: each piece is one run of rows, and ends before the next begins."""
-        return all(p.rows[-1] - p.rows[0] == len(p.rows) - 1 for p in self._pieces) and all(
-            _moment(early, -1) < _moment(late, 0) for early, late in pairwise(self._pieces)
+        return all(p.rows[-1] - p.rows[0] == len(p.rows) - 1 for p in self.pieces) and all(
+            _moment(early, -1) < _moment(late, 0) for early, late in pairwise(self.pieces)
         )
 
     def _slice(self, start: int, stop: int) -> NDArray:
         slabs = []
-        for piece in self._pieces:
+        for piece in self.pieces:
             own = piece.matrix[piece.rows[0] : piece.rows[-1] + 1]
             slabs.append(own[max(start, 0) : max(stop, 0)])
             start, stop = start - len(own), stop - len(own)
@@ -137,24 +207,24 @@ class Series:
 
     def _gather(self, start: int, stop: int) -> NDArray:
         sources, rows = (column[start:stop] for column in self._interleaving)
-        matrix = self._pieces[0].matrix
+        matrix = self.pieces[0].matrix
         block = np.empty((len(rows), matrix.shape[1]), matrix.dtype)
         for source in np.unique(sources):
             own = sources == source
-            block[own] = self._pieces[source].matrix[rows[own]]
+            block[own] = self.pieces[source].matrix[rows[own]]
         return block
 
     @cached_property
     def _interleaving(self) -> tuple[Ints, Ints]:
         """For each moment in order, the piece and the row that hold it."""
-        pieces, order = self._pieces, self._time_order
+        pieces, order = self.pieces, self._time_order
         sources = np.repeat(np.arange(len(pieces)), [len(piece.rows) for piece in pieces])
         return sources[order], np.concatenate([piece.rows for piece in pieces])[order]
 
     @cached_property
     def _unsorted(self) -> Moments:
-        base = np.concatenate([piece.moments.base for piece in self._pieces])
-        return Moments(base, np.concatenate([piece.moments.lead for piece in self._pieces]))
+        base = np.concatenate([piece.moments.base for piece in self.pieces])
+        return Moments(base, np.concatenate([piece.moments.lead for piece in self.pieces]))
 
     @cached_property
     def _time_order(self) -> Ints:
@@ -162,14 +232,14 @@ class Series:
 
     @cached_property
     def _order(self) -> Ints | None:
-        cells = self._pieces[0].cells
+        cells = self.pieces[0].cells
         if cells is None or cells.order is None:
             return None
         order = np.frombuffer(cells.order, "<i8")
         return None if np.array_equal(order, np.arange(cells.count)) else order
 
     def _per_cell(self, name: str, dtype: str) -> NDArray:
-        column = np.frombuffer(getattr(self._pieces[0].cells, name), dtype)
+        column = np.frombuffer(getattr(self.pieces[0].cells, name), dtype)
         return column if self._order is None else column[self._order]
 
 
@@ -189,9 +259,4 @@ def merge(pieces: Iterable[Piece], path: "Trajectory | None" = None) -> list[Ser
     for piece in pieces:
         groups.setdefault(piece.variable.identity, []).append(piece)
 
-    def rank(series: Series) -> tuple:
-        # The parts of a series whose grid changes follow each other in time.
-        firm = [(k, natural(v)) for k, v in sorted(series.key.items()) if k not in SOFT_KEYS]
-        return firm, _moment(series._pieces[0], 0), series.variable.identity
-
-    return sorted((Series(own, path) for own in groups.values()), key=rank)
+    return sorted((Series(own, path) for own in groups.values()), key=lambda series: series.rank)

@@ -30,8 +30,10 @@ class Selection:
     grid: Grid
 
     def weights(self) -> Floats:
-        """The cells' relative areas. They depend on the grid and the cell, never the feature."""
-        return self.grid.areas(Found(self.index, self.latitude, self.longitude))
+        """The cells' areas in m². They depend on the grid and the cell, never the feature."""
+        areas = self.grid.areas(Found(self.index, self.latitude, self.longitude))
+        # Rounded, because sites' processors may differ in the last bit of a sine.
+        return areas.astype(np.float32).astype(np.float64)
 
     def cells(self) -> Cells:
         return Cells(

@@ -4,6 +4,7 @@ import numpy as np
 
 from cubelake.geometry.arrays import Floats
 
+EARTH_RADIUS = 6_371_229.0  # metres: the sphere that GRIB2 usually assumes
 _HALF_RADIAN = np.pi / 360
 
 

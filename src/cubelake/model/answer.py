@@ -1,7 +1,7 @@
 """The frames of an answer, as they travel from gateway to client.
 
-An answer is a Share from each site, then Values or Messages in any order, then
-End or Failure. A later Share from the same site replaces the earlier one and all
+An answer is a Share from each site, then Values, Partials or Messages in any order,
+then End or Failure. A later Share from the same site replaces the earlier one and all
 that was sent under it. A site that End does not list is withdrawn whole.
 """
 
@@ -11,6 +11,7 @@ import msgspec
 
 from cubelake.errors import Missing, Problem
 from cubelake.model.field import Variable
+from cubelake.model.reduction import Reduction
 
 CONTENT_TYPE = "application/vnd.cubelake.frames.v1"
 PREFIX = struct.Struct("<II")  # bytes of MessagePack header, bytes of body
@@ -26,6 +27,7 @@ class Cells(msgspec.Struct, array_like=True):
     latitude: bytes  # float64 for each column
     longitude: bytes
     order: bytes | None = None  # int64 columns in the order asked, duplicates kept
+    weights: bytes | None = None  # float64 areas in m², where a reduction weighs the cells
 
 
 class Series(msgspec.Struct, array_like=True):
@@ -51,6 +53,7 @@ class Share(msgspec.Struct, tag="share"):
     whole_bytes: int = 0  # about the size of these fields as GRIB
     # For each key of the request that matched nothing here, values that the site does hold.
     alternatives: dict[str, list[str]] = {}
+    reduction: Reduction | None = None  # over an area, it leaves a column for each statistic
 
 
 class Values(msgspec.Struct, tag="values"):
@@ -59,6 +62,14 @@ class Values(msgspec.Struct, tag="values"):
     site: str
     grid: str
     spans: bytes  # int64 (first row, count) pairs
+
+
+class Partials(msgspec.Struct, tag="partials"):
+    """Each span is reduced over time. The body is float64, as in `reductions.partials`."""
+
+    site: str
+    grid: str
+    spans: bytes
 
 
 class Messages(msgspec.Struct, tag="messages"):
@@ -78,19 +89,27 @@ class Omission(msgspec.Struct, array_like=True):
     rows: bytes | None = None  # int64, counted within the series; None for all of it
 
 
+class ShortPeriods(msgspec.Struct, array_like=True):
+    """The periods of one series that lack steps."""
+
+    variable: Variable
+    starts: bytes  # int64 seconds
+
+
 class End(msgspec.Struct, tag="end"):
     sites: list[str]
     missing: list[Missing] = []
     omitted: list[Omission] = []
     site_bytes: int = 0  # received from other sites
     read_bytes: int = 0  # read by storage nodes
+    short: list[ShortPeriods] = []
 
 
 class Failure(msgspec.Struct, tag="failure"):
     problem: Problem
 
 
-Frame = Share | Values | Messages | End | Failure
+Frame = Share | Values | Partials | Messages | End | Failure
 decode_header = msgspec.msgpack.Decoder(Frame).decode
 
 

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from cubelake.model.reduction import Reduction
 from cubelake.transport import Call
 
 
@@ -47,6 +48,9 @@ class Read(Call[Tiles]):
     pieces: bytes
     ranges: bytes = b""  # int64 [start, stop) of cells
     request: str = ""
+    reduce: Reduction | None = None
+    weights: bytes = b""  # float64 for each cell
+    cuts: bytes = b""  # ascending int64 rows, each the first of a run that is reduced over time
 
 
 class Fetch(Call[bytes]):

@@ -20,6 +20,7 @@ from cubelake.node.disk import Disk
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
 from cubelake.node.mending import Mender, serve_fetch
 from cubelake.node.reading import Reading
+from cubelake.node.reducing import Reducing
 from cubelake.node.series.keeper import TICK, Keeper
 from cubelake.node.table import ENTRY_WIDTH
 from cubelake.node.volume import address_keys
@@ -45,6 +46,7 @@ def threaded(work: Callable[[Any, memoryview], Any], pool: ThreadPoolExecutor | 
 class Node:
     def __init__(self, config: LakeConfig, section: NodeConfig) -> None:
         self.disk = Disk(Path(section.data), section.capacity)
+        self.disk.dedicate(config.locate(section.name)[0])
         self.journal = Journal(self.disk.root)
         self.credentials = Credentials.of(config, section.name)
         self.mender = Mender(self.disk, self.credentials, config.settings)
@@ -91,7 +93,7 @@ class Node:
         )
 
     async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
-        reading = Reading(self.disk, call)
+        reading = (Reducing if call.reduce else Reading)(self.disk, call)
         reply = await asyncio.get_running_loop().run_in_executor(self._readers, reading.run)
         self.disk.counters["reads"] += 1
         if reply.value.lacking:

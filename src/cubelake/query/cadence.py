@@ -102,11 +102,14 @@ class Cadence(msgspec.Struct, frozen=True, array_like=True):
         years = self.month_stride // 12 if self.month_stride % 12 == 0 else 1
         return _lattice(year + 1970, years or 1, low, high)
 
-    def _due_days(self, low: int, high: int, axes: tuple[str, ...]) -> Ints:
+    def is_monthly(self, axes: tuple[str, ...]) -> bool:
         on_one_day = self.day_of_month or self.month_ends
         # One date shows no rhythm. Then only a variable without times of day counts as monthly.
         monthly = self.month_stride or ("time" not in axes and self.day_of_month == 1)
-        if not (on_one_day and monthly):
+        return bool(on_one_day and monthly)
+
+    def _due_days(self, low: int, high: int, axes: tuple[str, ...]) -> Ints:
+        if not self.is_monthly(axes):
             return _lattice(self.first // DAY, self.day_stride or 1, low, high)
         first, last = months_of(np.array([low, high])).tolist()
         months = _lattice(self._first_month, self.month_stride or 1, first, last)

@@ -7,6 +7,7 @@ from cubelake.errors import BadRequest, Incomplete, Missing
 from cubelake.model.answer import Share
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import TIME_AXES
+from cubelake.model.reduction import INCOMPLETE
 from cubelake.query.index import KEY_NAMES
 from cubelake.query.request import Request
 from cubelake.query.spelling import KEY_ALIASES, NUMERIC_KEYS, shorten
@@ -80,7 +81,10 @@ def incomplete(missing: list[Missing], hints: Sequence[str] = ()) -> Incomplete:
     amount = f"{known:,} field{'s' * (known != 1)}" if known else "some fields"
     if known and any(entry.count is None for entry in missing):
         amount = f"at least {amount}"
-    lines = [" ".join([f"{amount} asked for cannot be delivered.", *hints])]
+    cause = f"{amount} asked for cannot be delivered."
+    if all(entry.reason == INCOMPLETE for entry in missing):
+        cause = "some periods lack steps: the request cuts them, or the stored series does."
+    lines = [" ".join([cause, *hints])]
     for entry in missing[:_MOST_SHOWN]:
         key = {name: shorten(value, 120) for name, value in entry.key.items()}
         lines.append(f"  {Missing(key, entry.reason, entry.count, entry.site)}")

@@ -20,6 +20,7 @@ from cubelake.query.lists import (
     split_periods,
 )
 from cubelake.query.native import plain_value
+from cubelake.query.reduce import read_reduction
 from cubelake.query.request import Part, Request
 from cubelake.query.selection import ALL, Values
 from cubelake.query.spelling import bad_value, canonical_key, shorten, timespan_text
@@ -42,8 +43,8 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
         feature=_take_feature(given),
         sites=_take_names(given, "site"),
         streams=_take_names(given, "source"),
-        reduce=plain_value(given.pop("reduce", None)),
     )
+    request.reduce = read_reduction(given.pop("reduce", None), request.feature)
     if request.sites:
         request.sites = list(dict.fromkeys(site.lower() for site in request.sites))
     if "format" in given:

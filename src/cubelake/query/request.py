@@ -1,11 +1,10 @@
 """A parsed request: what crosses sites."""
 
-from typing import Any
-
 import msgspec
 
 from cubelake.geometry import Feature
 from cubelake.model.moments import Moments
+from cubelake.model.reduction import Period, Reduction
 from cubelake.query.selection import Axis, Bools, Values, column, days_of_years
 from cubelake.query.spelling import DAY, FIRST_DAY, LAST_DAY
 
@@ -26,8 +25,12 @@ class Request(msgspec.Struct, omit_defaults=True):
     feature: Feature | None = None
     sites: list[str] | None = None
     streams: list[str] | None = None
-    reduce: Any = None
+    reduce: Reduction | None = None
     format: str | None = None
+
+    @property
+    def period(self) -> Period | None:
+        return self.reduce.period if self.reduce else None
 
     def mask(self, axes: tuple[str, ...], moments: Moments) -> Bools | None:
         """Which moments of a matching variable are asked for; None for all of them."""

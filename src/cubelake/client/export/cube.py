@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.client.export.labels import ABSENT, is_forecast, varying_keys
+from cubelake.client.export.labels import ABSENT, by_quantity, is_forecast, varying_keys
 from cubelake.client.series import Series, natural
 from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import Ints
@@ -70,11 +70,8 @@ class CellAxis:
 
 class Cube:
     def __init__(self, series: list[Series]) -> None:
-        by_param: dict[str, list[Series]] = {}
-        for each in series:
-            by_param.setdefault(each.key["param"], []).append(each)
         self.time, self.cells = TimeAxes(series), CellAxis(series)
-        self.variables = list(by_param.values())
+        self.variables = by_quantity(series)
         self.key_axes = self._key_axes()
 
     def axes_of(self, variable: list[Series]) -> list[KeyAxis]:

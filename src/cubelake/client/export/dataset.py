@@ -10,7 +10,7 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from cubelake.client.export.cube import Cube, KeyAxis
-from cubelake.client.export.labels import Tally, partial_mark, shared_keys
+from cubelake.client.export.labels import Tally, cell_methods, partial_mark, shared_keys
 from cubelake.client.export.periods import period_bounds
 from cubelake.client.memory import Budget
 from cubelake.client.progress import Progress
@@ -22,7 +22,7 @@ from cubelake.geometry import is_points
 WHILE_SAVING = 128 << 20  # bytes of values that may be rearranged in memory
 SPARSEST, MOST_PADDING = 100, 1 << 26  # a cube that is both this sparse and this large is refused
 CHUNK_VALUES = 1 << 19
-CELL_METHODS = {"accum": "sum", "avg": "mean", "max": "maximum", "min": "minimum"}
+PERIOD_FACTS = {"steps": "fields in the period", "whole": "whether the period has all its steps"}
 NOT_A_TIME = np.datetime64("NaT", "s")
 
 Coordinates = dict[str, tuple[Any, ...]]
@@ -52,6 +52,15 @@ def to_dataset(
             by_grid = ("grid",) * (present.ndim - len(dimensions))
             meaning = {"long_name": f"whether the answer holds this field of {name}"}
             coordinates[f"{name}_present"] = ((*dimensions, *by_grid), present, meaning)
+        if own[0].whole is not None:
+            for part, meaning_of in PERIOD_FACTS.items():
+                facts = _by_field(cube, axes, own, [getattr(each, part) for each in own])
+                by_grid = ("grid",) * (facts.ndim - len(dimensions))
+                coordinates[f"{name}_{part}"] = (
+                    (*dimensions, *by_grid),
+                    facts,
+                    {"long_name": meaning_of},
+                )
         if own[0].on_path is not None:
             coordinates[f"{name}_on_path"] = ((*dimensions, across), _on_path(cube, axes, own))
         if (bounds := _bounds(cube, axes, own)) is not None:
@@ -59,7 +68,11 @@ def to_dataset(
             coordinates[f"{name}_bounds"] = ((*along, "bounds"), bounds)
             labels["time_bounds"] = f"{name}_bounds"
         variables[name] = ((*dimensions, across), _values(cube, axes, own, budget, tally), labels)
-    return _with_shared_bounds(xr.Dataset(variables, coordinates, attributes))
+    dataset = _with_shared_bounds(xr.Dataset(variables, coordinates, attributes))
+    if series[0].region is None:
+        return dataset
+    dataset = dataset.drop_vars("cell_index")
+    return dataset.squeeze(across) if cube.cells.size == 1 else dataset
 
 
 def write_netcdf(result: Result, path: Path, progress: Progress | None) -> None:
@@ -118,12 +131,19 @@ def _slot(axes: list[KeyAxis], series: Series) -> tuple[int, ...]:
 
 def _presence(cube: Cube, axes: list[KeyAxis], variable: list[Series]) -> NDArray[np.bool_] | None:
     """Tells a field that is not in the answer from one whose cells are missing. None if all are."""
+    present = _by_field(cube, axes, variable, [np.ones(1, bool)] * len(variable))
+    return None if present.all() else present
+
+
+def _by_field(
+    cube: Cube, axes: list[KeyAxis], variable: list[Series], facts: list[NDArray]
+) -> NDArray:
+    """Lays out a fact about each field of each series. The last axis is the grid, if several."""
     outer, grids = [len(axis.labels) for axis in axes], len(cube.cells.grids)
-    present = np.zeros((*outer, cube.time.size, grids), bool)
-    for each in variable:
-        present[_slot(axes, each)][cube.time.positions(each), cube.cells.grid_of(each)] = True
-    by_grid = [grids] if grids > 1 else []
-    return None if present.all() else present.reshape(*outer, *cube.time.shape, *by_grid)
+    placed = np.zeros((*outer, cube.time.size, grids), facts[0].dtype)
+    for each, own in zip(variable, facts, strict=True):
+        placed[_slot(axes, each)][cube.time.positions(each), cube.cells.grid_of(each)] = own
+    return placed.reshape(*outer, *cube.time.shape, *([grids] if grids > 1 else []))
 
 
 def _on_path(cube: Cube, axes: list[KeyAxis], variable: list[Series]) -> NDArray[np.bool_]:
@@ -168,12 +188,11 @@ def _with_shared_bounds(dataset: xr.Dataset) -> xr.Dataset:
 
 def _attributes(variable: list[Series]) -> dict[str, str]:
     about = variable[0].variable
-    method = CELL_METHODS.get(about.step_type)
     labels = {
         "long_name": about.long_name,
         "standard_name": about.standard_name,
         "units": about.units.replace("**", ""),
-        "cell_methods": f"time: {method}" if method else "",
+        "cell_methods": cell_methods(variable[0]),
     }
     return shared_keys(variable) | {name: text for name, text in labels.items() if text}
 

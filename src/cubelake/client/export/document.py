@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from msgspec.json import encode
 
-from cubelake.client.export.labels import Tally
+from cubelake.client.export.labels import Tally, cell_methods
 from cubelake.client.export.periods import period_bounds
 from cubelake.client.progress import Progress
 from cubelake.client.result import Result
@@ -45,6 +45,10 @@ def _labels(series: Series) -> dict[str, Any]:
         labels["reference_times"] = _iso(series.moments.base.astype("datetime64[s]"))
     if (bounds := period_bounds(series)) is not None:
         labels["periods"] = _iso(bounds)
+    if methods := cell_methods(series):
+        labels["cell_methods"] = methods
+    if series.steps is not None and series.whole is not None:
+        labels |= {"steps": series.steps.tolist(), "whole": series.whole.tolist()}
     return labels
 
 

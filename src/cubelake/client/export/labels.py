@@ -9,6 +9,8 @@ from cubelake.client.result import Result
 from cubelake.client.series import Floats, Series
 
 ABSENT = ""  # the label of a key that a series does not have
+METHODS = {"accum": "sum", "avg": "mean", "max": "maximum", "min": "minimum"}
+METHODS |= {"sum": "sum", "mean": "mean"}
 
 
 def partial_mark(result: Result) -> dict[str, str]:
@@ -29,6 +31,23 @@ def varying_keys(series: Iterable[Series]) -> list[str]:
 def shared_keys(series: list[Series]) -> dict[str, str]:
     first = series[0].key if series else {}
     return {k: v for k, v in first.items() if all(each.key.get(k) == v for each in series)}
+
+
+def by_quantity(series: Iterable[Series]) -> list[list[Series]]:
+    """Grouped by parameter and statistic."""
+    groups: dict[tuple[str, str], list[Series]] = {}
+    for each in series:
+        statistic = each.reduced.words if each.reduced else ""
+        groups.setdefault((each.key["param"], statistic), []).append(each)
+    return list(groups.values())
+
+
+def cell_methods(series: Series) -> str:
+    """In CF's words, and in the order applied: the field's own, then area, then period."""
+    reduced = series.reduced
+    applied = [("time", series.variable.step_type)]
+    applied += [("area", reduced.area or ""), ("time", reduced.time or "")] if reduced else []
+    return " ".join(f"{over}: {METHODS[how]}" for over, how in applied if how in METHODS)
 
 
 def is_forecast(series: Iterable[Series]) -> bool:

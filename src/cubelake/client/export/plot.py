@@ -14,7 +14,7 @@ from matplotlib.dates import AutoDateLocator, ConciseDateFormatter
 from matplotlib.figure import Figure
 from scipy.spatial import Voronoi, cKDTree
 
-from cubelake.client.export.labels import varying_keys
+from cubelake.client.export.labels import by_quantity, varying_keys
 from cubelake.client.files import drafting
 from cubelake.client.result import Result
 from cubelake.client.series import Floats, Series, natural
@@ -62,12 +62,9 @@ def _draw(figure: Figure, result: Result, series: list[Series]) -> list[str]:
     over_time = any(len(each) > 1 for each in series)
     keys = varying_keys(series)
     as_profile = "levelist" in keys and not over_time
-    if at_points and (over_time or as_profile):
-        by_param: dict[str, list[Series]] = {}
-        for each in series:
-            by_param.setdefault(each.key["param"], []).append(each)
-        count, notes = len(by_param), []
-        shown = list(by_param.values())[:MAX_PANELS]
+    if series[0].region or (at_points and (over_time or as_profile)):
+        quantities = by_quantity(series)
+        count, notes, shown = len(quantities), [], quantities[:MAX_PANELS]
         panels = _panels(figure, len(shown), *((3, 4.5, 5) if as_profile else (1, 11, 3.2)))
         for axes, own in zip(panels, shown, strict=True):
             draw = _profiles if as_profile else _lines
@@ -103,11 +100,18 @@ def _quantity(series: Series) -> str:
     return f"{series.name} ({units})" if units else series.name
 
 
+def _long_name(series: Series) -> str:
+    name = series.variable.long_name or series.name
+    return f"{name}, {series.reduced.words}" if series.reduced else name
+
+
 def _label(series: Series, keys: list[str]) -> list[str]:
     return [f"{name}={series.key[name]}" for name in keys if name in series.key]
 
 
 def _place(series: Series, point: int, stations: list[str] | None) -> str:
+    if series.region:
+        return f"{len(series.region.index):,} cells"
     if stations and stations[point]:
         return stations[point]
     north, east = series.latitude[point], (series.longitude[point] + 180) % 360 - 180
@@ -119,6 +123,10 @@ def _lines(axes: Axes, variable: list[Series], stations: list[str] | None) -> in
     for each in variable:
         points = min(len(each.latitude), MAX_LINES - drawn)
         values = np.concatenate([block[:, :points] for _, block in each.blocks()])
+        if each.whole is not None and not each.whole.all():
+            short = each.times[~each.whole].repeat(points), values[~each.whole].ravel()
+            axes.scatter(*short, marker="x", color="firebrick")
+            values[~each.whole] = np.nan
         # Break the line at a gap, and between runs, so that it never draws what is missing.
         strides = np.diff(each.times).astype(np.int64)
         usual = np.median(strides) if len(strides) else 0
@@ -133,7 +141,7 @@ def _lines(axes: Axes, variable: list[Series], stations: list[str] | None) -> in
         drawn += points
     locator = AutoDateLocator()
     axes.xaxis.set(major_locator=locator, major_formatter=ConciseDateFormatter(locator))
-    axes.set(title=variable[0].variable.long_name, ylabel=_quantity(variable[0]))
+    axes.set(title=_long_name(variable[0]), ylabel=_quantity(variable[0]))
     axes.margins(x=0.01)
     axes.grid(alpha=0.25)
     return sum(len(each.latitude) for each in variable)
@@ -162,7 +170,7 @@ def _profiles(axes: Axes, variable: list[Series], stations: list[str] | None) ->
 def _title(series: Series, keys: list[str]) -> str:
     first, last = np.datetime_as_string(series.times[[0, -1]], "m").tolist()
     when = first if len(series) == 1 else f"mean of {len(series):,} steps, {first} to {last}"
-    what = ", ".join([series.variable.long_name or series.name, *_label(series, keys)])
+    what = ", ".join([_long_name(series), *_label(series, keys)])
     return f"{textwrap.fill(what, 64)}\n{when.replace('T', ' ')}"
 
 

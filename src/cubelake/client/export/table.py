@@ -13,6 +13,7 @@ import pyarrow.parquet
 from cubelake.client.export.labels import (
     ABSENT,
     Tally,
+    cell_methods,
     is_forecast,
     partial_mark,
     shared_keys,
@@ -41,6 +42,10 @@ class _Table:
             columns |= {"reference_time": TIME, "step_hours": pa.float64()}
         if any(period_bounds(each) is not None for each in series):
             columns |= {"period_start": TIME, "period_end": TIME}
+        if any(each.whole is not None for each in series):
+            columns |= {"steps": pa.int64(), "whole": pa.bool_()}
+        if any(each.reduced for each in series):
+            columns["cell_methods"] = TEXT
         if result.stations:
             columns["station"] = TEXT
         columns |= dict.fromkeys(["latitude", "longitude", "value"], pa.float64()) | {"units": TEXT}
@@ -54,6 +59,7 @@ class _Table:
         for series in self._result.series():
             labels = {name: series.key.get(name, ABSENT) for name in ["param", *self._keys]}
             labels |= {"variable": series.name, "units": series.variable.units}
+            labels |= {"cell_methods": cell_methods(series)} if series.reduced else {}
             by_time = _by_time(series)
             for rows, block in tally.blocks(series):
                 count, width = block.shape
@@ -79,7 +85,8 @@ def _by_time(series: Series) -> dict[str, np.ndarray]:
     bounds = period_bounds(series)
     if bounds is None:
         bounds = np.full((len(series), 2), np.datetime64("NaT", "s"))
-    return {
+    facts = {"steps": series.steps, "whole": series.whole}
+    return {name: own for name, own in facts.items() if own is not None} | {
         "time": series.times,
         "reference_time": series.moments.base.astype("datetime64[s]"),
         "step_hours": series.moments.lead / 3600,

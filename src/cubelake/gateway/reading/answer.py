@@ -13,10 +13,11 @@ from cubelake.gateway.reading.feed import Feed, Order, Outlet
 from cubelake.gateway.reading.shares import Digests
 from cubelake.gateway.reading.sharing import Admission
 from cubelake.gateway.site import Site
-from cubelake.model.answer import End, frame_head
+from cubelake.model.answer import End, ShortPeriods, frame_head
 from cubelake.model.api import Cost, SiteCost
 from cubelake.model.field import key_text
 from cubelake.model.moments import Moments
+from cubelake.reductions.wholeness import as_missing, short_periods
 
 log = logging.getLogger(__name__)
 CELLS_A_LARGE_ANSWER = 100_000  # whose coordinates take as much memory as a batch
@@ -41,6 +42,7 @@ class Answer:
         self._names = list(dict.fromkeys(map(site.check_site, request.sites or site.config.sites)))
         self._feeds: dict[str, Feed] = {}
         self._verdict: query.Verdict | None = None
+        self._short: list[ShortPeriods] = []
         self._weight = 0  # in large answers
 
     async def open(self) -> None:
@@ -69,6 +71,7 @@ class Answer:
             verdict.omitted,
             sum(feed.site_bytes for feed in feeds),
             sum(feed.read_bytes for feed in feeds),
+            self._short,
         )
         outlet.write([frame_head(end)])
         return end
@@ -89,8 +92,10 @@ class Answer:
 
     async def _relay_feed(self, name: str, outlet: Outlet) -> None:
         for restarts in range(RESTARTS + 1):
+            omitted = (await self._judge()).omitted if self._order.request.period else []
             if name not in self._feeds:
                 break
+            self._feeds[name].set_apart(omitted)
             try:
                 return await self._feeds[name].relay(outlet)
             except Unavailable as error:
@@ -110,21 +115,21 @@ class Answer:
         while self._verdict is None:
             feeds = {name: self._feeds[name] for name in self._names if name in self._feeds}
             silent = [name for name in self._names if name not in feeds]
-            verdict = query.judge(
-                self._order.request,
-                [feed.share for feed in feeds.values()],
-                {
-                    name: await self._federation.sightings(name, self._order.request)
-                    for name in silent
-                },
-                listing=self._order.want == "keys",
-            )
+            request, shares = self._order.request, [feed.share for feed in feeds.values()]
+            sighted = {name: await self._federation.sightings(name, request) for name in silent}
+            verdict = query.judge(request, shares, sighted, listing=self._order.want == "keys")
+            short = []
+            if request.period and self._order.want != "keys":
+                seen = [each for own in sighted.values() for each in own]
+                facts = request.period, shares, verdict.omitted, seen
+                short = await self._site.compute(short_periods, *facts)
+                verdict.missing += as_missing(short, request.period)
             if verdict.missing and not self._order.partial:
                 raise query.incomplete(verdict.missing, verdict.hints)
             if self._order.want in ("values", "messages"):
                 await all_of([self._compare(twin, feeds) for twin in verdict.twins])
             if feeds == self._feeds:
-                self._verdict = verdict
+                self._verdict, self._short = verdict, short
         return self._verdict
 
     async def _compare(self, twin: query.Twin, feeds: dict[str, Feed]) -> None:

@@ -13,9 +13,10 @@ from cubelake.gateway.racing import abandon
 from cubelake.gateway.reading.shares import HoldShare, Opened, OpenShare, ReadBatch, Want
 from cubelake.gateway.reading.sharing import Quota
 from cubelake.gateway.site import Site
-from cubelake.model.answer import Buffer, Share, frame_head
+from cubelake.model.answer import Buffer, Omission, Share, frame_head
 from cubelake.process import request_id
 from cubelake.query import Request
+from cubelake.reductions.runs import omission_cuts
 from cubelake.transport import Reply
 
 FIRST_WINDOW = 4  # batches in flight
@@ -47,7 +48,8 @@ class Order:
     def may_be_large(self) -> bool:
         feature = self.request.feature
         area = feature is not None and not geometry.is_points(feature)
-        return self.want == "messages" or (self.want == "values" and area)
+        held = area or self.request.period is not None
+        return self.want == "messages" or (self.want == "values" and held)
 
 
 class Feed:
@@ -59,6 +61,7 @@ class Feed:
         self._read_ahead = read_ahead  # for every batch in flight but the first
         self._ticket = secrets.token_hex(8)
         self._sent = 0
+        self._cuts: dict[str, bytes] = {}
         self._batches: deque[asyncio.Task[Reply[int]]] = deque()
         self._hold: list[asyncio.Task[Reply[None]]] = []
         self._opened: Reply[Opened]
@@ -90,6 +93,12 @@ class Feed:
     def share(self) -> Share:
         return self.opened.share
 
+    def set_apart(self, omitted: list[Omission]) -> None:
+        """Before `relay`: no partial of a period may mix omitted fields with others."""
+        self._cuts = omission_cuts(self.share, omitted)
+        if self._cuts:
+            self._forget_batches()
+
     async def relay(self, outlet: Outlet) -> None:
         """Sends the Share and all its frames. Reads ahead only while the client keeps up."""
         self._pass_on(
@@ -99,7 +108,8 @@ class Feed:
         while self._sent < self.opened.batches:
             if outlet.full:
                 try:
-                    await asyncio.wait_for(outlet.drain(), STALL)
+                    async with asyncio.timeout(STALL):
+                        await outlet.drain()
                 except TimeoutError:
                     self._forget_batches()
                     window = 1
@@ -135,7 +145,7 @@ class Feed:
         while len(self._batches) < window and (
             not self._batches or self._read_ahead.take(self._order.analyst)
         ):
-            call = ReadBatch(self._ticket, self._sent + len(self._batches))
+            call = ReadBatch(self._ticket, self._sent + len(self._batches), self._cuts)
             self._batches.append(asyncio.create_task(self._door.call(call, bulk=True)))
 
     def _take_first(self) -> asyncio.Task[Reply[int]]:

@@ -38,4 +38,4 @@ class Grid(ABC):
 
     @abstractmethod
     def areas(self, cells: Found) -> Floats:
-        """The cells' relative areas."""
+        """The cells' areas in m²."""

@@ -16,7 +16,7 @@ def healpix_grid(nside: int, order: str) -> RowGrid:
     shifted = ((quarter < nside) | ((ring - nside) % 2 == 0)).astype(np.int64)
     step = 90 / quarter
     storage = _Nested(nside, ring, quarter, shifted) if order == "nested" else Scan(0, 4 * quarter)
-    weight = np.ones(len(ring))
+    weight = np.full(len(ring), np.pi / (3 * nside**2))
     return RowGrid(latitude, 4 * quarter, shifted * step / 2, step, storage, weight, None)
 
 

@@ -62,4 +62,4 @@ class ProjectedGrid(ScatteredGrid):
 
     def areas(self, cells: Found) -> Floats:
         factors = self._map.get_factors(cells.longitude.tolist(), cells.latitude.tolist())
-        return 1 / np.array(factors.areal_scale)
+        return self._dx * self._dy / np.array(factors.areal_scale)

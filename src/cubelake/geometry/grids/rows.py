@@ -8,7 +8,7 @@ from cubelake.geometry.areas import TOLERANCE, Area, Box
 from cubelake.geometry.arrays import Flags, Floats, Integers, batches, expand, merge
 from cubelake.geometry.grids.base import Found, Grid
 from cubelake.geometry.limits import MAX_CELLS, check_limit
-from cubelake.geometry.sphere import fold, haversine, tidy
+from cubelake.geometry.sphere import EARTH_RADIUS, fold, haversine, tidy
 
 _BATCH = 1 << 16  # cells worked on at once, which keeps temporaries in the CPU's cache
 _FIRST_REACH = 2  # rows searched on each side of a point, until that proves too few
@@ -62,7 +62,7 @@ class RowGrid(Grid):
     def areas_at(self, latitude: Floats) -> Floats:
         """The area of a cell in the row nearest to each latitude."""
         between = (self._latitude[1:] + self._latitude[:-1]) / 2
-        return self._weight[between.searchsorted(latitude)]
+        return EARTH_RADIUS**2 * self._weight[between.searchsorted(latitude)]
 
     def inside(self, area: Area) -> Found:
         row, west, east = area.spans(self._latitude)

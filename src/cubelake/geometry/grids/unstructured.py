@@ -27,7 +27,7 @@ class UnstructuredGrid(ScatteredGrid):
         if np.abs(self._cells.latitude).max() > 90 + 1e-4:  # files hold float32 radians
             raise BadRequest("the grid file has latitudes outside -90 to 90")
         self._cells.latitude.clip(-90, 90, out=self._cells.latitude)
-        self._area = np.ones(size) if area is None else _column(area, size, "cell areas")
+        self._area = None if area is None else _column(area, size, "cell areas")
         self._tree = KDTree(to_vectors(*self._cells[1:]), balanced_tree=False)
         sample = np.arange(0, size, max(size // 256, 1))
         super().__init__(size, float(np.degrees(np.median(self._reach(sample)))) / 2)
@@ -44,6 +44,8 @@ class UnstructuredGrid(ScatteredGrid):
         return self._cells.take(index), chord > self._reach(index)
 
     def areas(self, cells: Found) -> Floats:
+        if self._area is None:
+            raise BadRequest("the grid file has no cell areas, which an area mean or sum needs")
         return self._area[cells.index]
 
 

@@ -23,11 +23,12 @@ from cubelake.geometry.parsing.coordinates import (
     shown,
 )
 from cubelake.geometry.parsing.geojson import as_mapping, is_geojson, read_geojson
+from cubelake.geometry.sphere import EARTH_RADIUS
 
 Raw = Mapping[str, Any]
 Parsed = tuple[Feature, dict[str, str]]
 
-KILOMETRES_PER_DEGREE = math.radians(6371.229)  # on the sphere of GRIB2's usual earth
+KILOMETRES_PER_DEGREE = math.radians(EARTH_RADIUS / 1000)
 
 
 def parse_feature(raw: Any) -> Parsed:

@@ -1,0 +1,196 @@
+"""Reductions on real clusters, against the lines of NumPy that the manual prints."""
+
+import json
+import re
+from datetime import datetime, timedelta
+from functools import cache
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import cubelake
+from tests import gribs
+
+BOX = {"type": "boundingbox", "points": [[-35, -45], [75, 65]]}
+EVERY = ["mean", "sum", "min", "max"]
+STEPS = 4 * 62  # six-hourly, December and January
+MANUAL = (Path(__file__).parents[2] / "docs" / "reductions.md").read_text()
+exec(re.search(r"```python\n(import math.*?)```", MANUAL, re.S)[1], DEFINITION := {})
+
+
+@cache
+def field(step):
+    when = datetime(2019, 12, 1) + timedelta(hours=6 * step)
+    keys = {"dataDate": int(f"{when:%Y%m%d}"), "dataTime": when.hour * 100}
+    values = np.random.default_rng(step).normal(0, 10, 684) * 10.0 ** (step % 7 - 3)
+    values[100 : 130 + step % 3] = np.nan
+    packing = "grid_ieee" if step % 50 == 7 else "grid_ccsds" if step % 2 else "grid_simple"
+    keys["decimalScaleFactor"] = step % 2
+    return gribs.message(keys, grid="global_ll", values=values, packing=packing)
+
+
+def load(lake, name, layout):
+    for number, (site, steps) in enumerate(layout):
+        lake.ingest(map(field, steps), site, stream=f"{name}-{number}", set={"case": name})
+    return {"case": name, "date": "20191201/to/20200131", "time": "all", "feature": BOX}
+
+
+def defined(plain, series):
+    values, how = plain.values, series.reduced
+    if how.area:
+        over_area = DEFINITION["over_area"]
+        values = np.array([[over_area(row, series.region.weights)[how.area]] for row in values])
+    if not how.time:
+        return values
+    periods = plain.times.astype(f"M8[{how.asked.period[0].upper()}]")
+    assert np.array_equal(series.times, np.unique(periods))
+    runs = [values[periods == period] for period in np.unique(periods)]
+    return np.array([[DEFINITION["over_period"](cell)[how.time] for cell in run.T] for run in runs])
+
+
+def check(lake, request, reduce, partial=False):
+    [plain] = lake.extract(request, partial).series()
+    result = lake.extract(request, partial, reduce=reduce)
+    for series in result.series():
+        assert series.values.tobytes() == defined(plain, series).tobytes(), series.name
+    return result
+
+
+LAYOUTS = {
+    "together": [("orca", range(STEPS))],
+    "cut": [("lynx", range(37)), ("orca", range(37, 130)), ("kestrel", range(130, STEPS))],
+    "dealt": [(s, range(n, STEPS, 4)) for n, s in enumerate(["orca", "lynx", "orca", "kestrel"])],
+    "twins": [
+        ("kestrel", range(50, 91)),
+        ("orca", range(141)),
+        ("orca", range(30, 60)),
+        ("lynx", [*range(3, 130, 5), *range(130, STEPS)]),
+    ],
+}
+
+
+@pytest.fixture(scope="module")
+def lake(shared_cluster):
+    return shared_cluster.connect()
+
+
+@pytest.fixture(scope="module")
+def requests(lake):
+    return {name: load(lake, name, layout) for name, layout in LAYOUTS.items()}
+
+
+@pytest.mark.parametrize(
+    ("reduce", "count"),
+    [
+        ({"area": EVERY}, 4),
+        ({"time": EVERY, "period": "day"}, 4),
+        ({"time": EVERY, "period": "month"}, 4),
+        ({"time": "max", "period": "month"}, 1),
+        ({"area": EVERY, "time": EVERY, "period": "month"}, 16),
+    ],
+)
+def test_every_layout_gives_the_documented_bits(lake, requests, reduce, count):
+    answers = set()
+    for request in requests.values():
+        result = check(lake, request, reduce)
+        assert not result.partial and len({each.name for each in result.series()}) == count
+        answers.add(b"".join(each.values.tobytes() for each in result.series()))
+    assert len(answers) == 1
+
+
+def test_only_partials_cross_sites(lake, requests):
+    request = requests["together"]
+    reduced = lake.extract(request, reduce="monthly-max")
+    assert reduced.site_bytes < lake.extract(request).site_bytes / 3
+    assert reduced.series()[0].steps.tolist() == [124, 124]
+
+
+def test_stations_keep_their_order(lake, requests):
+    points = {"type": "timeseries", "points": [[10, 20], [-50, 3], [10, 20]]}
+    result = check(lake, requests["twins"] | {"feature": points}, "daily-mean")
+    assert result.series()[0].latitude.tolist() == [10, -50, 10]
+
+
+@pytest.mark.parametrize(
+    ("change", "reduce", "whole", "dates"),
+    [
+        ({"date": "20191202/to/20200131"}, "monthly-sum", [False, True], "20191201/to/20191231"),
+        ({"time": "0/12"}, "monthly-sum", [False, False], "20191201/to/20200131"),
+        ({"date": "20191231", "time": "6/to/18"}, "daily-min", [False], "20191231"),
+        ({"date": "all"}, "yearly-mean", [False, False], "20190101/to/20201231"),
+    ],
+)
+def test_a_cut_period_is_refused_or_marked(lake, requests, change, reduce, whole, dates):
+    request = requests["dealt"] | change
+    with pytest.raises(cubelake.Incomplete, match="periods lack steps") as refusal:
+        lake.extract(request, reduce=reduce)
+    assert [(m.reason, m.key["date"]) for m in refusal.value.missing] == [("incomplete", dates)]
+    result = check(lake, request, reduce, partial=True)
+    assert result.partial and result.series()[0].whole.tolist() == whole
+
+
+def test_a_gap_is_found_though_all_was_asked_for(lake):
+    request = load(lake, "gap", [("lynx", [n for n in range(12) if n != 6])]) | {"date": "all"}
+    [series] = check(lake, request, "area-mean/daily-mean", partial=True).series()
+    assert (series.steps.tolist(), series.whole.tolist()) == ([4, 3, 4], [True, False, True])
+
+
+def test_accumulations_count_where_they_fell(lake):
+    def load_ranges(name, ranges):
+        keys = [{"stepType": "accum", "stepRange": span} for span in ranges]
+        lake.ingest([gribs.message(own, values=np.ones(496)) for own in keys], set={"case": name})
+        return {"case": name, "step": "all", "feature": BOX, "reduce": "area-max/daily-sum"}
+
+    spans = ["0-12", "12-24", "24-36", "36-48", "48-60"]
+    [series] = lake.extract(load_ranges("tiled", spans), partial=True).series()
+    assert series.values[:, 0].tolist() == [2, 2, 1] and series.whole.tolist() == [1, 1, 0]
+    with pytest.raises(cubelake.BadRequest, match="overlap in time"):
+        lake.extract(load_ranges("running", ["0-12", "0-24"]))
+
+
+def test_forecasts_count_by_valid_time(lake):
+    keys = [{"dataDate": d, "step": s} for d in (20200101, 20200102) for s in range(0, 49, 12)]
+    lake.ingest(map(gribs.message, keys), set={"case": "runs"})
+    request = {"case": "runs", "date": "all", "step": "all", "feature": BOX}
+    with pytest.raises(cubelake.BadRequest, match="overlap in time"):
+        lake.extract(request, reduce="daily-max")
+    one_run = check(lake, request | {"date": 20200101}, "daily-max", partial=True)
+    assert one_run.series()[0].whole.tolist() == [True, True, False]
+    assert not check(lake, request | {"step": "0/12"}, "daily-max").partial
+
+
+def test_a_lost_node_and_a_lost_site(make_cluster):
+    cluster = make_cluster(sites=("kestrel", "orca", "lynx"), nodes=2, copies=2)
+    lake = cluster.connect()
+    request = load(lake, "lost", LAYOUTS["twins"])
+    cluster.kill("orca-node-1")
+    assert not check(lake, request, "area-mean/monthly-mean").partial
+    cluster.kill("lynx-gateway-1")
+    result = check(lake, request, "area-mean/monthly-mean", partial=True)
+    assert result.series()[0].whole.tolist() == [True, False]
+    assert {each.reason for each in result.missing} == {"unreachable", "incomplete"}
+
+
+def test_labels_in_every_format(shared_cluster, requests, run_cli, tmp_path):
+    request = json.dumps(requests["cut"] | {"date": "20191215/to/20200131"})
+    arguments = ["extract", shared_cluster, request, "--reduce", "area-mean/area-sum/monthly-max"]
+    assert "periods lack steps" in run_cli(*arguments, check=False).stderr
+    assert "node seconds" in run_cli(*arguments, "--cost").stdout
+    run_cli(*arguments, "--partial", "-o", tmp_path / "a.nc", "--plot", tmp_path / "a.png")
+    saved = xr.load_dataset(tmp_path / "a.nc")
+    total = saved["t_area_sum"]
+    assert total.dims == ("time",) and saved.attrs["partial"] == "true"
+    assert (total.units, total.cell_methods) == ("K m2", "area: sum time: maximum")
+    assert saved["t_area_sum_whole"].values.tolist() == [False, True]
+    assert np.array_equal(saved["time_bounds"][1], np.array(["2020-01", "2020-02"], "M8[s]"))
+    result = shared_cluster.connect().extract(request, True, reduce="area-mean/monthly-max")
+    for table in (
+        pd.read_csv(result.save(tmp_path / "a.csv")),
+        pd.read_parquet(result.save(tmp_path / "a.parquet")),
+    ):
+        assert table["whole"][:2].tolist() == [False, True] and table["steps"][0] == 68
+        assert table["cell_methods"][0] == "area: mean time: maximum"
+    assert json.loads(result.save(tmp_path / "a.json").read_text())["series"][0]["whole"] == [0, 1]
