@@ -13,6 +13,7 @@ from cubelake.model.moments import Ints, ramps
 
 STRIP_CELLS = 16
 RUN_STEPS = 256
+PIECE_CELLS = 256  # the usual spacing of a byte index
 BAND_VALUES = 1 << 22  # rearranged at a time, which bounds the memory
 SCALING = np.dtype("V16")
 RUN_ENTRY = np.dtype([("offset", "<u8"), ("length", "<u4"), ("checksum", "<u4")])
@@ -72,7 +73,7 @@ def count_runs(steps: int, cells: int) -> int:
 def bands(fields: StoredFields, cells: int, seed: int, offset: int) -> Iterator[Band]:
     """Rearrange a field a step into runs, which are to lie end to end from `offset` on."""
     steps = len(fields.fds)
-    width = min(cells, BAND_VALUES // steps // RUN_STEPS * RUN_STEPS)
+    width = min(cells, BAND_VALUES // steps // PIECE_CELLS * PIECE_CELLS)
     room = np.empty(_native.band_capacity(steps, width), np.uint8)
     for start in range(0, cells, width):
         stop = min(cells, start + width)

@@ -7,7 +7,7 @@ import numpy as np
 
 from cubelake import kernel
 from cubelake.kernel import segments
-from cubelake.kernel.segments import RUN_STEPS, STRIP_CELLS
+from cubelake.kernel.segments import PIECE_CELLS, RUN_STEPS, STRIP_CELLS
 from cubelake.model.answer import Buffer
 from cubelake.model.moments import Ints
 from cubelake.model.pieces import COUNT, table_of
@@ -18,7 +18,6 @@ from cubelake.node.volume import Volume
 # What a warm core takes, in microseconds. A cold disk favours the copy further.
 FIELD = 2.2  # through its byte index
 FIELD_PIECE = 0.9  # and for each piece of it that is decoded
-PIECE_CELLS = 256
 SLICE = 8.0  # of a segment
 STRIP = 0.5  # of a slice
 STORED_RECORD = 0.004  # read and checked, whether or not it is wanted
