@@ -6,6 +6,7 @@ import json
 import logging
 import re
 import signal
+import time
 from collections.abc import Awaitable, Callable, Coroutine
 from contextvars import ContextVar
 from typing import Any
@@ -51,6 +52,20 @@ async def until_stopped() -> None:
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stopped.set)
     await stopped.wait()
+
+
+class Pacer:
+    """For long work on the event loop, which then takes half of it at most, in short turns."""
+
+    TURN = 0.002
+
+    def __init__(self) -> None:
+        self._began = time.monotonic()
+
+    async def rest(self) -> None:
+        if (worked := time.monotonic() - self._began) > self.TURN:
+            await asyncio.sleep(min(worked, 10 * self.TURN))
+            self._began = time.monotonic()
 
 
 class Background:

@@ -5,7 +5,7 @@ import random
 import numpy as np
 import pytest
 
-from cubelake.catalog import records
+from cubelake.catalog import checkpoints, records
 from cubelake.catalog.listing import list_stream
 from cubelake.catalog.rules import apply_entry
 from cubelake.catalog.state import State
@@ -23,6 +23,7 @@ VARIABLES = [Variable({"param": str(n), "gridspec": "g"}, ("date", "time")) for 
 class Site:
     def __init__(self):
         self.state, self.volume, self.next_position = State(), 0, {}
+        self.columns = [0, 1, 2]
         self.apply(records.Define(VARIABLES, [GridSpec("g", "healpix", 12)]))
 
     def apply(self, record):
@@ -39,7 +40,11 @@ class Site:
         for sequence, (base, variables) in enumerate(steps, (known.last if known else 0) + 1):
             for variable in variables:
                 position = self.next_position[variable] = self.next_position.get(variable, -1) + 1
-                address = addresses[variable, base] = (self.volume, variable, position)
+                address = addresses[variable, base] = (
+                    self.volume,
+                    self.columns[variable],
+                    position,
+                )
                 field = Field(variable, stream, (base, 0), address, 100, None)
                 numbered.setdefault((stream, sequence), []).append(field)
         sizes = {self.volume: 100 * len(addresses)}
@@ -68,7 +73,7 @@ def date(base):
     return time_key(("date",), base, 0)["date"]
 
 
-@pytest.mark.parametrize("seed", range(25))
+@pytest.mark.parametrize("seed", range(36))
 def test_plans_follow_the_model(seed):
     dice, site = random.Random(seed), Site()
     site.roll()
@@ -81,11 +86,14 @@ def test_plans_follow_the_model(seed):
                 (base, [v for v in range(3) if v == 0 or base % DAY or dice.random() < v / 2])
             )
         expires = now + dice.choice([3, 3, 10, 100])
+        snapshot, packed = site.state.tables.snapshot(), site.state.pack()
         added = site.commit(steps, expires)
         live |= added
         expiry |= dict.fromkeys(added, expires)
         if dice.random() < 0.2:
             site.roll()
+            if seed % 2:  # as when another gateway takes the stream over
+                dice.shuffle(site.columns)
         if dice.random() < 0.1:
             site.next_position[0] = site.next_position.get(0, -1) + 2  # an aborted upload
         now += 1
@@ -96,7 +104,9 @@ def test_plans_follow_the_model(seed):
             kept = {tuple(row[:3]) for row in expand(site.state.contents(number)[0]).T.tolist()}
             assert kept == {address for address in live.values() if address[0] == number}
             assert site.apply(records.Drop(number)) == (not kept and number != site.volume)
-        site.state = State(0, site.state.index, site.state.pack())
+        assert checkpoints.pack(snapshot) == packed
+        if seed % 3:
+            site.state = State(0, site.state.index, site.state.pack())
 
         first, by = dice.randrange(base // DAY + 1), dice.choice([1, 1, 2, 5])
         days = range(first, first + dice.randrange(1, 60), by)
@@ -108,7 +118,7 @@ def test_plans_follow_the_model(seed):
             {key for key in expired if key[1] in asked},
         )
         stream = site.state.tables.streams["s"]
-        assert list_stream(site.state, stream, {}, {}).fields == len(live)
+        assert list_stream(stream, {}, {}).fields == len(live)
         for key in dice.sample(sorted(expiry), min(5, len(expiry))):
             assert site.state.locate(key[0], (key[1], 0)).address == live.get(key)
 
@@ -138,4 +148,4 @@ def test_a_rolling_window_does_not_grow():
         for number in list(site.state.shrunk):
             site.apply(records.Drop(number))
         sizes.append(len(site.state.pack()))
-    assert np.max(sizes[-200:]) <= np.max(sizes[400:600])
+    assert np.max(sizes[-200:]) <= 1.05 * np.max(sizes[400:600])

@@ -5,11 +5,12 @@ from collections import defaultdict
 import numpy as np
 
 from cubelake.catalog.state import State
-from cubelake.catalog.stream import EXPIRED, FIRST, IN_VOLUME, LENGTH, SPACING, Stream, sequences_of
-from cubelake.model.api import Sighting, StreamListing
+from cubelake.catalog.stream import EXPIRED, Stream
+from cubelake.model.api import StreamListing
 from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import time_key
-from cubelake.model.pieces import table_of
+
+Shape = tuple[dict[str, list[str]], dict[str, str]]
 
 
 def step_key(stream: Stream, sequence: int) -> dict[str, str]:
@@ -18,27 +19,23 @@ def step_key(stream: Stream, sequence: int) -> dict[str, str]:
     return shared | time_key(stream.axes, *stream.moment(sequence))
 
 
-def describe_shape(
-    state: State, stream: Stream
-) -> tuple[dict[str, list[str]], dict[str, str], list[Sighting]]:
-    """The values of each key, the short name of each param, and every variable."""
-    knowns = [state.tables.variables[number] for number in stream.runs]
-    keys: defaultdict[str, dict[str, None]] = defaultdict(dict)
-    for known in knowns:
-        for name, value in known.variable.key.items():
-            keys[name][value] = None
-    names = {known.variable.key["param"]: known.variable.short_name for known in knowns}
-    sightings = [Sighting(known.variable, known.cadence) for known in knowns]
-    return {name: list(values) for name, values in keys.items()}, names, sightings
+def describe_shape(state: State, stream: Stream) -> Shape:
+    """The values of each key, and the short name of each param."""
+    variables = [state.tables.variables[n].variable for n in stream.roster.variables.tolist()]
+    pairs: dict[tuple[str, str], object] = {}
+    for variable in variables:
+        pairs |= dict.fromkeys(variable.key.items())
+    keys = defaultdict(list)
+    for name, value in pairs:
+        keys[name].append(value)
+    return dict(keys), {variable.key["param"]: variable.short_name for variable in variables}
 
 
-def list_stream(
-    state: State, stream: Stream, keys: dict[str, list[str]], names: dict[str, str]
-) -> StreamListing:
+def list_stream(stream: Stream, keys: dict[str, list[str]], names: dict[str, str]) -> StreamListing:
+    """Where steps have expired, its bytes take every field at the stream's mean size."""
     expiries = stream.expiry_array()
     live = np.flatnonzero(expiries != EXPIRED)
     ends = (live[[0, -1]] + stream.first_kept).tolist() if len(live) else [1, stream.last]
-    fields, size = _live_fields(state, stream, with_holes=len(live) < len(expiries))
     return StreamListing(
         name=stream.name,
         keys=keys,
@@ -48,24 +45,8 @@ def list_stream(
         steps=len(live),
         expired_steps=stream.last - len(live),
         sequence=stream.last,
-        fields=fields,
-        bytes=size,
+        fields=stream.live_fields,
+        bytes=stream.live_bytes,
         first_expiry=stream.next_expiry if len(live) else None,
         last_expiry=float(expiries.max()) if len(live) else None,
     )
-
-
-def _live_fields(state: State, stream: Stream, with_holes: bool) -> tuple[int, int]:
-    """Their count, and about their bytes."""
-    runs = table_of(b"".join(stream.runs.values()))
-    runs = runs[runs[:, IN_VOLUME] != 0]
-    if not len(runs):
-        return 0, 0
-    lengths = runs[:, LENGTH]
-    if with_holes:
-        live = stream.are_live(sequences_of(runs)).astype(np.int64)
-        counts = np.add.reduceat(live, np.cumsum(lengths) - lengths)
-    else:
-        gone = -((runs[:, FIRST] - stream.first_kept) // runs[:, SPACING])
-        counts = lengths - np.clip(gone, 0, lengths)
-    return int(counts.sum()), state.estimate_bytes(runs[:, IN_VOLUME], counts)

@@ -63,7 +63,7 @@ class Append(msgspec.Struct, array_like=True):
     after: int  # the stream's last sequence, as the proposer saw it
     moments: bytes
     expires: list[float]
-    runs: bytes  # int64 rows: a variable, then a run as in stream.py, by variable and sequence
+    runs: bytes  # int64 rows: a variable, then a run as in runs.py, by variable and sequence
 
 
 class Lengthen(Record):

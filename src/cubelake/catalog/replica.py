@@ -13,7 +13,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 
-from cubelake.catalog import records
+from cubelake.catalog import checkpoints, records
 from cubelake.catalog.records import Record
 from cubelake.catalog.rules import apply_entry
 from cubelake.catalog.state import State
@@ -36,6 +36,7 @@ class Replica:
         self.changed = asyncio.Event()  # set and replaced whenever the state moves
         self.checkpointed = 0  # the index of the store's checkpoint
         self.logged_bytes = 0  # applied since then
+        self.replay_seconds = 0.0  # that applying them took, as it will for a gateway that starts
         self.last_step: float | None = None  # when one was last applied, by the monotonic clock
         self._store = store
         self._witnesses = witnesses
@@ -196,7 +197,8 @@ class Replica:
                 await self._load(state)
             else:
                 if page.checkpoint > self.checkpointed:
-                    self.checkpointed, self.logged_bytes = page.checkpoint, 0
+                    self.checkpointed = page.checkpoint
+                    self.logged_bytes, self.replay_seconds = 0, 0.0
                 self._apply(state, after + 1, page.entries[: max(page.shown - after, 0)])
                 if after + len(page.entries) < page.head or self.state is not state:
                     continue
@@ -210,7 +212,9 @@ class Replica:
     def _apply(self, state: State, first: int, entries: list[bytes]) -> None:
         for index, entry in enumerate(entries, first):
             if index == state.index + 1:
+                began = time.thread_time()
                 outcomes = apply_entry(state, entry)
+                self.replay_seconds += time.thread_time() - began
                 self.logged_bytes += len(entry)
                 if state.appended == index:
                     self.last_step = time.monotonic()
@@ -248,8 +252,8 @@ class Replica:
 
     @staticmethod
     async def _snapshot(state: State) -> Checkpoint:
-        generation, index, packed = state.generation, state.index, state.pack()
-        return Checkpoint(generation, index, await asyncio.to_thread(records.compress, packed))
+        generation, index, tables = state.generation, state.index, state.tables.snapshot()
+        return Checkpoint(generation, index, await asyncio.to_thread(checkpoints.pack, tables))
 
     async def _note(self, error: BaseException) -> None:
         if not isinstance(error, Exception):
@@ -262,8 +266,7 @@ class Replica:
 
 
 def _unpack(checkpoint: Checkpoint, entries: list[bytes] | None = None) -> State:
-    packed = records.decompress(checkpoint.state) if checkpoint.state else None
-    state = State(checkpoint.generation, checkpoint.index, packed)
+    state = State(checkpoint.generation, checkpoint.index, checkpoint.state)
     for entry in entries or []:
         apply_entry(state, entry)
     return state

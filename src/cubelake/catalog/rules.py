@@ -1,13 +1,19 @@
 """How each record changes the state. Deterministic: every gateway must come to the same result."""
 
 import math
+from collections import Counter
+from collections.abc import Iterator
+from sys import intern
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.catalog import records as r
-from cubelake.catalog.state import Known, Staged, State, Volume
-from cubelake.catalog.stream import IN_VOLUME, LENGTH, Stream, add_run
-from cubelake.model.moments import Moments
+from cubelake.catalog.runs import IN_VOLUME, LENGTH
+from cubelake.catalog.state import State
+from cubelake.catalog.stream import Moment, Stream
+from cubelake.catalog.tables import VARIABLES_A_PAGE, Known, Staged, Volume
+from cubelake.model.moments import Ints, Moments
 from cubelake.model.pieces import table_of
 from cubelake.query import Cadence
 
@@ -61,18 +67,15 @@ def _define(state: State, record: r.Define) -> None:
         state.tables.grids.setdefault(grid.name, grid)
     for variable in record.variables:
         if variable.identity not in state.numbers:
-            state.numbers[variable.identity] = len(state.tables.variables)
-            state.tables.variables.append(Known(variable))
+            state.tables.variables.append(Known(variable.with_shared_texts()))
+            state.index_variable(variable)
 
 
 def _open(state: State, record: r.Open) -> int:
     number = state.tables.next_volume
     state.tables.next_volume += 1
     writer = (record.writer, record.incarnation)
-    state.tables.volumes[number] = Volume(record.nodes, state.index, writer)
-    state.open_volumes.add(number)
-    for node in record.nodes:
-        state.volumes_on[node].add(number)
+    state.put_volume(number, Volume((*map(intern, record.nodes),), state.index, writer))
     return number
 
 
@@ -80,11 +83,8 @@ def _place(state: State, record: r.Place) -> bool:
     volume = state.tables.volumes.get(record.volume)
     if volume is None or volume.writer or volume.placed != record.before:
         return False
-    for node in volume.nodes:
-        state.volumes_on[node].remove(record.volume)
-    volume.nodes, volume.placed = record.nodes, state.index
-    for node in volume.nodes:
-        state.volumes_on[node].add(record.volume)
+    nodes = (*map(intern, record.nodes),)
+    state.put_volume(record.volume, replace(volume, nodes=nodes, placed=state.index))
     return True
 
 
@@ -92,11 +92,9 @@ def _drop(state: State, number: int) -> bool:
     volume = state.tables.volumes.get(number)
     if volume is None or volume.writer or len(state.contents(number)[0]):
         return False
-    for name in volume.streams:
-        state.tables.streams[name].forget_volume(number, set(volume.variables))
-    for node in volume.nodes:
-        state.volumes_on[node].remove(number)
-    del state.tables.volumes[number]
+    for name, first, last in volume.spans:
+        state.tables.streams[name].forget_volume(number, first, last)
+    state.put_volume(number, None)
     return True
 
 
@@ -130,8 +128,7 @@ def _abandon(state: State, record: r.Abandon) -> bool:
 
 def _close(state: State, volumes: list[int]) -> None:
     for number in state.open_volumes.intersection(volumes):
-        state.tables.volumes[number].writer = None
-        state.open_volumes.remove(number)
+        state.put_volume(number, replace(state.tables.volumes[number], writer=None))
         state.shrunk.add(number)
 
 
@@ -140,14 +137,10 @@ def _expire(state: State, now: float) -> None:
         stream = state.tables.streams[name]
         if stream.next_expiry > now:
             continue
-        expired, stream.changed = stream.expire(now), state.index
+        state.shrunk.update(stream.expire(now))
+        stream.changed = state.index
         if stream.next_expiry == math.inf:
             state.live_streams.remove(name)
-        for number, (first, last) in stream.volumes.items():
-            if first > expired[-1]:
-                break
-            if last >= expired[0]:
-                state.shrunk.add(number)
 
 
 def _commit(state: State, record: r.Commit) -> bool:
@@ -160,10 +153,9 @@ def _commit(state: State, record: r.Commit) -> bool:
         return False
     for append in record.appends:
         _append(state, append)
+    _fill_volumes(state, record)
     for lengthen in record.lengthen:
         apply(state, lengthen)
-    for number, size in record.sizes.items():
-        state.tables.volumes[number].bytes += size
     return True
 
 
@@ -174,7 +166,7 @@ def _may_append(state: State, append: r.Append) -> bool:
         return False
     moments = Moments.unpack(append.moments)
     steps = list(zip(moments.base.tolist(), moments.lead.tolist(), strict=True))
-    for variable, first, length, spacing, *_ in table_of(append.runs, 7).tolist():
+    for variable, first, length, spacing in _rows(append, 4):
         latest, start = state.tables.variables[variable].latest, first - append.after - 1
         if latest is not None and steps[start] <= latest:
             for moment in steps[start : start + length * spacing : spacing]:
@@ -184,51 +176,85 @@ def _may_append(state: State, append: r.Append) -> bool:
     return True
 
 
+def _rows(append: r.Append, width: int) -> Iterator[tuple[int, ...]]:
+    """The start of each row, without a list for each."""
+    return zip(*table_of(append.runs, 7).T[:width].tolist(), strict=True)
+
+
 def _append(state: State, append: r.Append) -> None:
-    tables = state.tables
-    stream = tables.streams.setdefault(append.stream, Stream(append.stream))
-    moments = Moments.unpack(append.moments)
+    if append.stream not in state.tables.streams:
+        state.tables.streams[append.stream] = Stream(intern(append.stream))
+    stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
     stream.add_steps(moments, append.expires)
     state.live_streams.add(stream.name)
-    stream.changed = state.appended = state.index
-    if stream.last.bit_length() > append.after.bit_length():
-        stream.reshaped = state.index
+    stream.changed = state.index
+    state.note_new_steps()
     runs = table_of(append.runs, 7)
-    summaries: dict[tuple[object, ...], tuple[bytes, tuple[int, int]]] = {}
-    for variable, *run in runs.tolist():
-        known = tables.variables[variable]
-        if variable not in stream.runs:
-            _introduce(state, stream, variable)
-        stream.runs[variable] = add_run(stream.runs.get(variable, b""), tuple(run))
-        alike = (known.cadence, *run[:IN_VOLUME])  # Most variables of a step share the result.
+    if newcomers := stream.add_runs(runs):
+        _introduce(state, stream, newcomers)
+    if newcomers or stream.last.bit_length() > append.after.bit_length():
+        pages = np.unique(stream.roster.variables // VARIABLES_A_PAGE).tolist()
+        state.tables.reshaped |= dict.fromkeys(pages, state.index)
+    _widen_cadences(state.tables.variables, append, moments)
+
+
+def _widen_cadences(variables: list[Known], append: r.Append, moments: Moments) -> None:
+    summaries: dict[tuple[object, ...], tuple[Moment, bytes]] = {}
+    for number, first, length, spacing in _rows(append, 1 + IN_VOLUME):
+        known = variables[number]
+        alike = (known.latest, known.cadence, first, length, spacing)  # true of most in a step
         if alike not in summaries:
-            start = run[0] - append.after - 1
-            own = moments[start : start + run[1] * run[2] : run[2]]
-            cadence = Cadence.of(own)
-            if known.cadence:
-                cadence = Cadence.unpack(known.cadence).merge(cadence)
-            summaries[alike] = cadence.pack(), (int(own.base[-1]), int(own.lead[-1]))
-        known.cadence, latest = summaries[alike]
-        known.latest = max(known.latest or latest, latest)
-    by_start = runs[np.argsort(runs[:, 1], kind="stable")]
-    for number in dict.fromkeys(by_start[:, 1 + IN_VOLUME].tolist()):
-        own_runs = by_start[by_start[:, 1 + IN_VOLUME] == number]
-        volume = tables.volumes[number]
-        volume.fields += int(own_runs[:, 1 + LENGTH].sum())
-        volume.variables = sorted({*volume.variables, *own_runs[:, 0].tolist()})
-        if number not in stream.volumes:
-            volume.streams.append(stream.name)
-        first = stream.volumes.get(number, (int(own_runs[0, 1]),))[0]
-        stream.volumes[number] = (first, stream.last)
+            start = first - append.after - 1
+            own = moments[start : start + length * spacing : spacing]
+            cadence = Cadence.unpack(known.cadence).merge(Cadence.of(own))
+            latest = int(own.base[-1]), int(own.lead[-1])
+            summaries[alike] = max(known.latest or latest, latest), cadence.pack()
+        variables[number] = Known(known.variable, *summaries[alike])
 
 
-def _introduce(state: State, stream: Stream, variable: int) -> None:
-    known = state.tables.variables[variable]
-    key, axes = known.variable.key, known.variable.axes
-    if not known.streams:
-        state.searchable.add(variable, known.variable)
-    known.streams.append(stream.name)
-    if stream.runs:
-        key = {name: value for name, value in stream.key.items() if key.get(name) == value}
-        axes = tuple(axis for axis in stream.axes if axis in axes)
-    stream.key, stream.axes, stream.reshaped = key, axes, state.index
+def _introduce(state: State, stream: Stream, newcomers: list[int]) -> None:
+    knowns = [state.tables.variables[number] for number in newcomers]
+    if len(newcomers) == len(stream.roster.variables):
+        stream.key, stream.axes = knowns[0].variable.key, knowns[0].variable.axes
+    for number, known in zip(newcomers, knowns, strict=True):
+        key, axes = known.variable.key, known.variable.axes
+        if known.latest is None:
+            state.searchable.add(number, known.variable)
+        if not stream.key.items() <= key.items():
+            stream.key = {
+                name: value for name, value in stream.key.items() if key.get(name) == value
+            }
+        if stream.axes != axes:
+            stream.axes = tuple(axis for axis in stream.axes if axis in axes)
+    state.enrol((stream,), newcomers)
+
+
+def _fill_volumes(state: State, record: r.Commit) -> None:
+    """Counts the new fields and bytes, for each volume and each stream."""
+    volumes, streams = state.tables.volumes, state.tables.streams
+    added = [(append, _fields_by_volume(table_of(append.runs, 7))) for append in record.appends]
+    totals: Counter[int] = Counter()
+    for _, counts in added:
+        totals.update(counts)
+    for append, counts in added:
+        stream = streams[append.stream]
+        for number, count in counts.items():
+            volume, size = volumes[number], record.sizes[number] * count // totals[number]
+            first = next(
+                (f for name, f, _ in volume.spans if name == stream.name), append.after + 1
+            )
+            others = [span for span in volume.spans if span[0] != stream.name]
+            volumes[number] = replace(
+                volume,
+                spans=(*others, (stream.name, first, stream.last)),
+                fields=volume.fields + count,
+                bytes=volume.bytes + size,
+            )
+            stream.live_fields += count
+            stream.live_bytes += size
+
+
+def _fields_by_volume(rows: Ints) -> dict[int, int]:
+    numbers, which = np.unique(rows[:, 1 + IN_VOLUME], return_inverse=True)
+    counts = np.bincount(which, rows[:, 1 + LENGTH]).astype(np.int64)
+    return dict(zip(numbers.tolist(), counts.tolist(), strict=True))

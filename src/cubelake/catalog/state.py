@@ -1,67 +1,23 @@
 """What a site holds, as of one entry of its log. No I/O and no clock."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
 
-import msgspec
 import numpy as np
 
-from cubelake.catalog.records import Stage
-from cubelake.catalog.stream import (
-    AT,
-    EXPIRED,
-    IN_COLUMN,
-    IN_VOLUME,
-    LENGTH,
-    Moment,
-    Stream,
-    sequences_of,
-)
-from cubelake.model.field import GridSpec, Identity, Variable
+from cubelake.catalog import checkpoints
+from cubelake.catalog.roster import Roster
+from cubelake.catalog.runs import AT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
+from cubelake.catalog.stream import EXPIRED, Moment, Stream
+from cubelake.catalog.tables import Tables, Volume, Writer
+from cubelake.model.field import Identity, Variable
 from cubelake.model.moments import Ints, ramps
 from cubelake.model.pieces import Address, gather, table_of
 from cubelake.query import VariableIndex
 
-
-class Volume(msgspec.Struct, array_like=True, gc=False):
-    """Fields that one gateway appended to the same few nodes. Any of them may lack some."""
-
-    nodes: list[str]
-    placed: int  # the index of the entry that last changed `nodes`
-    writer: tuple[str, int] | None  # gateway and incarnation; None once closed
-    streams: list[str] = []
-    variables: list[int] = []
-    fields: int = 0
-    bytes: int = 0
-
-
-class Known(msgspec.Struct, array_like=True, gc=False):
-    """A variable, with a summary of every moment at which the site has held it."""
-
-    variable: Variable
-    streams: list[str] = []
-    latest: Moment | None = None
-    cadence: bytes = b""
-
-
-class Staged(msgspec.Struct, array_like=True):
-    begun: float
-    parts: dict[int, Stage]
-
-
-class Tables(msgspec.Struct):
-    """All that a checkpoint stores."""
-
-    anchored: int = 0  # the generation last anchored
-    variables: list[Known] = []
-    grids: dict[str, GridSpec] = {}
-    streams: dict[str, Stream] = {}
-    volumes: dict[int, Volume] = {}
-    next_volume: int = 1
-    staged: dict[str, Staged] = {}
-    cursors: dict[str, dict[str, int]] = {}  # by stream, then name
-    draining: set[str] = set()
-    revoked: dict[str, float] = {}
+Streams = tuple[Stream, ...]
+REMEMBERED_MOMENTS = 1000
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,36 +34,79 @@ class State:
 
     def __init__(self, generation: int = 0, index: int = 0, packed: bytes | None = None) -> None:
         self.generation, self.index = generation, index
-        self.tables = tables = msgspec.msgpack.decode(packed, type=Tables) if packed else Tables()
-        self.numbers: dict[Identity, int] = {}
-        self.searchable = VariableIndex()
-        for number, known in enumerate(tables.variables):
-            self.numbers[known.variable.identity] = number
-            if known.streams:
-                self.searchable.add(number, known.variable)
-        self.live_streams = {name for name, stream in tables.streams.items() if stream.expiries}
-        self.open_volumes = {number for number, volume in tables.volumes.items() if volume.writer}
-        self.volumes_on: defaultdict[str, set[int]] = defaultdict(set)
-        for number, volume in tables.volumes.items():
-            for node in volume.nodes:
-                self.volumes_on[node].add(number)
+        self.tables = tables = checkpoints.unpack(packed) if packed else Tables()
         self.appended = 0  # the index of the last entry that added steps
         self.shrunk: set[int] = set()  # volumes that may have space to free; upkeep empties it
+        self.live_streams = {name for name, stream in tables.streams.items() if stream.expiries}
+
+        self.numbers: dict[Identity, int] = {}
+        self.searchable = VariableIndex()
+        self.streams_of: list[Streams] = []  # by variable; equal ones are mostly one object
+        self._key_pairs: dict[tuple[str, str], tuple[str, str]] = {}
+        self._steps_at: dict[tuple[int, Moment], list[tuple[Stream, int]]] = {}
+        for number, known in enumerate(tables.variables):
+            self.index_variable(known.variable)
+            if known.latest:
+                self.searchable.add(number, known.variable)
+        alike: defaultdict[Roster, list[Stream]] = defaultdict(list)
+        for stream in tables.streams.values():
+            alike[stream.roster].append(stream)
+        self._enrol_all(alike)
+
+        self.open_volumes: set[int] = set()
+        self.opened_by: defaultdict[Writer, set[int]] = defaultdict(set)
+        self.volumes_on: defaultdict[str, set[int]] = defaultdict(set)
+        self.by_holders: defaultdict[int, set[int]] = defaultdict(set)  # volumes with so many
+        for number, volume in tables.volumes.items():
+            self._index_volume(number, volume)
 
     def pack(self) -> bytes:
-        return msgspec.msgpack.encode(self.tables)
+        return checkpoints.pack(self.tables)
+
+    def index_variable(self, variable: Variable) -> None:
+        pairs, axes = variable.identity
+        shared = (*map(self._key_pairs.setdefault, pairs, pairs),)
+        self.numbers[shared, axes] = len(self.streams_of)
+        self.streams_of.append(())
+
+    def enrol(self, streams: Streams, variables: Iterable[int]) -> None:
+        """These streams now hold these variables."""
+        longer: dict[int, tuple[Streams, Streams]] = {}  # keeps the old alive, and so its id
+        for variable in variables:
+            before = self.streams_of[variable]
+            if id(before) not in longer:
+                longer[id(before)] = before, before + streams
+            self.streams_of[variable] = longer[id(before)][1]
+
+    def note_new_steps(self) -> None:
+        self.appended = self.index
+        self._steps_at.clear()
+
+    def put_volume(self, number: int, volume: Volume | None) -> None:
+        """For any change of its nodes or writer. None forgets it."""
+        if before := self.tables.volumes.get(number):
+            for node in before.nodes:
+                self.volumes_on[node].remove(number)
+            self.by_holders[len(before.nodes)].remove(number)
+            if before.writer:
+                self.open_volumes.remove(number)
+                self.opened_by[before.writer].remove(number)
+                if not self.opened_by[before.writer]:
+                    del self.opened_by[before.writer]
+        if volume:
+            self.tables.volumes[number] = volume
+            self._index_volume(number, volume)
+        else:
+            del self.tables.volumes[number]
 
     def locate(self, variable: int, moment: Moment) -> Saved | None:
         """A readable copy of a key if there is one, else an expired one."""
-        known = self.tables.variables[variable]
-        if known.latest is None or moment > known.latest:
+        latest = self.tables.variables[variable].latest
+        if latest is None or moment > latest:
             return None
         expired = None
-        for name in known.streams:
-            stream = self.tables.streams[name]
-            sequence = stream.find(moment)
-            address = stream.address(variable, sequence) if sequence else None
-            if sequence and address:
+        for stream, sequence in self._steps(self.streams_of[variable], moment):
+            if address := stream.address(variable, sequence):
                 if stream.expiry(sequence) != EXPIRED:
                     return Saved(stream, sequence, address)
                 expired = Saved(stream, sequence, None)
@@ -120,17 +119,29 @@ class State:
         return round(np.array([one.bytes / one.fields for one in records])[which] @ counts)
 
     def missing_copies(self, up: set[str], copies: int) -> int:
-        held = sum(len(self.volumes_on[name]) for name in up)
-        return max(0, len(self.tables.volumes) * copies - held)
+        """Of all volumes, if only these nodes count."""
+        missing = len(self.tables.volumes) * copies - sum(len(self.volumes_on[n]) for n in up)
+        for count, numbers in self.by_holders.items():
+            for number in numbers if count > copies else ():  # A surplus makes up for no other.
+                missing += max(0, len(up.intersection(self.tables.volumes[number].nodes)) - copies)
+        return missing
+
+    def is_spent(self, volume: Volume) -> bool:
+        """A quick test: closed, and wholly behind the first kept step of each of its streams."""
+        streams = self.tables.streams
+        return not volume.writer and all(
+            last < streams[s].first_kept for s, _, last in volume.spans
+        )
 
     def contents(self, number: int) -> tuple[Ints, Ints]:
         """The pieces of a volume that must be kept, and those that have expired."""
-        volume = self.tables.volumes[number]
         kept, expired = [np.zeros((2, 0), np.int64)], [np.zeros((2, 0), np.int64)]
-        for name in volume.streams:
+        for name, first, last in self.tables.volumes[number].spans:
             stream = self.tables.streams[name]
-            runs = table_of(b"".join(stream.runs.get(v, b"") for v in volume.variables))
-            runs = runs[runs[:, IN_VOLUME] == number]
+            runs, tracks = stream.runs_around(first, last)
+            own = runs[:, IN_VOLUME] == number
+            runs = np.repeat(runs[own], stream.roster.sizes[tracks[own]], axis=0)
+            runs[:, IN_COLUMN] += stream.roster.columns_on(tracks[own])
             places = np.repeat(runs.T[[IN_COLUMN, AT]], runs[:, LENGTH], axis=1)
             places[1] += ramps(runs[:, LENGTH])
             live = stream.are_live(sequences_of(runs))
@@ -142,9 +153,37 @@ class State:
                 kept.append(fields[fields[:, 1] == number, 2:4].T)
         return _pieces(number, kept), _pieces(number, expired)
 
+    def _steps(self, streams: Streams, moment: Moment) -> list[tuple[Stream, int]]:
+        """Remembered, because a step's many variables ask the same of the same many streams."""
+        steps = self._steps_at.get((id(streams), moment))
+        if steps is None:
+            if len(self._steps_at) >= REMEMBERED_MOMENTS:
+                self._steps_at.clear()
+            near = [stream for stream in streams if stream.begins <= moment <= stream.ends]
+            steps = [(stream, sequence) for stream in near if (sequence := stream.find(moment))]
+            self._steps_at[id(streams), moment] = steps
+        return steps
+
+    def _enrol_all(self, by_roster: dict[Roster, list[Stream]]) -> None:
+        by_variables: defaultdict[bytes, list[Stream]] = defaultdict(list)
+        for roster, streams in by_roster.items():
+            by_variables[roster.variables.tobytes()] += streams
+        for streams in by_variables.values():
+            self.enrol(tuple(streams), streams[0].roster.variables.tolist())
+
+    def _index_volume(self, number: int, volume: Volume) -> None:
+        for node in volume.nodes:
+            self.volumes_on[node].add(number)
+        self.by_holders[len(volume.nodes)].add(number)
+        if volume.writer:
+            self.open_volumes.add(number)
+            self.opened_by[volume.writer].add(number)
+
 
 def _pieces(volume: int, places: list[Ints]) -> Ints:
     columns, positions = np.concatenate(places, axis=1)
+    if not len(columns):
+        return table_of(b"")
     return gather(
         np.stack([np.full(len(columns), volume), columns, positions, np.arange(len(columns))])
     )

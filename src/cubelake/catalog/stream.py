@@ -3,56 +3,56 @@
 import bisect
 import math
 import struct
+from collections import defaultdict
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.model.moments import Ints, Moments, ramps
+from cubelake.catalog.roster import NO_TRACK, Roster
+from cubelake.catalog.runs import (
+    IN_COLUMN,
+    IN_VOLUME,
+    RUN,
+    add_run,
+    around,
+    begun_by,
+    count_held,
+    without_volume,
+)
+from cubelake.model.moments import Ints, Moments
 from cubelake.model.pieces import Address, table_of
 
 Moment = tuple[int, int]
 
 # A stretch of evenly spaced steps: first sequence, base, lead, base stride, lead stride.
 STRETCH = struct.Struct("<5q")
-# A run of one variable's fields at consecutive positions of one column. Volume 0 is reclaimed.
-RUN = struct.Struct("<6q")
-FIRST, LENGTH, SPACING, IN_VOLUME, IN_COLUMN, AT = range(6)
 EXPIRED = 0.0
-
-
-def add_run(runs: bytes, run: tuple[int, ...]) -> bytes:
-    """Lengthens the last run where the new one continues it."""
-    if runs:
-        first, length, spacing, volume, column, at = RUN.unpack_from(runs, len(runs) - RUN.size)
-        gap = run[FIRST] - first - (length - 1) * spacing
-        even = (length == 1 or gap == spacing) and (run[LENGTH] == 1 or gap == run[SPACING])
-        if even and run[IN_VOLUME:] == (volume, column, at + length if volume else 0):
-            joined = RUN.pack(first, length + run[LENGTH], gap, volume, column, at)
-            return runs[: -RUN.size] + joined
-    return runs + RUN.pack(*run)
-
-
-def sequences_of(runs: Ints) -> Ints:
-    lengths = runs[:, LENGTH]
-    return np.repeat(runs[:, FIRST], lengths) + ramps(lengths) * np.repeat(
-        runs[:, SPACING], lengths
-    )
+SHORT_TRACK = 16 * RUN.size  # quicker to take whole than to search
 
 
 class Stream(msgspec.Struct, array_like=True, gc=False):
+    """Variables that are written together share a track, and differ only by their column.
+
+    A field's column is that of its run plus that of its variable. Members are replaced and never
+    changed in place, so a shallow copy is a snapshot.
+    """
+
     name: str
     last: int = 0  # sequence
+    begins: Moment = (0, 0)
+    ends: Moment = (0, 0)
     stretches: bytes = b""
     first_kept: int = 1  # every earlier step has expired
     expiries: bytes = b""  # float64 for each step from `first_kept`
     next_expiry: float = math.inf
-    runs: dict[int, bytes] = {}  # by variable
-    volumes: dict[int, tuple[int, int]] = {}  # first and last sequence, in order of the first
+    roster: Roster = msgspec.field(default_factory=Roster.of)
+    tracks: tuple[bytes, ...] = ()
+    live_fields: int = 0
+    live_bytes: int = 0
     key: dict[str, str] = {}  # what all its variables share
     axes: tuple[str, ...] = ()
     changed: int = 0  # the index of the last entry that touched it
-    reshaped: int = 0  # and of the last that added a variable or doubled its length
 
     def moment(self, sequence: int) -> Moment:
         count = len(self.stretches) // STRETCH.size
@@ -70,28 +70,34 @@ class Stream(msgspec.Struct, array_like=True, gc=False):
 
     def first_from(self, moment: tuple[float, float]) -> int:
         """The sequence of the first step at or after a moment, or `last + 1`."""
-        if not self.last or moment > self.moment(self.last):
+        if not self.last or moment > self.ends:
             return self.last + 1
-        if moment <= self.moment(1):
+        if moment <= self.begins:
             return 1
         return bisect.bisect_left(range(self.last + 1), moment, lo=1, key=self.moment)
 
     def accepts(self, moment: Moment) -> bool:
-        return not self.last or moment > self.moment(self.last)
+        return not self.last or moment > self.ends
 
     def find(self, moment: Moment) -> int | None:
         sequence = self.first_from(moment)
         return sequence if sequence <= self.last and self.moment(sequence) == moment else None
 
     def address(self, variable: int, sequence: int) -> Address | None:
-        runs = self.runs.get(variable, b"")
-        starts = range(0, len(runs), RUN.size)
-        found = bisect.bisect_right(starts, sequence, key=lambda at: RUN.unpack_from(runs, at)[0])
-        if not found:
+        seat = self.roster.seat(variable)
+        found = begun_by(self.tracks[seat[0]], sequence) if seat else 0
+        if not (seat and found):
             return None
-        first, length, spacing, volume, column, at = RUN.unpack_from(runs, starts[found - 1])
+        run = RUN.unpack_from(self.tracks[seat[0]], (found - 1) * RUN.size)
+        first, length, spacing, volume, column, at = run
         steps, rest = divmod(sequence - first, spacing)
-        return None if rest or steps >= length else (volume, column, at + steps)
+        return None if rest or steps >= length else (volume, column + seat[1], at + steps)
+
+    def runs_around(self, first: int, last: int) -> tuple[Ints, Ints]:
+        """All the runs that hold any of these steps, and perhaps more; and the track of each."""
+        parts = [t if len(t) <= SHORT_TRACK else around(t, first, last) for t in self.tracks]
+        counts = np.fromiter(map(len, parts), np.int64, len(parts)) // RUN.size
+        return table_of(b"".join(parts)), np.repeat(np.arange(len(parts)), counts)
 
     def expiry(self, sequence: int) -> float:
         kept = sequence - self.first_kept
@@ -121,8 +127,39 @@ class Stream(msgspec.Struct, array_like=True, gc=False):
                     continue
             stretches += STRETCH.pack(self.last, base, lead, 0, 0)
         self.stretches = bytes(stretches)
+        self.begins, self.ends = self.moment(1), self.moment(self.last)
         self.expiries += np.array(expires, "<f8").tobytes()
         self.next_expiry = min(self.next_expiry, *expires)
+
+    def add_runs(self, rows: Ints) -> list[int]:
+        """Rows are a variable and a run. Returns the variables that are new to the stream."""
+        rows = rows[np.argsort(rows[:, 0], kind="stable")]
+        bounds = np.flatnonzero(np.diff(rows[:, 0], prepend=-1, append=-1))
+        runs, firsts = rows[:, 1:], rows[bounds[:-1]]
+        seating, seats = self.roster.seating(firsts[:, 0], firsts[:, 1 + IN_COLUMN])
+        _, were_on, columns = seating[:, seats]
+        runs[:, IN_COLUMN] -= np.repeat(columns, np.diff(bounds))
+        packed, ends = runs.tobytes(), (bounds * RUN.size).tolist()
+        alike: defaultdict[tuple[int, bytes], list[int]] = defaultdict(list)
+        for at, (seat, track) in enumerate(zip(seats.tolist(), were_on.tolist(), strict=True)):
+            alike[track, packed[ends[at] : ends[at + 1]]].append(seat)
+        tracks, staying = list(self.tracks), self.roster.sizes.tolist()
+        for (track, added), members in alike.items():
+            if track == NO_TRACK:
+                tracks.append(b"")
+            elif len(members) < staying[track]:  # These part from the others.
+                staying[track] -= len(members)
+                tracks.append(tracks[track])
+            else:
+                members = []
+            if members:
+                seating[1, members] = track = len(tracks) - 1
+            for run in RUN.iter_unpack(added):
+                tracks[track] = add_run(tracks[track], run)
+        if len(tracks) > len(self.tracks):
+            self.roster = Roster.of(seating.tobytes())
+        self.tracks = tuple(tracks)
+        return firsts[were_on == NO_TRACK, 0].tolist()
 
     def lengthen(self, first: int, last: int, expires: float) -> None:
         expiries = self.expiry_array().copy()
@@ -130,28 +167,25 @@ class Stream(msgspec.Struct, array_like=True, gc=False):
         part[(part != EXPIRED) & (part < expires)] = expires
         self._set_expiries(expiries)
 
-    def expire(self, now: float) -> Ints:
-        """Returns the sequences that this expired."""
+    def expire(self, now: float) -> list[int]:
+        """Returns the volumes that held the steps which this expired. Some step must be due."""
         expiries = self.expiry_array().copy()
         due = np.flatnonzero((expiries != EXPIRED) & (expiries <= now))
         expiries[due] = EXPIRED
         sequences = due + self.first_kept
         self._set_expiries(expiries)
-        return sequences
+        runs, tracks = self.runs_around(int(sequences[0]), int(sequences[-1]))
+        counts = count_held(runs, sequences)
+        left = self.live_fields - int(counts @ self.roster.sizes[tracks])
+        self.live_fields, self.live_bytes = left, self.live_bytes * left // self.live_fields
+        return runs[counts > 0, IN_VOLUME].tolist()
 
-    def forget_volume(self, volume: int, variables: set[int]) -> None:
-        del self.volumes[volume]
-        for variable in variables & self.runs.keys():
-            runs = self.runs[variable]
-            held = np.flatnonzero(table_of(runs)[:, IN_VOLUME] == volume)
-            if len(held):
-                # One run beyond, which may be a reclaimed one that now joins these.
-                start, stop = held[0] * RUN.size, (held[-1] + 2) * RUN.size
-                merged = runs[:start]
-                for run in RUN.iter_unpack(runs[start:stop]):
-                    gone = run[IN_VOLUME] == volume
-                    merged = add_run(merged, (*run[:IN_VOLUME], 0, 0, 0) if gone else run)
-                self.runs[variable] = merged + runs[stop:]
+    def forget_volume(self, volume: int, first: int, last: int) -> None:
+        runs, on_tracks = self.runs_around(first, last)
+        tracks = list(self.tracks)
+        for track in set(on_tracks[runs[:, IN_VOLUME] == volume].tolist()):
+            tracks[track] = without_volume(tracks[track], volume)
+        self.tracks = tuple(tracks)
 
     def _set_expiries(self, expiries: NDArray[np.float64]) -> None:
         live = np.flatnonzero(expiries != EXPIRED)

@@ -3,34 +3,51 @@
 import asyncio
 import contextlib
 import time
+import weakref
 import zlib
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
-from cubelake.catalog.listing import describe_shape, list_stream
+from cubelake.catalog.listing import Shape, describe_shape, list_stream
+from cubelake.catalog.roster import Roster
 from cubelake.catalog.state import State
 from cubelake.catalog.stream import Stream
+from cubelake.catalog.tables import VARIABLES_A_PAGE
 from cubelake.errors import Unavailable
 from cubelake.gateway.doors import ask_site
 from cubelake.gateway.site import Site
 from cubelake.model.api import Listing, Sighting, SiteListing, StreamListing
+from cubelake.model.moments import Ints
+from cubelake.process import Pacer
 from cubelake.query import Request, VariableIndex
 from cubelake.transport import Call
 
 REFRESH_PAUSE = 2.0
-YIELD_EVERY = 0.002  # seconds of listing between turns for requests
+CHANGES_A_CALL = 200
+_decode_page = msgspec.msgpack.Decoder(dict[int, Sighting]).decode
+
+
+class PackedSightings(NamedTuple):
+    """Those of one stream. Equal for streams of the same variables."""
+
+    members: bytes
+    pages: tuple[bytes, ...]
 
 
 class Summary(msgspec.Struct):
     generation: int
-    index: int
-    streams: list[StreamListing]  # that changed
-    sightings: dict[str, bytes]  # compressed, by stream, of those that were reshaped
+    index: int  # it has every change up to here
+    more: bool  # whether the catalog is further on
+    streams: list[StreamListing] = []
+    members: dict[str, bytes] = {}  # the numbers of each stream's variables
+    sightings: dict[int, bytes] = {}  # compressed, by page of variables
 
 
 class Summarize(Call[Summary]):
-    """What changed since the state that the caller last heard of."""
+    """The earliest changes since the state that the caller last heard of."""
 
     generation: int
     index: int
@@ -42,37 +59,44 @@ class Heard:
     index: int = 0
     when: float | None = None
     streams: dict[str, StreamListing] = field(default_factory=dict)
-    sightings: dict[str, bytes] = field(default_factory=dict)
+    members: dict[str, bytes] = field(default_factory=dict)
+    sightings: dict[int, bytes] = field(default_factory=dict)
     searchable: asyncio.Future[tuple[VariableIndex, list[Sighting]]] | None = None
 
-
-@dataclass
-class Described:
-    """One of this site's streams, worked out once for all who ask."""
-
-    stream: Stream
-    reshaped: int
-    keys: dict[str, list[str]]
-    names: dict[str, str]
-    sightings: bytes
-    listing: tuple[int, StreamListing] | None = None
+    def take(self, summary: Summary) -> None:
+        if summary.generation != self.generation or summary.index >= self.index:
+            self.generation, self.index = summary.generation, summary.index
+            self.streams |= {stream.name: stream for stream in summary.streams}
+            self.members |= summary.members
+            self.sightings |= summary.sightings
+            if summary.sightings:
+                self.searchable = None
 
 
 class Federation:
     def __init__(self, site: Site) -> None:
         self._site = site
         self._heard: dict[str, Heard] = {}
-        self._described: dict[str, Described] = {}
+        # Of this site, worked out once for all who ask.
+        self._described: State | None = None
+        self._shapes: weakref.WeakKeyDictionary[Roster, tuple[Shape, bytes]]
+        self._shapes = weakref.WeakKeyDictionary()
+        self._pages: dict[int, tuple[int, bytes]] = {}
         site.handlers[Summarize] = self._summarize
 
     async def keep_fresh(self) -> None:
-        """Pauses longer where there is more to summarize."""
         await asyncio.sleep(REFRESH_PAUSE)
-        await self.listing()
-        await asyncio.sleep(sum(len(heard.streams) for heard in self._heard.values()) / 50)
+        await asyncio.gather(*map(self._refresh, self._site.config.sites))
 
     async def listing(self) -> Listing:
-        return Listing(list(await asyncio.gather(*map(self._refresh, self._site.config.sites))))
+        names, sites = list(self._site.config.sites), []
+        for name, fresh in zip(
+            names, await asyncio.gather(*map(self._refresh, names)), strict=True
+        ):
+            heard = self._heard[name]
+            streams = [heard.streams[stream] for stream in sorted(heard.streams)]
+            sites.append(SiteListing(name, fresh, heard.when, streams))
+        return Listing(sites)
 
     async def sightings(self, name: str, request: Request) -> list[Sighting]:
         heard = self._heard.setdefault(name, Heard())
@@ -82,58 +106,81 @@ class Federation:
         index, sightings = await asyncio.shield(heard.searchable)
         return [sightings[number] for number in index.match(request)]
 
-    def packed_sightings(self, name: str, stream: str) -> bytes:
-        """Of a stream in the last listing. Equal bytes mean equal variables."""
-        return self._heard[name].sightings[stream]
+    def packed_sightings(self, name: str, stream: str) -> PackedSightings:
+        heard = self._heard[name]
+        numbers = _numbers(heard.members[stream])
+        pages = np.flatnonzero(np.bincount(numbers // VARIABLES_A_PAGE)).tolist()
+        found = (heard.sightings[page] for page in pages if page in heard.sightings)
+        return PackedSightings(heard.members[stream], tuple(found))
 
-    async def _refresh(self, name: str) -> SiteListing:
-        heard, reachable = self._heard.setdefault(name, Heard()), False
+    async def _refresh(self, name: str) -> bool:
+        """Whether the site answered."""
+        heard, more = self._heard.setdefault(name, Heard()), True
         with contextlib.suppress(Unavailable):
-            summary = await ask_site(self._site, name, Summarize(heard.generation, heard.index), 3)
-            if summary.generation != heard.generation or summary.index >= heard.index:
-                heard.generation, heard.index = summary.generation, summary.index
-                heard.streams |= {stream.name: stream for stream in summary.streams}
-                heard.sightings |= summary.sightings
-                if summary.sightings:
-                    heard.searchable = None
-            heard.when, reachable = time.time(), True
-        streams = [heard.streams[stream] for stream in sorted(heard.streams)]
-        return SiteListing(name, reachable, heard.when, streams)
+            while more:
+                call = Summarize(heard.generation, heard.index)
+                heard.take(summary := await ask_site(self._site, name, call, expected=3.0))
+                more = summary.more
+            heard.when = time.time()
+        return not more
 
     async def _summarize(self, call: Summarize, body: memoryview) -> Summary:
         state = await self._site.catalog.sync()
+        if state is not self._described:
+            self._described = state
+            self._shapes.clear()
+            self._pages.clear()
         since = call.index if call.generation == state.generation else -1
-        summary, turn = Summary(state.generation, state.index, [], {}), time.monotonic()
-        for stream in [s for s in state.tables.streams.values() if s.changed > since]:
-            described = self._describe(state, stream)
-            if described.listing is None or described.listing[0] != stream.changed:
-                listing = list_stream(state, stream, described.keys, described.names)
-                described.listing = stream.changed, listing
-            summary.streams.append(described.listing[1])
-            if stream.reshaped > since:
-                summary.sightings[stream.name] = described.sightings
-            if time.monotonic() - turn > YIELD_EVERY:
-                await asyncio.sleep(YIELD_EVERY)
-                turn = time.monotonic()
+        streams = [(s.changed, s) for s in state.tables.streams.values() if s.changed > since]
+        pages = [(index, page) for page, index in state.tables.reshaped.items() if index > since]
+        changes = sorted(index for index, _ in [*streams, *pages])
+        more = len(changes) > CHANGES_A_CALL
+        summary = Summary(state.generation, changes[CHANGES_A_CALL] if more else state.index, more)
+        pacer = Pacer()
+        for index, stream in streams:
+            if index <= summary.index:
+                shape, summary.members[stream.name] = self._shape(state, stream)
+                summary.streams.append(list_stream(stream, *shape))
+                await pacer.rest()
+        for index, page in pages:
+            if index <= summary.index:
+                summary.sightings[page] = self._page(state, page)
+                await pacer.rest()
         return summary
 
-    def _describe(self, state: State, stream: Stream) -> Described:
-        described = self._described.get(stream.name)
-        if not described or described.stream is not stream or described.reshaped != stream.reshaped:
-            keys, names, sightings = describe_shape(state, stream)
-            packed = zlib.compress(msgspec.msgpack.encode(sightings), 1)
-            described = Described(stream, stream.reshaped, keys, names, packed)
-            self._described[stream.name] = described
-        return described
+    def _shape(self, state: State, stream: Stream) -> tuple[Shape, bytes]:
+        if stream.roster not in self._shapes:
+            gaps = np.diff(stream.roster.variables, prepend=0).astype("<i4")
+            members = zlib.compress(gaps.tobytes(), 1)
+            self._shapes[stream.roster] = describe_shape(state, stream), members
+        return self._shapes[stream.roster]
+
+    def _page(self, state: State, page: int) -> bytes:
+        index = state.tables.reshaped[page]
+        if page not in self._pages or self._pages[page][0] != index:
+            first = page * VARIABLES_A_PAGE
+            knowns = enumerate(state.tables.variables[first : first + VARIABLES_A_PAGE], first)
+            sightings = {n: Sighting(one.variable, one.cadence) for n, one in knowns if one.latest}
+            self._pages[page] = index, zlib.compress(msgspec.msgpack.encode(sightings), 1)
+        return self._pages[page][1]
 
 
-def unpack_sightings(packed: bytes) -> list[Sighting]:
-    return msgspec.msgpack.decode(zlib.decompress(packed), type=list[Sighting])
+def unpack_sightings(packed: PackedSightings) -> list[Sighting]:
+    near = {n: s for page in packed.pages for n, s in _decode_page(zlib.decompress(page)).items()}
+    return [near[number] for number in _numbers(packed.members).tolist() if number in near]
 
 
-def _search_index(packed: list[bytes]) -> tuple[VariableIndex, list[Sighting]]:
-    distinct = {s.variable.identity: s for one in packed for s in unpack_sightings(one)}
-    index, sightings = VariableIndex(), list(distinct.values())
+def _numbers(members: bytes) -> Ints:
+    return np.cumsum(np.frombuffer(zlib.decompress(members), "<i4"))
+
+
+def _search_index(pages: list[bytes]) -> tuple[VariableIndex, list[Sighting]]:
+    index = VariableIndex()
+    sightings = [
+        Sighting(sighting.variable.with_shared_texts(), sighting.cadence)
+        for page in pages
+        for sighting in _decode_page(zlib.decompress(page)).values()
+    ]
     for number, sighting in enumerate(sightings):
         index.add(number, sighting.variable)
     return index, sightings

@@ -22,6 +22,7 @@ from cubelake.model.status import SiteStatus
 REQUEST_BUCKETS = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 5, 10, 30, 120, 900)
 STALL_BUCKETS = (0.002, 0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1, 5)
 STALL_PROBE = 0.01
+NODE_GAUGES = ("series_backlog", "series_bytes")  # the rest of a node's counters only rise
 
 
 class Metrics:
@@ -112,9 +113,8 @@ class SiteCollector:
             values = {(node.name,): getattr(node, member) for node in nodes}
             yield _gauge(f"node_{name}", meaning, ["node"], values)
         for name in sorted({name for node in nodes for name in node.counters}):
-            family = CounterMetricFamily(
-                f"cubelake_node_{name}", "Since it started", labels=["node"]
-            )
+            kind = GaugeMetricFamily if name in NODE_GAUGES else CounterMetricFamily
+            family = kind(f"cubelake_node_{name}", "As the node counts it", labels=["node"])
             for node in nodes:
                 family.add_metric([node.name], node.counters.get(name, 0))
             yield family

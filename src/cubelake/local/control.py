@@ -11,7 +11,13 @@ from cubelake.config import GatewayConfig, LakeConfig
 from cubelake.errors import CubelakeError, Problem, Unavailable
 
 
-def call_gateway(
+def call_gateway(*arguments: Any, **options: Any) -> Any:
+    """As `fetch_from_gateway`, for a reply in JSON."""
+    content = fetch_from_gateway(*arguments, **options)
+    return msgspec.json.decode(content) if content else None
+
+
+def fetch_from_gateway(
     config: LakeConfig,
     gateway: GatewayConfig,
     method: str,
@@ -20,7 +26,7 @@ def call_gateway(
     *,
     token: str | None = None,
     timeout: float = 20,
-) -> Any:
+) -> bytes:
     connection = http.client.HTTPConnection(gateway.host, gateway.port, timeout)
     if config.tls:
         trust = ssl.create_default_context(cafile=Path(config.tls.folder, "ca.pem"))
@@ -38,7 +44,7 @@ def call_gateway(
         content = response.read()
         if response.status >= 400:
             raise CubelakeError.from_problem(msgspec.json.decode(content, type=Problem))
-        return msgspec.json.decode(content) if content else None
+        return content
     except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
         raise Unavailable(f"{gateway.name} gave no answer to {path}: {error}") from error
     finally:

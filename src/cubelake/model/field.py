@@ -1,5 +1,6 @@
 """What is known of one field: its key, its grid and its packing."""
 
+from sys import intern
 from typing import Any, Literal
 
 import msgspec
@@ -27,6 +28,12 @@ class Variable(msgspec.Struct, frozen=True, array_like=True):
     @property
     def identity(self) -> Identity:
         return tuple(sorted(self.key.items())), self.axes
+
+    def with_shared_texts(self) -> "Variable":
+        """An equal one that takes a third of the memory, among many."""
+        key = dict(zip(map(intern, self.key), map(intern, self.key.values()), strict=True))
+        texts = map(intern, msgspec.structs.astuple(self)[2:])
+        return Variable(key, (*map(intern, self.axes),), *texts)
 
     def key_at(self, base: int, lead: int) -> dict[str, str]:
         return self.key | time_key(self.axes, base, lead)

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from difflib import get_close_matches
+from functools import lru_cache
 from itertools import islice
 
 from cubelake.model.field import Variable
@@ -13,6 +14,11 @@ _MOST_ALTERNATIVES = 40
 _MOST_NEAR_MISSES = 8  # asked values to look for near misses of
 
 
+@lru_cache(maxsize=1 << 14)
+def _folded(name: str, value: str) -> tuple[str, str]:
+    return canonical_key(name), fold(canonical_key(name), value)
+
+
 class VariableIndex:
     def __init__(self) -> None:
         self._postings: dict[str, dict[str, set[int]]] = {}  # by key, then folded value
@@ -20,8 +26,7 @@ class VariableIndex:
         self._without_levels: dict[str, set[int]] = defaultdict(set)  # by levtype
 
     def add(self, id: int, variable: Variable) -> None:
-        key = {canonical_key(name): value for name, value in variable.key.items()}
-        key = {name: fold(name, value) for name, value in key.items()}
+        key = dict(map(_folded, variable.key, variable.key.values()))
         entries = list(key.items())
         if variable.short_name:
             entries.append(("param", variable.short_name.lower()))

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from datetime import date
 
 from cubelake.errors import NotFound
-from cubelake.gateway.federation import Federation, unpack_sightings
+from cubelake.gateway.federation import Federation, PackedSightings, unpack_sightings
 from cubelake.grib.streams import is_operational_forecast, simulation_name
 from cubelake.model.api import StreamListing
 from cubelake.model.field import SOFT_KEYS, Variable
@@ -66,7 +66,9 @@ class Collections:
         return self._known[id]
 
 
-def _gather(streams: list[tuple[str, bool, StreamListing, bytes]]) -> dict[str, Collection]:
+def _gather(
+    streams: list[tuple[str, bool, StreamListing, PackedSightings]],
+) -> dict[str, Collection]:
     found: dict[tuple, Collection] = {}
     for site, reachable, stream, packed in streams:
         for part in _parts(packed):
@@ -90,7 +92,7 @@ def _gather(streams: list[tuple[str, bool, StreamListing, bytes]]) -> dict[str, 
 
 
 @functools.lru_cache(4096)
-def _parts(packed: bytes) -> list[Collection]:
+def _parts(packed: PackedSightings) -> list[Collection]:
     """One stream's share of each collection. Shared between calls, so never changed."""
     parts: dict[tuple, Collection] = {}
     for sighting in unpack_sightings(packed):

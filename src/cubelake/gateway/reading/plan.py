@@ -5,8 +5,10 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from cubelake.catalog.state import Known, State
-from cubelake.catalog.stream import AT, FIRST, IN_COLUMN, IN_VOLUME, LENGTH, SPACING, Stream
+from cubelake.catalog.runs import AT, FIRST, IN_COLUMN, IN_VOLUME, LENGTH, SPACING, around
+from cubelake.catalog.state import State, Streams
+from cubelake.catalog.stream import Stream
+from cubelake.catalog.tables import Known
 from cubelake.errors import TooLarge
 from cubelake.model.answer import Series, Share
 from cubelake.model.moments import Ints, ramps
@@ -22,7 +24,8 @@ class Cut:
     rows: int
     timeline: int
     expired: int
-    takers: dict[str, list[tuple[bytes, int]]] = field(default_factory=dict)  # runs, first row
+    # By grid: the runs, the column and the first row of each variable.
+    takers: dict[str, list[tuple[bytes, int, int]]] = field(default_factory=dict)
 
 
 @dataclass(slots=True)
@@ -40,6 +43,8 @@ class Planner:
         self._most_fields = most_fields
         self._share = Share(site)
         self._bounds = request.base_bounds()
+        self._candidates: dict[int, tuple[str | None, list[Stream]]] = {}
+        self._tracks: dict[tuple[object, ...], tuple[bytes, Cut]] = {}
         self._windows: dict[str, tuple[int, int]] = {}
         self._cuts: dict[tuple[object, ...], Cut] = {}
         self._timelines: dict[bytes, int] = {b"": 0}
@@ -59,42 +64,53 @@ class Planner:
         return Plan(share, pieces)
 
     def _add_variable(self, number: int, known: Known) -> None:
-        share, asked = self._share, self._request.streams
-        names = known.streams if asked is None else [n for n in known.streams if n in asked]
+        share, variable = self._share, known.variable
+        any_name, streams = self._narrow(self._state.streams_of[number])
         cadence = self._cadences.setdefault(known.cadence, len(self._cadences))
-        grid = known.variable.key["gridspec"]
-        announced = len(share.series)
-        for name in names:
-            stream = self._state.tables.streams[name]
-            runs = stream.runs[number]
-            cut = self._cut(stream, runs, known.variable.axes)
-            if cut and (cut.rows or cut.expired):
+        grid, announced = variable.key["gridspec"], len(share.series)
+        for stream in streams:
+            seat = stream.roster.seat(number)
+            assert seat
+            runs, cut = self._cut(stream, seat[0], variable.axes)
+            if cut.rows or cut.expired:
                 row = share.rows.get(grid, 0)
                 share.rows[grid] = row + cut.rows
-                share.series.append(
-                    Series(known.variable, name, cut.timeline, cut.expired, cadence, row)
-                )
-                cut.takers.setdefault(grid, []).append((runs, row))
+                series = Series(variable, stream.name, cut.timeline, cut.expired, cadence, row)
+                share.series.append(series)
+                cut.takers.setdefault(grid, []).append((runs, seat[1], row))
                 self._fields += cut.rows
         self._check_size(self._fields)
-        if names and len(share.series) == announced:
+        if any_name and len(share.series) == announced:
             # Nothing in the asked times, but its cadence says which keys are missing.
-            share.series.append(Series(known.variable, names[0], 0, 0, cadence, 0))
+            share.series.append(Series(variable, any_name, 0, 0, cadence, 0))
             share.rows.setdefault(grid, 0)
 
-    def _cut(self, stream: Stream, packed_runs: bytes, axes: tuple[str, ...]) -> Cut | None:
-        window = self._windows.get(stream.name)
-        if window is None:
+    def _narrow(self, streams: Streams) -> tuple[str | None, list[Stream]]:
+        """The name of one that the request allows, and all such that reach into its times."""
+        if id(streams) not in self._candidates:
+            asked, (low, high) = self._request.streams, self._bounds
+            allowed = streams if asked is None else [s for s in streams if s.name in asked]
+            near = [s for s in allowed if s.begins[0] <= high and low <= s.ends[0]]
+            self._candidates[id(streams)] = allowed[0].name if allowed else None, near
+        return self._candidates[id(streams)]
+
+    def _cut(self, stream: Stream, track: int, axes: tuple[str, ...]) -> tuple[bytes, Cut]:
+        if found := self._tracks.get((stream.name, track, axes)):
+            return found
+        if stream.name not in self._windows:
             low, high = self._bounds
             window = stream.first_from((low, -math.inf)), stream.first_from((high, math.inf))
             self._windows[stream.name] = window
-        if window[0] >= window[1]:
-            return None
-        runs = table_of(packed_runs)
+        start, stop = self._windows[stream.name]
+        packed = around(stream.tracks[track], start, stop - 1)
+        runs = table_of(packed)
         pattern = (stream.name, axes, runs[:, :IN_VOLUME].tobytes())
         if pattern not in self._cuts:
-            self._cuts[pattern] = self._new_cut(stream, runs, axes, *window)
-        return self._cuts[pattern]
+            empty = start >= stop or not packed
+            cut = Cut(runs, 0, 0, 0) if empty else self._new_cut(stream, runs, axes, start, stop)
+            self._cuts[pattern] = cut
+        found = self._tracks[stream.name, track, axes] = packed, self._cuts[pattern]
+        return found
 
     def _new_cut(
         self, stream: Stream, runs: Ints, axes: tuple[str, ...], start: int, stop: int
@@ -127,12 +143,12 @@ class Planner:
         parts = []
         for cut in self._cuts.values():
             if cut.rows and grid in cut.takers:
-                packed_runs, rows = zip(*cut.takers[grid], strict=True)
+                packed_runs, columns, rows = zip(*cut.takers[grid], strict=True)
                 runs = table_of(b"".join(packed_runs)).reshape(len(rows), -1, 6)
                 runs = runs[:, cut.pieces[:, VOLUME]]
                 pieces = np.repeat(cut.pieces[None], len(rows), axis=0)
                 pieces[..., VOLUME] = runs[..., IN_VOLUME]
-                pieces[..., COLUMN] = runs[..., IN_COLUMN]
+                pieces[..., COLUMN] = runs[..., IN_COLUMN] + np.array(columns)[:, None]
                 pieces[..., POSITION] += runs[..., AT]
                 pieces[..., ROW] += np.array(rows)[:, None]
                 parts.append(pieces.reshape(-1, 6))

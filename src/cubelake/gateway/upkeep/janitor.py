@@ -5,18 +5,24 @@ breaks if two gateways do this at once, or if one wakes from a pause.
 """
 
 import contextlib
+import heapq
 import time
 
 from cubelake.catalog.records import Abandon, Close, Drain, Expire
 from cubelake.catalog.state import State
+from cubelake.catalog.tables import Writer
 from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.repair import Repairer
 from cubelake.membership.nodes import NodeLink
+from cubelake.process import Pacer
 
 CHECKPOINT_ENTRIES = 10_000
 CHECKPOINT_BYTES = 4 << 20
+CHECKPOINT_REPLAY = 1.5  # seconds that the log would add to a gateway's start
+SHORT_A_LOOK = 200
+EXPIRING_A_RECORD = 50  # streams, unless more are due at the very same time
 ORPHAN_WAIT = 3.0  # a new gateway's volume can be seen before its heartbeat is
 
 
@@ -27,8 +33,8 @@ class Janitor:
         self.repairer = Repairer(site, self.reclaimer)
         self._state: State | None = None
         self._standings: dict[str, tuple[object, ...]] = {}
-        self._orphans: dict[int, float] = {}
-        self._short: set[int] = set()  # volumes with too few holders, for want of nodes
+        self._orphans: dict[Writer, float] = {}
+        self._unseen_volume = 0  # the first that was opened since the last look
         self._witnesses_changed = False
         self._checkpoint_bytes = 0
         self._next_checkpoint = 0.0
@@ -38,15 +44,15 @@ class Janitor:
         if not (site.catalog.ready and site.gateways.leads()):
             self._state = None
             site.state.shrunk.clear()
+            self.repairer.short.clear()
             self.repairer.worklist.clear()
             self.reclaimer.worklist.clear()
             return
         state = await site.catalog.sync()
-        if state is not self._state:  # Whatever the last janitor left undone is unknown.
-            self._state, self._standings = state, {}
-            self._short = set(state.tables.volumes)
-        self._watch_nodes(state)
-        self._watch_volumes(state)
+        if state is not self._state:
+            self._take_over(state)
+        await self._watch_nodes(state)
+        await self._watch_volumes(state)
         if site.siblings_agree():
             await self._forget_removed(state)
         await self._close_orphans(state)
@@ -58,6 +64,7 @@ class Janitor:
         due = (
             self._witnesses_changed
             or catalog.state.index - catalog.checkpointed > CHECKPOINT_ENTRIES
+            or catalog.replay_seconds > CHECKPOINT_REPLAY
             or catalog.logged_bytes > max(CHECKPOINT_BYTES, self._checkpoint_bytes)
         )
         if self._state and due and time.monotonic() > self._next_checkpoint:
@@ -76,6 +83,17 @@ class Janitor:
             with contextlib.suppress(Unavailable):
                 await self.reclaimer.take_stock(node)
 
+    def _take_over(self, state: State) -> None:
+        """What the last janitor left undone is unknown, so every volume gets a look, in time."""
+        self._state, self._standings = state, {}
+        self._unseen_volume = state.tables.next_volume
+        numbers = list(state.tables.volumes)
+        self.repairer.worklist.sweep(numbers)  # the newest first
+        self.reclaimer.worklist.sweep(numbers[::-1])
+        for holders, some in state.by_holders.items():
+            if holders != self._site.nodes.copies:
+                self.repairer.worklist.add(some, urgent=True)
+
     def _standing(self, node: NodeLink) -> tuple[object, ...]:
         """Whenever this changes, the node's volumes need a look."""
         return (
@@ -84,37 +102,47 @@ class Janitor:
             node.name in self._site.state.tables.draining,
         )
 
-    def _watch_nodes(self, state: State) -> None:
-        nodes, repairs = self._site.nodes.all, self.repairer.worklist
-        standings = {name: self._standing(node) for name, node in nodes.items()}
-        for name in {*standings, *self._standings}:
-            if standings.get(name) == self._standings.get(name):
+    async def _watch_nodes(self, state: State) -> None:
+        nodes, repairs, pacer = self._site.nodes.all, self.repairer.worklist, Pacer()
+        for name in {*nodes, *state.volumes_on}:
+            node, before = nodes.get(name), self._standings.get(name)
+            standing = self._standings[name] = self._standing(node) if node else ()
+            if standing == before:
                 continue
             self._witnesses_changed = True
-            self._short |= state.volumes_on[name]
-            repairs.add(state.volumes_on[name], urgent=bool(self._standings))
-            if name in nodes and nodes[name].up:
-                self.reclaimer.worklist.add(state.volumes_on[name])
-                self._site.background.spawn(self.reclaimer.take_stock(nodes[name]))
-        self._standings = standings
+            leaving = not standing or any(standing[1:])
+            # A node that has only just fallen silent calls for nothing yet.
+            if leaving or (before is not None and node and node.up):
+                repairs.add(state.volumes_on[name], urgent=leaving)
+            if node and node.up:
+                if before is not None:
+                    self.reclaimer.worklist.add(state.volumes_on[name])
+                self._site.background.spawn(self._take_stock(node))
+            await pacer.rest()
         for node in self._site.nodes.up():
             damaged = node.vitals.damaged if node.vitals else []
             repairs.add([number for number in damaged if number not in repairs], urgent=True)
 
-    def _watch_volumes(self, state: State) -> None:
-        site = self._site
-        self._short |= state.shrunk | state.open_volumes
-        self.reclaimer.worklist.add(state.shrunk)
-        state.shrunk.clear()
+    async def _take_stock(self, node: NodeLink) -> None:
+        self.repairer.worklist.add(await self.reclaimer.take_stock(node), urgent=True)
+
+    async def _watch_volumes(self, state: State) -> None:
+        site, short, pacer = self._site, self.repairer.short, Pacer()
+        while state.shrunk:
+            self.reclaimer.add(state.shrunk.pop())
+            await pacer.rest()
         self.repairer.worklist.add(self.repairer.repaired_while_open - state.open_volumes)
         self.repairer.repaired_while_open &= state.open_volumes
+        short |= dict.fromkeys(range(self._unseen_volume, state.tables.next_volume))
+        self._unseen_volume = state.tables.next_volume
         spare = {n.name for n in site.nodes.up() if n.free} - state.tables.draining
-        for number in list(self._short):
+        for _ in range(min(len(short), SHORT_A_LOOK)):
+            number, _ = short.popitem(last=False)
             volume = state.tables.volumes.get(number)
-            if volume is None or len(self.repairer.staying(volume)) >= site.nodes.copies:
-                self._short.remove(number)
-            elif spare.difference(volume.nodes) and number not in self.repairer.worklist:
-                self.repairer.worklist.add([number], urgent=True)
+            if volume and len(self.repairer.staying(volume)) < site.nodes.copies:
+                short[number] = None
+                if spare.difference(volume.nodes) and number not in self.repairer.worklist:
+                    self.repairer.worklist.add([number], urgent=True)
 
     async def _forget_removed(self, state: State) -> None:
         """A drained node that has left the config frees its name for a new one."""
@@ -130,20 +158,18 @@ class Janitor:
             for link in site.gateways.siblings
             if link.presence and link.silent_for() < site.settings.repair_after
         }
-        self._orphans = {
-            number: self._orphans.get(number, now)
-            for number in state.open_volumes
-            if state.tables.volumes[number].writer not in writers
-        }
-        if due := [number for number, since in self._orphans.items() if now - since > ORPHAN_WAIT]:
+        self._orphans = {w: self._orphans.get(w, now) for w in state.opened_by if w not in writers}
+        gone = [writer for writer, since in self._orphans.items() if now - since > ORPHAN_WAIT]
+        if due := [number for writer in gone for number in state.opened_by[writer]]:
             await site.catalog.propose(Close(due))
 
     async def _expire(self, state: State) -> None:
         site, now = self._site, self._site.nodes.passed_by_most()
         if now is None:
             return
-        if any(state.tables.streams[name].next_expiry <= now for name in state.live_streams):
-            await site.catalog.propose(Expire(now))
+        expiries = (state.tables.streams[name].next_expiry for name in state.live_streams)
+        if due := heapq.nsmallest(EXPIRING_A_RECORD, (when for when in expiries if when <= now)):
+            await site.catalog.propose(Expire(now if len(due) < EXPIRING_A_RECORD else due[-1]))
         for step, staged in list(state.tables.staged.items()):
             if max(part.at for part in staged.parts.values()) + site.settings.abandon_after < now:
                 await site.catalog.propose(Abandon(step, staged.begun))

@@ -1,6 +1,7 @@
 """Frees disk space, once no running request can still need it."""
 
 import asyncio
+from collections.abc import Sequence
 
 from cubelake.catalog.records import Drop
 from cubelake.gateway.site import Site
@@ -8,7 +9,7 @@ from cubelake.gateway.upkeep.worklist import Worklist
 from cubelake.membership.nodes import NodeLink
 from cubelake.node.calls import Delete, Inventory, Release
 
-WORKERS = 16
+WORKERS = 64  # most are waiting for readers
 CALL_WAIT = 60.0
 
 
@@ -16,18 +17,29 @@ class Reclaimer:
     def __init__(self, site: Site) -> None:
         self._site = site
         self.worklist = Worklist(self._reclaim, WORKERS, site.background)
+        self._stocktaking = asyncio.Lock()
 
-    def evict(self, nodes: list[str], volumes: list[int]) -> None:
+    def add(self, number: int) -> None:
+        """A volume that is wholly expired goes first: it frees the most, and leaves the catalog."""
+        if volume := self._site.state.tables.volumes.get(number):
+            self.worklist.add([number], urgent=self._site.state.is_spent(volume))
+
+    def evict(self, nodes: Sequence[str], volumes: list[int]) -> None:
         """A node that misses this is told when it returns, by `take_stock`."""
         self._site.background.spawn(self._delete(nodes, Delete(volumes, self._site.state.index)))
 
-    async def take_stock(self, node: NodeLink) -> None:
-        """Deletes only what the catalog once numbered, and has since dropped or moved away."""
+    async def take_stock(self, node: NodeLink) -> set[int]:
+        """Deletes only what the catalog once numbered, and has since dropped or moved away.
+
+        Returns the volumes that the node should hold and does not.
+        """
         held = await node.control.ask(Inventory(), CALL_WAIT)
-        state = await self._site.catalog.sync()
+        async with self._stocktaking:  # One at a time, or one read would wake them all at once.
+            state = await self._site.catalog.sync()
         placed = state.volumes_on[node.name]
         if strays := [n for n in held if n < state.tables.next_volume and n not in placed]:
             self.evict([node.name], strays)
+        return placed.difference(held)
 
     async def _reclaim(self, number: int) -> bool:
         site = self._site
@@ -46,7 +58,7 @@ class Reclaimer:
             await asyncio.gather(*[node.control.ask(call, CALL_WAIT) for node in holders])
         return True
 
-    async def _delete(self, nodes: list[str], call: Delete) -> None:
+    async def _delete(self, nodes: Sequence[str], call: Delete) -> None:
         await self._await_readers(call.index)
         holders = [node for node in self._site.nodes.named(nodes) if node.up]
         await asyncio.gather(*[node.control.ask(call, CALL_WAIT) for node in holders])

@@ -2,9 +2,10 @@
 
 import asyncio
 import logging
+from collections import OrderedDict
 
 from cubelake.catalog.records import Close, Place
-from cubelake.catalog.state import Volume
+from cubelake.catalog.tables import Volume
 from cubelake.errors import CubelakeError
 from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep.reclaim import Reclaimer
@@ -23,6 +24,7 @@ class Repairer:
         self._reclaimer = reclaimer
         workers = max(LEAST_WORKERS, len(site.config.sites[site.name].nodes) // 2)
         self.worklist = Worklist(self._repair, workers, site.background)
+        self.short: OrderedDict[int, None] = OrderedDict()  # volumes that may want a holder
         # A later commit may name fields that a holder took, and lost, before the repair.
         self.repaired_while_open: set[int] = set()
 
@@ -45,6 +47,11 @@ class Repairer:
         if not (site.siblings_agree() or site.nodes.all.keys() >= set(volume.nodes)):
             return False  # A holder that is unknown here may be new, not removed.
         await self._add_holders(number, volume)
+        volume = site.state.tables.volumes.get(number)
+        if volume is None:
+            return True
+        if len(self.staying(volume)) < site.nodes.copies:
+            self.short[number] = None
         placed, holders = volume.placed, [n for n in site.nodes.named(volume.nodes) if n.up]
         if volume.writer:
             self.repaired_while_open.add(number)
@@ -64,17 +71,19 @@ class Repairer:
     async def _add_holders(self, number: int, volume: Volume) -> None:
         """In the catalog first, so that no clean-up takes a copy that is being made."""
         site, draining = self._site, self._site.state.tables.draining
+        staying = [node for node in self.staying(volume) if node.writable or not node.up]
+        if len(staying) >= site.nodes.copies:
+            return
         candidates = [
             node
             for node in roomiest_first(site, volume.bytes)
             if node.name not in volume.nodes and node.name not in draining
         ]
-        staying = [node for node in self.staying(volume) if node.writable or not node.up]
         if added := [node.name for node in site.nodes.spread(candidates, beside=staying)]:
             if volume.writer:
                 await site.catalog.propose(Close([number]))
             log.info("copying volume %d to %s", number, ", ".join(added))
-            await site.catalog.propose(Place(number, volume.placed, volume.nodes + added))
+            await site.catalog.propose(Place(number, volume.placed, [*volume.nodes, *added]))
 
     async def _fill(self, node: NodeLink, call: Fill, holders: list[NodeLink]) -> bool:
         others = [other.section for other in holders if other is not node]

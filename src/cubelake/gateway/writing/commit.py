@@ -7,8 +7,9 @@ import numpy as np
 
 from cubelake.catalog.listing import step_key
 from cubelake.catalog.records import Append, Commit, Lengthen
+from cubelake.catalog.runs import RUN, add_run
 from cubelake.catalog.state import Saved, State
-from cubelake.catalog.stream import EXPIRED, RUN, Moment, add_run
+from cubelake.catalog.stream import EXPIRED, Moment
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fanout import read_digests
 from cubelake.gateway.site import Site

@@ -3,7 +3,7 @@
 import numpy as np
 
 from cubelake.catalog.records import Abandon, Stage
-from cubelake.catalog.state import Staged
+from cubelake.catalog.tables import Staged
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.commit import ATTEMPTS, Field, Terms, commit, sort_out

@@ -49,6 +49,7 @@ class OpenVolume:
     nodes: list[NodeLink]
     columns: dict[Identity, list[int]] = field(default_factory=dict)  # number, next position
     bytes: int = 0
+    depth: int = 0  # of its longest column
     uploads: int = 0
     retired: bool = False  # takes no more fields, and closes after its last upload
     used: float = field(default_factory=time.monotonic)
@@ -57,12 +58,15 @@ class OpenVolume:
         """A plain column gets no series copy."""
         column = self.columns.setdefault(variable, [len(self.columns) + plain * PLAIN_COLUMN, 0])
         column[1] += 1
+        self.depth = max(self.depth, column[1])
         self.bytes += size
         return self.number, column[0], column[1] - 1
 
     def has_room(self, variable: Identity) -> bool:
         steps = self.columns.get(variable, (0, 0))[1]
-        return not self.retired and self.bytes < VOLUME_BYTES and steps < VOLUME_STEPS
+        # A step that has begun may finish: variables that move on together share a catalog track.
+        most_bytes = VOLUME_BYTES if steps == self.depth else 2 * VOLUME_BYTES
+        return not self.retired and self.bytes < most_bytes and steps < VOLUME_STEPS
 
 
 @dataclass
@@ -93,7 +97,9 @@ class Volumes:
             if volume is None or not volume.has_room(variable):
                 if volume:
                     volume.retired = True
+                columns = volume.columns if volume else {}  # kept, whatever order fields come in
                 volume = lanes.volumes[lane] = await self._open_volume(size)
+                volume.columns = {name: [number, 0] for name, (number, _) in columns.items()}
         return volume
 
     async def review(self) -> None:
@@ -127,8 +133,7 @@ class Volumes:
         """Volumes whose Open took effect after its proposer had given up."""
         if any(lanes.opening.locked() for lanes in self._lanes.values()):
             return set()
-        state, me = self._site.state, (self._site.gateway, self._site.incarnation)
-        own = {number for number in state.open_volumes if state.tables.volumes[number].writer == me}
+        own = self._site.state.opened_by.get((self._site.gateway, self._site.incarnation), set())
         return own - {volume.number for volume in self._open}
 
     async def _open_volume(self, size: int) -> OpenVolume:

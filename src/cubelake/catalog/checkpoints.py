@@ -1,0 +1,67 @@
+"""The tables as bytes. Small sections keep a thread at this work from holding the GIL for long."""
+
+import itertools
+import sys
+from collections.abc import Iterable, Iterator
+from typing import Any, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from cubelake.catalog.records import compress, decompress
+from cubelake.catalog.roster import Roster
+from cubelake.catalog.stream import Stream
+from cubelake.catalog.tables import Known, Tables, Volume
+
+T = TypeVar("T")
+
+
+class Sections(msgspec.Struct):
+    """Each section is a compressed list."""
+
+    rest: bytes
+    variables: list[bytes]
+    volumes: list[bytes]
+    streams: list[bytes]  # in which a roster is its place among the rosters
+    rosters: list[bytes]
+
+
+def pack(tables: Tables) -> bytes:
+    rosters: dict[Roster, int] = {}
+    encoder = msgspec.msgpack.Encoder(enc_hook=lambda one: rosters.setdefault(one, len(rosters)))
+
+    def cut(items: Iterable[object], size: int) -> list[bytes]:
+        rest = iter(items)
+        lists = iter(lambda: list(itertools.islice(rest, size)), [])
+        return [compress(encoder.encode(some)) for some in lists]
+
+    sections = Sections(
+        rest=compress(encoder.encode(replace(tables, variables=[], volumes={}, streams={}))),
+        variables=cut(tables.variables, 256),
+        volumes=cut(tables.volumes.items(), 512),
+        streams=cut(tables.streams.values(), 16),
+        rosters=cut((roster.packed for roster in rosters), 16),
+    )
+    return encoder.encode(sections)
+
+
+def unpack(packed: bytes) -> Tables:
+    """Texts that repeat are made one object, which more than halves the memory."""
+    sections = msgspec.msgpack.decode(packed, type=Sections)
+    rosters = [Roster.of(one) for one in _join(sections.rosters, list[bytes])]
+    tables = msgspec.msgpack.decode(decompress(sections.rest), type=Tables)
+    streams = _join(sections.streams, list[Stream], dec_hook=lambda _, place: rosters[place])
+    tables.streams = {stream.name: stream for stream in streams}
+    for known in _join(sections.variables, list[Known]):
+        tables.variables.append(replace(known, variable=known.variable.with_shared_texts()))
+    intern = sys.intern
+    for number, volume in _join(sections.volumes, list[tuple[int, Volume]]):
+        spans = tuple([(intern(name), first, last) for name, first, last in volume.spans])
+        tables.volumes[number] = replace(volume, nodes=(*map(intern, volume.nodes),), spans=spans)
+    return tables
+
+
+def _join(sections: list[bytes], kind: type[list[T]], **options: Any) -> Iterator[T]:
+    decoder = msgspec.msgpack.Decoder(kind, **options)
+    for section in sections:
+        yield from decoder.decode(decompress(section))

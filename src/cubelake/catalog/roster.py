@@ -1,0 +1,60 @@
+"""A stream's variables, and where each of them sits."""
+
+import bisect
+import weakref
+from functools import cached_property
+from typing import ClassVar
+
+import numpy as np
+
+from cubelake.model.moments import Ints, ramps
+
+NO_TRACK = -1
+
+
+class Roster:
+    """Each variable, in ascending order, with its track and its column on that track.
+
+    It never changes. Equal ones are one object, so a thousand runs of a forecast pay for one.
+    """
+
+    _existing: ClassVar["weakref.WeakValueDictionary[bytes, Roster]"] = (
+        weakref.WeakValueDictionary()
+    )
+
+    def __init__(self, packed: bytes) -> None:
+        self.packed = packed
+        self.table = np.frombuffer(packed, "<i4").reshape(3, -1)
+        self.variables, self.tracks, self.columns = self.table
+        self.sizes = np.bincount(self.tracks)  # variables on each track
+        self._rows = [row.data for row in self.table]
+
+    @classmethod
+    def of(cls, packed: bytes = b"") -> "Roster":
+        return cls._existing.get(packed) or cls._existing.setdefault(packed, cls(packed))
+
+    def seat(self, variable: int) -> tuple[int, int] | None:
+        """The track and the column."""
+        variables, tracks, columns = self._rows
+        at = bisect.bisect_left(variables, variable)
+        found = at < len(variables) and variables[at] == variable
+        return (tracks[at], columns[at]) if found else None
+
+    def seating(self, variables: Ints, columns: Ints) -> tuple[Ints, Ints]:
+        """A copy of the table with the strangers among these added, and where each of these is."""
+        table, at = self.table, np.searchsorted(self.variables, variables)
+        known = self.variables.take(at, mode="clip") == variables if table.size else at < 0
+        if known.all():
+            return table.copy(), at
+        added = np.stack([variables, np.full(len(variables), NO_TRACK), columns])[:, ~known]
+        table = np.insert(table, at[~known], added, axis=1)
+        return table, np.searchsorted(table[0], variables)
+
+    def columns_on(self, tracks: Ints) -> Ints:
+        """Those of each track's variables, end to end."""
+        counts, starts = self.sizes[tracks], np.cumsum(self.sizes) - self.sizes
+        return self._columns_by_track[np.repeat(starts[tracks], counts) + ramps(counts)]
+
+    @cached_property
+    def _columns_by_track(self) -> Ints:
+        return self.columns[np.lexsort((self.columns, self.tracks))]

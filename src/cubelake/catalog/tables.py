@@ -1,0 +1,63 @@
+"""All that a checkpoint stores.
+
+The numerous things are frozen, and replaced when they change, so that a snapshot is quick.
+"""
+
+import copy
+
+import msgspec
+from msgspec.structs import replace
+
+from cubelake.catalog.records import Stage
+from cubelake.catalog.stream import Moment, Stream
+from cubelake.model.field import GridSpec, Variable
+
+Writer = tuple[str, int]  # gateway and incarnation
+Span = tuple[str, int, int]  # a stream, and the first and last of its steps
+VARIABLES_A_PAGE = 256
+
+
+class Volume(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Fields that one gateway appended to the same few nodes. Any of them may lack some."""
+
+    nodes: tuple[str, ...]
+    placed: int  # the index of the entry that last changed `nodes`
+    writer: Writer | None  # None once closed
+    spans: tuple[Span, ...] = ()  # that have fields in it
+    fields: int = 0
+    bytes: int = 0
+
+
+class Known(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A variable, with a summary of every moment at which the site has held it."""
+
+    variable: Variable
+    latest: Moment | None = None
+    cadence: bytes = b""
+
+
+class Staged(msgspec.Struct, array_like=True):
+    begun: float
+    parts: dict[int, Stage]
+
+
+class Tables(msgspec.Struct):
+    anchored: int = 0  # the generation last anchored
+    variables: list[Known] = []
+    reshaped: dict[int, int] = {}  # by page of variables: the last entry worth telling other sites
+    grids: dict[str, GridSpec] = {}
+    streams: dict[str, Stream] = {}
+    volumes: dict[int, Volume] = {}
+    next_volume: int = 1
+    staged: dict[str, Staged] = {}
+    cursors: dict[str, dict[str, int]] = {}  # by stream, then name
+    draining: set[str] = set()
+    revoked: dict[str, float] = {}
+
+    def snapshot(self) -> "Tables":
+        """A copy that later entries leave alone."""
+        tables = Tables(*map(copy.copy, msgspec.structs.astuple(self)))
+        tables.streams = {name: copy.copy(stream) for name, stream in self.streams.items()}
+        tables.staged = {step: replace(s, parts=dict(s.parts)) for step, s in self.staged.items()}
+        tables.cursors = {stream: dict(cursors) for stream, cursors in self.cursors.items()}
+        return tables
