@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import http.client
 import json
 
@@ -7,7 +8,7 @@ import pytest
 import cubelake
 from cubelake.client.assembly import assemble
 from cubelake.errors import Overloaded
-from cubelake.gateway.reading.sharing import FairQueue
+from cubelake.gateway.reading.sharing import Admission, FairQueue
 from tests.lake import BOX, Simulation, eventually
 
 WHOLE = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
@@ -41,6 +42,27 @@ def test_a_wait_that_ends_gives_up_no_turn():
             return True
 
     assert asyncio.run(scenario())
+
+
+def test_a_strained_gateway_refuses_the_greedy_first():
+    async def scenario():
+        admission = Admission()
+        async with contextlib.AsyncExitStack() as running:
+            for number in range(16):
+                await running.enter_async_context(admission.opening(f"busy-{number % 8}"))
+            admission.note_lateness(0.001)
+            admission.note_lateness(5)  # one stall is no strain
+            await running.enter_async_context(admission.opening("busy-0"))
+            for _ in range(9):
+                admission.note_lateness(0.1)
+            for number in range(8):
+                await running.enter_async_context(admission.opening(f"modest-{number}"))
+                with pytest.raises(Overloaded):
+                    await running.enter_async_context(admission.opening("busy-1"))
+            with pytest.raises(Overloaded):
+                await running.enter_async_context(admission.opening("one too many"))
+
+    asyncio.run(scenario())
 
 
 def test_stalled_readers_are_capped_and_hold_up_nobody_else(make_cluster):

@@ -1,5 +1,7 @@
 """A gateway's parts, put together."""
 
+import asyncio
+import time
 from pathlib import Path
 
 from cubelake.gateway.access import Access
@@ -14,6 +16,8 @@ from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.writing.ingest import Ingest
 from cubelake.membership.gateways import Greet, Presence
 from cubelake.model.status import SiteStatus
+
+PROBE_PAUSE = 0.01
 
 
 class Gateway:
@@ -36,7 +40,7 @@ class Gateway:
         site.catalog.start(site.background)
         site.background.repeat(self._subscriptions.follow_catalog, 0)
         site.background.repeat(self.federation.keep_fresh, 0)
-        site.background.repeat(self.metrics.probe_loop, 0)
+        site.background.repeat(self._probe_loop, 0)
         site.background.repeat(self.ingest.volumes.close_unused, beat)
         site.background.repeat(self._janitor.look_around, beat)
         site.background.repeat(self._janitor.checkpoint, beat)
@@ -50,6 +54,13 @@ class Gateway:
 
     async def status(self) -> SiteStatus:
         return await self._reporter.status(len(self._janitor.repairer.worklist), self.ingest.lag())
+
+    async def _probe_loop(self) -> None:
+        began = time.monotonic()
+        await asyncio.sleep(PROBE_PAUSE)
+        late = max(0.0, time.monotonic() - began - PROBE_PAUSE)
+        self.metrics.count_stall(late)
+        self.admission.note_lateness(late)
 
     async def _greet(self, call: Greet, body: memoryview) -> Presence:
         catalog = self.site.catalog

@@ -1,8 +1,6 @@
 """Prometheus metrics. A request costs a few additions; all else is worked out when scraped."""
 
-import asyncio
 import functools
-import time
 from collections.abc import Iterator
 
 from prometheus_client import (
@@ -21,7 +19,6 @@ from cubelake.model.status import SiteStatus
 # With a bound at each of the waits that are promised: 0.25, 1, 2, 5 and 10 s.
 REQUEST_BUCKETS = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 5, 10, 30, 120, 900)
 STALL_BUCKETS = (0.002, 0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1, 5)
-STALL_PROBE = 0.01
 NODE_GAUGES = ("series_backlog", "series_bytes")  # the rest of a node's counters only rise
 
 
@@ -56,10 +53,7 @@ class Metrics:
         self._received.labels(route).inc(received)
         self._sent.labels(route).inc(sent)
 
-    async def probe_loop(self) -> None:
-        began = time.monotonic()
-        await asyncio.sleep(STALL_PROBE)
-        late = max(0.0, time.monotonic() - began - STALL_PROBE)
+    def count_stall(self, late: float) -> None:
         self._stalls.observe(late)
         self._worst_stall = max(self._worst_stall, late)
 

@@ -4,13 +4,17 @@ import asyncio
 import contextlib
 import heapq
 import itertools
-from collections import Counter
+import statistics
+from collections import Counter, deque
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 
 from cubelake.errors import Overloaded
 
 OPENING_EACH = 4
+# A request takes about a dozen turns of the event loop, so this lateness adds some 0.3 s.
+STRAINED = 0.025
+OPENING_UNDER_STRAIN = 16
 
 
 class FairQueue:
@@ -60,19 +64,20 @@ class Quota:
     """So many of something, in all and for each analyst. The last taker may overdraw."""
 
     def __init__(self, total: int, each: int) -> None:
-        self._left = total
+        self.taken = 0
+        self._total = total
         self._each = each
         self._held: Counter[str] = Counter()
 
     def take(self, analyst: str, amount: int = 1) -> bool:
-        if self._left <= 0 or self._held[analyst] >= self._each:
+        if self.taken >= self._total or self._held[analyst] >= self._each:
             return False
-        self._left -= amount
+        self.taken += amount
         self._held[analyst] += amount
         return True
 
     def give_back(self, analyst: str, amount: int = 1) -> None:
-        self._left += amount
+        self.taken -= amount
         self._held[analyst] -= amount
         if not self._held[analyst]:
             del self._held[analyst]
@@ -93,10 +98,24 @@ class Admission:
     read_ahead: Quota = field(default_factory=lambda: Quota(total=72, each=27))  # batches
     large_bodies: FairQueue = field(default_factory=lambda: FairQueue(2, longest_wait=10.0))
     _desks: dict[str, Desk] = field(default_factory=dict)
+    _lateness: deque[float] = field(default_factory=lambda: deque([0.0], maxlen=9))
+
+    def note_lateness(self, seconds: float) -> None:
+        """How late the event loop just ran a timer."""
+        self._lateness.append(seconds)
 
     @contextlib.asynccontextmanager
     async def opening(self, analyst: str) -> AsyncIterator[None]:
         """An analyst's requests beyond the first few wait behind that analyst's own."""
+        # The median passes over a single stall. Under strain, an analyst has one request at most.
+        strained = statistics.median(self._lateness) > STRAINED
+        crowded = self.requests.taken >= OPENING_UNDER_STRAIN
+        if (
+            strained
+            and crowded
+            and (analyst in self._desks or len(self._desks) >= OPENING_UNDER_STRAIN)
+        ):
+            raise Overloaded("the gateway is too busy", retry_after=2.0)
         if not self.requests.take(analyst):
             raise Overloaded("too many requests are waiting", retry_after=1.0)
         desk = self._desks.setdefault(analyst, Desk(asyncio.Semaphore(OPENING_EACH)))
