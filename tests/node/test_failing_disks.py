@@ -42,7 +42,7 @@ def test_a_field_whose_bytes_were_never_synced_is_not_held_after_a_restart(tmp_p
 def test_a_failed_sync_fails_every_append_that_it_may_have_covered(tmp_path, monkeypatch):
     """Linux reports a write-back error to one caller on a descriptor, and drops the pages."""
     volume, write = Volume(tmp_path, 1), os.pwrite
-    both_written, errors = threading.Barrier(2), [OSError(errno.EIO, "lost")]
+    both_written, told = threading.Barrier(2), set()
 
     def write_together(fd, data, offset):
         written = write(fd, data, offset)
@@ -51,14 +51,16 @@ def test_a_failed_sync_fails_every_append_that_it_may_have_covered(tmp_path, mon
         return written
 
     def report_once(fd):
-        if errors:
-            raise errors.pop()
+        if fd not in told:
+            told.add(fd)
+            raise OSError(errno.EIO, "lost")
 
     with monkeypatch.context() as patch, ThreadPoolExecutor(2) as threads:
         patch.setattr(os, "pwrite", write_together)
         patch.setattr(os, "fdatasync", report_once)
         appends = [threads.submit(volume.append, *field(position)) for position in (0, 1)]
         assert all(isinstance(append.exception(), OSError) for append in appends)
+    assert volume.fd not in told
     volume.append(*field(2))
     assert len(volume.entries()) == 1
 

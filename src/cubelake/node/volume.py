@@ -1,9 +1,10 @@
 """One volume on one disk: a data file of messages with their indexes, and its table."""
 
-import errno
+import contextlib
 import io
 import os
 import threading
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -35,6 +36,14 @@ def _open(path: Path) -> io.FileIO:
     return io.FileIO(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+")
 
 
+@contextlib.contextmanager
+def _synced(file: io.FileIO) -> Iterator[None]:
+    """Linux reports a failed write-back once a descriptor, so writers must not share theirs."""
+    with io.FileIO(f"/proc/self/fd/{file.fileno()}", "r+") as own:
+        yield
+        os.fdatasync(own.fileno())
+
+
 def address_keys(entries: Ints) -> Ints:
     return entries[:, AT_COLUMN] << 32 | entries[:, AT_POSITION]
 
@@ -57,8 +66,6 @@ class Volume:
         self._data_end = max(os.fstat(self.fd).st_size, claimed)
         self._being_written: dict[int, int] = {}
         self._name_is_synced = False
-        self._failed_syncs = 0
-        self._syncing = threading.Lock()
         self._lock = threading.Lock()
 
     def look_up(self, pieces: Ints) -> Ints:
@@ -97,12 +104,10 @@ class Volume:
         try:
             placed = entries.copy()
             placed[:, OFFSET] = offset + starts
-            failures = self._failed_syncs
-            write_at(self.fd, records, offset)
-            self._sync(self.fd, failures)  # First, since repair takes a row for a good copy.
-            with self._lock:
+            with _synced(self._data):  # First, since repair takes a row for a good copy.
+                write_at(self.fd, records, offset)
+            with _synced(self._rows), self._lock:
                 self._write_rows(placed)
-            self._sync(self._rows.fileno(), failures)
             if not self._name_is_synced:
                 sync_folder(self._folder)
                 self._name_is_synced = True
@@ -145,21 +150,8 @@ class Volume:
         return bool(np.isin(known[:, OFFSET], on_disk.entries()[:, OFFSET]).all())
 
     def write_table_again(self) -> None:
-        failures = self._failed_syncs
-        with self._lock:
+        with _synced(self._rows), self._lock:
             self._write_rows(self._table.entries())
-        self._sync(self._rows.fileno(), failures)
-
-    def _sync(self, fd: int, failures_before_writing: int) -> None:
-        """Linux tells only one caller of a failed write-back, which may have held others' pages."""
-        with self._syncing:
-            if self._failed_syncs != failures_before_writing:
-                raise OSError(errno.EIO, "a sync failed during the write")
-            try:
-                os.fdatasync(fd)
-            except OSError:
-                self._failed_syncs += 1
-                raise
 
     def _write_rows(self, entries: Ints) -> None:
         rows = table.encode_rows(entries, self.number)
