@@ -1,0 +1,78 @@
+# A review of interleavings, assumptions and caveats
+
+## The problem
+
+The outside check injects faults at random, so it seldom hits a window of a millisecond, and it
+never makes a system call fail. The code that carries the promises was therefore read apart from its
+writing, for orders of events that break one, for what it assumes of other software, and for
+warnings that excuse a loss. Each test below failed before its fix.
+
+## Faults found
+
+| Fault | Harm | Fix | Test |
+| --- | --- | --- | --- |
+| A disk was lost between an append and its commit. Repair ran before the commit, and never again. | An acknowledged step had a copy fewer than reported | A volume repaired while open is repaired again when it closes | `cluster/test_unlucky_timing.py` |
+| A node took a disk of another site, whose volumes have the same numbers | It could serve that site's values, with good checksums | The disk names its site | same |
+| A step's last field had lost its start. Only the gateway's log said so. | The step was committed without it, for good | Refused | same |
+| A resend was overtaken by its lost attempt while it read digests | `Conflict` for equal bytes | It is sorted again | same |
+| A deletion failed on a node that stayed up | Space was held until a restart | The janitor takes stock each `scrub_pause` | same |
+| A volume was opened after its proposer had given up | It stayed open while the gateway ran | The gateway closes it | same |
+| A lagging gateway appended to a store that had been set back | It replaced an acknowledged entry on the nodes | No append at an index that a node has witnessed | `catalog/test_replica.py` |
+| An old SQLite copy held its last entry decided, but not shown | That entry was hidden until the next write | A new gateway finishes it first | same |
+| Python 3.11's `wait_for` drops a cancellation that arrives with the result | A cancelled call could go on to hold a pin for 15 minutes, or a volume for good | `asyncio.timeout` | same |
+| Table rows were written before their data was synced | After a power loss or failed sync, repair counted a copy that was not there | Data first | `node/test_failing_disks.py` |
+| Writer threads shared a descriptor, and Linux reports a write-back error once a descriptor | One could acknowledge lost pages | Each append syncs through its own | same |
+| While one field could not be mended, the volume's mended ones were fetched again at each try | The disk filled | They leave the list of damage | same |
+| The journal took SQLite's "busy" and "too big" for damage | A witness erased its records | They fail that call only | same |
+
+Four more were fixed from reading alone, with no test: the config and secrets were renamed into place
+unsynced, a node on a full disk freed its ballast and then exited, a spare distant gateway lost its
+heartbeat while calls still ran on it, and a node removed before its first heartbeat could block the
+catalog.
+
+### What safe syncs cost
+
+Milliseconds an append to one volume, median (range) of 9 alternating runs on a busy shared VM.
+
+| | 500 kB, one thread | 2 MiB, four threads |
+| --- | --- | --- |
+| Before | 2.5 (1.7-3.9) | 2.4 (2.2-3.6) |
+| One sync at a time, counting failures | 2.3 (1.7-5.4) | 4.0 (2.8-5.1) |
+| A descriptor each (chosen) | 2.5 (2.4-7.4) | 2.9 (2.6-4.1) |
+
+The tests imitate the failing `fdatasync`. No real device error was injected.
+
+## Caveats judged
+
+| Caveat | Verdict |
+| --- | --- |
+| The tail of an older message is ignored | A real NCEP file has one, so local files keep the warning, which their owner sees. A tail that starts with zeros is refused, and so is any at a gateway. |
+| GRIB has no checksum | Nothing to fix. Digests cover a field from its arrival. |
+| A failed hole punch is ignored | The next release punches every gap again, and deleting the volume frees all. |
+| etcd's peer port has no password without TLS | Loopback only. Still open to other users of that machine. |
+| etcd can come back older, if two directories are old | **Open.** A new gateway compares it only with the nodes that answer. If none does yet, listings are short and unmarked until a witness returns and the catalog is rebuilt. Waiting for all nodes but one would close this, and stop gateways from starting at a large site with two nodes down. |
+
+Also open: a gateway that answers heartbeats and takes requests, but cannot reach the catalog, keeps
+pinning its old index. That delays reclaiming for as long as it lasts, and loses nothing.
+
+## Found sound
+
+By reading, unless a test is named.
+
+- **Log:** an entry of unknown outcome is retried at its own index, and never applied twice. A paused
+  janitor's records carry their preconditions. A late `Delete` is stopped by the node's fence.
+- **Reclaiming:** what a closed volume must keep only shrinks, and pins are taken before the sync.
+  A read that outlives its pin finds no row or fails a checksum.
+- **Answers:** a restarted share replaces the old one whole. The client needs an End frame and every
+  announced row. Turns and quotas are returned on cancellation.
+- **Subscriptions:** a position is the only state, and only shown entries are applied.
+- **Series copy:** a segment serves only fields whose digests the table still holds.
+- **aiohttp:** a body cut between two messages, by length, by chunks or by a bad chunk, commits
+  nothing (`cluster/test_unlucky_timing.py`).
+- **http.client:** a cut reply raises, or ends before the End frame.
+- **ecCodes:** the installed build reports `ECCODES_THREADS`, which nodes rely on.
+- **etcd,** against recorded experiments and not its source: reads go through the Raft log, repeated
+  transactions know their own effect, and no lease, lock or watch is relied on.
+- **Files:** new volumes sync their folder, offsets are never reused, and the lock is not inherited.
+
+Not reviewed: the C kernel, geometry, reductions, the front ends and the parser of etcd's log.
