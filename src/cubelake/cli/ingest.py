@@ -29,6 +29,12 @@ OUTCOMES = {"saved": "saved", "replayed": "already there", "expired": "EXPIRED, 
     callback=assignments,
     help="Add or replace a key. The messages stay unchanged.",
 )
+@click.option(
+    "--grid",
+    type=click.Path(exists=True, dir_okay=False),
+    help="The NetCDF or CSV grid file of fields on an unstructured grid.",
+)
+@click.option("--replace-grid", is_flag=True, help="Use it in place of the one that the site has.")
 @json_option
 @access_options
 def ingest(
@@ -38,6 +44,8 @@ def ingest(
     stream: str | None,
     expires: str | None,
     overrides: dict[str, str],
+    grid: str | None,
+    replace_grid: bool,
     as_json: bool,
 ) -> None:
     """Save GRIB files or folders at a site.
@@ -47,7 +55,14 @@ def ingest(
     sources = [sys.stdin.buffer if file == "-" else file for file in files]
     with open_lake(lake, site) as connected:
         receipt = connected.ingest(
-            sources, site, expires, stream, overrides, progress=sys.stderr.isatty()
+            sources,
+            site,
+            expires,
+            stream,
+            overrides,
+            grid=grid,
+            replace_grid=replace_grid,
+            progress=sys.stderr.isatty(),
         )
     click.echo(msgspec.json.encode(receipt) if as_json else printable(describe_receipt(receipt)))
 

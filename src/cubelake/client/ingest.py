@@ -48,6 +48,17 @@ def ingest(
         spool.close()
 
 
+def rereadable(sources: Any) -> list[Path | Buffer]:
+    """The same sources, with what can be read only once taken into memory."""
+    try:
+        return [
+            source.read_bytes() if isinstance(source, Path) and not source.is_file() else source
+            for source in _flatten(sources)
+        ]
+    except OSError as error:
+        raise BadRequest(f"cannot read {error.filename}: {error.strerror}") from error
+
+
 def _flatten(sources: Any) -> Iterator[Path | Buffer]:
     if isinstance(sources, bytes | bytearray | memoryview):
         yield sources
@@ -80,7 +91,7 @@ def _fields(
 ) -> Iterator[tuple[tuple[str, int, int], Kept]]:
     """Each field's step, and where to find its bytes again."""
     try:
-        rereadable = isinstance(source, Path) and source.is_file()  # a pipe is not
+        on_disk = isinstance(source, Path) and source.is_file()  # a pipe is not
         for offset, length, fields in grib.locate(source):
             for field in fields:
                 try:
@@ -88,7 +99,7 @@ def _fields(
                 except BadGrib as error:
                     name = f"{source}: " if isinstance(source, Path) else ""
                     raise BadGrib(f"{name}at byte {offset}: {error}") from error
-                if isinstance(source, Path) and rereadable and len(field) == length:
+                if isinstance(source, Path) and on_disk and len(field) == length:
                     yield step, Extent(source, offset, length)
                 else:
                     yield step, spool.keep(field)

@@ -186,15 +186,36 @@ class Lake:
         stream: str | None = None,
         set: Mapping[str, Any] | None = None,
         *,
+        grid: PathLike | None = None,
+        replace_grid: bool = False,
         progress: Progress | bool | None = None,
     ) -> Receipt:
-        """Save files, folders or bytes, or an iterable of them. Returns once all are saved."""
-        from cubelake.client.ingest import ingest
+        """Save files, folders or bytes, or an iterable of them. Returns once all are saved.
 
+        `grid` is a grid file, which is saved first, as by `add_grid`.
+        """
+        from cubelake.client.ingest import ingest, rereadable
+
+        if grid is not None:
+            paths_or_bytes = rereadable(paths_or_bytes)
+            self.add_grid(grid, paths_or_bytes, site, replace=replace_grid)
         site, overrides = self._gateways.site_named(site), _texts(set)
         path = _ingest_target(site, "files", stream, expires, overrides)
         with reporting(progress, "ingesting") as report:
             return ingest(self._gateways, site, path, paths_or_bytes, stream, overrides, report)
+
+    def add_grid(
+        self, grid_file: PathLike, fields: Any, site: str | None = None, *, replace: bool = False
+    ) -> list[str]:
+        """Keep, for good, the coordinates of the unstructured grid that `fields` are on.
+
+        `fields` is GRIB as for `ingest`, and one message is enough. Returns the grids' names.
+        """
+        from cubelake.client.grids import add_grid
+        from cubelake.client.ingest import rereadable
+
+        site = self._gateways.site_named(site)
+        return add_grid(self, Path(grid_file).expanduser(), rereadable(fields), site, replace)
 
     def step(
         self,

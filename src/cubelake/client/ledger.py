@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.errors import CubelakeError, Unavailable
+from cubelake.errors import Conflict, CubelakeError, Unavailable
 from cubelake.model.answer import Cells, End, Messages, Partials, Share, Values
 from cubelake.model.delivery import deliveries
 from cubelake.model.field import Variable
@@ -72,6 +72,7 @@ class Ledger:
             raise Unavailable(f"the answer lacks the share of {', '.join(sorted(unheard))}")
         self._accounts = {site: self._accounts[site] for site in end.sites}
         self.end = end
+        self._check_cells_agree()
         if expect_rows and not all(map(_is_covered, self._accounts.values())):
             self._check_row_by_row()
 
@@ -93,6 +94,19 @@ class Ledger:
             site, cells = own.share.site, own.share.cells.get(own.grid)
             matrix = self._accounts[site].matrices[own.grid]
             yield Piece(own.series.variable, site, own.moments, own.rows, matrix, cells)
+
+    def _check_cells_agree(self) -> None:
+        """Each site has its own grid files, and one series cannot have two sets of cells."""
+        first: dict[str, tuple[str, Cells]] = {}
+        for site, account in self._accounts.items():
+            for grid, cells in account.share.cells.items():
+                other, known = first.setdefault(grid, (site, cells))
+                exact = grid.startswith("unstructured")  # others may differ in a sine's last bit
+                if cells != known and (exact or cells.index != known.index):
+                    raise Conflict(
+                        f"{other} and {site} place the cells of {grid} differently:"
+                        " give both the same grid file, or add `site` to the request"
+                    )
 
     def _check_row_by_row(self) -> None:
         """Rows that are omitted from the answer need not have been sent."""

@@ -5,7 +5,7 @@ from difflib import get_close_matches
 
 from cubelake.errors import BadRequest, Incomplete, Missing
 from cubelake.model.answer import Share
-from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.model.field import GRID_FILE_KEY, SOFT_KEYS, Variable
 from cubelake.model.moments import TIME_AXES
 from cubelake.model.reduction import INCOMPLETE
 from cubelake.query.index import KEY_NAMES
@@ -31,7 +31,7 @@ def check_keys_known(request: Request, shares: list[Share]) -> None:
         return
     stored = {name for share in shares for name in share.alternatives[KEY_NAMES]}
     for name, values in request.keys.items():
-        if name in stored:
+        if name in stored or name == GRID_FILE_KEY:
             continue
         optional = values.every or (name == "levelist" and request.surface_level_types())
         if name in _MARS_KEYS and (optional or not stored or name == "timespan"):

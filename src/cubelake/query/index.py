@@ -5,7 +5,7 @@ from difflib import get_close_matches
 from functools import lru_cache
 from itertools import islice
 
-from cubelake.model.field import Variable
+from cubelake.model.field import GRID_FILE_KEY, Variable
 from cubelake.query.request import Request
 from cubelake.query.spelling import FROM_START, canonical_key, fold
 
@@ -45,6 +45,8 @@ class VariableIndex:
         found: set[int] = set().union(*clauses[0])
         for clause in clauses[1:]:
             found = set().union(*(found & ids for ids in clause))
+        if GRID_FILE_KEY not in request.keys:
+            found.difference_update(*self._postings.get(GRID_FILE_KEY, {}).values())
         return sorted(found)
 
     def _clause(self, request: Request, name: str) -> list[set[int]]:

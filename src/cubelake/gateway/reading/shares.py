@@ -15,6 +15,7 @@ from cubelake import geometry
 from cubelake.errors import TooLarge, Unavailable
 from cubelake.gateway.racing import all_of
 from cubelake.gateway.reading.fanout import Fanout, read_digests
+from cubelake.gateway.reading.gridfiles import GridFiles
 from cubelake.gateway.reading.plan import Plan, Planner
 from cubelake.gateway.reading.reducing import COST_A_CELL, NO_CUTS, SHRINKING, GridReduction
 from cubelake.gateway.reading.sharing import FairQueue
@@ -98,6 +99,7 @@ class Shares:
     def __init__(self, site: Site) -> None:
         self._site = site
         self._held: dict[str, Snapshot] = {}
+        self._grid_files = GridFiles(site)
         self._opened = asyncio.Event()
         self._small = FairQueue(SMALL_TURNS, SMALL_WAIT)
         self._batches = FairQueue(BATCH_TURNS)
@@ -145,7 +147,8 @@ class Shares:
                 read, cost = Read("messages", b"", request=call.request_id), row_bytes * 2e-9
             else:
                 feature = call.request.feature
-                selection = await self._site.compute(geometry.select, grid, feature)
+                coordinates = await self._grid_files.coordinates(grid)
+                selection = await self._site.compute(geometry.select, grid, feature, coordinates)
                 share.cells[name], cells = selection.cells(), len(selection.index)
                 total.values += rows * cells
                 row_bytes = min(8 * cells, 2 * cells + 16)

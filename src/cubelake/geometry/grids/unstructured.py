@@ -1,5 +1,6 @@
 """A grid that is only a list of cells, from a grid file."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -16,18 +17,12 @@ _NEIGHBOURS = 6
 
 
 class UnstructuredGrid(ScatteredGrid):
-    def __init__(self, size: int, latitude: Any, longitude: Any, area: Any = None) -> None:
+    def __init__(self, size: int, *columns: Any) -> None:
         from scipy.spatial import KDTree
 
-        self._cells = Found(
-            np.arange(size),
-            _column(latitude, size, "latitudes"),
-            fold(_column(longitude, size, "longitudes")),
-        )
-        if np.abs(self._cells.latitude).max() > 90 + 1e-4:  # files hold float32 radians
-            raise BadRequest("the grid file has latitudes outside -90 to 90")
-        self._cells.latitude.clip(-90, 90, out=self._cells.latitude)
-        self._area = None if area is None else _column(area, size, "cell areas")
+        latitude, longitude, *area = checked_columns(size, columns)
+        self._cells = Found(np.arange(size), latitude.clip(-90, 90), fold(longitude))
+        self._area = area[0] if area else None
         self._tree = KDTree(to_vectors(*self._cells[1:]), balanced_tree=False)
         sample = np.arange(0, size, max(size // 256, 1))
         super().__init__(size, float(np.degrees(np.median(self._reach(sample)))) / 2)
@@ -49,8 +44,19 @@ class UnstructuredGrid(ScatteredGrid):
         return self._area[cells.index]
 
 
+def checked_columns(size: int, columns: Sequence[Any]) -> list[Floats]:
+    """Latitudes, longitudes and perhaps areas."""
+    names = "latitudes", "longitudes", "cell areas"
+    checked = [_column(values, size, what) for values, what in zip(columns, names, strict=False)]
+    if np.abs(checked[0]).max() > 90 + 1e-4:  # files hold float32 radians
+        raise BadRequest("the grid file has latitudes outside -90 to 90; are two columns swapped?")
+    if any(area.min() < 0 for area in checked[2:]):
+        raise BadRequest("the grid file has negative cell areas")
+    return checked
+
+
 def _column(values: Any, size: int, what: str) -> Floats:
-    column = np.array(values, dtype=np.float64).ravel()
+    column = np.asarray(values, dtype=np.float64).ravel()
     if len(column) != size:
         raise BadRequest(f"the grid file has {len(column):,} {what}, but the field {size:,} cells")
     if not np.isfinite(column).all():

@@ -1,0 +1,81 @@
+"""Reads the cell centres of an unstructured grid from ICON, ORCA or CF NetCDF, or from CSV."""
+
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from cubelake.errors import BadRequest
+from cubelake.geometry.arrays import Floats
+from cubelake.geometry.grids.unstructured import checked_columns
+from cubelake.model.field import GridSpec
+
+# Latitude, longitude, and the variables whose product is the area. The first that fits is used.
+Layout = tuple[str, str, tuple[str, ...]]
+_ICON: list[Layout] = [
+    ("clat", "clon", ("cell_area",)),
+    ("vlat", "vlon", ("dual_area",)),
+    ("elat", "elon", ()),
+]
+_PLAIN: list[Layout] = [
+    (north, east, (area,))
+    for north, east in (("lat", "lon"), ("latitude", "longitude"), ("nav_lat", "nav_lon"))
+    for area in ("cell_area", "area", "areacello")
+]
+_ORCA_POINTS = {2: "u", 3: "v", 5: "f"}  # by numberOfGridInReference; others lie on T points
+
+
+def read_grid_file(path: Path, grid: GridSpec) -> list[Floats]:
+    """Degrees of latitude and longitude in storage order, and areas in m² if the file has them."""
+    try:
+        if path.suffix.lower() == ".csv":
+            return checked_columns(grid.size, _pick(_read_csv(path), grid))
+        return checked_columns(grid.size, _read_netcdf(path, grid))
+    except (OSError, ValueError, BadRequest) as error:
+        cause = error.strerror if isinstance(error, OSError) and error.strerror else error
+        raise BadRequest(f"{path} cannot be the grid file of {grid.name}: {cause}") from error
+
+
+def _read_csv(path: Path) -> dict[str, Any]:
+    import pyarrow.csv
+
+    table = pyarrow.csv.read_csv(path)
+    return {name.strip().lower(): table[name].to_numpy() for name in table.column_names}
+
+
+def _read_netcdf(path: Path, grid: GridSpec) -> list[Floats]:
+    import netCDF4
+
+    with netCDF4.Dataset(path) as file:
+        stated = str(getattr(file, "uuidOfHGrid", "")).replace("-", "").lower()
+        wanted = grid.parameters.get("uuid", "")
+        if stated and wanted.strip("0") and stated != wanted:
+            raise BadRequest(f"its uuidOfHGrid is {stated}, and the fields' is {wanted}")
+        return _pick({name.lower(): values for name, values in file.variables.items()}, grid)
+
+
+def _pick(variables: Mapping[str, Any], grid: GridSpec) -> list[Floats]:
+    at = _ORCA_POINTS.get(grid.parameters.get("position", 0), "t")
+    layouts = [*_ICON, (f"gphi{at}", f"glam{at}", (f"e1{at}", f"e2{at}")), *_PLAIN]
+    present = [layout for layout in layouts if {*layout[:2]} <= variables.keys()]
+    if not present:
+        raise BadRequest("it has no clat and clon, gphit and glamt, or latitude and longitude")
+
+    def has_areas(layout: Layout) -> bool:
+        return bool(layout[2]) and {*layout[2]} <= variables.keys()
+
+    best = max(present, key=lambda own: (variables[own[0]].size == grid.size, has_areas(own)))
+    columns = [_numbers(variables[name]) for name in best[:2]]
+    if has_areas(best):
+        columns.append(np.prod([_numbers(variables[name]) for name in best[2]], axis=0))
+    return columns
+
+
+def _numbers(variable: Any) -> Floats:
+    """In degrees, metres or square metres."""
+    units = str(getattr(variable, "units", "")).lower()
+    values = np.ma.filled(variable[:].astype(np.float64), np.nan).ravel()
+    if units.startswith("rad"):
+        return np.degrees(values)
+    return values * (1e6 if "2" in units else 1e3) if units.startswith("km") else values

@@ -1,0 +1,49 @@
+"""Saves a grid file at a site, for the unstructured grids of some fields."""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from cubelake import grib
+from cubelake.client.gridfiles import read_grid_file
+from cubelake.errors import BadRequest, Conflict
+from cubelake.geometry import needs_coordinates
+from cubelake.grib import gridfields
+from cubelake.model.answer import Buffer
+
+if TYPE_CHECKING:
+    from cubelake.client.lake import Lake
+
+FOR_GOOD = "9999-01-01T00:00:00Z"
+
+
+def add_grid(
+    lake: "Lake", path: Path, sources: Iterable[Path | Buffer], site: str, replace: bool
+) -> list[str]:
+    """Returns the grids' names. Saves nothing unless the file fits them all."""
+    fields: dict[str, list[bytes]] = {}
+    for source in sources:
+        for message in grib.scan(source):
+            grid = grib.describe(message).grid
+            if needs_coordinates(grid) and grid.name not in fields:
+                fields[grid.name] = gridfields.to_fields(message, read_grid_file(path, grid))
+    if not fields:
+        raise BadRequest(f"no field is on an unstructured grid, so none needs {path}")
+    for name, messages in fields.items():
+        saved = lake.keys(gridfields.selector(name) | {"site": site})
+        version = max((int(key["step"]) for key in saved), default=0)
+        try:
+            _save(lake, site, name, messages, version)
+        except Conflict:
+            if not replace:
+                raise Conflict(
+                    f"{site} has another grid file for {name}; to use {path} for all its"
+                    " fields from now on, give --replace-grid"
+                ) from None
+            _save(lake, site, name, messages, version + 1)
+    return list(fields)
+
+
+def _save(lake: "Lake", site: str, name: str, messages: list[bytes], version: int) -> None:
+    marks = gridfields.MARK | {"step": str(version)}
+    lake.ingest(messages, site, FOR_GOOD, gridfields.stream_of(name), marks)
