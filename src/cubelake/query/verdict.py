@@ -173,7 +173,8 @@ class _Hearing:
             key["timespan"] = self.part.timespan or ALL
         for box in coverage.expired:
             self.missing.append(Missing(key | box.key, "expired", box.moments))
-        sites = self._sighted(candidate) or self.silent
+        # Any silent site may have continued the series since it was last heard.
+        sites = list(dict.fromkeys([*self._sighted(candidate), *self.silent]))
         for box in coverage.lacking:
             self._report_lacking(key | box.key, box.moments, sites)
         return True
