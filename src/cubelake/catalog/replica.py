@@ -38,6 +38,7 @@ class Replica:
         self.logged_bytes = 0  # applied since then
         self.replay_seconds = 0.0  # that applying them took, as it will for a gateway that starts
         self.last_step: float | None = None  # when one was last applied, by the monotonic clock
+        self.shown_elsewhere = 0  # an index that a sibling has applied, so any new sync reaches it
         self._store = store
         self._witnesses = witnesses
         self._read_wait = read_wait
@@ -84,7 +85,7 @@ class Replica:
     @contextlib.contextmanager
     def pinned(self) -> Iterator[None]:
         """Keeps the bytes of whatever a sync inside this block finds readable."""
-        index = self.state.index
+        index = max(self.state.index, self.shown_elsewhere)
         self._pins[index] += 1
         try:
             yield

@@ -23,10 +23,10 @@ class Witnesses:
         return max((node.vitals.witnessed for node in self._nodes.up() if node.vitals), default=0)
 
     async def hear(self, *, enough: bool) -> None:
-        """From every node that answers. With `enough`, so many that none can hide an entry."""
+        """From half the nodes, or with `enough`, from so many that none can hide an entry."""
         await self._nodes.look_for_restarts()
-        if enough:
-            self._require_enough(len(self._nodes.up()))
+        half = (len(self._nodes.all) + 1) // 2
+        self._require_enough(len(self._nodes.up()), None if enough else half)
 
     async def save_entry(self, generation: int, index: int, entry: bytes) -> None:
         await self._spread(Witness(generation, index), entry)
@@ -56,8 +56,8 @@ class Witnesses:
                     return Checkpoint(generation, index, bytes(reply.body)), entries
         raise Unavailable("no node gave up the catalog's checkpoint")
 
-    def _require_enough(self, heard: int) -> None:
-        needed = len(self._nodes.all) - self._nodes.least_copies + 1
+    def _require_enough(self, heard: int, needed: int | None = None) -> None:
+        needed = needed or len(self._nodes.all) - self._nodes.least_copies + 1
         if heard < needed:
             raise Unavailable(
                 f"{heard} nodes answer with their records, and {needed} must before the"

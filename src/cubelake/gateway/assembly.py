@@ -53,7 +53,7 @@ class Gateway:
         await self.site.store.close()
 
     async def status(self) -> SiteStatus:
-        return await self._reporter.status(len(self._janitor.repairer.worklist), self.ingest.lag())
+        return await self._reporter.status(self._janitor.repairer.worklist, self.ingest.lag())
 
     async def _probe_loop(self) -> None:
         began = time.monotonic()
@@ -64,11 +64,14 @@ class Gateway:
 
     async def _greet(self, call: Greet, body: memoryview) -> Presence:
         catalog = self.site.catalog
+        if any(link.name == call.caller for link in self.site.gateways.siblings):
+            catalog.shown_elsewhere = max(catalog.shown_elsewhere, call.index)
         return Presence(
             incarnation=self.site.incarnation,
             ready=catalog.ready,
             oldest_pin=catalog.oldest_pin(),
             revocations=self.access.fingerprint(),
             repairs_waiting=len(self._janitor.repairer.worklist),
+            repairs_sweeping=self._janitor.repairer.worklist.sweeping,
             config=self.site.config_fingerprint,
         )

@@ -15,7 +15,7 @@ from cubelake.catalog.witnesses import Witnesses
 from cubelake.config import load_config
 from cubelake.errors import BadRequest
 from cubelake.gateway.racing import Hedges
-from cubelake.membership.gateways import Gateways
+from cubelake.membership.gateways import Gateways, Greet
 from cubelake.membership.nodes import Nodes
 from cubelake.process import Background
 from cubelake.transport import Credentials
@@ -39,7 +39,7 @@ class Site:
         self.nodes = Nodes(self.credentials, self.settings, self.background)
         self.catalog = Replica(self.store, Witnesses(self.nodes), self.settings.site_deadline)
         self.gateways = Gateways(
-            gateway, self.credentials, self.background, lambda: self.state.index
+            gateway, self.credentials, self.background, lambda: Greet(gateway, self.state.index)
         )
         self.node_hedges, self.gateway_hedges = Hedges(), Hedges()
         self.handlers: dict[type, Handler] = {}  # for calls from gateways, this one included

@@ -21,11 +21,13 @@ class Presence(msgspec.Struct):
     oldest_pin: int | None
     revocations: tuple[int, float]  # their count, and the sum of their times
     repairs_waiting: int
+    repairs_sweeping: int
     config: int  # its fingerprint
 
 
 class Greet(Call[Presence]):
-    pass
+    caller: str = ""
+    index: int = 0  # of the caller's catalog
 
 
 class GatewayLink(Link):
@@ -36,7 +38,7 @@ class GatewayLink(Link):
         lines: int,
         credentials: Credentials,
         settings: Settings,
-        catalog_index: Callable[[], int],
+        greeting: Callable[[], Greet],
     ) -> None:
         host, _, port = (route or f"{section.host}:{section.peer_port}").rpartition(":")
 
@@ -51,14 +53,14 @@ class GatewayLink(Link):
         self.presence: Presence | None = None
         self.horizon = 0  # none of its requests reads a catalog state older than this
         self.requests = 0
-        self._catalog_index = catalog_index
+        self._greeting = greeting
 
     async def beat(self, timeout: float) -> None:
         # A request that begins after the reply will see at least what is applied here now.
-        index = self._catalog_index()
-        self.presence = await self.control.ask(Greet(), timeout)
+        greeting = self._greeting()
+        self.presence = await self.control.ask(greeting, timeout)
         pin = self.presence.oldest_pin
-        self.horizon = index if pin is None else min(index, pin)
+        self.horizon = greeting.index if pin is None else min(greeting.index, pin)
 
     def agrees_on(self, config: int) -> bool:
         """False only if it is known to run on a config with another fingerprint."""
@@ -75,7 +77,7 @@ class Gateways:
         name: str,
         credentials: Credentials,
         background: Background,
-        catalog_index: Callable[[], int],
+        greeting: Callable[[], Greet],
     ) -> None:
         self.by_site: dict[str, list[GatewayLink]] = {}
         self.siblings: list[GatewayLink] = []
@@ -83,7 +85,7 @@ class Gateways:
         self._name = name
         self._credentials = credentials
         self._background = background
-        self._catalog_index = catalog_index
+        self._greeting = greeting
         self._heartbeats: dict[GatewayLink, asyncio.Task[None]] = {}
 
     def configure(self, config: LakeConfig) -> None:
@@ -124,7 +126,7 @@ class Gateways:
         distant = site != config.locate(self._name)[0]
         lines = DISTANT_LINES if distant else 1
         link = GatewayLink(
-            section, route, lines, self._credentials, config.settings, self._catalog_index
+            section, route, lines, self._credentials, config.settings, self._greeting
         )
 
         async def check() -> None:
