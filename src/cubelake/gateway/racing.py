@@ -28,6 +28,16 @@ async def all_of(work: list[Coroutine[Any, Any, T]]) -> list[T]:
         raise
 
 
+class Pace:
+    """The ratio of real to estimated time that nine calls in ten stay under."""
+
+    def __init__(self) -> None:
+        self.ratio = 1.0
+
+    def observe(self, *, late: bool) -> None:
+        self.ratio = min(max(self.ratio * (1.2 if late else 0.98), 0.02), 20.0)
+
+
 class Hedges:
     """Second attempts are earned by first ones, so that overload does not double itself."""
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import secrets
+from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,7 +15,7 @@ from cubelake.catalog.stores import open_store
 from cubelake.catalog.witnesses import Witnesses
 from cubelake.config import load_config
 from cubelake.errors import BadRequest
-from cubelake.gateway.racing import Hedges
+from cubelake.gateway.racing import Hedges, Pace
 from cubelake.membership.gateways import Gateways, Greet
 from cubelake.membership.nodes import Nodes
 from cubelake.process import Background
@@ -42,6 +43,8 @@ class Site:
             gateway, self.credentials, self.background, lambda: Greet(gateway, self.state.index)
         )
         self.node_hedges, self.gateway_hedges = Hedges(), Hedges()
+        # By kind of read. The series copy and the page cache move it a hundredfold.
+        self.read_paces: defaultdict[tuple[str, bool], Pace] = defaultdict(Pace)
         self.handlers: dict[type, Handler] = {}  # for calls from gateways, this one included
         self._threads = ThreadPoolExecutor(self.settings.threads, "work")
 

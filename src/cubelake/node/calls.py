@@ -48,6 +48,7 @@ class Read(Call[Tiles]):
     pieces: bytes
     ranges: bytes = b""  # int64 [start, stop) of cells
     request: str = ""
+    bulk: bool = False  # part of a large answer, which small reads must not wait behind
     reduce: Reduction | None = None
     weights: bytes = b""  # float64 for each cell
     cuts: bytes = b""  # ascending int64 rows, each the first of a run that is reduced over time

@@ -54,6 +54,7 @@ class Node:
         self._incarnation = secrets.randbits(48)
         # Apart, so that neither reads nor commits wait behind the other's disk work.
         self._readers = ThreadPoolExecutor(config.settings.threads, "read")
+        self._bulk_readers = ThreadPoolExecutor(config.settings.threads, "bulk")
         self._writers = ThreadPoolExecutor(config.settings.threads, "write")
         self._witness = ThreadPoolExecutor(1, "witness")
 
@@ -94,7 +95,8 @@ class Node:
 
     async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
         reading = (Reducing if call.reduce else Reading)(self.disk, call)
-        reply = await asyncio.get_running_loop().run_in_executor(self._readers, reading.run)
+        pool = self._bulk_readers if call.bulk else self._readers
+        reply = await asyncio.get_running_loop().run_in_executor(pool, reading.run)
         self.disk.counters["reads"] += 1
         if reply.value.lacking:
             fields = int(table_of(reply.value.lacking)[:, COUNT].sum())

@@ -18,16 +18,17 @@ from cubelake.node.calls import Read, Tiles
 from cubelake.transport import Reply
 
 Replies = list[Reply[Tiles]]
-LEAST_PATIENCE = 0.05
+LEAST_PATIENCE = 0.04
 DIGEST_BYTES = 16
 
 
 class Fanout:
-    """`cost` is about the seconds that one field takes a healthy node."""
+    """`cost` is about the seconds that one field takes a healthy node through its byte index."""
 
     def __init__(self, site: Site, call: Read, cost: float, bulk: bool = False) -> None:
         self._site = site
         self._call = call
+        self._pace = site.read_paces[call.want, bulk]
         self._cost = cost
         self._bulk = bulk
 
@@ -63,15 +64,16 @@ class Fanout:
         cost = self._cost * int(pieces[:, COUNT].sum())
         ask = functools.partial(self._ask, node, pieces, tried, cost)
         elsewhere = functools.partial(self.read, pieces, tried)
-        patience = LEAST_PATIENCE + 3 * (cost + node.reading)
+        patience = LEAST_PATIENCE + 3 * self._pace.ratio * (cost + node.reading)
         return await first_of([ask, elsewhere], patience, self._site.node_hedges)
 
     async def _ask(
         self, node: NodeLink, pieces: Ints, tried: frozenset[NodeLink], cost: float
     ) -> Replies:
-        call = msgspec.structs.replace(self._call, pieces=pieces.tobytes())
+        call = msgspec.structs.replace(self._call, pieces=pieces.tobytes(), bulk=self._bulk)
         node.reading += cost
-        began, expected = time.monotonic(), node.reading
+        began, queued = time.monotonic(), node.reading
+        expected = self._pace.ratio * queued
         try:
             reply = await (node.bulk if self._bulk else node.reads).call(call)
         except asyncio.CancelledError:
@@ -79,7 +81,9 @@ class Fanout:
             raise
         finally:
             node.reading -= cost
-        node.observe(time.monotonic() - began, expected, finished=True)
+        took = time.monotonic() - began
+        node.observe(took, expected, finished=True)
+        self._pace.observe(late=took > expected)
         if reply.value.lacking:
             return [reply, *await self.read(table_of(reply.value.lacking), tried)]
         return [reply]
