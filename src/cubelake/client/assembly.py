@@ -18,6 +18,7 @@ from cubelake.client.threads import pool
 from cubelake.errors import TooLarge
 from cubelake.model.answer import End, Partials, Share, Values
 from cubelake.model.moments import Ints
+from cubelake.model.reduction import Reduction
 from cubelake.reductions.runs import period_cuts
 
 HAND_OVER_FROM = 1 << 18  # a smaller tile decodes faster than another thread wakes
@@ -64,26 +65,8 @@ def assemble(
 ) -> Result:
     """Read one answer. Raises Unavailable if it is cut short or lacks a row that it announced."""
     budget = Budget(memory_limit)
-    sizes: dict[tuple[str, str], int] = {}
-
-    def count_in(share: Share, grid: str, values: int) -> None:
-        sizes[share.site, grid] = values
-        if most_values is not None and sum(sizes.values()) > most_values:
-            raise TooLarge(f"the answer has more than {most_values:,} values")
-
-    def allocate(share: Share, grid: str) -> NDArray[np.float64]:
-        cells = share.cells.get(grid)
-        if cells and share.reduction:
-            width, period = share.reduction.width(cells.count), share.reduction.period
-            runs = len(period_cuts(share, period).get(grid, ())) if period and most_values else 0
-            count_in(share, grid, width * (runs if period else share.rows[grid]))
-            return budget.matrix(share.rows[grid], 0 if period else width)
-        if cells:
-            asked = cells.count if cells.order is None else len(cells.order) // 8
-            count_in(share, grid, share.rows[grid] * asked)
-        return budget.matrix(share.rows[grid], cells.count if cells else 0)
-
-    reader, ledger = FrameReader(source), Ledger(allocate)
+    sizes: dict[str, int] = {}
+    reader, ledger = FrameReader(source), Ledger(_width, budget.matrix)
     decoder = _TileDecoder(reader)
     reduction = series = None
     with closing(PartialsSpool()) as spool:
@@ -97,6 +80,10 @@ def assemble(
                 if progress:
                     progress(*ledger.progress(frame))
             elif isinstance(frame, Share):
+                if most_values is not None:
+                    sizes[frame.site] = _values_in(frame)
+                    if sum(sizes.values()) > most_values:
+                        raise TooLarge(f"the answer has more than {most_values:,} values")
                 reduction = reduction or frame.reduction
                 ledger.announce(frame)
                 spool.withdraw(frame.site)
@@ -108,3 +95,19 @@ def assemble(
         elif reduction:
             series = area_series(ledger, reduction)
     return Result(ledger, reader.bytes_read, memory_limit, series)
+
+
+def _width(share: Share, grid: str) -> int:
+    """Periods are spooled, and take no columns."""
+    cells, reduction = share.cells.get(grid), share.reduction or Reduction()
+    return reduction.width(cells.count) if cells and not reduction.period else 0
+
+
+def _values_in(share: Share) -> int:
+    """Once points are repeated as asked, and reductions made."""
+    reduction, rows = share.reduction or Reduction(), share.rows
+    if reduction.period:
+        cuts = period_cuts(share, reduction.period)
+        rows = {grid: len(own) * len(reduction.time) for grid, own in cuts.items()}
+    asked = {g: len(c.order) // 8 if c.order else c.count for g, c in share.cells.items()}
+    return sum(rows.get(grid, 0) * reduction.width(cells) for grid, cells in asked.items())

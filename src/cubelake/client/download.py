@@ -9,12 +9,13 @@ from typing import BinaryIO
 import numpy as np
 
 from cubelake.client.frames import FrameReader, Source
-from cubelake.client.ledger import Ledger, rows_of
+from cubelake.client.ledger import Ledger
 from cubelake.client.progress import Progress
 from cubelake.client.series import merge
 from cubelake.errors import CubelakeError, Missing
 from cubelake.model.answer import End, Messages, Share
 from cubelake.model.moments import Ints
+from cubelake.model.pieces import rows_of
 
 COPY_BYTES = 4 << 20
 
@@ -82,12 +83,12 @@ def _spool(
 ) -> tuple[Ints, list[Missing]]:
     """Write messages as they arrive. Returns each one's offset and length, in key order."""
     reader = FrameReader(source)
-    ledger = Ledger(lambda share, grid: np.zeros((share.rows[grid], 2), np.int64))
+    ledger = Ledger(lambda *_: 2, lambda *shape: np.zeros(shape, np.int64))
     buffer = np.empty(COPY_BYTES, np.uint8).data
     for frame, length in reader:
         if isinstance(frame, Messages):
             places, spans = ledger.receive(frame)
-            lengths, rows = np.frombuffer(frame.lengths, "<i8"), rows_of(spans)
+            lengths, rows = np.frombuffer(frame.lengths, "<i8"), rows_of(spans.tobytes())
             if len(lengths) != len(rows) or lengths.sum() != length:
                 raise CubelakeError(f"the messages from {frame.site} do not fit their frame")
             places[rows] = np.stack([spool.tell() + np.cumsum(lengths) - lengths, lengths], axis=1)

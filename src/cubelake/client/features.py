@@ -15,11 +15,11 @@ _DEGREES = ("crs84", "4326", "4258", "4269", "4283", "4979")  # WGS 84, or withi
 
 def load_feature(feature: Any) -> Any:
     """A mapping in Polytope's vocabulary or GeoJSON, from that, a geometry or a file's path."""
-    if hasattr(feature, "__geo_interface__"):
+    if (geojson := getattr(feature, "__geo_interface__", None)) is not None:
         crs = getattr(feature, "crs", None)  # GeoPandas
         if not getattr(crs, "is_geographic", True):
             raise BadRequest(f"the geometry is in {crs}; reproject it to WGS 84 (EPSG:4326)")
-        return feature.__geo_interface__
+        return geojson
     if isinstance(feature, str) and feature.lstrip().startswith("{"):
         return _document(feature, "the feature")
     if isinstance(feature, str | os.PathLike):

@@ -8,9 +8,12 @@ from numpy.typing import NDArray
 
 from cubelake.errors import Conflict, CubelakeError, Unavailable
 from cubelake.model.answer import Cells, End, Messages, Partials, Share, Values
-from cubelake.model.delivery import deliveries
+from cubelake.model.delivery import Delivery, deliveries
 from cubelake.model.field import Variable
-from cubelake.model.moments import Ints, Moments, ramps
+from cubelake.model.moments import Ints, Moments
+from cubelake.model.pieces import rows_of, spans_of, table_of
+
+JOIN_FROM = 1 << 19  # values; fewer are copied together faster than their rows are looked up
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -28,35 +31,40 @@ class Piece:
 @dataclass(slots=True)
 class _Account:
     share: Share
-    matrices: dict[str, NDArray]
+    matrices: dict[str, NDArray] = field(default_factory=dict)
+    places: dict[str, Ints] = field(default_factory=dict)  # of its rows, in a matrix of all sites
     spans: dict[str, list[bytes]] = field(default_factory=dict)
     rows_received: int = 0
 
 
-def rows_of(spans: Ints) -> Ints:
-    return np.repeat(spans[:, 0], spans[:, 1]) + ramps(spans[:, 1])
-
-
 class Ledger:
-    """Holds a matrix for each site and grid. `allocate` makes it from the Share and grid name."""
+    """Holds the matrices that rows go to. `allocate` makes one of so many rows and columns.
 
-    def __init__(self, allocate: Callable[[Share, str], NDArray]) -> None:
-        self._allocate = allocate
+    `width` gives the columns for a Share's grid. Large Shares that are announced together get
+    one matrix, in which each series is end to end.
+    """
+
+    def __init__(
+        self, width: Callable[[Share, str], int], allocate: Callable[[int, int], NDArray]
+    ) -> None:
+        self._width, self._allocate = width, allocate
+        self._waiting: dict[str, _Account] = {}  # for their matrices
         self._accounts: dict[str, _Account] = {}
         self.end = End([])
 
     def announce(self, share: Share) -> None:
-        self._accounts.pop(share.site, None)  # frees a replaced Share's memory first
-        matrices = {grid: self._allocate(share, grid) for grid in share.rows}
-        self._accounts[share.site] = _Account(share, matrices)
+        self._accounts[share.site] = self._waiting[share.site] = _Account(share)
 
     def receive(self, frame: Values | Partials | Messages) -> tuple[NDArray, Ints]:
         """Note a frame's rows as arrived, and return the matrix and spans that they go to."""
+        self._make_matrices()
         account = self._accounts.get(frame.site)
         if account is None or frame.grid not in account.matrices:
             raise CubelakeError(f"{frame.site} sent rows of {frame.grid} that it never announced")
         account.spans.setdefault(frame.grid, []).append(frame.spans)
-        return account.matrices[frame.grid], np.frombuffer(frame.spans, "<i8").reshape(-1, 2)
+        places = account.places.get(frame.grid)
+        spans = frame.spans if places is None else spans_of(places[rows_of(frame.spans)])
+        return account.matrices[frame.grid], table_of(spans, 2)
 
     def progress(self, frame: Values | Partials | Messages) -> tuple[int, int]:
         """Count a frame in, and return the fields received and announced so far."""
@@ -70,6 +78,7 @@ class Ledger:
     def close(self, end: End, *, expect_rows: bool = True) -> None:
         if unheard := set(end.sites) - set(self._accounts):
             raise Unavailable(f"the answer lacks the share of {', '.join(sorted(unheard))}")
+        self._make_matrices()
         self._accounts = {site: self._accounts[site] for site in end.sites}
         self.end = end
         self._check_cells_agree()
@@ -89,11 +98,32 @@ class Ledger:
         }
 
     def pieces(self) -> Iterator[Piece]:
-        shares = [account.share for account in self._accounts.values()]
-        for own in deliveries(shares, self.end.omitted):
+        for own in self._deliveries():
             site, cells = own.share.site, own.share.cells.get(own.grid)
-            matrix = self._accounts[site].matrices[own.grid]
-            yield Piece(own.series.variable, site, own.moments, own.rows, matrix, cells)
+            account = self._accounts[site]
+            places, matrix = account.places.get(own.grid), account.matrices[own.grid]
+            rows = own.rows if places is None else places[own.rows]
+            yield Piece(own.series.variable, site, own.moments, rows, matrix, cells)
+
+    def _deliveries(self) -> Iterator[Delivery]:
+        return deliveries([account.share for account in self._accounts.values()], self.end.omitted)
+
+    def _make_matrices(self) -> None:
+        alike: dict[tuple[str, int], list[_Account]] = {}
+        while self._waiting:
+            account = self._waiting.popitem()[1]
+            for grid in account.share.rows:
+                alike.setdefault((grid, self._width(account.share, grid)), []).append(account)
+        for (grid, width), accounts in alike.items():
+            rows = sum(account.share.rows[grid] for account in accounts)
+            if len(accounts) == 1 or rows * width < JOIN_FROM:
+                for account in accounts:
+                    account.matrices[grid] = self._allocate(account.share.rows[grid], width)
+                continue
+            matrix = self._allocate(rows, width)
+            places = _series_order([account.share for account in accounts], grid)
+            for account in accounts:
+                account.matrices[grid], account.places[grid] = matrix, places[account.share.site]
 
     def _check_cells_agree(self) -> None:
         """Each site has its own grid files, and one series cannot have two sets of cells."""
@@ -114,10 +144,22 @@ class Ledger:
         for site, account in self._accounts.items():
             for grid, count in account.share.rows.items():
                 arrived[site, grid] = np.zeros(count, bool)
-                arrived[site, grid][rows_of(_spans(account, grid))] = True
-        for piece in self.pieces():
-            if not arrived[piece.site, piece.variable.key["gridspec"]][piece.rows].all():
-                raise Unavailable(f"the answer lacks fields that {piece.site} announced")
+                arrived[site, grid][rows_of(_spans(account, grid).tobytes())] = True
+        for own in self._deliveries():
+            if not arrived[own.share.site, own.grid][own.rows].all():
+                raise Unavailable(f"the answer lacks fields that {own.share.site} announced")
+
+
+def _series_order(shares: list[Share], grid: str) -> dict[str, Ints]:
+    """By site, each row's place once all are sorted by variable and by their first time."""
+    places = {share.site: np.zeros(share.rows[grid], np.int64) for share in shares}
+    parts = [own for own in deliveries(shares) if own.grid == grid]
+    parts.sort(key=lambda own: (own.series.variable.identity, own.moments.base[0]))
+    taken = 0
+    for own in parts:
+        places[own.share.site][own.rows] = taken + np.arange(len(own.rows))
+        taken += len(own.rows)
+    return places
 
 
 def _spans(account: _Account, grid: str) -> Ints:

@@ -14,7 +14,7 @@ class Keys(Iterator[dict[str, str]]):
     """Stored keys in key order. They travel as ranges, and are spelled out one at a time."""
 
     def __init__(self, source: Source) -> None:
-        ledger = Ledger(lambda share, grid: np.empty((share.rows[grid], 0)))
+        ledger = Ledger(lambda *_: 0, lambda *shape: np.empty(shape))
         for frame, _ in FrameReader(source):
             if isinstance(frame, Share):
                 ledger.announce(frame)

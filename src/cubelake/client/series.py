@@ -197,6 +197,12 @@ class Series:
         )
 
     def _slice(self, start: int, stop: int) -> NDArray:
+        first = self.pieces[0]
+        if all(
+            late.matrix is first.matrix and late.rows[0] == early.rows[-1] + 1
+            for early, late in pairwise(self.pieces)
+        ):
+            return first.matrix[first.rows[0] : self.pieces[-1].rows[-1] + 1][start:stop]
         slabs = []
         for piece in self.pieces:
             own = piece.matrix[piece.rows[0] : piece.rows[-1] + 1]

@@ -27,6 +27,7 @@ from cubelake.query.spelling import bad_value, canonical_key, shorten, timespan_
 from cubelake.query.text import read_structure, read_text
 
 _IGNORED_KEYS = ("target", "expect")  # they speak to a MARS client
+_VERTICES = ("points", "shape", "coordinates", "geometry", "features")  # read as whole arrays
 _REFUSED_KEYS = ("grid", "interpolation", "rotation", "resol", "truncation")
 
 
@@ -104,10 +105,12 @@ def _take_feature(given: dict[str, Any]) -> Feature | None:
         return None
     if isinstance(raw, str):
         raw = read_structure("feature", raw)
-    raw = plain_value(raw)
-    if not isinstance(raw, dict):
+    raw = getattr(raw, "__geo_interface__", raw)
+    if not isinstance(raw, Mapping):
         raise bad_value("feature", raw, "expected a mapping with a `type`")
-    feature, implied = parse_feature(raw)
+    feature, implied = parse_feature(
+        {name: own if name in _VERTICES else plain_value(own) for name, own in raw.items()}
+    )
     for name, value in implied.items():
         key = canonical_key(name)
         if key in given:

@@ -63,6 +63,9 @@ class Answer:
         return Cost(total, shares, (await self._judge()).missing)
 
     async def relay(self, outlet: Outlet) -> End:
+        if self._weight:  # With every Share first, the client can put a series' rows together.
+            for feed in self._feeds.values():
+                feed.announce(outlet)
         await all_of([self._relay_feed(name, outlet) for name in list(self._feeds)])
         verdict, feeds = await self._judge(), self._feeds.values()
         end = End(

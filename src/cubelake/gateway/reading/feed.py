@@ -60,6 +60,7 @@ class Feed:
         self._order = order
         self._read_ahead = read_ahead  # for every batch in flight but the first
         self._ticket = secrets.token_hex(8)
+        self._announced = False
         self._sent = 0
         self._cuts: dict[str, bytes] = {}
         self._batches: deque[asyncio.Task[Reply[int]]] = deque()
@@ -99,11 +100,13 @@ class Feed:
         if self._cuts:
             self._forget_batches()
 
+    def announce(self, outlet: Outlet) -> None:
+        """Sends the Share ahead of `relay`."""
+        self._pass_on(outlet, 0, self._share_once())
+
     async def relay(self, outlet: Outlet) -> None:
         """Sends the Share and all its frames. Reads ahead only while the client keeps up."""
-        self._pass_on(
-            outlet, self.opened.read_bytes, [frame_head(self.share), *self._opened.buffers]
-        )
+        self._pass_on(outlet, self.opened.read_bytes, [*self._share_once(), *self._opened.buffers])
         window = WIDEST_WINDOW
         while self._sent < self.opened.batches:
             if outlet.full:
@@ -140,6 +143,10 @@ class Feed:
             self._hold.append(asyncio.create_task(self._door.call(HoldShare(self._ticket))))
         else:
             self.close()
+
+    def _share_once(self) -> list[Buffer]:
+        announced, self._announced = self._announced, True
+        return [] if announced else [frame_head(self.share)]
 
     def _ask_ahead(self, window: int) -> None:
         while len(self._batches) < window and (
