@@ -37,6 +37,7 @@ SITE = "kestrel"
 LEADER, FOLLOWER, WRITER = (f"{SITE}-gateway-{n}" for n in (1, 2, 3))
 REPORT_EVERY = 30.0
 SHORT_LIFE = 30.0
+PARIS = {"type": "timeseries", "points": [[48.86, 2.35]]}
 
 
 def ms(seconds: float) -> str:
@@ -82,7 +83,8 @@ def restart(cluster: LocalCluster, name: str) -> None:
             break
         except Unavailable:
             time.sleep(0.05)
-    print(f"start {name}: {time.monotonic() - began:.1f} s, {mb(peak_memory(cluster, name))}")
+    took, cpu = time.monotonic() - began, sum(psutil.Process(cluster.pid(name)).cpu_times()[:2])
+    print(f"start {name}: {took:.1f} s ({cpu:.1f} s of CPU), {mb(peak_memory(cluster, name))}")
 
 
 def peak_memory(cluster: LocalCluster, name: str) -> int:
@@ -118,6 +120,7 @@ class Watch:
                 f" checkpoint {seen['catalog_checkpoint_index']:.0f}",
                 f"etcd {mb(on_disk)} on disk, {mb(memory)} in memory",
                 *parts,
+                f"machine load {psutil.getloadavg()[0]:.0f}",
                 sep=" | ",
             )
 
@@ -210,7 +213,7 @@ def ask(cluster: LocalCluster, requests: dict[str, dict]) -> None:
             times = []
             for _ in range(11):
                 began = time.monotonic()
-                cost = lake.cost(request)
+                cost = lake.cost(request, feature=PARIS)
                 times.append(time.monotonic() - began)
             assert not cost.missing, cost.missing
             watch.report(f"/v1/cost of {name}, {ms(statistics.median(times))}")

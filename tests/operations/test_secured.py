@@ -9,7 +9,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from cubelake.config import save_config
-from cubelake.gateway.http.app import make_app
+from cubelake.gateway.http import events, operations, reads, writes
 from cubelake.security import tokens
 from tests.lake import BOX, Simulation, eventually, volume_files
 
@@ -71,13 +71,11 @@ def test_inner_ports_answer_only_the_federation(lake, make_cluster):
 
 
 def test_every_route_but_health_needs_a_token(lake, ask):
-    routes = {(r.method, r.resource.canonical) for r in make_app(None).router.routes()}
+    routes = {(r.method, r.path) for m in (events, operations, reads, writes) for r in m.routes}
     stranger = tokens.issue(tokens.new_secret(), "admin", "admin", lifetime=60)
-    for method, path in routes:
-        if path.startswith(("/v1/", "/metrics")) and path != "/v1/health" and method != "HEAD":
-            target = f"{path}?stream=s" if path == "/v1/events" else path
-            for token in (None, stranger):
-                assert ask(lake, KESTREL, method, target, token=token).status == 401, path
+    for method, path in routes - {("GET", "/v1/health")}:
+        for token in (None, stranger):
+            assert ask(lake, KESTREL, method, path, token=token).status == 401, path
     assert ask(lake, KESTREL, "GET", "/v1/health", token=None).json() == {"status": "ok"}
 
 

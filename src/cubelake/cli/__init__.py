@@ -21,6 +21,7 @@ COMMANDS = {
     "subscribe": "subscribe:subscribe",
     "extend": "ingest:extend",
     "drain": "drain:drain",
+    "settle": "settle:settle",
     "serve": "serve:serve",
     "health": "health:health",
     "federation": "federation:federation",

@@ -111,7 +111,8 @@ def _summary(seen: SiteStatus) -> list[str]:
         f"space:   {size_text(used)} used, {size_text(free)} free:"
         f" room for {size_text(free // seen.copies)} of GRIB, {seen.copies} times over",
         f"copies:  {seen.missing_copies:,} missing,"
-        f" {counted(seen.repairs_waiting, 'volume')} waiting for repair",
+        f" {counted(seen.repairs_waiting - seen.repairs_sweeping, 'volume')} waiting for repair"
+        + (f", {seen.repairs_sweeping:,} for a routine check" if seen.repairs_sweeping else ""),
         f"ingest:  lag {seen.ingest_lag:.1f} s, last step {last},"
         f" {counted(catalog.pending_steps, 'step')} lacking parts",
         f"links from {seen.gateway}: {', '.join(links) or 'none'}",

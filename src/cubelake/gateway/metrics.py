@@ -86,6 +86,7 @@ class SiteCollector:
             ("catalog_volumes", "Volumes", catalog.volumes),
             ("missing_copies", "Of volumes: unplaced, or on a silent node", status.missing_copies),
             ("repairs_waiting", "Volumes to check or mend", status.repairs_waiting),
+            ("repairs_sweeping", "Of those, only in a routine sweep", status.repairs_sweeping),
             ("ingest_lag_seconds", "The age of the oldest upload here", status.ingest_lag),
             ("last_step_age_seconds", "Since the site last committed", status.since_last_step),
             ("certificate_end_seconds", "When this gateway's expires", status.certificate_end),

@@ -1,5 +1,6 @@
 """The gateway process."""
 
+import asyncio
 import gc
 import logging
 import sys
@@ -8,6 +9,7 @@ from pathlib import Path
 
 from aiohttp import web
 
+from cubelake.catalog.replica import Replica
 from cubelake.config import GatewayConfig
 from cubelake.frontends.attach import LONGEST_URL
 from cubelake.gateway.assembly import Gateway
@@ -19,6 +21,16 @@ from cubelake.transport import Server
 from cubelake.transport.tracing import traced
 
 log = logging.getLogger(__name__)
+
+
+async def _freeze_each_catalog(catalog: Replica) -> None:
+    """Hides it from the collector, which takes 0.3 s to walk a full one. It has no cycles."""
+    frozen = None
+    while True:
+        if catalog.state is not frozen:
+            frozen = catalog.state
+            gc.freeze()
+        await asyncio.sleep(1)
 
 
 async def serve(config_path: Path, name: str) -> None:
@@ -46,8 +58,8 @@ async def serve(config_path: Path, name: str) -> None:
     await runner.setup()
     context = tls.server_context(config, name, mutual=False)
     await web.TCPSite(runner, address, section.port, ssl_context=context, backlog=2048).start()
-    gc.freeze()
-    gc.set_threshold(20_000, 20, 100)  # A full collection walks the whole catalog.
+    gateway.site.background.spawn(_freeze_each_catalog(gateway.site.catalog))
+    gc.set_threshold(20_000, 20, 100)
     log.info("listening at %s", config.url(section))
     await until_stopped()
     peers.close()

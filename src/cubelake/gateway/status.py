@@ -6,6 +6,7 @@ import time
 from cubelake.catalog.supervisor.coordinator import statuses
 from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
+from cubelake.gateway.upkeep.worklist import Worklist
 from cubelake.membership.gateways import PARTNERS, GatewayLink
 from cubelake.membership.nodes import NodeLink
 from cubelake.model.status import CatalogStatus, LinkStatus, MemberStatus, NodeStatus, SiteStatus
@@ -24,7 +25,7 @@ class Reporter:
             for member in site.config.sites[site.name].members
         ]
 
-    async def status(self, own_repairs: int, ingest_lag: float) -> SiteStatus:
+    async def status(self, repairs: Worklist, ingest_lag: float) -> SiteStatus:
         site = self._site
         available, members = await asyncio.gather(self._catalog_answers(), self._members())
         state, now, last_step = site.state, site.nodes.now(), site.catalog.last_step
@@ -53,7 +54,8 @@ class Reporter:
                 if link.serving or name == site.name or len(site.gateways.partners(name)) < PARTNERS
             ],
             missing_copies=state.missing_copies(up, site.nodes.copies),
-            repairs_waiting=own_repairs + sum(presence.repairs_waiting for presence in presences),
+            repairs_waiting=len(repairs) + sum(presence.repairs_waiting for presence in presences),
+            repairs_sweeping=repairs.sweeping + sum(one.repairs_sweeping for one in presences),
             since_last_step=None if last_step is None else time.monotonic() - last_step,
             ingest_lag=ingest_lag,
             copies=site.nodes.copies,

@@ -54,5 +54,6 @@ class SiteStatus(msgspec.Struct):
     repairs_waiting: int  # volumes still to be checked or mended
     since_last_step: float | None  # seconds since this gateway saw a step commit
     ingest_lag: float  # how long the oldest upload through this gateway has been running
+    repairs_sweeping: int = 0  # of those waiting: only in a routine sweep
     copies: int = 3  # that the site keeps of each field
     certificate_end: float | None = None  # of this gateway's; None without TLS

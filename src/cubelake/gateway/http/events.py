@@ -33,6 +33,7 @@ class EventsQuery(msgspec.Struct, forbid_unknown_fields=True):
 
 @routes.get("/v1/events")
 async def events(request: web.Request) -> web.StreamResponse:
+    authorize(request, "read")
     site, query = request.app[GATEWAY].site, read_query(request, EventsQuery)
 
     async def poll(after: int, wait: float) -> Events:

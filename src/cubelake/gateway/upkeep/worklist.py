@@ -8,9 +8,24 @@ from collections.abc import Awaitable, Callable, Iterable
 from cubelake.process import Background
 
 RETRY_PAUSE = 2.0
-STARTS_A_SECOND = 100  # so that a long list takes a small part of the event loop
-BURST = 10
-SWEEP_EVERY = 4  # starts, while there is routine work as well
+# A second, so that a long list takes a small part of the event loop.
+STARTS, SWEEP_STARTS = 100, 20
+BURST = 8
+
+
+class Allowance:
+    """So many a second, and a few at once after a rest."""
+
+    def __init__(self, rate: float) -> None:
+        self.gap = 1 / rate
+        self._next = 0.0
+
+    def take(self) -> bool:
+        now = time.monotonic()
+        if now < self._next:
+            return False
+        self._next = max(self._next, now - BURST * self.gap) + self.gap
+        return True
 
 
 class Worklist:
@@ -27,14 +42,19 @@ class Worklist:
         self._waiting = (self._urgent, self._routine)
         self._sweep: list[int] = []
         self._running: set[int] = set()
+        self._swept: set[int] = set()  # running for the sweep
         self._again: set[int] = set()
         self._resting: set[int] = set()
-        self._started = 0
-        self._next_start = 0.0
+        self._starts, self._sweep_starts = Allowance(STARTS), Allowance(SWEEP_STARTS)
         self._timer: asyncio.TimerHandle | None = None
 
     def __len__(self) -> int:
         return sum(map(len, (*self._waiting, self._sweep, self._running, self._resting)))
+
+    @property
+    def sweeping(self) -> int:
+        """How many of them are there only for the sweep."""
+        return len(self._sweep) + len(self._swept)
 
     def __contains__(self, number: int) -> bool:
         """Leaving the sweep aside."""
@@ -55,15 +75,13 @@ class Worklist:
 
     def _start(self) -> None:
         while len(self._running) < self._workers and (self._sweep or any(self._waiting)):
-            now = time.monotonic()
-            if now < self._next_start:
+            number = self._take()
+            if number is None:
                 if self._timer is None:
-                    loop = asyncio.get_running_loop()
-                    self._timer = loop.call_later(1 / STARTS_A_SECOND, self._resume)
+                    gap = (self._starts if any(self._waiting) else self._sweep_starts).gap
+                    self._timer = asyncio.get_running_loop().call_later(gap, self._resume)
                 return
-            self._next_start = max(self._next_start, now - BURST / STARTS_A_SECOND)
-            self._next_start += 1 / STARTS_A_SECOND
-            if (number := self._take()) in self._running:
+            if number in self._running:
                 self._again.add(number)
             else:
                 self._running.add(number)
@@ -73,13 +91,14 @@ class Worklist:
         self._timer = None
         self._start()
 
-    def _take(self) -> int:
-        self._started += 1
-        urgent, routine = self._waiting
-        if self._sweep and not urgent and not (routine and self._started % SWEEP_EVERY):
+    def _take(self) -> int | None:
+        if self._sweep and not self._urgent and self._sweep_starts.take():
+            self._swept.add(self._sweep[-1])
             return self._sweep.pop()
-        number, _ = (urgent or routine).popitem(last=False)
-        routine.pop(number, None)
+        if not (any(self._waiting) and self._starts.take()):
+            return None
+        number, _ = (self._urgent or self._routine).popitem(last=False)
+        self._routine.pop(number, None)
         return number
 
     async def _run(self, number: int) -> None:
@@ -88,6 +107,7 @@ class Worklist:
             done = await self._job(number)
         finally:
             self._running.remove(number)
+            self._swept.discard(number)
             loop = asyncio.get_running_loop()
             if number in self._again:
                 self._again.remove(number)
