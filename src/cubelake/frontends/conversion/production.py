@@ -37,7 +37,8 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
             raise StorageFull("the gateway's disk has no room for this answer") from error
         raise
     moved = result.whole_bytes, result.site_bytes, result.read_bytes
-    return Product(str(path), form, path.stat().st_size, len(result), result.missing, *moved)
+    fields = sum(len(s) if s.steps is None else int(s.steps.sum()) for s in result.series())
+    return Product(str(path), form, path.stat().st_size, fields, result.missing, *moved)
 
 
 def _extract(lake: Lake, query: Query, assignment: Assignment) -> Result:

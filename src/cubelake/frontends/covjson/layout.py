@@ -109,13 +109,13 @@ class Layout:
         return [layer for layer in self.layers if layer.grid == grid]
 
     def _name_variables(self, series: list[Series]) -> dict[str, list[Series]]:
-        by_param: dict[str, list[Series]] = {}
-        for each in series:
-            by_param.setdefault(each.key["param"], []).append(each)
-        namesakes = Counter(own[0].name for own in by_param.values())
+        by_param: dict[tuple[str, str], list[Series]] = {}
+        for each in series:  # A reduction can give one param several names.
+            by_param.setdefault((each.name, each.key["param"]), []).append(each)
+        namesakes = Counter(name for name, _ in by_param)
         variables: dict[str, list[Series]] = {}
-        for param, own in by_param.items():
-            stem = own[0].name if namesakes[own[0].name] == 1 else f"{own[0].name}_{param}"
+        for (short, param), own in by_param.items():
+            stem = short if namesakes[short] == 1 else f"{short}_{param}"
             telling = [key for key in varying_keys(own) if key not in OWN_AXES]
             if "timespan" in telling and not self._cube.periods_overlap(own):
                 telling.remove("timespan")

@@ -28,7 +28,7 @@ class IssuedToken(TypedDict):
 class Reloaded(TypedDict):
     """`config` is a fingerprint, equal at gateways that read the same file."""
 
-    config: str
+    config: int
 
 
 class Revoked(TypedDict):

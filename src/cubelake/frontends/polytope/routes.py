@@ -83,7 +83,8 @@ async def poll_or_list(request: web.Request) -> web.Response:
         return reply({"message": list(map(_describe, listed))})
     # The client's pauses between polls grow, so a held poll gets the answer to it sooner.
     with contextlib.suppress(TimeoutError):
-        await asyncio.wait_for(jobs.find(name, subject).settled.wait(), POLL_HOLD)
+        async with asyncio.timeout(POLL_HOLD):
+            await jobs.find(name, subject).settled.wait()
     job = jobs.find(name, subject)
     if job.outcome is None:
         return _pending(request, job)

@@ -1,0 +1,50 @@
+// Calls to the gateway that served this page. The token lives only as long as the tab.
+
+const TOKEN = "cubelake-token";
+const LISTING_PATIENCE = 20_000;
+
+export class Refusal extends Error {
+  constructor({ error, message, missing = [] }) {
+    super(message);
+    Object.assign(this, { code: error, missing });
+  }
+}
+
+export const session = {
+  get token() {
+    return sessionStorage.getItem(TOKEN);
+  },
+  open: (token) => sessionStorage.setItem(TOKEN, token),
+  close: () => sessionStorage.removeItem(TOKEN),
+};
+
+async function call(path, options = {}) {
+  if (!/^[!-~]+$/.test(session.token ?? "")) {
+    throw new Refusal({ error: "unauthorized", message: "that is not a token" });
+  }
+  const headers = { Authorization: `Bearer ${session.token}` };
+  const response = await fetch(path, { ...options, headers });
+  if (response.ok) return response;
+  const otherwise = { error: "unavailable", message: `the gateway answered ${response.status}` };
+  throw new Refusal(await response.json().catch(() => otherwise));
+}
+
+export const listing = async () =>
+  (await call("v1/streams", { signal: AbortSignal.timeout(LISTING_PATIENCE) })).json();
+
+export const extract = (query, format, signal) =>
+  call(`v1/extract?format=${format}`, { method: "POST", body: JSON.stringify(query), signal });
+
+export async function series(query, signal) {
+  const began = performance.now();
+  const response = await extract(query, "json", signal);
+  const answer = await response.json();
+  const header = (name) => Number(response.headers.get(name));
+  return {
+    ...answer,
+    ms: performance.now() - began,
+    fields: header("X-Fields"),
+    moved: header("Content-Length"),
+    whole: header("X-Whole-Bytes"),
+  };
+}

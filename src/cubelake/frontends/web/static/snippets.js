@@ -1,0 +1,33 @@
+// The request on screen as code. The token is never part of it.
+
+const forShell = (text) => `'${text.replaceAll("'", "'\\''")}'`;
+
+// A JSON string, number, list or object without true, false and null is also Python.
+const forPython = (value) => JSON.stringify(value).replace(/("(?:[^"\\]|\\.)*")|([,:])/g, (_, string, mark) => string ?? `${mark} `);
+
+/** A dropped file is named instead of being spelled out. */
+export function snippet(kind, { request, partial }, fileName) {
+  const { feature, ...keys } = request;
+  const spelled = fileName ? keys : request;
+  const file = fileName && `./${fileName}`;
+  const url = new URL(".", location).href.replace(/\/$/, "");
+  if (kind === "shell") {
+    const options = [file && `--feature ${forShell(file)}`, partial && "--partial", "-o series.nc"];
+    return [
+      "# with your token in CUBELAKE_TOKEN",
+      `cubelake extract ${forShell(url)} ${options.filter(Boolean).join(" ")} \\`,
+      `  ${forShell(JSON.stringify(spelled))}`,
+    ].join("\n");
+  }
+  const options = ["request", file && `feature=${forPython(file)}`, partial && "partial=True"];
+  return [
+    "import cubelake",
+    "",
+    `lake = cubelake.connect(${forPython(url)})  # with your token in CUBELAKE_TOKEN`,
+    "request = {",
+    ...Object.entries(spelled).map(([name, value]) => `    ${forPython(name)}: ${forPython(value)},`),
+    "}",
+    `result = lake.extract(${options.filter(Boolean).join(", ")})`,
+    "print(result.to_xarray())",
+  ].join("\n");
+}

@@ -1,0 +1,127 @@
+"""The workers' bounds and lifetime, on clusters of their own."""
+
+import json
+import time
+
+import psutil
+import pytest
+
+from cubelake.frontends.conversion.converter import MOST_ORDERS_EACH
+from tests.frontends.conftest import Http
+from tests.frontends.holdings import DAYS, PARIS, climate
+
+GATEWAY = "kestrel-gateway-1"
+FIELDS = {"param": "2t", "date": "19900101/to/19900112"}
+POINT = {"request": FIELDS | {"feature": {"type": "position", "points": [PARIS]}}}
+ICON = [climate("icon", "2t", day) for day in DAYS]
+
+
+@pytest.fixture
+def start(make_cluster):
+    def start(tls=False, **settings):
+        cluster = make_cluster(nodes=1, copies=1, tls=tls, settings={"silence": 10} | settings)
+        cluster.connect().ingest(ICON)
+        return cluster, Http(cluster)
+
+    return start
+
+
+def workers(cluster):
+    children = psutil.Process(cluster.pid(GATEWAY)).children()
+    alive = [child for child in children if child.status() != psutil.STATUS_ZOMBIE]
+    return [child for child in alive if "conversion.worker" in " ".join(child.cmdline())]
+
+
+def spooled(cluster):
+    return list((cluster.data(GATEWAY) / "spool").glob("*"))
+
+
+def eventually(holds):
+    deadline = time.monotonic() + 60
+    while not holds():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def submit(http, request):
+    body = {"verb": "retrieve", "request": json.dumps(request)}
+    return http.post("/api/v1/requests/any", json=body)
+
+
+def fetch(http, submitted):
+    while (
+        got := http.get(submitted.headers["Location"].removeprefix(http.root))
+    ).status_code == 202:
+        pass
+    return got
+
+
+def test_workers_start_when_needed_are_replaced_and_end_with_the_gateway(start):
+    cluster, http = start(tls=True)
+    http.verify = cluster.folder / "tls" / "ca.pem"
+    assert not workers(cluster)
+    first = http.post("/v1/extract?format=json", json=POINT)
+    [worker] = workers(cluster)
+    assert first.ok and worker.nice() > psutil.Process().nice()
+    worker.kill()
+    eventually(lambda: not worker.is_running())
+    assert http.post("/v1/extract?format=json", json=POINT).content == first.content
+    eventually(lambda: not spooled(cluster))
+    assert fetch(http, submit(http, FIELDS)).ok and spooled(cluster)
+    [worker] = workers(cluster)
+    cluster.kill(GATEWAY)
+    eventually(lambda: not worker.is_running() or worker.status() == psutil.STATUS_ZOMBIE)
+    cluster.start(GATEWAY)
+    assert not spooled(cluster)
+
+
+def test_a_large_answer_starts_again_in_the_large_lane(start):
+    _, http = start()
+    world = {"type": "position", "points": [PARIS] * 100_000}
+    got = http.post("/v1/extract?format=json", json={"request": FIELDS | {"feature": world}})
+    assert [len(row) for row in got.json()["series"][0]["values"]] == [100_000] * 12
+
+
+def test_the_spool_bounds_one_answer_and_all_that_are_kept(start):
+    size = sum(map(len, ICON))
+    cluster, http = start(spool_bytes=5 * size)  # room for two such results
+    world = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
+    strip = {"type": "boundingbox", "points": [[0, 0], [30, 100]]}
+    for feature, form, words in ((world, "json", "values"), (strip, "csv", "in this format")):
+        got = http.post(
+            f"/v1/extract?format={form}", json={"request": FIELDS | {"feature": feature}}
+        )
+        assert got.status_code == 413 and words in got.json()["message"]
+    other = Http(cluster, cluster.connect().issue_token("modest", "read")["token"])
+    modest = submit(other, FIELDS | {"date": "19900101"})
+    assert fetch(other, modest).ok
+    greedy = []
+    for _ in range(4):
+        greedy.append(submit(http, FIELDS))
+        assert fetch(http, greedy[-1]).content == b"".join(ICON)
+    assert [fetch(http, each).status_code for each in greedy] == [404, 404, 200, 200]
+    assert fetch(other, modest).content == ICON[0]
+    eventually(lambda: len(spooled(cluster)) == 3)
+
+
+def test_results_end_with_their_lifetime(start):
+    cluster, http = start(result_lifetime=3.0)
+    submitted = submit(http, FIELDS)
+    eventually(lambda: spooled(cluster))
+    eventually(lambda: fetch(http, submitted).status_code == 404 and not spooled(cluster))
+
+
+def test_the_queue_is_bounded_for_each_subject_and_revoking_frees_it(start):
+    cluster, http = start(format_workers=2, silence=60, site_deadline=60)
+    other = Http(cluster, cluster.connect().issue_token("other", "read")["token"])
+    cluster.pause("kestrel-node-1")
+    statuses = [submit(http, FIELDS).status_code for _ in range(MOST_ORDERS_EACH + 1)]
+    assert statuses == [202] * MOST_ORDERS_EACH + [423]
+    native = http.post("/v1/extract?format=json", json=POINT)
+    assert native.status_code == 429 and native.headers["Retry-After"]
+    patient = submit(other, FIELDS)
+    assert http.delete("/api/v1/requests/all").ok
+    cluster.resume("kestrel-node-1")
+    assert fetch(other, patient).content == b"".join(ICON)
+    assert http.post("/v1/extract?format=json", json=POINT).ok
+    eventually(lambda: len(spooled(cluster)) == 1 and len(workers(cluster)) <= 2)
