@@ -10,8 +10,9 @@ import psutil
 from geometry import basin
 
 from cubelake.demo.archive import Archive
+from cubelake.kernel.sums import weighted_sums
 from cubelake.local import LocalCluster
-from cubelake.reductions.area import AreaReducer
+from cubelake.reductions.area import row_sums
 
 REDUCTIONS = [None, "area-mean", "area-min/area-max", "area-mean/monthly-mean", "monthly-mean"]
 REDUCTIONS += ["yearly-max"]
@@ -43,7 +44,8 @@ def sum_times(values: np.ndarray) -> None:
         "np.sum": lambda: (values * weights).sum(axis=1),
         "np.cumsum": lambda: (values * weights).cumsum(axis=1),
         "math.fsum": lambda: [math.fsum(row) for row in (values * weights).tolist()],
-        "AreaReducer": lambda: AreaReducer(("mean",), weights)(values),
+        "exact, NumPy": lambda: [row_sums(block * weights) for block in np.split(values, 40)],
+        "exact, C": lambda: weighted_sums(values, weights),
     }
     print(f"\nWeighted sums of {values.shape[1]:,} cells, in ns a value:")
     for name, way in ways.items():

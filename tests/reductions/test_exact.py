@@ -7,7 +7,7 @@ import pytest
 
 from cubelake.errors import BadRequest
 from cubelake.query import parse_request
-from cubelake.reductions.area import AreaReducer
+from cubelake.reductions.area import over_area
 from cubelake.reductions.exact import rounded, sum_terms
 from cubelake.reductions.partials import Folder, joined
 
@@ -42,10 +42,23 @@ def test_any_split_of_a_period_gives_the_same_bits(seed, width):
     np.testing.assert_array_equal(got, [values.max(0), sums / 200, values.min(0), sums])
 
 
+@pytest.mark.parametrize("spread", [1, 12, 30, 1070])
+@pytest.mark.parametrize("length", [1, 2, 7, 501])
+def test_area_sums_are_those_of_fsum_by_either_path(spread, length):
+    random = np.random.default_rng(length)
+    values = awkward(random, (20_000 // length, length), spread)
+    values[::3, 1::4] = np.nan
+    weights = random.choice([1, 3, 0.1], length)
+    got = over_area(values, ("sum", "mean"), weights)
+    total = np.array([math.fsum(np.nan_to_num(row) * weights) for row in values])
+    area = np.array([math.fsum(weights[~np.isnan(row)]) for row in values])
+    assert got.tobytes() == (np.stack([total, total / area], axis=1) + 0.0).tobytes()
+
+
 def test_missing_and_infinite_cells():
     nan, inf = np.nan, np.inf
     values = np.array([[1, nan, 4], [nan, nan, nan], [inf, 1, 1], [inf, -inf, 1], [-0.0] * 3])
-    got = AreaReducer(("mean", "sum", "min", "max"), np.array([1.0, 5, 2]))(values)
+    got = over_area(values, ("mean", "sum", "min", "max"), np.array([1.0, 5, 2]))
     expected = [[3, 9, 1, 4], [nan] * 4, [inf, inf, 1, inf], [nan, nan, -inf, inf], [0.0] * 4]
     assert got.tobytes() == np.array(expected).tobytes()
 

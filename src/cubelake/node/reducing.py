@@ -11,7 +11,7 @@ from cubelake.model.pieces import COUNT, ROW, cut, rows_of, spans_of, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.disk import Disk
 from cubelake.node.reading import Reading
-from cubelake.reductions.area import AreaReducer
+from cubelake.reductions.area import over_area
 from cubelake.reductions.exact import Floats
 from cubelake.reductions.partials import Folder, joined
 from cubelake.transport import Reply
@@ -30,11 +30,11 @@ class Reducing:
 
     def run(self) -> Reply[Tiles]:
         reduction, folder = self._reduction, Folder(self._reduction.time)
-        over_area = AreaReducer(reduction.area, np.frombuffer(self._call.weights))
+        weights = np.frombuffer(self._call.weights)
         spans, results = [], []
         for rows, values in self._decoded():
             if reduction.area:
-                values = over_area(values)
+                values = over_area(values, reduction.area, weights)
             if reduction.time:
                 starts = self._run_starts(rows, np.ones_like(rows))
                 spans.append(np.stack([rows[starts], np.diff(starts, append=len(rows))], axis=1))

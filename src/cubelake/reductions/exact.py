@@ -46,6 +46,11 @@ def rounded(terms: list[Floats]) -> Floats:
         return np.where(np.isfinite(plain), _round_expansion(_expansion(terms)) + 0.0, plain)
 
 
+def canonical(results: Floats) -> Floats:
+    """With one NaN and one zero, whose signs would otherwise depend on the order of the terms."""
+    return np.where(np.isnan(results), np.nan, results + 0.0)
+
+
 def _magnitude(values: Floats) -> float:
     return float(np.maximum(values.max(), -values.min()))
 

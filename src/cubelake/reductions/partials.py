@@ -11,7 +11,7 @@ import numpy as np
 
 from cubelake.model.moments import Ints
 from cubelake.model.reduction import Statistic
-from cubelake.reductions.exact import Floats, rounded, sum_terms
+from cubelake.reductions.exact import Floats, canonical, rounded, sum_terms
 
 EXTREMES = {"min": np.minimum, "max": np.maximum}
 LOOP_FROM = 1024  # values in a run, from which `reduceat` is the slower way
@@ -41,8 +41,7 @@ class Folder:
         if self._sums:
             found["sum"] = rounded(list(partials[len(self._extremes) :]))
             found["mean"] = found["sum"] / steps[:, None]
-        out = np.stack([found[statistic] for statistic in self._statistics])
-        return np.where(np.isnan(out), np.nan, out + 0.0)
+        return canonical(np.stack([found[statistic] for statistic in self._statistics]))
 
     def _combine(self, extremes: list[Floats], terms: Floats, starts: Ints, depth: int) -> Floats:
         layers = [

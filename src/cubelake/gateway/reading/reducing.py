@@ -9,7 +9,7 @@ from cubelake.model.moments import Ints
 from cubelake.model.reduction import Reduction
 from cubelake.node.calls import Read
 
-COST_A_CELL = 5e-9  # seconds, on top of reading it
+COST_A_CELL = 3e-9  # seconds, on top of reading it
 SHRINKING = 8  # a batch may read this many times its size, if its results are that small
 NO_CUTS = np.zeros(0, np.int64)
 

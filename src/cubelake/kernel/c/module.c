@@ -2,6 +2,7 @@
 #include "binding.h"
 #include "build.h"
 #include "crc32c.h"
+#include "sums.h"
 
 static PyObject *index_of(Layout *layout, const Py_buffer *message) {
     Py_BEGIN_ALLOW_THREADS
@@ -104,11 +105,24 @@ static PyObject *py_decode_tile(PyObject *module, PyObject *args) {
     }
 }
 
+static PyObject *py_weighted_sums(PyObject *module, PyObject *args) {
+    Py_buffer values, weights, scratch, out;
+    if (!PyArg_ParseTuple(args, "y*y*w*w*", &values, &weights, &scratch, &out)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    weighted_sums(values.buf, values.len / weights.len, weights.buf, weights.len / sizeof(double),
+                  scratch.buf, out.buf);
+    Py_END_ALLOW_THREADS
+    Py_buffer *held[] = {&values, &weights, &scratch, &out};
+    for (size_t i = 0; i < sizeof held / sizeof *held; i++) PyBuffer_Release(held[i]);
+    Py_RETURN_NONE;
+}
+
 static PyMethodDef methods[] = {
     {"build_index", py_build_index, METH_VARARGS, NULL},
     {"seal", py_seal, METH_VARARGS, NULL},
     {"extract", py_extract, METH_VARARGS, NULL},
     {"decode_tile", py_decode_tile, METH_VARARGS, NULL},
+    {"weighted_sums", py_weighted_sums, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 
