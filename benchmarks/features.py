@@ -19,14 +19,16 @@ from cubelake.grib.sections import join_grib2, only_field
 from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
 
-START, DAYS = datetime(2020, 1, 1), 30
+Requests = dict[str, dict[str, Any]]
+
+START = datetime(2020, 1, 1)
 LEVELS = (1000, 925, 850, 700, 500, 400, 300, 200, 100, 50)
 GRIDS = {"H64": ("healpix_nested", 64), "H1024": ("healpix_nested", 1024)}
 GRIDS |= {"O1280": ("octahedral", 1280)}
 SIMULATION = {"class": "d1", "dataset": "climate-dt", "activity": "scenariomip", "model": "icon"}
 SIMULATION |= {"experiment": "ssp3-7.0", "generation": "2", "realization": "1", "expver": "0001"}
 SIMULATION |= {"stream": "clte", "resolution": "standard", "type": "fc", "time": "0000"}
-SURFACE = SIMULATION | {"levtype": "sfc", "param": "167", "date": "20200101/to/20200130"}
+SURFACE = SIMULATION | {"levtype": "sfc", "param": "167"}
 ALOFT = SIMULATION | {"levtype": "pl", "param": "130", "date": "20200101"}
 PARIS = [[48.86, 2.35]]
 MAP = {"axes": ["latitude", "longitude"]}
@@ -65,9 +67,9 @@ def octahedral_grid(n: int) -> int:
     return handle
 
 
-def fields(kind: str, resolution: int) -> Iterator[bytes]:
+def fields(kind: str, resolution: int, days: int) -> Iterator[bytes]:
     """On the octahedral grid, synthetic keys go with a random walk along the rows."""
-    asked = [("2t", START + timedelta(day), {}) for day in range(DAYS)]
+    asked = [("2t", START + timedelta(day), {}) for day in range(days)]
     asked += [("t", START, {"levelist": level}) for level in LEVELS]
     handle = octahedral_grid(resolution) if kind == "octahedral" else None
     for number, (param, when, keys) in enumerate(asked):
@@ -96,23 +98,28 @@ def ours(lake: cubelake.Lake, request: dict[str, Any]) -> tuple[float, int, floa
     return taken, values, peak / 1e6
 
 
-def theirs(python: str, grib: Path, kind: str, resolution: int) -> dict[str, dict[str, Any]]:
+def theirs(
+    python: str, grib: Path, requests: Requests, kind: str, resolution: int
+) -> dict[str, dict[str, Any]]:
     script = Path(__file__).parent / "peers" / "polytope_peer.py"
     command = [python, script, grib, grib.parent / "peer", kind, str(resolution)]
-    done = subprocess.run(command, input=json.dumps(SHARED), capture_output=True, text=True)
+    done = subprocess.run(command, input=json.dumps(requests), capture_output=True, text=True)
     if done.returncode:
         raise click.ClickException(f"the peer failed:\n{done.stderr[-2000:]}")
     return {line["name"]: line for line in map(json.loads, done.stdout.splitlines())}
 
 
-def compare(grid: str, python: str | None, shapes: tuple[Path, ...]) -> None:
+def compare(grid: str, days: int, python: str | None, shapes: tuple[Path, ...]) -> None:
     alone = OURS_ALONE | {path.name: path for path in shapes}
     requests = SHARED | {name: SURFACE | {"feature": own} for name, own in alone.items()}
+    dates = {"date": f"{START:%Y%m%d}/to/{START + timedelta(days - 1):%Y%m%d}"}
+    requests = {name: dates | request for name, request in requests.items()}
     with tempfile.TemporaryDirectory() as folder:
         grib = Path(folder, "fields.grib2")
         with grib.open("wb") as file:
-            file.writelines(fields(*GRIDS[grid]))
-        peer = theirs(python, grib, *GRIDS[grid]) if python else {}
+            file.writelines(fields(*GRIDS[grid], days))
+        shared = {name: requests[name] for name in SHARED}
+        peer = theirs(python, grib, shared, *GRIDS[grid]) if python else {}
         with LocalCluster(Path(folder, "lake")) as cluster:
             lake = cluster.up(sites=["kestrel"], gateways=1, nodes=3, copies=1).connect()
             lake.ingest(grib)
@@ -131,9 +138,10 @@ def compare(grid: str, python: str | None, shapes: tuple[Path, ...]) -> None:
 @click.argument("shapes", nargs=-1, type=click.Path(exists=True, path_type=Path))
 @click.option("--peer", metavar="PYTHON", help="An interpreter that can run polytope_peer.py.")
 @click.option("--grid", "grids", multiple=True, type=click.Choice(list(GRIDS)), default=[*GRIDS])
-def main(shapes: tuple[Path, ...], peer: str | None, grids: tuple[str, ...]) -> None:
+@click.option("--days", default=30, help="Daily fields in each request at the surface.")
+def main(shapes: tuple[Path, ...], peer: str | None, days: int, grids: tuple[str, ...]) -> None:
     for grid in grids:
-        compare(grid, peer, shapes)
+        compare(grid, days, peer, shapes)
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ import numpy as np
 import psutil
 from geometry import basin
 
+from cubelake.client.series import Series
 from cubelake.demo.archive import Archive
 from cubelake.kernel.sums import weighted_sums
 from cubelake.local import LocalCluster
@@ -34,8 +35,27 @@ def lake_times(cluster: LocalCluster, runs: int) -> None:
         spread = f"{median(times):.3f} [{min(times):.3f}-{max(times):.3f}]"
         print(f"| {reduce} | {spread} | {cpu:.2f} | {result.site_bytes / 1e6:.1f} |", flush=True)
         if reduce is None:
-            values = series.values[:2000].copy()
+            values = series.values[:1826].copy()
+        else:
+            check(series, values)
     sum_times(values)
+
+
+def check(series: Series, values: np.ndarray) -> None:
+    """The first five years of one series, against plain Python."""
+    ways = {"mean": lambda v: math.fsum(v) / len(v), "min": min, "max": max}
+    how = series.reduced
+    if how.area == "mean":
+        weights = series.region.weights
+        values = np.array([[math.fsum(row * weights) / math.fsum(weights)] for row in values])
+    elif how.area:
+        values = np.array([[ways[how.area](row)] for row in values])
+    if how.time:
+        ends = series.steps.cumsum()
+        runs = np.split(values, ends[ends < len(values)])
+        values = np.array([[ways[how.time](cell) for cell in run.T] for run in runs])
+    if series.values[: len(values)].tobytes() != values.tobytes():
+        raise click.ClickException(f"the {how.words} is wrong")
 
 
 def sum_times(values: np.ndarray) -> None:
@@ -44,7 +64,7 @@ def sum_times(values: np.ndarray) -> None:
         "np.sum": lambda: (values * weights).sum(axis=1),
         "np.cumsum": lambda: (values * weights).cumsum(axis=1),
         "math.fsum": lambda: [math.fsum(row) for row in (values * weights).tolist()],
-        "exact, NumPy": lambda: [row_sums(block * weights) for block in np.split(values, 40)],
+        "exact, NumPy": lambda: [row_sums(block * weights) for block in np.array_split(values, 40)],
         "exact, C": lambda: weighted_sums(values, weights),
     }
     print(f"\nWeighted sums of {values.shape[1]:,} cells, in ns a value:")

@@ -54,3 +54,9 @@ for NetCDF, 130 MB for Zarr, 40 MB for Parquet and 9 MB for JSON.
 **A quiet gateway is asked whether it lives.** One timeout cannot both leave a paused gateway soon
 and wait for a long commit or a long poll. After 2 s of quiet the client sends a health check on a
 new connection, and keeps waiting while those are answered.
+
+## Later: one matrix for all sites
+
+In the main job every series spans sites, so that copy was made for the whole answer. A gateway now
+sends all Shares of a large answer first, and the client lays out one matrix in which each series is
+end to end. Small answers, and a Share that replaces another, still get a matrix of their own.

@@ -12,6 +12,7 @@ import pytest
 import xarray as xr
 
 import cubelake
+from cubelake.grib.synthetic import climate_field
 from tests import gribs
 
 BOX = {"type": "boundingbox", "points": [[-35, -45], [75, 65]]}
@@ -149,6 +150,31 @@ def test_accumulations_count_where_they_fell(lake):
     assert series.values[:, 0].tolist() == [2, 2, 1] and series.whole.tolist() == [1, 1, 0]
     with pytest.raises(cubelake.BadRequest, match="overlap in time"):
         lake.extract(load_ranges("running", ["0-12", "0-24"]))
+
+
+def test_monthly_means_make_years(lake):
+    keys = {"stream": "clmn", "expver": "mnth"}
+    months = [datetime(2001 + n // 12, n % 12 + 1, 1) for n in range(18)]
+    fields = [climate_field("icon", "avg_2t", when, nside=4, keys=keys) for when in months]
+    lake.ingest(fields[:7], "orca")
+    lake.ingest(fields[7:], "lynx")
+    request = keys | {"year": "all", "month": "all", "feature": BOX}
+    [series] = check(lake, request, "area-mean/yearly-mean", partial=True).series()
+    assert (series.steps.tolist(), series.whole.tolist()) == ([12, 6], [True, False])
+    assert next(series.keys())["year"] == "2001" and series.sites == ["lynx", "orca"]
+
+
+def test_periods_that_span_batches_and_twins(lake):
+    days = [datetime(2001, 1, 1) + timedelta(n) for n in range(120)]
+    keys = {"expver": "wide"}
+    lake.ingest([climate_field("icon", "avg_tprate", day, keys=keys) for day in days], "orca")
+    lake.ingest([climate_field("icon", "avg_tprate", day, keys=keys) for day in days[40:45]])
+    north = {"type": "boundingbox", "points": [[-60, 0], [90, 360]]}
+    request = keys | {"date": "all", "feature": north}
+    [plain] = lake.extract(request).series()
+    [wettest] = lake.extract(request, reduce="monthly-max").series()
+    assert np.array_equal(wettest.values, np.maximum.reduceat(plain.values, [0, 31, 59, 90]))
+    check(lake, request, "area-mean/monthly-sum")
 
 
 def test_forecasts_count_by_valid_time(lake):

@@ -159,7 +159,11 @@ class Series:
                 kept.append(replace(piece, moments=piece.moments[inside], rows=piece.rows[inside]))
         if reduced and self.steps is not None and self.whole is not None:  # periods are one piece
             reduced = replace(reduced, steps=self.steps[inside], whole=self.whole[inside])
-        return Series(kept, self._path, reduced) if kept else None
+        if not kept:
+            return None
+        part = Series(kept, self._path, reduced)
+        part.sites = self.sites
+        return part
 
     def keys(self) -> Iterator[dict[str, str]]:
         for base, lead in zip(self.moments.base.tolist(), self.moments.lead.tolist(), strict=True):
