@@ -20,6 +20,7 @@ from cubelake.errors import BadRequest
 
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 READ_BUFFER = 1 << 16
+PROBE_EVERY = 3  # seconds
 
 
 @dataclass(frozen=True)
@@ -44,7 +45,9 @@ class _WatchedSocket:
         while True:
             try:
                 return transfer(buffer)
-            except TimeoutError:
+            except TimeoutError as error:
+                if error.errno:  # the kernel gave the connection up
+                    raise
                 if time.monotonic() > deadline or not self._is_alive():
                     raise TimeoutError("it stopped answering") from None
 
@@ -116,6 +119,7 @@ class Endpoint:
             connection.close()
         opened = self._open()
         opened.sock.settimeout(self._timeouts.quiet)
+        probe_when_idle(opened.sock)
         watched = _WatchedSocket(opened.sock, self.is_alive, self._timeouts.silence)
         return Connection(opened, watched)
 
@@ -156,6 +160,16 @@ class Endpoint:
                 opened.set_tunnel(host, port or 443)
         opened.connect()
         return opened
+
+
+def probe_when_idle(sock: socket.socket) -> None:
+    """A gateway that is back from a power cut passes its health checks, having forgotten this
+    connection. Only a packet sent on the connection itself draws the reset that says so.
+    """
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name in ("TCP_KEEPIDLE", "TCP_KEEPALIVE", "TCP_KEEPINTVL"):  # the second is macOS's first
+        if option := getattr(socket, name, None):
+            sock.setsockopt(socket.IPPROTO_TCP, option, PROBE_EVERY)
 
 
 def parse_url(url: str) -> SplitResult:
