@@ -1,13 +1,15 @@
 """The main job's p99 on one machine: calm, at rising rates, and while things go wrong.
 
-    python benchmarks/under_load.py DIR calm faults rates basins
+    python benchmarks/under_load.py DIR calm faults overload rates basins
 
 Starts three sites in DIR on etcd, with three copies, and loads the archive unless it is there.
 Links have 60 ms, 0.1% loss and 10 Gb/s. Each site ingests 40 fields a second, which expire.
+Each trial prints p50/p99 in seconds for points (p), small (s) and full (f) basins, and the CPU
+milliseconds that a request cost on gateways, nodes, the catalog and clients.
 """
 
 import contextlib
-import json
+import math
 import subprocess
 import sys
 import threading
@@ -16,82 +18,132 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import click
+import numpy as np
 
+from cubelake.bench.classes import CLASSES, MISSION_RATE
+from cubelake.bench.load import await_series_copy
 from cubelake.bench.machine import evict_page_cache, warm_page_cache
+from cubelake.bench.records import Run, merge_runs
+from cubelake.bench.summary import Summary, summarise
+from cubelake.bench.target import Target
 from cubelake.local import LocalCluster
 
 LINKS = {"delay": 0.06, "loss": 0.001, "rate": 10e9}
 PEAK = 500_000
 NODE = "orca-node-1"
+GROUPS = {
+    "calm": ["mission", "peak"],
+    "faults": ["killed", "slow-node", "greedy", "full-link", "slow-readers", "evicted"],
+}
+TRIALS = [*GROUPS["calm"], *GROUPS["faults"], "overload", "rates", "basins"]
 Disturbance = Callable[[threading.Event], object]
 
 
 class Trials:
-    def __init__(self, cluster: LocalCluster, seconds: float) -> None:
-        self.cluster, self.seconds = cluster, seconds
+    def __init__(self, cluster: LocalCluster, seconds: float, rates: list[float]) -> None:
+        self._cluster, self._seconds, self._rates = cluster, seconds, rates
+        self._name, self._warm = "", False
 
-    def bench(self, command: str, *options: object) -> str:
-        words = ["-m", "cubelake", "bench", command, self.cluster.folder, *options, "--json"]
-        run = subprocess.run([sys.executable, *map(str, words)], stdout=subprocess.PIPE, text=True)
-        return run.stdout
+    def run(self, name: str) -> None:
+        if not self._warm and name != "evicted":
+            warm_page_cache(self._cluster)
+        self._name, self._warm = name, name != "evicted"
+        getattr(self, name.replace("-", "_"))()
 
-    def mix(self, label: str, rate: float, *options: object) -> bool:
-        """Prints one line: p50/p99 in seconds for each class."""
-        asked = ["--rate", rate, "--seconds", self.seconds, "--ingest", 40, *options]
-        report = json.loads(self.bench("mix", *asked))
-        waits = {k: w for k, w in report["waits"].items() if k in ("point", "small", "full")}
-        times = " ".join(f"{k[0]}={w['p50']:.2f}/{w['p99'] or 0:.2f}" for k, w in waits.items())
-        misses = sum(sum(wait["misses"].values()) for wait in waits.values())
-        cpu = sum(cpu for role, cpu in report["cpu_per_request"].items() if role != "client")
-        memory = report["usage"]["gateway_peak_bytes"] / 1e6
-        print(f"{label} {rate / 1e3:g}k: {times} miss={misses} cpu={cpu:.3f} gw={memory:.0f}MB")
-        return bool(report["within_table"])
+    def mission(self) -> None:
+        self._mix(MISSION_RATE)
 
-    def calm(self) -> None:
-        self.mix("calm", 50_000)
-        self.mix("calm", PEAK)
+    def peak(self) -> None:
+        self._mix(PEAK)
 
-    def faults(self) -> None:
-        cluster = self.cluster
+    def killed(self) -> None:
         with meanwhile(self._kill_midway):
-            self.mix("killed", PEAK)
-        cluster.start(NODE)
+            self._mix(PEAK)
+        self._cluster.start(NODE)
+
+    def slow_node(self) -> None:
         with meanwhile(self._run_a_hundredth):
-            self.mix("slow-node", PEAK)
-        self.mix("greedy", PEAK, "--greedy", 8)
-        cluster.links.set("kestrel", "orca", **LINKS | {"rate": 1e9})
-        self.mix("full-link", PEAK, "--greedy", 3)
-        cluster.links.set("kestrel", "orca", **LINKS)
-        self.mix("slow-readers", PEAK, "--slow-readers", 24, "--slow-pace", self.seconds / 2)
+            self._mix(PEAK)
+
+    def greedy(self) -> None:
+        self._mix(PEAK, "--greedy", 8)
+
+    def full_link(self) -> None:
+        self._cluster.links.set("kestrel", "orca", **LINKS | {"rate": 1e9})
+        self._mix(PEAK, "--greedy", 3)
+        self._cluster.links.set("kestrel", "orca", **LINKS)
+
+    def slow_readers(self) -> None:
+        self._mix(PEAK, "--slow-readers", 24, "--slow-pace", self._seconds / 2)
+
+    def evicted(self) -> None:
         with meanwhile(self._evict_often):
-            self.mix("evicted", PEAK)
-        warm_page_cache(cluster)
+            self._mix(PEAK)
+
+    def overload(self) -> None:
+        """Waits count from when a request left, since the generator is overloaded too."""
+        run = self._mix(6 * PEAK)
+        for outcome in ("ok", "refused", "failed"):
+            waits = [
+                r.wait - r.late for r in run.records if (r.kind, r.outcome) == ("point", outcome)
+            ]
+            if waits:
+                p50, p99 = np.percentile(waits, [50, 99])
+                print(f"  {len(waits)} points {outcome}: {p50:.2f}/{p99:.2f}")
 
     def rates(self) -> None:
-        for rate in (750_000, 1_000_000, 1_250_000, 1_500_000, 2_000_000):
-            if not self.mix("rising", rate):
-                break
+        self._rise(self._rates or [750_000, 1_000_000, 1_250_000, 1_500_000, 2_000_000])
 
     def basins(self) -> None:
-        for rate in (15_000, 25_000, 35_000, 50_000):
-            if not self.mix("basins", rate, "--share", "full=1"):
+        self._rise(self._rates or [10_000, 15_000, 20_000, 30_000, 50_000], "--share", "full=1")
+
+    def _rise(self, rates: list[float], *options: object) -> None:
+        for rate in rates:
+            if not summarise(self._mix(rate, *options)).within_table:
                 break
 
+    def _mix(self, rate: float, *options: object) -> Run:
+        records = self._cluster.folder / "records.json"
+        records.unlink(missing_ok=True)
+        asked = ["--rate", rate, "--seconds", self._seconds, "--ingest", 40, "--records", records]
+        bench("mix", self._cluster.folder, *asked, *options)
+        run = merge_runs([records])
+        print(f"{self._name} {rate / 1e3:g}k: {one_line(summarise(run))}", flush=True)
+        return run
+
     def _kill_midway(self, stop: threading.Event) -> None:
-        stop.wait(self.seconds / 2 + 5)
-        self.cluster.kill(NODE)
+        stop.wait(self._seconds / 2 + 5)
+        self._cluster.kill(NODE)
 
     def _run_a_hundredth(self, stop: threading.Event) -> None:
         while not stop.is_set():
-            self.cluster.pause(NODE)
+            self._cluster.pause(NODE)
             time.sleep(0.5)
-            self.cluster.resume(NODE)
+            self._cluster.resume(NODE)
             time.sleep(0.005)
 
     def _evict_often(self, stop: threading.Event) -> None:
         while not stop.wait(2):
             with contextlib.suppress(FileNotFoundError):  # expiry deletes files meanwhile
-                evict_page_cache(self.cluster)
+                evict_page_cache(self._cluster)
+
+
+def bench(*words: object) -> None:
+    command = [sys.executable, "-m", "cubelake", "bench", *map(str, words)]
+    subprocess.run(command, stdout=subprocess.DEVNULL)
+
+
+def one_line(summary: Summary) -> str:
+    words = []
+    for kind, waits in summary.waits.items():
+        label = kind[0] if kind in CLASSES else f"{kind}*{waits.requests}"
+        missed = f"(miss {sum(waits.misses.values())}/{waits.requests})" if waits.misses else ""
+        words.append(f"{label}={waits.p50:.2f}/{waits.p99:.2f}{missed}")
+    cpu = "+".join(f"{1000 * seconds:.0f}" for seconds in summary.cpu_per_request.values())
+    late = max(waits.late_p99 for kind, waits in summary.waits.items() if kind in CLASSES)
+    memory = (summary.usage.gateway_peak_bytes or math.nan) / 1e6
+    cause = "".join(f" [{cause[:70]}]" for cause in list(summary.causes)[:1])
+    return f"{' '.join(words)} cpu={cpu} late={late:.2f} gateway={memory:.0f}MB{cause}"
 
 
 @contextlib.contextmanager
@@ -106,31 +158,29 @@ def meanwhile(disturb: Disturbance) -> Iterator[None]:
         thread.join()
 
 
-def await_series_copy(cluster: LocalCluster) -> None:
-    lake = cluster.connect()
-    while any(
-        node["counters"].get("series_backlog")
-        for site in lake.sites
-        for node in lake.status(site)["nodes"]
-    ):
-        time.sleep(0.5)
-
-
 @click.command(help=__doc__)
 @click.argument("folder", metavar="DIR", type=click.Path(path_type=Path))
-@click.argument("groups", nargs=-1, type=click.Choice(["calm", "faults", "rates", "basins"]))
+@click.argument("names", nargs=-1, type=click.Choice([*GROUPS, *TRIALS]))
 @click.option("--seconds", default=60.0, show_default=True, help="Of each trial.")
 @click.option("--gateways", default=2, show_default=True, help="At each site.")
+@click.option("--rate", "rates", type=float, multiple=True, help="To try in `rates` or `basins`.")
 @click.option("--keep", help="A folder of the archive's GRIB files, to reuse.")
-def main(folder: Path, groups: list[str], seconds: float, gateways: int, keep: str | None) -> None:
+def main(
+    folder: Path,
+    names: list[str],
+    seconds: float,
+    gateways: int,
+    rates: list[float],
+    keep: str | None,
+) -> None:
     with LocalCluster(folder) as cluster:
-        trials = Trials(cluster.up(catalog="etcd", gateways=gateways, links=LINKS), seconds)
+        trials = Trials(cluster.up(catalog="etcd", gateways=gateways, links=LINKS), seconds, rates)
         if not (folder / "bench").exists():
-            trials.bench("load", *(["--keep", keep] if keep else []))
-        await_series_copy(cluster)
-        warm_page_cache(cluster)
-        for group in groups:
-            getattr(trials, group)()
+            bench("load", folder, *(["--keep", keep] if keep else []))
+        await_series_copy(Target(str(folder)))
+        for name in names:
+            for trial in GROUPS.get(name, [name]):
+                trials.run(trial)
 
 
 if __name__ == "__main__":
