@@ -106,8 +106,7 @@ class Volume:
             placed[:, OFFSET] = offset + starts
             with _synced(self._data):  # First, since repair takes a row for a good copy.
                 write_at(self.fd, records, offset)
-            with _synced(self._rows), self._lock:
-                self._write_rows(placed)
+            self._save_rows(placed)
             if not self._name_is_synced:
                 sync_folder(self._folder)
                 self._name_is_synced = True
@@ -135,10 +134,15 @@ class Volume:
                 kept[:, OFFSET] + table.sizes(kept), [0, *self._being_written.values()]
             )
         gap_starts, gap_stops = -(-np.sort(stops) // PAGE) * PAGE, np.sort(starts) // PAGE * PAGE
+        try:  # Rows first, or a power loss would leave the holes looking like damage.
+            self._save_rows(erased)
+            saved = True
+        except OSError:  # A full disk has room for them only afterwards.
+            saved = False
         for gap in np.flatnonzero(gap_stops > gap_starts):
             punch_hole(self.fd, int(gap_starts[gap]), int(gap_stops[gap] - gap_starts[gap]))
-        with self._lock:  # Last, since a full disk has room for these rows only now.
-            self._write_rows(erased)
+        if not saved:
+            self._save_rows(erased)
 
     def table_matches_disk(self) -> bool:
         """Whether a restart would find every field that is known now."""
@@ -152,6 +156,11 @@ class Volume:
     def write_table_again(self) -> None:
         with _synced(self._rows), self._lock:
             self._write_rows(self._table.entries())
+
+    def _save_rows(self, entries: Ints) -> None:
+        if len(entries):
+            with _synced(self._rows), self._lock:
+                self._write_rows(entries)
 
     def _write_rows(self, entries: Ints) -> None:
         rows = table.encode_rows(entries, self.number)
