@@ -1,6 +1,5 @@
 """The federation's config file: every site, process and setting. All processes read it."""
 
-import os
 import zlib
 from pathlib import Path
 from typing import Literal
@@ -8,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from cubelake.errors import BadRequest
+from cubelake.files import write_whole
 
 FORMAT_VERSION = 1
 
@@ -145,9 +145,4 @@ def load_config(path: Path) -> LakeConfig:
 
 
 def save_config(config: LakeConfig, path: Path) -> None:
-    draft = path.with_suffix(".draft")
-    with draft.open("wb") as file:
-        file.write(msgspec.yaml.encode(config))
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
+    write_whole(path, msgspec.yaml.encode(config))

@@ -16,6 +16,8 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from cubelake.files import write_whole
+
 GRACE = 10.0  # seconds between SIGTERM and SIGKILL
 
 
@@ -48,9 +50,7 @@ class ProcessTable:
                 start_new_session=True,
             )
         record = Record(child.pid, _started(psutil.Process(child.pid)), [*arguments], log_start)
-        draft = self._record_path(name).with_suffix(".draft")
-        draft.write_bytes(msgspec.json.encode(record))
-        draft.replace(self._record_path(name))
+        write_whole(self._record_path(name), msgspec.json.encode(record), sync=False)
         self._children.append(child)
 
     def names(self) -> list[str]:

@@ -14,8 +14,8 @@ from cubelake.catalog.stores.etcd.client import derive_credential, member_url
 from cubelake.catalog.supervisor.directory import Directory
 from cubelake.config import LakeConfig, MemberConfig
 from cubelake.errors import BadRequest
+from cubelake.files import write_private
 from cubelake.security import tls
-from cubelake.security.private_files import write_private
 
 QUOTA_BYTES = 4 << 30
 PR_SET_PDEATHSIG = 1

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import msgspec
 
+from cubelake.files import write_whole
 from cubelake.local.links.model import Conditions
 
 
@@ -32,6 +33,4 @@ class LinkSpec(msgspec.Struct):
 
     def save(self, path: Path) -> None:
         path.parent.mkdir(exist_ok=True)
-        draft = path.with_suffix(".draft")
-        draft.write_bytes(msgspec.json.encode(self))
-        draft.replace(path)
+        write_whole(path, msgspec.json.encode(self), sync=False)

@@ -11,11 +11,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from cubelake.config import LakeConfig, load_config, save_config
+from cubelake.files import write_private
 from cubelake.security import tokens
 from cubelake.security.certificates import issue_federation
 from cubelake.security.federation.description import Description
 from cubelake.security.federation.layout import Process, lay_out
-from cubelake.security.private_files import write_private
 from cubelake.security.tls import Credentials
 
 ADMIN_LIFETIME = 365 * 86400.0
