@@ -8,6 +8,7 @@ import schemathesis
 from schemathesis.checks import not_a_server_error
 from schemathesis.specs.openapi import checks
 
+from cubelake.frontends.attach import attach_frontends
 from cubelake.frontends.openapi.document import document
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.app import make_app
@@ -35,6 +36,7 @@ def headers(cluster):
 def test_every_native_route_is_described(make_cluster):
     async def routes():
         app = make_app(Gateway(make_cluster(start=False).config_path, "kestrel-gateway-1"))
+        attach_frontends(app)
         return {(route.method, route.resource.canonical) for route in app.router.routes()}
 
     front_ends = ("/api/", "/edr", "/static/")

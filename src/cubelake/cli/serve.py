@@ -1,17 +1,11 @@
 """`serve`: one process of a federation."""
 
-import importlib
+from collections.abc import Coroutine
 from pathlib import Path
 
 import click
 
 from cubelake.config import load_config
-
-SERVERS = {
-    "gateway": "cubelake.gateway.server",
-    "node": "cubelake.node.server",
-    "catalog": "cubelake.catalog.supervisor",
-}
 
 
 @click.command()
@@ -31,4 +25,20 @@ def serve(config: Path, name: str) -> None:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     if most_files != resource.RLIM_INFINITY:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    uvloop.run(importlib.import_module(SERVERS[role]).serve(config.resolve(), name))
+    uvloop.run(_serving(role, config.resolve(), name))
+
+
+def _serving(role: str, config: Path, name: str) -> Coroutine[None, None, None]:
+    """A process loads only the code of its own role."""
+    if role == "node":
+        from cubelake.node import server as node
+
+        return node.serve(config, name)
+    if role == "catalog":
+        from cubelake.catalog import supervisor
+
+        return supervisor.serve(config, name)
+    from cubelake.frontends.attach import attach_frontends
+    from cubelake.gateway import server as gateway
+
+    return gateway.serve(config, name, attach_frontends)

@@ -12,8 +12,6 @@ from cubelake.frontends.polytope.jobs import Jobs
 from cubelake.frontends.web import routes as page
 from cubelake.gateway.http.common import GATEWAY
 
-LONGEST_URL = 256 << 10  # EDR puts polygons in it
-
 
 def attach_frontends(app: web.Application) -> None:
     gateway = app[GATEWAY]

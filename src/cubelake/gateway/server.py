@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 import sys
+from collections.abc import Callable
 from operator import attrgetter
 from pathlib import Path
 
@@ -11,7 +12,6 @@ from aiohttp import web
 
 from cubelake.catalog.replica import Replica
 from cubelake.config import GatewayConfig
-from cubelake.frontends.attach import LONGEST_URL
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.app import make_app
 from cubelake.gateway.reading.shares import OpenShare
@@ -21,6 +21,7 @@ from cubelake.transport import Server
 from cubelake.transport.tracing import traced
 
 log = logging.getLogger(__name__)
+LONGEST_URL = 256 << 10  # EDR puts polygons in it
 
 
 async def _freeze_each_catalog(catalog: Replica) -> None:
@@ -33,7 +34,10 @@ async def _freeze_each_catalog(catalog: Replica) -> None:
         await asyncio.sleep(1)
 
 
-async def serve(config_path: Path, name: str) -> None:
+async def serve(
+    config_path: Path, name: str, add_routes: Callable[[web.Application], None]
+) -> None:
+    """`add_routes` brings the front ends, which the gateway knows nothing of."""
     log_as(name)
     sys.setswitchinterval(0.0005)  # Ingest threads must not hold up the event loop.
     gateway = Gateway(config_path, name)
@@ -46,8 +50,10 @@ async def serve(config_path: Path, name: str) -> None:
     logged = {OpenShare: traced(handlers[OpenShare], attrgetter("request_id"))}
     peers = Server(name, gateway.site.credentials, handlers | logged)
     await peers.start(address, section.peer_port, distant=True)
+    app = make_app(gateway)
+    add_routes(app)
     runner = web.AppRunner(
-        make_app(gateway),
+        app,
         access_log=None,
         handler_cancellation=True,
         shutdown_timeout=1.0,

@@ -6,7 +6,6 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from cubelake.errors import CubelakeError, Problem
-from cubelake.frontends.attach import attach_frontends
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http import events, operations, reads, writes
 from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, note, refusal, reply
@@ -45,5 +44,4 @@ def make_app(gateway: Gateway) -> web.Application:
     app.on_response_prepare.append(add_request_id)
     for module in (reads, writes, events, operations):
         app.add_routes(module.routes)
-    attach_frontends(app)
     return app

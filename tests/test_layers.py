@@ -1,0 +1,59 @@
+"""Imports point one way, in the order that docs/architecture.md gives."""
+
+import ast
+import re
+from pathlib import Path
+
+import cubelake
+
+SOURCE = Path(cubelake.__file__).parent
+MANUAL = Path(__file__).parents[1] / "docs" / "architecture.md"
+
+
+def documented_order():
+    table = MANUAL.read_text().partition("## Folders")[2].partition("\n## ")[0]
+    first_cells = re.findall(r"^\|([^|]*)\|", table, re.MULTILINE)
+    return [name.removesuffix(".py") for name in re.findall(r"`(\S+?)`", "".join(first_cells))]
+
+
+def imports_of(path):
+    """Dotted names, those inside functions included."""
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.Import):
+            yield from (alias.name for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            assert not node.level, f"{path} has a relative import"
+            yield from (f"{node.module}.{alias.name}" for alias in node.names)
+
+
+def imports_between_folders():
+    for path in SOURCE.rglob("*.py"):
+        place = path.relative_to(SOURCE)
+        folder = place.parts[0].removesuffix(".py")
+        for name in imports_of(path):
+            if name.startswith("cubelake.") and not folder.startswith("__"):
+                yield place, folder, name
+
+
+def test_the_manual_lists_every_folder():
+    tops = {path.relative_to(SOURCE).parts[0].removesuffix(".py") for path in SOURCE.rglob("*.py")}
+    assert sorted(documented_order()) == sorted(tops - {"__init__", "__main__"})
+
+
+def test_a_folder_imports_only_those_listed_before_it():
+    rank = documented_order().index
+    backwards = [
+        f"{place} imports {name}"
+        for place, folder, name in imports_between_folders()
+        if rank(name.split(".")[1]) > rank(folder)
+    ]
+    assert backwards == []
+
+
+def test_a_node_is_known_to_other_processes_only_by_its_calls_and_table_rows():
+    reaching_in = [
+        f"{place} imports {name}"
+        for place, folder, name in imports_between_folders()
+        if folder not in ("node", "cli") and re.match(r"cubelake\.node\.(?!calls|table)", name)
+    ]
+    assert reaching_in == []
