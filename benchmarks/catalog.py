@@ -92,11 +92,23 @@ def peak_memory(cluster: LocalCluster, name: str) -> int:
     return next(int(line.split()[1]) * 1024 for line in lines if line.startswith("VmHWM"))
 
 
+def scrape(cluster: LocalCluster, name: str) -> dict[str, float]:
+    """The metrics that have no labels."""
+    config = cluster.config
+    text = fetch_from_gateway(
+        config, config.locate(name)[2], "GET", "/metrics", token=cluster.token
+    )
+    samples = [
+        s for family in text_string_to_metric_families(text.decode()) for s in family.samples
+    ]
+    return {s.name.removeprefix("cubelake_"): s.value for s in samples if not s.labels}
+
+
 class Watch:
     """What gateway processes and etcd did since the last report."""
 
     def __init__(self, cluster: LocalCluster, *gateways: str) -> None:
-        self._cluster, self._config = cluster, cluster.config
+        self._cluster = cluster
         self._processes = {name: psutil.Process(cluster.pid(name)) for name in gateways}
         self._members = cluster.names(role="catalog")
         self.report(None)
@@ -104,7 +116,7 @@ class Watch:
     def report(self, label: str | None) -> None:
         parts = []
         for name, process in self._processes.items():
-            seen = self._scrape(name)
+            seen = scrape(self._cluster, name)
             parts.append(
                 f"{name[-9:]}: stall {seen['loop_worst_stall_seconds'] * 1e3:.0f} ms,"
                 f" {process.cpu_percent():.0f}% CPU, {mb(process.memory_info().rss)}"
@@ -123,12 +135,6 @@ class Watch:
                 f"machine load {psutil.getloadavg()[0]:.0f}",
                 sep=" | ",
             )
-
-    def _scrape(self, name: str) -> dict[str, float]:
-        section, token = self._config.locate(name)[2], self._cluster.token
-        text = fetch_from_gateway(self._config, section, "GET", "/metrics", token=token).decode()
-        samples = [s for family in text_string_to_metric_families(text) for s in family.samples]
-        return {s.name.removeprefix("cubelake_"): s.value for s in samples if not s.labels}
 
 
 async def simulate(

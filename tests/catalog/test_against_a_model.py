@@ -131,6 +131,38 @@ def test_the_commit_itself_refuses_a_key_that_another_stream_holds():
     assert site.commit([(2 * DAY, [0]), (3 * DAY, [1])], 10, stream="other")
 
 
+def test_a_plan_is_of_the_state_in_which_its_planner_was_made():
+    site = Site()
+    site.roll()
+    site.commit([(DAY, [0, 1]), (2 * DAY, [0, 1])], 10)
+    late, early = (Planner(site.state, "site", parse_request({}), 100) for _ in range(2))
+    expected = early.plan()
+    site.commit([(3 * DAY, [0, 2])], 20)
+    site.apply(records.Expire(10))
+    found = late.plan()
+    assert found.share == expected.share and found.share.rows == {"g": 4}
+    assert (found.pieces["g"] == expected.pieces["g"]).all()
+
+
+def test_runs_of_a_forecast_share_their_roster_through_a_checkpoint():
+    site = Site()
+    for run in range(3):
+        site.roll()
+        site.commit([(run * DAY, [0, 1, 2])], 10, stream=f"run{run}")
+    state = State(0, 0, site.state.pack())
+    assert len({stream.roster for stream in state.tables.streams.values()}) == 1
+    assert [len(stream.tracks) for stream in state.streams_of[2]] == [1, 1, 1]
+    assert state.locate(2, (DAY, 0)).address == (2, 2, 0)
+
+
+def test_a_surplus_copy_hides_no_missing_one():
+    site = Site()
+    for nodes in ("abcd", "ab", "bce"):
+        site.apply(records.Open(list(nodes), "g", 0))
+    assert site.state.missing_copies(set("abcde"), 3) == 1
+    assert site.state.missing_copies(set("acde"), 3) == 3
+
+
 def test_a_closed_volume_takes_no_commit():
     site = Site()
     site.roll()

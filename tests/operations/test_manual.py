@@ -153,6 +153,15 @@ def test_the_manual(operator):
             RUN.check(lake.extract(RUN.request(days, site="kestrel", feature=BOX)), days)
             restart.join(0.2)
     assert said[0].count("Settled.") == 6
+
+    # As docs/security.md has it, for a new secret and a new authority.
+    operator.run(
+        "for host in $(machines); do ssh root@$host systemctl stop $(units $host); done\n"
+        "rm -r federation/secret federation/tls /var/lib/cubelake/*-catalog-*\n"
+        "deploy\n"
+    )
+    with pytest.raises(cubelake.errors.Unauthorized):
+        write_and_read()
     for name in ("k1", "k2"):  # The newest node alone now serves every step.
         operator.run(f"systemctl stop cubelake-kestrel-node-{name}.example.org.service")
     with cubelake.connect(folder) as lake:

@@ -171,7 +171,7 @@ def test_metrics(lake, ask):
     assert after["requests_total", route, "400", "bad_request"] == 1
     assert len(answer.content) < after["sent_bytes_total", route] < len(answer.content) + 2000
     assert before["catalog_live_steps",] == 3 and before["link_up", "kestrel", KESTREL] == 1
-    assert before["node_written_bytes_total", "orca-node-1"] > 0
+    eventually(lambda: scrape().get(("node_written_bytes_total", "orca-node-1")))
     eventually(lambda: scrape()["catalog_member_healthy", "orca-catalog-2"] == 1)
 
 

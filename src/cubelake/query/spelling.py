@@ -2,6 +2,7 @@
 
 import calendar
 import re
+import reprlib
 from collections.abc import Callable
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
@@ -73,7 +74,8 @@ _INTEGER = re.compile(r"[+-]?[0-9]{1,18}")
 
 
 def bad_value(key: str, value: object, why: str) -> BadRequest:
-    return BadRequest(f"{shorten(key)}={shorten(str(value))}: {why}")
+    shown = reprlib.repr(value) if isinstance(value, list | dict) else str(value)  # It may be huge.
+    return BadRequest(f"{shorten(key)}={shorten(shown)}: {why}")
 
 
 def shorten(text: str, limit: int = 80) -> str:

@@ -16,6 +16,7 @@ T = TypeVar("T")
 GATEWAY = web.AppKey("gateway", Gateway)
 MOST_JSON_BYTES = 64 << 20
 MOST_JSON_MARKS = 3_500_000  # a vertex has three
+MOST_JSON_MEMBERS = 1_000_000  # a station in GeoJSON has six or more
 MOST_ORDER_BYTES = 64 << 10  # of any body but a request for data
 BODY_WAIT = 60.0
 LOGGED_CHARACTERS = 300
@@ -53,6 +54,8 @@ async def read_bytes(request: web.Request, most_bytes: int) -> bytearray:
     if max(declared, len(body)) > most_bytes:
         raise TooLarge(f"the body is over the limit of {most_bytes:,} bytes")
     # Three bytes of JSON can take 70 once decoded. An escape may be a mark in a request's text.
+    if len(body) > MOST_JSON_MEMBERS and body.count(b":") > MOST_JSON_MEMBERS:
+        raise TooLarge(f"the body is over the limit of {MOST_JSON_MEMBERS:,} object members")
     if len(body) > MOST_JSON_MARKS and sum(map(body.count, b",:[{\\")) > MOST_JSON_MARKS:
         raise TooLarge(f"the body is over the limit of {MOST_JSON_MARKS:,} items")
     return body

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 
 from aiohttp import web
 
@@ -25,6 +26,7 @@ from cubelake.query import parse_request
 
 routes = web.RouteTableDef()
 PARSE_INLINE_BYTES = 8192
+SPELLED_OUT = re.compile("by|interval", re.IGNORECASE)  # a short range may be 100,000 values
 LARGE_BODY_BYTES = 2 << 20  # larger ones take turns, which bounds the memory that they decode to
 NO_TURN = contextlib.nullcontext()
 
@@ -68,7 +70,8 @@ async def _new_answer(request: web.Request, want: Want) -> Answer:
     gateway = request.app[GATEWAY]
     async with body_turn(request, analyst):
         query = await read_body(request, Query, MOST_JSON_BYTES)
-        if request.content.total_bytes < PARSE_INLINE_BYTES:
+        short = request.content.total_bytes < PARSE_INLINE_BYTES
+        if short and not SPELLED_OUT.search(str(query.request)):
             parsed = parse_request(query.request)
         else:
             parsed = await gateway.site.compute(parse_request, query.request)

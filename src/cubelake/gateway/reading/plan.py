@@ -1,5 +1,6 @@
 """Resolves a request against one catalog state, into a Share and the pieces behind it."""
 
+import copy
 import math
 from dataclasses import dataclass, field
 
@@ -35,7 +36,7 @@ class Plan:
 
 
 class Planner:
-    """Runs without yielding, so all that it sees is one snapshot."""
+    """Takes its snapshot when it is made. While that is pinned, `plan` may run on a thread."""
 
     def __init__(self, state: State, site: str, request: Request, most_fields: int) -> None:
         self._state = state
@@ -50,22 +51,35 @@ class Planner:
         self._timelines: dict[bytes, int] = {b"": 0}
         self._cadences: dict[bytes, int] = {}
         self._fields = 0
+        self._share.alternatives = state.searchable.alternatives(request)
+        self._matches = [
+            (number, state.tables.variables[number], self._narrow(state.streams_of[number]))
+            for number in state.searchable.match(request)
+        ]
+
+    @property
+    def is_long(self) -> bool:
+        """Whether `plan` is likely to take over 10 ms."""
+        streams = [stream for _, near in self._candidates.values() for stream in near]
+        series = sum(len(near) for _, _, (_, near) in self._matches)
+        steps = sum(stop - start for start, stop in map(self._window, streams))
+        return 3e-6 * series + 150e-6 * len(streams) + 0.05e-6 * steps > 0.01
 
     def plan(self) -> Plan:
-        share, tables = self._share, self._state.tables
-        for number in self._state.searchable.match(self._request):
-            self._add_variable(number, tables.variables[number])
+        share = self._share
+        for number, known, (any_name, streams) in self._matches:
+            self._add_variable(number, known, any_name, streams)
         share.timelines, share.cadences = list(self._timelines), list(self._cadences)
-        share.alternatives = self._state.searchable.alternatives(self._request)
         pieces = {grid: self._pieces(grid) for grid, rows in share.rows.items() if rows}
         share.whole_bytes = sum(
             self._state.estimate_bytes(own[:, VOLUME], own[:, COUNT]) for own in pieces.values()
         )
         return Plan(share, pieces)
 
-    def _add_variable(self, number: int, known: Known) -> None:
+    def _add_variable(
+        self, number: int, known: Known, any_name: str | None, streams: list[Stream]
+    ) -> None:
         share, variable = self._share, known.variable
-        any_name, streams = self._narrow(self._state.streams_of[number])
         cadence = self._cadences.setdefault(known.cadence, len(self._cadences))
         grid, announced = variable.key["gridspec"], len(share.series)
         for stream in streams:
@@ -90,18 +104,21 @@ class Planner:
         if id(streams) not in self._candidates:
             asked, (low, high) = self._request.streams, self._bounds
             allowed = streams if asked is None else [s for s in streams if s.name in asked]
-            near = [s for s in allowed if s.begins[0] <= high and low <= s.ends[0]]
+            near = [copy.copy(s) for s in allowed if s.begins[0] <= high and low <= s.ends[0]]
             self._candidates[id(streams)] = allowed[0].name if allowed else None, near
         return self._candidates[id(streams)]
 
-    def _cut(self, stream: Stream, track: int, axes: tuple[str, ...]) -> tuple[bytes, Cut]:
-        if found := self._tracks.get((stream.name, track, axes)):
-            return found
+    def _window(self, stream: Stream) -> tuple[int, int]:
         if stream.name not in self._windows:
             low, high = self._bounds
             window = stream.first_from((low, -math.inf)), stream.first_from((high, math.inf))
             self._windows[stream.name] = window
-        start, stop = self._windows[stream.name]
+        return self._windows[stream.name]
+
+    def _cut(self, stream: Stream, track: int, axes: tuple[str, ...]) -> tuple[bytes, Cut]:
+        if found := self._tracks.get((stream.name, track, axes)):
+            return found
+        start, stop = self._window(stream)
         packed = around(stream.tracks[track], start, stop - 1)
         runs = table_of(packed)
         pattern = (stream.name, axes, runs[:, :IN_VOLUME].tobytes())

@@ -116,7 +116,8 @@ class Shares:
         with contextlib.ExitStack() as pin:
             pin.enter_context(site.catalog.pinned())
             state = await site.catalog.sync()
-            plan = Planner(state, site.name, call.request, site.settings.most_fields).plan()
+            planner = Planner(state, site.name, call.request, site.settings.most_fields)
+            plan = await asyncio.to_thread(planner.plan) if planner.is_long else planner.plan()
             snapshot = Snapshot(plan, call.analyst)
             if call.want != "keys":
                 await self._divide(snapshot, call)

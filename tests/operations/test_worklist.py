@@ -1,0 +1,48 @@
+import asyncio
+
+from cubelake.gateway.upkeep import worklist
+from cubelake.gateway.upkeep.worklist import Worklist
+from cubelake.process import Background
+
+
+def work_through(prepare, react=lambda work, started: True):
+    """The order in which one worker starts the jobs."""
+    started = []
+
+    async def main():
+        async def job(number):
+            started.append(number)
+            await asyncio.sleep(0)
+            return react(work, started)
+
+        work = Worklist(job, 1, Background())
+        prepare(work)
+        while len(work):
+            assert work.sweeping <= len(work)
+            await asyncio.sleep(0.01)
+        assert not work.sweeping
+
+    asyncio.run(main())
+    return started
+
+
+def test_urgent_work_goes_first_and_nothing_is_left_out():
+    def prepare(work):
+        work.add(range(30))
+        work.sweep(list(range(100, 115)))
+        work.add([20, 50], urgent=True)
+
+    started = work_through(prepare)
+    assert started[:3] == [0, 20, 50]
+    assert sorted(started) == [*range(30), 50, *range(100, 115)]
+
+
+def test_a_job_runs_again_if_it_fails_or_is_added_while_it_runs(monkeypatch):
+    monkeypatch.setattr(worklist, "RETRY_PAUSE", 0.01)
+
+    def react(work, started):
+        if len(started) == 1:
+            work.add([7])
+        return len(started) != 2
+
+    assert work_through(lambda work: work.add([7]), react) == [7, 7, 7]
