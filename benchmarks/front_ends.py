@@ -1,6 +1,7 @@
 """Time the main point series through each front end, and beside large CoverageJSON.
 
-cubelake up DIR --copies 1 --detach && cubelake bench load DIR && python benchmarks/front_ends.py DIR
+cubelake up DIR --copies 1 --detach && cubelake bench load DIR
+python benchmarks/front_ends.py DIR
 """
 
 import functools
@@ -22,10 +23,12 @@ import xarray
 from owslib.ogcapi.edr import EnvironmentalDataRetrieval
 from polytope.api import Client
 
+import cubelake
 from cubelake.demo.archive import Archive
 from cubelake.local import LocalCluster
 
-RUNS, BYSTANDER_RUNS, ROUNDS = 9, 100, 3
+RUNS, ROUNDS = 9, 3
+BYSTANDER_RUNS = {"Python client, to arrays": 200, "polytope-client, parsed": 40}
 ARCHIVE = Archive()
 BASIN = {"type": "boundingbox", "points": [[-15, -75], [14, -46]]}
 random = np.random.default_rng(0)
@@ -124,36 +127,42 @@ def build_large(url, token, stop, built):
         session.delete(poll)
 
 
-def beside_large(cluster, asks):
-    """Quiet and busy rounds alternate, so that the machine's own drift falls on both."""
+def extract_large(url, token, stop, built):
+    """The control: the same basin through the Python client, with nothing to encode."""
+    lake = cubelake.connect(url, token=token)
+    while not stop.is_set():
+        result = lake.extract(ARCHIVE.request() | {"feature": BASIN})
+        built.put((result.seconds, result.bytes_moved))
+
+
+def beside(cluster, asks):
+    """The loads take turns, so that the machine's own drift falls on all of them."""
     spawn = multiprocessing.get_context("spawn")
     tokens = [cluster.connect().issue_token(f"heavy-{n}", "read")["token"] for n in range(2)]
-    seconds, built = {}, spawn.Manager().Queue()
-    for busy in [False, True] * ROUNDS:
-        stop = spawn.Event()
+    loads = {"nothing": None, "basins as frames": extract_large, "as CoverageJSON": build_large}
+    manager, seconds = spawn.Manager(), {}
+    built = {load: manager.Queue() for load in loads}
+    for load in [*loads] * ROUNDS:
+        stop, done = spawn.Event(), built[load].qsize()
         heavy = [
-            spawn.Process(target=build_large, args=(cluster.url(), token, stop, built))
-            for token in tokens * busy
+            spawn.Process(target=loads[load], args=(cluster.url(), token, stop, built[load]))
+            for token in (tokens if loads[load] else [])
         ]
-        done = built.qsize()
         for process in heavy:
             process.start()
-        while heavy and built.qsize() == done and all(each.is_alive() for each in heavy):
+        while heavy and built[load].qsize() == done and all(each.is_alive() for each in heavy):
             time.sleep(0.1)
         for name, ask in asks.items():
-            seconds.setdefault((name, busy), []).extend(timed(ask, BYSTANDER_RUNS))
+            seconds.setdefault((name, load), []).extend(timed(ask, BYSTANDER_RUNS[name]))
         stop.set()
         for process in heavy:
             process.join()
-    for (name, busy), own in sorted(seconds.items()):
+    for (name, load), own in sorted(seconds.items()):
         median, p99 = np.percentile(own, [50, 99]) * 1e3
-        print(
-            f"{name:28} {'busy' if busy else 'quiet':6} median {median:5.0f} ms, p99 {p99:5.0f} ms"
-        )
-    ready, sizes = zip(*(built.get() for _ in range(built.qsize())), strict=True)
-    print(
-        f"{len(ready)} documents of {sizes[0] / 1e9:.2f} GB, each ready in {statistics.median(ready):.1f} s"
-    )
+        print(f"{name:26} beside {load:18} median {median:4.0f} ms, p99 {p99:4.0f} ms")
+    for load, queue in list(built.items())[1:]:
+        ready, sizes = zip(*(queue.get() for _ in range(queue.qsize())), strict=True)
+        print(f"{load}: {len(ready)} of {sizes[0] / 1e6:,.0f} MB, {statistics.median(ready):.1f} s")
 
 
 def main(folder):
@@ -167,8 +176,7 @@ def main(folder):
             first, *rest = (1e3 * each for each in timed(ask, 1 + RUNS))
             spread = f"({min(rest):.0f} to {max(rest):.0f})"
             print(f"{name:28} {statistics.median(rest):5.0f} ms {spread}, first {first:.0f} ms")
-        bystanders = ("Python client, to arrays", "polytope-client, parsed")
-        beside_large(cluster, {name: asks[name] for name in bystanders})
+        beside(cluster, {name: asks[name] for name in BYSTANDER_RUNS})
 
 
 if __name__ == "__main__":

@@ -3,8 +3,8 @@
     pip install polytope-mars==0.3.14 pyfdb==5.25.0.33 pygribjump==0.13.1.33 gribjumplib==0.13.1.33
     python polytope_mars_peer.py GRIBS STORE
 
-STORE holds fdb.yaml and gribjump.yaml for an FDB of GRIBS, the files of `cubelake bench load --keep`,
-with GribJump's indexes built.
+GRIBS are the files of `cubelake bench load --keep`. STORE holds fdb.yaml and gribjump.yaml for an
+FDB of them, with GribJump's indexes built.
 """
 
 import json

@@ -19,12 +19,13 @@ def test_large_jobs_leave_workers_for_small_ones():
 
 
 def test_a_flood_of_small_jobs_does_not_keep_another_subject_waiting():
-    turns = Turns(2)
+    turns = Turns(3)
     flood = joined(turns, *[("ana", False)] * 50)
     assert turns.start() == flood[:2]
-    late = joined(turns, ("bob", False))
+    bob, cleo = joined(turns, ("bob", False), ("cleo", False))
+    assert turns.start() == [bob]
     turns.leave(flood[0])
-    assert turns.start() == late
+    assert turns.start() == [cleo]
 
 
 def test_subjects_take_turns_and_large_jobs_are_not_starved():

@@ -4,6 +4,8 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import orjson
+from msgspec import Raw
 from msgspec.json import encode
 
 from cubelake.client.export.labels import Tally, cell_methods
@@ -21,7 +23,7 @@ def write_json(result: Result, path: Path, progress: Progress | None) -> None:
         for number, series in enumerate(result.series()):
             file.write(b"," * bool(number) + _opening(_labels(series), "values"))
             for rows, block in tally.blocks(series):
-                file.write(b"," * bool(rows.start) + encode(block.tolist())[1:-1])
+                file.write(b"," * bool(rows.start) + _array(block)[1:-1])
             file.write(b"]}")
         file.write(b"]}\n")
 
@@ -52,5 +54,11 @@ def _labels(series: Series) -> dict[str, Any]:
     return labels
 
 
-def _iso(times: np.ndarray) -> list[Any]:
-    return np.datetime_as_string(times, timezone="UTC").tolist()
+def _iso(times: np.ndarray) -> Raw:
+    return Raw(_array(times))
+
+
+def _array(values: np.ndarray) -> bytes:
+    """Without a Python object for each element. Floats keep every bit, and NaN becomes null."""
+    options = orjson.OPT_SERIALIZE_NUMPY | orjson.OPT_NAIVE_UTC | orjson.OPT_UTC_Z
+    return orjson.dumps(np.ascontiguousarray(values), option=options)

@@ -68,6 +68,7 @@ class Converter:
                         started()
                         return await self._run(subject, order, min(SMALL_BYTES, self._large_bytes))
                 async with self._turn(subject, large=True):
+                    await self._workers.warm_up()
                     return await self._run(subject, order, self._large_bytes)
         except TimeoutError:
             raise Unavailable("the request passed its deadline") from None

@@ -26,11 +26,13 @@ class Workers:
         if config.tls:
             self._arguments.append(str(Credentials.of(config.tls.folder, own.name).authority))
         self._idle: dict[Process, asyncio.TimerHandle] = {}
+        self._busy, self._most = 0, site.settings.format_workers
 
     async def run(self, assignment: Assignment) -> Product:
         """Cancelling this kills the worker, which ends its request too."""
         process = self._take() or await self._start()
         assert process.stdin and process.stdout
+        self._busy += 1
         try:
             process.stdin.write(framed(assignment))
             head = await process.stdout.readexactly(LENGTH.size)
@@ -40,16 +42,29 @@ class Workers:
             if isinstance(error, EOFError | OSError | RuntimeError):  # all ways of a closed pipe
                 raise Unavailable("the process that was writing the answer ended") from error
             raise
-        self._idle[process] = asyncio.get_running_loop().call_later(
-            IDLE_LIFE, self._retire, process
-        )
+        finally:
+            self._busy -= 1
+        self._rest(process)
         if isinstance(outcome, Refusal):
             raise CubelakeError.from_problem(outcome.problem)
         return outcome
 
+    async def warm_up(self) -> None:
+        """Starts every worker now, so that a small job need not wait for one to start."""
+        while self._busy + len(self._idle) < self._most:
+            self._busy += 1
+            try:
+                self._rest(await self._start())
+            finally:
+                self._busy -= 1
+
     def close(self) -> None:
         for process in list(self._idle):
             self._retire(process)
+
+    def _rest(self, process: Process) -> None:
+        loop = asyncio.get_running_loop()
+        self._idle[process] = loop.call_later(IDLE_LIFE, self._retire, process)
 
     def _take(self) -> Process | None:
         while self._idle:

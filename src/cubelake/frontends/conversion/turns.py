@@ -17,8 +17,8 @@ class Turn(Generic[T]):
 class Turns(Generic[T]):
     """Large jobs get half of the workers at most, and one for each subject.
 
-    Among those that may start, the subject with the fewest running goes first, then the
-    one served longest ago.
+    No subject gets every worker, since a small answer can still take long. Among those that
+    may start, the subject with the fewest running goes first, then the one served longest ago.
     """
 
     def __init__(self, workers: int) -> None:
@@ -49,7 +49,10 @@ class Turns(Generic[T]):
         busy_large = {turn.subject for turn in self._running if turn.large}
         room = len(busy_large) < self._workers // 2
         ready = [
-            (s, large) for s, large in self._waiting if not large or (room and s not in busy_large)
+            (subject, large)
+            for subject, large in self._waiting
+            if running[subject] < self._workers - 1
+            and (not large or (room and subject not in busy_large))
         ]
         if not ready:
             return None

@@ -15,12 +15,12 @@ from cubelake.gateway.federation import Federation, PackedSightings, unpack_sigh
 from cubelake.grib.streams import is_operational_forecast, simulation_name
 from cubelake.model.api import StreamListing
 from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.model.moments import Moment
 from cubelake.query.spelling import DAY, parse_step, parse_time
 
 FREE_KEYS = ("param", "levelist", "number", *SOFT_KEYS)
 USUAL = (("domain", "g"), ("type", "fc"))  # left out of ids
 REUSE_FOR = 5.0  # seconds for which a listing may name the collection of a query
-Moment = tuple[int, int]  # base and lead
 
 
 @dataclass

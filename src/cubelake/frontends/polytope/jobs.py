@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import secrets
 import time
 import uuid
@@ -12,6 +13,7 @@ from cubelake.frontends.conversion.converter import Converter
 from cubelake.frontends.conversion.orders import Order, Product
 from cubelake.gateway.site import Site
 
+log = logging.getLogger(__name__)
 MOST_JOBS, MOST_JOBS_EACH = 100_000, 1000  # remembered; the oldest finished ones make way
 UNAVAILABLE_PATIENCE = 10.0
 
@@ -80,6 +82,9 @@ class Jobs:
                 job.outcome, job.status = await self._convert(job, order), "processed"
             except CubelakeError as error:
                 job.outcome, job.status = CubelakeError.from_problem(error.to_problem()), "failed"
+            except Exception:  # or its client would poll for ever
+                log.exception("a Polytope request failed")
+                job.outcome, job.status = CubelakeError("the gateway failed"), "failed"
         del order  # Its body can be large.
         job.settled.set()
         await asyncio.sleep(self._site.settings.result_lifetime)

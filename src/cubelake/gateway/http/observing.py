@@ -35,9 +35,14 @@ async def observe(request: web.Request, handler: Handler) -> web.StreamResponse:
     except web.HTTPException as answer:
         status = answer.status
         raise
-    except (asyncio.CancelledError, ConnectionError):
+    except asyncio.CancelledError:
         noted.setdefault("outcome", "hung_up")
         raise
+    except ConnectionError:  # aiohttp would log it as the gateway's own failure.
+        noted.setdefault("outcome", "hung_up")
+        if request.transport:
+            request.transport.abort()
+        return web.Response(status=HUNG_UP)
     finally:
         metrics.running.dec()
         _record(request, status, time.monotonic() - began, noted)

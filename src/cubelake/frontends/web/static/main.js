@@ -46,6 +46,7 @@ function showPage(isIn) {
 }
 
 async function poll() {
+  const began = performance.now();
   try {
     if (!document.hidden || $("sign-out").hidden) {
       catalog.update(await api.listing());
@@ -57,7 +58,7 @@ async function poll() {
     catalog.showOutage(`This gateway is not answering (${error.message}). What you see may be out of date.`);
   }
   clearTimeout(timer);
-  timer = setTimeout(poll, POLL_EVERY);
+  timer = setTimeout(poll, POLL_EVERY + 2 * (performance.now() - began)); // a large listing, less often
 }
 
 $("sign-in").addEventListener("submit", (event) => {
