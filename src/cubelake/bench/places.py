@@ -9,8 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.errors import BadRequest
+from cubelake.model.arrays import Floats
 
-Floats = NDArray[np.float64]
 BASIN_CORNERS = 24
 BASIN_LATITUDE = 45.0  # centres stay this near the equator
 

@@ -7,7 +7,7 @@ from typing import ClassVar
 
 import numpy as np
 
-from cubelake.model.moments import Ints, ramps
+from cubelake.model.arrays import Ints, aranges
 
 NO_TRACK = -1
 
@@ -53,7 +53,7 @@ class Roster:
     def columns_on(self, tracks: Ints) -> Ints:
         """Those of each track's variables, end to end."""
         counts, starts = self.sizes[tracks], np.cumsum(self.sizes) - self.sizes
-        return self._columns_by_track[np.repeat(starts[tracks], counts) + ramps(counts)]
+        return self._columns_by_track[aranges(starts[tracks], counts)]
 
     @cached_property
     def _columns_by_track(self) -> Ints:

@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from cubelake.catalog import records as r
 from cubelake.catalog.runs import IN_VOLUME, LENGTH
 from cubelake.catalog.state import State
-from cubelake.catalog.stream import Moment, Stream
+from cubelake.catalog.stream import Stream
 from cubelake.catalog.tables import VARIABLES_A_PAGE, Known, Staged, Volume
-from cubelake.model.moments import Ints, Moments
+from cubelake.model.arrays import Ints
+from cubelake.model.moments import Moment, Moments
 from cubelake.model.pieces import table_of
 from cubelake.query import Cadence
 

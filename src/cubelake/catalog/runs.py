@@ -8,7 +8,7 @@ import struct
 
 import numpy as np
 
-from cubelake.model.moments import Ints, ramps
+from cubelake.model.arrays import Ints, ramps
 from cubelake.model.pieces import table_of
 
 RUN = struct.Struct("<6q")

@@ -9,10 +9,11 @@ import numpy as np
 from cubelake.catalog import checkpoints
 from cubelake.catalog.roster import Roster
 from cubelake.catalog.runs import AT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
-from cubelake.catalog.stream import EXPIRED, Moment, Stream
+from cubelake.catalog.stream import EXPIRED, Stream
 from cubelake.catalog.tables import Tables, Volume, Writer
+from cubelake.model.arrays import Ints, ramps
 from cubelake.model.field import Identity, Variable
-from cubelake.model.moments import Ints, ramps
+from cubelake.model.moments import Moment
 from cubelake.model.pieces import Address, gather, table_of
 from cubelake.query import VariableIndex
 

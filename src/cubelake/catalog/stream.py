@@ -20,10 +20,9 @@ from cubelake.catalog.runs import (
     count_held,
     without_volume,
 )
-from cubelake.model.moments import Ints, Moments
+from cubelake.model.arrays import Ints
+from cubelake.model.moments import Moment, Moments
 from cubelake.model.pieces import Address, table_of
-
-Moment = tuple[int, int]
 
 # A stretch of evenly spaced steps: first sequence, base, lead, base stride, lead stride.
 STRETCH = struct.Struct("<5q")

@@ -9,8 +9,9 @@ import msgspec
 from msgspec.structs import replace
 
 from cubelake.catalog.records import Stage
-from cubelake.catalog.stream import Moment, Stream
+from cubelake.catalog.stream import Stream
 from cubelake.model.field import GridSpec, Variable
+from cubelake.model.moments import Moment
 
 Writer = tuple[str, int]  # gateway and incarnation
 Span = tuple[str, int, int]  # a stream, and the first and last of its steps

@@ -17,7 +17,7 @@ from cubelake.client.result import Result
 from cubelake.client.threads import pool
 from cubelake.errors import TooLarge
 from cubelake.model.answer import End, Partials, Share, Values
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Ints
 from cubelake.model.reduction import Reduction
 from cubelake.reductions.runs import period_cuts
 

@@ -14,7 +14,7 @@ from cubelake.client.progress import Progress
 from cubelake.client.series import merge
 from cubelake.errors import CubelakeError, Missing
 from cubelake.model.answer import End, Messages, Share
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Ints
 from cubelake.model.pieces import rows_of
 
 COPY_BYTES = 4 << 20

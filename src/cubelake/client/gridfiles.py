@@ -7,8 +7,8 @@ from typing import Any
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.geometry.arrays import Floats
 from cubelake.geometry.grids.unstructured import checked_columns
+from cubelake.model.arrays import Floats
 from cubelake.model.field import GridSpec
 
 # Latitude, longitude, and the variables whose product is the area. The first that fits is used.

@@ -8,9 +8,10 @@ from numpy.typing import NDArray
 
 from cubelake.errors import Conflict, CubelakeError, Unavailable
 from cubelake.model.answer import Cells, End, Messages, Partials, Share, Values
+from cubelake.model.arrays import Ints
 from cubelake.model.delivery import Delivery, deliveries
 from cubelake.model.field import Variable
-from cubelake.model.moments import Ints, Moments
+from cubelake.model.moments import Moments
 from cubelake.model.pieces import rows_of, spans_of, table_of
 
 JOIN_FROM = 1 << 19  # values; fewer are copied together faster than their rows are looked up

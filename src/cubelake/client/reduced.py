@@ -10,13 +10,13 @@ import numpy as np
 
 from cubelake.client.ledger import Ledger, Piece
 from cubelake.client.memory import Budget
-from cubelake.client.series import Floats, Reduced, Region, Series, merge
+from cubelake.client.series import Reduced, Region, Series, merge
 from cubelake.errors import Unavailable
-from cubelake.geometry.arrays import Flags
 from cubelake.geometry.sphere import to_degrees, to_vectors
 from cubelake.model.answer import Buffer, Cells, Partials
+from cubelake.model.arrays import Flags, Floats, Ints
 from cubelake.model.field import Identity, Variable
-from cubelake.model.moments import Ints, Moments
+from cubelake.model.moments import Moments
 from cubelake.model.pieces import table_of
 from cubelake.model.reduction import Reduction, Statistic
 from cubelake.reductions.partials import Folder, joined

@@ -13,14 +13,14 @@ from numpy.typing import NDArray
 from cubelake.client.ledger import Piece
 from cubelake.client.threads import concatenate
 from cubelake.model.answer import Cells
+from cubelake.model.arrays import Floats, Ints
 from cubelake.model.field import SOFT_KEYS, Identity, key_text
-from cubelake.model.moments import Ints, Moments
+from cubelake.model.moments import Moments
 from cubelake.model.reduction import Reduction, Statistic
 
 if TYPE_CHECKING:
     from cubelake.geometry import Trajectory
 
-Floats = NDArray[np.float64]
 BLOCK_VALUES = 1 << 18
 
 

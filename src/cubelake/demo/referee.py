@@ -15,7 +15,7 @@ from cubelake.demo.archive import Archive, Year
 from cubelake.demo.places import BASIN, BASIN_OUTLINE, CITY, CITY_POINT
 from cubelake.errors import CubelakeError
 from cubelake.grib.codes import library, opened
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Ints
 
 # By model and param: the dates, and for each place its values[date, cell].
 Cut = dict[tuple[str, str], tuple[list[int], dict[str, NDArray[np.float64]]]]

@@ -20,7 +20,7 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.doors import ask_site
 from cubelake.gateway.site import Site
 from cubelake.model.api import Listing, Sighting, SiteListing, StreamListing
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Ints
 from cubelake.process import Pacer
 from cubelake.query import Request, VariableIndex
 from cubelake.transport import Call

@@ -9,9 +9,10 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.errors import TooLarge
-from cubelake.geometry.arrays import Floats, Integers, expand, owners
+from cubelake.geometry.arrays import owners
 from cubelake.geometry.limits import MAX_CROSSINGS
 from cubelake.geometry.sphere import haversine
+from cubelake.model.arrays import Floats, Ints, aranges
 
 # A centre this many degrees from the boundary is on it: 0.1 mm, a thousand times the
 # noise in computed coordinates and a thousandth of the finest angle that GRIB stores.
@@ -21,7 +22,7 @@ TOLERANCE = 1e-9
 class Spans(NamedTuple):
     """Closed intervals of longitude, in any order and possibly overlapping."""
 
-    row: Integers
+    row: Ints
     west: Floats
     east: Floats
 
@@ -47,7 +48,7 @@ class TooManyCrossings(TooLarge):
     """Fewer parallels at a time would pass."""
 
 
-def _crossings(latitudes: Floats, south: Floats, north: Floats) -> tuple[Integers, Integers]:
+def _crossings(latitudes: Floats, south: Floats, north: Floats) -> tuple[Ints, Ints]:
     """Pairs of a piece and a row whose latitude is within the piece's."""
     first = latitudes.searchsorted(south - TOLERANCE)
     counts = latitudes.searchsorted(north + TOLERANCE, "right") - first
@@ -56,7 +57,7 @@ def _crossings(latitudes: Floats, south: Floats, north: Floats) -> tuple[Integer
             f"the feature's outline crosses the grid's rows {total:,} times; "
             f"the limit is {MAX_CROSSINGS:,}"
         )
-    return owners(counts), expand(first, counts)
+    return owners(counts), aranges(first, counts)
 
 
 def _joined(*several: Spans) -> Spans:
@@ -66,7 +67,7 @@ def _joined(*several: Spans) -> Spans:
 class Outline(Area):
     """A union of polygons, each filled by the even-odd rule, which needs no valid rings."""
 
-    def __init__(self, vertices: Floats, ring_lengths: Integers, ring_parts: Integers) -> None:
+    def __init__(self, vertices: Floats, ring_lengths: Ints, ring_parts: Ints) -> None:
         stops = ring_lengths.cumsum()
         following = np.arange(1, len(vertices) + 1)
         following[stops - 1] = stops - ring_lengths

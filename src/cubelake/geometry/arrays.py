@@ -1,28 +1,18 @@
-"""Array types, and operations on runs of integers."""
+"""Operations on runs of cells."""
 
 from collections.abc import Iterator
 
 import numpy as np
-from numpy.typing import NDArray
 
-Floats = NDArray[np.float64]
-Integers = NDArray[np.int64]
-Flags = NDArray[np.bool_]
+from cubelake.model.arrays import Ints
 
 
-def expand(first: Integers, counts: Integers) -> Integers:
-    """The runs first, first + 1, ... of `counts` values each, end to end."""
-    values = (first + counts - counts.cumsum()).repeat(counts)
-    values += np.arange(len(values))
-    return values
-
-
-def owners(counts: Integers) -> Integers:
-    """For each value of `expand`, the run that it belongs to."""
+def owners(counts: Ints) -> Ints:
+    """For each value of `aranges`, the run that it belongs to."""
     return np.arange(len(counts)).repeat(counts)
 
 
-def merge(starts: Integers, stops: Integers) -> tuple[Integers, Integers]:
+def merge(starts: Ints, stops: Ints) -> tuple[Ints, Ints]:
     """The union of [start, stop) runs, ascending and disjoint. Sorts its arguments."""
     starts.sort()
     stops.sort()
@@ -31,7 +21,7 @@ def merge(starts: Integers, stops: Integers) -> tuple[Integers, Integers]:
     return starts[opens[:-1]], stops[opens[1:]]
 
 
-def to_ranges(index: Integers) -> Integers:
+def to_ranges(index: Ints) -> Ints:
     """Ascending distinct integers as rows of [start, stop)."""
     if len(index) == 1:  # the most common request
         return np.array([[index[0], index[0] + 1]])

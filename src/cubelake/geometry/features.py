@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 
-from cubelake.geometry.arrays import Floats
+from cubelake.model.arrays import Floats
 
 
 class Points(msgspec.Struct, frozen=True, tag="points"):

@@ -6,13 +6,14 @@ import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.geometry.areas import Area, Corridor, Discs, Outline
-from cubelake.geometry.arrays import Floats, Integers, to_ranges
+from cubelake.geometry.arrays import to_ranges
 from cubelake.geometry.features import Circles, Feature, Points, Polygons, Trajectory
 from cubelake.geometry.grids.base import Found, Grid
 from cubelake.geometry.grids.cache import Coordinates, GridCache
 from cubelake.geometry.sphere import separation
 from cubelake.geometry.trajectory import sample_path
 from cubelake.model.answer import Cells
+from cubelake.model.arrays import Floats, Ints
 from cubelake.model.field import GridSpec
 
 _grids = GridCache()
@@ -22,11 +23,11 @@ _grids = GridCache()
 class Selection:
     """Distinct cells in storage order."""
 
-    index: Integers
+    index: Ints
     latitude: Floats
     longitude: Floats  # in [0, 360)
-    ranges: Integers  # `index` as rows of [start, stop)
-    order: Integers | None  # for each point asked, its place in `index`; None for an area
+    ranges: Ints  # `index` as rows of [start, stop)
+    order: Ints | None  # for each point asked, its place in `index`; None for an area
     grid: Grid
 
     def weights(self) -> Floats:
@@ -66,7 +67,7 @@ def select(grid: GridSpec, feature: Feature, coordinates: Coordinates | None = N
     return Selection(*cells, to_ranges(cells.index), order, placed)
 
 
-def _distinct(cells: Found) -> tuple[Found, Integers]:
+def _distinct(cells: Found) -> tuple[Found, Ints]:
     if len(cells.index) == 1:
         return cells, np.zeros(1, dtype=np.int64)
     _, first, order = np.unique(cells.index, return_index=True, return_inverse=True)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cubelake.geometry.arrays import Floats
+from cubelake.model.arrays import Floats
 
 EARTH_RADIUS = 6_371_229.0  # metres: the sphere that GRIB2 usually assumes
 _HALF_RADIAN = np.pi / 360

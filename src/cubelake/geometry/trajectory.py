@@ -3,9 +3,10 @@
 import numpy as np
 
 from cubelake.geometry.areas import TOLERANCE
-from cubelake.geometry.arrays import Flags, Floats, expand, owners
+from cubelake.geometry.arrays import owners
 from cubelake.geometry.features import Trajectory
 from cubelake.geometry.limits import MAX_VERTICES, check_limit
+from cubelake.model.arrays import Flags, Floats, ramps
 
 _SAMPLES_PER_CELL = 4
 
@@ -17,7 +18,7 @@ def sample_path(feature: Trajectory, spacing: float) -> Floats:
     counts = np.ceil(lengths).astype(np.int64) + 2
     check_limit(int(counts.sum()), MAX_VERTICES, "quarter cells along its path")
     leg = owners(counts)
-    share = expand(np.zeros_like(counts), counts) / (counts[leg] - 1)
+    share = ramps(counts) / (counts[leg] - 1)
     return starts[leg] + (ends - starts)[leg] * share[:, None]
 
 

@@ -2,9 +2,10 @@
 
 from cubelake.grib.codes import decode
 from cubelake.grib.headers import describe, peek
-from cubelake.grib.sections import MAX_MESSAGE_BYTES, Buffer
+from cubelake.grib.sections import MAX_MESSAGE_BYTES
 from cubelake.grib.splitting import Splitter, locate, scan
 from cubelake.grib.validation import validate
+from cubelake.model.answer import Buffer
 
 __all__ = [
     "MAX_MESSAGE_BYTES",

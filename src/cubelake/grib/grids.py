@@ -7,7 +7,8 @@ import msgspec
 
 from cubelake.errors import BadGrib
 from cubelake.grib.codes import Handle
-from cubelake.grib.sections import Buffer, Sections
+from cubelake.grib.sections import Sections
+from cubelake.model.answer import Buffer
 from cubelake.model.field import GridSpec
 
 

@@ -9,10 +9,11 @@ from cubelake.grib.isolation import Children
 from cubelake.grib.keys import Reading, read_identity, read_time_only
 from cubelake.grib.overrides import Overrides
 from cubelake.grib.packing import read_packing
-from cubelake.grib.sections import Buffer, Sections, only_field, without_values
+from cubelake.grib.sections import Sections, only_field, without_values
 from cubelake.grib.streams import is_operational_forecast, simulation_name
 from cubelake.grib.time_octets import Layout
 from cubelake.grib.times import base_of
+from cubelake.model.answer import Buffer
 from cubelake.model.field import FieldHeader, GridSpec, Variable
 from cubelake.model.moments import time_key
 

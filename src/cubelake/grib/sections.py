@@ -5,8 +5,7 @@ from struct import Struct
 from typing import NamedTuple
 
 from cubelake.errors import BadGrib
-
-Buffer = bytes | bytearray | memoryview
+from cubelake.model.answer import Buffer
 
 MAX_MESSAGE_BYTES = 2**31
 END = b"7777"

@@ -11,7 +11,8 @@ from functools import partial
 import numpy as np
 
 from cubelake.errors import BadGrib
-from cubelake.grib.sections import END, Buffer, message_length, standalone
+from cubelake.grib.sections import END, message_length, standalone
+from cubelake.model.answer import Buffer
 
 _log = logging.getLogger(__name__)
 

@@ -6,8 +6,9 @@ from struct import Struct
 from typing import NamedTuple
 
 from cubelake.grib.codes import Handle
-from cubelake.grib.sections import Buffer, Sections, only_field, signed, without_values
+from cubelake.grib.sections import Sections, only_field, signed, without_values
 from cubelake.grib.times import GRIB1_INSTANTS, grib1_steps, seconds
+from cubelake.model.answer import Buffer
 
 Span = tuple[int, int]  # offset and length
 

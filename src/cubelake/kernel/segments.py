@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 from cubelake.kernel import _native
 from cubelake.kernel.extraction import StoredFields, checked_ranges
 from cubelake.model.answer import Buffer
-from cubelake.model.moments import Ints, ramps
+from cubelake.model.arrays import Ints, aranges
 
 STRIP_CELLS = 16
 RUN_STEPS = 256
@@ -98,7 +98,7 @@ def strips_of(ranges: ArrayLike) -> Strips:
         return Strips(np.array([[number, 0x8000 >> cell]], np.int64), 1, int(pairs[0, 1]))
     first = pairs[:, 0] // STRIP_CELLS
     counts = (pairs[:, 1] - 1) // STRIP_CELLS - first + 1
-    numbers = np.repeat(first, counts) + ramps(counts)
+    numbers = aranges(first, counts)
     start, stop = (np.repeat(pairs, counts, axis=0).T - numbers * STRIP_CELLS).clip(0, STRIP_CELLS)
     distinct = np.flatnonzero(np.diff(numbers, prepend=-1))
     sets = np.add.reduceat((0x10000 >> start) - (0x10000 >> stop), distinct)

@@ -6,7 +6,8 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.model.answer import Omission, Series, Share
-from cubelake.model.moments import Ints, Moments
+from cubelake.model.arrays import Ints
+from cubelake.model.moments import Moments
 
 
 class Delivery(NamedTuple):

@@ -8,33 +8,12 @@ from dataclasses import dataclass
 from datetime import datetime, timedelta
 
 import numpy as np
-from numpy.typing import NDArray
 
-Ints = NDArray[np.int64]
+from cubelake.model.arrays import Flags, Ints, ramps, run_starts
+
+Moment = tuple[int, int]  # base and lead
 TIME_AXES = ("date", "time", "step", "year", "month")
 EPOCH = datetime(1970, 1, 1)
-
-
-def ramps(counts: Ints) -> Ints:
-    """0..n-1 for each n of `counts`, end to end."""
-    ends = np.cumsum(counts)
-    return np.arange(ends[-1] if len(ends) else 0) - np.repeat(ends - counts, counts)
-
-
-def run_starts(*columns: Ints) -> Ints:
-    """Where to cut equally long columns so that each piece has one stride in every column."""
-    count = len(columns[0])
-    if count < 3:
-        return np.zeros(min(count, 1), np.int64)
-    bends = np.zeros(count - 2, bool)
-    for column in columns:
-        strides = column[1:] - column[:-1]
-        bends |= strides[1:] != strides[:-1]
-    at = np.flatnonzero(bends)
-    # A jump bends twice in a row, and needs only one cut.
-    index = np.arange(len(at))
-    chain_start = np.maximum.accumulate(np.where(np.diff(at, prepend=-2) > 1, index, 0))
-    return np.concatenate([[0], at[(index - chain_start) % 2 == 0] + 2])
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -45,7 +24,7 @@ class Moments:
     def __len__(self) -> int:
         return len(self.base)
 
-    def __getitem__(self, which: slice | Ints | NDArray[np.bool_]) -> "Moments":
+    def __getitem__(self, which: slice | Ints | Flags) -> "Moments":
         return Moments(self.base[which], self.lead[which])
 
     def pack(self) -> bytes:

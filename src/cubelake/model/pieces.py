@@ -9,7 +9,7 @@ import numpy as np
 import numpy.ma  # np.unique loads it on first use, which would stall a request for 0.1 s
 
 from cubelake.model.answer import Buffer
-from cubelake.model.moments import Ints, ramps, run_starts
+from cubelake.model.arrays import Ints, aranges, ramps, run_starts
 
 VOLUME, COLUMN, POSITION, COUNT, STRIDE, ROW = range(6)
 Address = tuple[int, int, int]
@@ -68,4 +68,4 @@ def spans_of(rows: Ints) -> bytes:
 
 def rows_of(spans: Buffer) -> Ints:
     first, counts = table_of(spans, 2).T
-    return np.repeat(first, counts) + ramps(counts)
+    return aranges(first, counts)

@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from cubelake.errors import BadRequest, StorageFull, Unavailable
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Ints
 from cubelake.node.files import sync_folder
 from cubelake.node.series.shelf import Shelf
 from cubelake.node.table import OFFSET

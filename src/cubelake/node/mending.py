@@ -7,7 +7,7 @@ import numpy as np
 
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Ints
 from cubelake.model.pieces import VOLUME, expand, gather, table_of
 from cubelake.node import table
 from cubelake.node.calls import Fetch, Fill, Source

@@ -7,7 +7,7 @@ import numpy as np
 
 from cubelake import kernel
 from cubelake.model.answer import Buffer
-from cubelake.model.moments import Ints, ramps
+from cubelake.model.arrays import Ints, aranges
 from cubelake.model.pieces import VOLUME, expand, gather, spans_of, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.disk import Disk
@@ -87,8 +87,7 @@ class Reading:
             return
         from cubelake.grib import decode  # ecCodes is slow to load, and most nodes never need it.
 
-        counts = ranges[:, 1] - ranges[:, 0]
-        cells = np.repeat(ranges[:, 0], counts) + ramps(counts)
+        cells = aranges(ranges[:, 0], ranges[:, 1] - ranges[:, 0])
         cut = {row: decode(message)[cells] for row, message in self._whole(found)}
         if cut:
             self._add(np.array(list(cut)), [kernel.float_tile(np.array(list(cut.values())))])

@@ -6,13 +6,12 @@ import msgspec
 import numpy as np
 
 from cubelake import kernel
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Floats, Ints
 from cubelake.model.pieces import COUNT, ROW, cut, rows_of, spans_of, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.disk import Disk
 from cubelake.node.reading import Reading
 from cubelake.reductions.area import over_area
-from cubelake.reductions.exact import Floats
 from cubelake.reductions.partials import Folder, joined
 from cubelake.transport import Reply
 

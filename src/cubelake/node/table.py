@@ -11,7 +11,7 @@ import numpy as np
 import xxhash
 
 from cubelake.model.answer import Buffer
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Ints
 from cubelake.model.pieces import COLUMN, COUNT, POSITION, STRIDE
 
 # An entry. DIGEST takes two columns. A row on disk is an entry and its checksum.

@@ -11,7 +11,7 @@ import numpy as np
 
 from cubelake.errors import Unavailable
 from cubelake.kernel import StoredFields
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Ints
 from cubelake.node import table
 from cubelake.node.files import punch_hole, read_into, sync_folder, write_at
 from cubelake.node.table import (

@@ -5,7 +5,8 @@ from math import gcd
 import msgspec
 import numpy as np
 
-from cubelake.model.moments import Ints, Moments
+from cubelake.model.arrays import Ints
+from cubelake.model.moments import Moments
 from cubelake.query.limits import MAX_MOMENTS, check_limit
 from cubelake.query.selection import distinct, first_days, months_of
 from cubelake.query.spelling import DAY

@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 from operator import getitem, itemgetter
 from typing import Any, NamedTuple
 
+from cubelake.model.arrays import Ints
 from cubelake.model.field import SOFT_KEYS, Variable
-from cubelake.model.moments import Ints
 from cubelake.query.request import Request
 from cubelake.query.selection import Values
 from cubelake.query.spelling import canonical_key, fold

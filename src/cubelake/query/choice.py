@@ -4,12 +4,12 @@ from operator import attrgetter
 
 import numpy as np
 
+from cubelake.model.arrays import Flags
 from cubelake.model.field import SOFT_KEYS
 from cubelake.query.candidates import Candidate, Holding
 from cubelake.query.explain import ambiguity
 from cubelake.query.request import Part, Request
 from cubelake.query.rows import series_rows
-from cubelake.query.selection import Bools
 from cubelake.query.spelling import FROM_START, fold, parse_duration
 from cubelake.query.timelines import Timelines
 
@@ -45,7 +45,7 @@ def narrow(holding: Holding, part: Part, timelines: Timelines) -> Holding | None
     if lead is None and part.step is None:
         return holding
 
-    def wanted(packed: bytes) -> Bools:
+    def wanted(packed: bytes) -> Flags:
         leads = timelines.moments(packed).lead
         mask = part.step.contains(leads) if part.step else np.ones(len(leads), bool)
         return mask if lead is None else mask & (leads == lead)
@@ -54,7 +54,7 @@ def narrow(holding: Holding, part: Part, timelines: Timelines) -> Holding | None
     return _only_rows(holding._replace(expired=expired), wanted(holding.timeline), timelines)
 
 
-def _only_rows(holding: Holding, mask: Bools, timelines: Timelines) -> Holding:
+def _only_rows(holding: Holding, mask: Flags, timelines: Timelines) -> Holding:
     if mask.all():
         return holding
     timeline = timelines.moments(holding.timeline)[mask].pack()

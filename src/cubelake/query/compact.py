@@ -7,7 +7,8 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.errors import Missing
-from cubelake.model.moments import TIME_AXES, Ints, run_starts
+from cubelake.model.arrays import Ints, run_starts
+from cubelake.model.moments import TIME_AXES
 from cubelake.query.limits import MAX_VALUES
 from cubelake.query.selection import ALL, day_column, distinct, first_days, months_of, stride_text
 from cubelake.query.spelling import axis_text

@@ -10,14 +10,14 @@ from math import prod
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.model.moments import Ints, Moments
+from cubelake.model.arrays import Flags, Ints
+from cubelake.model.moments import Moments
 from cubelake.query.cadence import Cadence
 from cubelake.query.compact import Box, boxes, spell_product
 from cubelake.query.limits import MAX_MOMENTS, check_limit
 from cubelake.query.selection import (
     ALL,
     Axis,
-    Bools,
     column,
     day_column,
     days_of_years,
@@ -137,7 +137,7 @@ def _only_value(name: str, history: History) -> Ints | None:
     return stored if len(stored) == 1 else None
 
 
-def _locate(due: dict[str, Ints], moments: Moments) -> tuple[Ints, Bools | None]:
+def _locate(due: dict[str, Ints], moments: Moments) -> tuple[Ints, Flags | None]:
     """Each moment's place in the flattened product, and whether it has one (None: all do)."""
     places = np.zeros(len(moments), np.int64)
     inside = np.ones(len(moments), bool)
@@ -155,7 +155,7 @@ def _locate(due: dict[str, Ints], moments: Moments) -> tuple[Ints, Bools | None]
 
 
 def _excuse_off_beat(
-    lacking: Bools, due: dict[str, Ints], asked: dict[str, Axis], cadence: Cadence
+    lacking: Flags, due: dict[str, Ints], asked: dict[str, Axis], cadence: Cadence
 ) -> None:
     """A series written every 5 or 36 hours has different times on different dates."""
     if not (cadence.day_stride and DAY % cadence.stride and cadence.stride % DAY):

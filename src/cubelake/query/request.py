@@ -3,9 +3,10 @@
 import msgspec
 
 from cubelake.geometry import Feature
+from cubelake.model.arrays import Flags
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import Period, Reduction
-from cubelake.query.selection import Axis, Bools, Values, column, days_of_years
+from cubelake.query.selection import Axis, Values, column, days_of_years
 from cubelake.query.spelling import DAY, FIRST_DAY, LAST_DAY
 
 SURFACE_LEVEL_TYPES = ("sfc", "o2d")
@@ -32,7 +33,7 @@ class Request(msgspec.Struct, omit_defaults=True):
     def period(self) -> Period | None:
         return self.reduce.period if self.reduce else None
 
-    def mask(self, axes: tuple[str, ...], moments: Moments) -> Bools | None:
+    def mask(self, axes: tuple[str, ...], moments: Moments) -> Flags | None:
         """Which moments of a matching variable are asked for; None for all of them."""
         mask = None
         for name, axis in self.axes.items():

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from cubelake.model.answer import Omission, Share
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Ints
 from cubelake.query.candidates import Holding
 from cubelake.query.selection import distinct
 from cubelake.query.timelines import Timelines

@@ -4,13 +4,12 @@ from functools import cached_property
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
-from cubelake.model.moments import Ints, Moments, ramps
+from cubelake.model.arrays import Flags, Ints, ramps
+from cubelake.model.moments import Moments
 from cubelake.query.spelling import DAY, axis_text, parse_number
 
 ALL = "all"
-Bools = NDArray[np.bool_]
 
 
 class Values(msgspec.Struct, frozen=True, array_like=True, dict=True):
@@ -71,7 +70,7 @@ class Axis(msgspec.Struct, frozen=True, array_like=True, dict=True):
         pieces = self.runs + self.spans
         return min(piece[0] for piece in pieces), max(piece[1] for piece in pieces)
 
-    def contains(self, values: Ints) -> Bools:
+    def contains(self, values: Ints) -> Flags:
         if self.every:
             return np.ones(len(values), bool)
         low, high = self.bounds

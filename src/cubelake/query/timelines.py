@@ -5,7 +5,8 @@ from itertools import pairwise
 
 import numpy as np
 
-from cubelake.model.moments import Ints, Moments
+from cubelake.model.arrays import Ints, ramps
+from cubelake.model.moments import Moments
 from cubelake.query.cadence import Cadence
 
 # For timelines a < b: the rows of b that a was first to hold, and where a holds them.
@@ -39,7 +40,7 @@ class Timelines:
         order, fresh = _sort(_concatenate(parts))
         counts = [len(part) for part in parts]
         owner = np.repeat(np.arange(len(parts)), counts)
-        row = np.arange(len(owner)) - np.repeat(np.cumsum(counts) - counts, counts)
+        row = ramps(np.array(counts))
         copies = order[~fresh]
         originals = order[fresh][np.cumsum(fresh) - 1][~fresh]
         pairs = owner[originals] * len(parts) + owner[copies]

@@ -3,8 +3,9 @@
 import numpy as np
 
 from cubelake.kernel.sums import weighted_sums
+from cubelake.model.arrays import Floats
 from cubelake.model.reduction import Statistic
-from cubelake.reductions.exact import Floats, canonical, rounded, sum_terms
+from cubelake.reductions.exact import canonical, rounded, sum_terms
 
 EXTREMES: dict[Statistic, np.ufunc] = {"min": np.fmin, "max": np.fmax}
 

@@ -4,9 +4,9 @@ import math
 from collections.abc import Callable
 
 import numpy as np
-from numpy.typing import NDArray
 
-Floats = NDArray[np.float64]
+from cubelake.model.arrays import Floats
+
 LARGEST = 1e280  # anything beyond counts as infinite, so that no step overflows
 
 

@@ -9,9 +9,9 @@ from itertools import pairwise
 
 import numpy as np
 
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Floats, Ints
 from cubelake.model.reduction import Statistic
-from cubelake.reductions.exact import Floats, canonical, rounded, sum_terms
+from cubelake.reductions.exact import canonical, rounded, sum_terms
 
 EXTREMES = {"min": np.minimum, "max": np.maximum}
 LOOP_FROM = 1024  # values in a run, from which `reduceat` is the slower way

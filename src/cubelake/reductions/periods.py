@@ -2,8 +2,9 @@
 
 import numpy as np
 
+from cubelake.model.arrays import Ints
 from cubelake.model.field import Variable
-from cubelake.model.moments import Ints, Moments
+from cubelake.model.moments import Moments
 from cubelake.model.reduction import Period
 from cubelake.query.spelling import FROM_START, parse_duration
 

@@ -3,8 +3,8 @@
 import numpy as np
 
 from cubelake.model.answer import Omission, Share
+from cubelake.model.arrays import Ints
 from cubelake.model.delivery import deliveries
-from cubelake.model.moments import Ints
 from cubelake.model.reduction import Period
 from cubelake.reductions.periods import period_of
 

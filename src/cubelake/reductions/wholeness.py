@@ -12,12 +12,12 @@ from math import gcd
 import numpy as np
 
 from cubelake.errors import BadRequest, Missing
-from cubelake.geometry.arrays import Flags
 from cubelake.model.answer import Omission, Share, ShortPeriods
 from cubelake.model.api import Sighting
+from cubelake.model.arrays import Flags, Ints
 from cubelake.model.delivery import Delivery, deliveries
 from cubelake.model.field import Identity, Variable, key_text
-from cubelake.model.moments import Ints, time_key
+from cubelake.model.moments import time_key
 from cubelake.model.reduction import INCOMPLETE, Period
 from cubelake.query import Cadence
 from cubelake.query.spelling import DAY

@@ -8,7 +8,7 @@ import numpy as np
 import shapely
 from shapely.affinity import translate
 
-from cubelake.geometry.arrays import Flags, Floats, Integers
+from cubelake.model.arrays import Flags, Floats, Ints
 from cubelake.verify.reference import Centres
 
 POINTS = 12
@@ -18,7 +18,7 @@ POINTS = 12
 class Cut:
     name: str
     feature: Any
-    misplaced: Callable[[Integers], int]  # how many cells are wrong, given those taken
+    misplaced: Callable[[Ints], int]  # how many cells are wrong, given those taken
 
 
 def arc(one: Centres, other: Centres) -> Floats:
@@ -63,7 +63,7 @@ def _points(grid: Centres, slack: float, random: np.random.Generator) -> Cut:
     share = np.append([0, 0], random.random(POINTS - 2)) * adjacent
     points = np.stack([grid.latitude[at] + share * north, grid.longitude[at] + share * east], 1)
 
-    def misplaced(taken: Integers) -> int:
+    def misplaced(taken: Ints) -> int:
         if len(taken) != len(points):
             return len(points)
         wrong = 0
@@ -93,7 +93,7 @@ def _area(name: str, feature: Any, shape: shapely.Geometry, grid: Centres, slack
         shapely.prepare(turned)
         inside[band] |= shapely.intersects_xy(turned, grid.longitude[band], grid.latitude[band])
 
-    def on_edge(cells: Integers) -> Flags:
+    def on_edge(cells: Ints) -> Flags:
         points = shapely.points(grid.longitude[cells], grid.latitude[cells])
         # `slack` is an arc, which spans more longitude away from the equator.
         near = slack / np.maximum(np.cos(np.radians(grid.latitude[cells])), 1e-3)
@@ -102,10 +102,10 @@ def _area(name: str, feature: Any, shape: shapely.Geometry, grid: Centres, slack
     return _region(name, feature, inside, on_edge)
 
 
-def _region(name: str, feature: Any, inside: Flags, on_edge: Callable[[Integers], Flags]) -> Cut:
+def _region(name: str, feature: Any, inside: Flags, on_edge: Callable[[Ints], Flags]) -> Cut:
     expected = np.flatnonzero(inside)
 
-    def misplaced(taken: Integers) -> int:
+    def misplaced(taken: Ints) -> int:
         unordered = int((np.diff(taken) <= 0).sum())
         return unordered + int((~on_edge(np.setxor1d(taken, expected))).sum())
 

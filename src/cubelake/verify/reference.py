@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import eccodes
 import numpy as np
 
-from cubelake.geometry.arrays import Floats
+from cubelake.model.arrays import Floats
 
 PROJECTED = ("lambert", "mercator", "polar_stereographic", "albers")
 

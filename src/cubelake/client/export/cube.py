@@ -7,8 +7,8 @@ from numpy.typing import NDArray
 
 from cubelake.client.export.labels import ABSENT, by_quantity, is_forecast, varying_keys
 from cubelake.client.series import Series, natural
+from cubelake.model.arrays import Ints
 from cubelake.model.field import SOFT_KEYS
-from cubelake.model.moments import Ints
 
 # These are always dimensions when they vary, in this order. Any other key that
 # follows from one of the dimensions, as `activity` does from `experiment`, only labels it.

@@ -15,9 +15,10 @@ from cubelake.client.export.periods import period_bounds
 from cubelake.client.memory import Budget
 from cubelake.client.progress import Progress
 from cubelake.client.result import Result
-from cubelake.client.series import Floats, Series, natural
+from cubelake.client.series import Series, natural
 from cubelake.errors import TooLarge
 from cubelake.geometry import is_points
+from cubelake.model.arrays import Floats
 
 WHILE_SAVING = 128 << 20  # bytes of values that may be rearranged in memory
 SPARSEST, MOST_PADDING = 100, 1 << 26  # a cube that is both this sparse and this large is refused

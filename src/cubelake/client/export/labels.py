@@ -6,7 +6,8 @@ import msgspec
 
 from cubelake.client.progress import Progress
 from cubelake.client.result import Result
-from cubelake.client.series import Floats, Series
+from cubelake.client.series import Series
+from cubelake.model.arrays import Floats
 
 ABSENT = ""  # the label of a key that a series does not have
 METHODS = {"accum": "sum", "avg": "mean", "max": "maximum", "min": "minimum"}

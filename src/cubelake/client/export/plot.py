@@ -17,9 +17,10 @@ from scipy.spatial import Voronoi, cKDTree
 from cubelake.client.export.labels import by_quantity, varying_keys
 from cubelake.client.files import drafting
 from cubelake.client.result import Result
-from cubelake.client.series import Floats, Series, natural
+from cubelake.client.series import Series, natural
 from cubelake.errors import BadRequest
 from cubelake.geometry import Polygons, is_points
+from cubelake.model.arrays import Floats
 
 SUFFIXES = (".png", ".svg", ".pdf")
 MAX_PANELS = 12

@@ -12,7 +12,7 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.racing import all_of, first_of
 from cubelake.gateway.site import Site
 from cubelake.membership.nodes import NodeLink
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Ints
 from cubelake.model.pieces import COUNT, VOLUME, Address, pieces_at, rows_of, table_of
 from cubelake.node.calls import Read, Tiles
 from cubelake.transport import Reply

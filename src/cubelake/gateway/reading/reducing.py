@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Ints
 from cubelake.model.reduction import Reduction
 from cubelake.node.calls import Read
 

@@ -9,13 +9,13 @@ from cubelake.catalog.listing import step_key
 from cubelake.catalog.records import Append, Commit, Lengthen
 from cubelake.catalog.runs import RUN, add_run
 from cubelake.catalog.state import Saved, State
-from cubelake.catalog.stream import EXPIRED, Moment
+from cubelake.catalog.stream import EXPIRED
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fanout import read_digests
 from cubelake.gateway.site import Site
 from cubelake.model.api import Receipt, StepReceipt
 from cubelake.model.field import key_text
-from cubelake.model.moments import Moments
+from cubelake.model.moments import Moment, Moments
 from cubelake.model.pieces import Address
 
 ATTEMPTS = 20

@@ -6,15 +6,15 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.geometry.areas import Area
-from cubelake.geometry.arrays import Flags, Floats, Integers
+from cubelake.model.arrays import Flags, Floats, Ints
 
 
 class Found(NamedTuple):
-    index: Integers  # type: ignore[assignment]  # hides tuple.index
+    index: Ints  # type: ignore[assignment]  # hides tuple.index
     latitude: Floats
     longitude: Floats  # in [0, 360)
 
-    def take(self, which: Integers | Flags) -> "Found":
+    def take(self, which: Ints | Flags) -> "Found":
         return Found(self.index[which], self.latitude[which], self.longitude[which])
 
     @staticmethod

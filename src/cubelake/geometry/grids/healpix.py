@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from cubelake.geometry.arrays import Integers
 from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.grids.scanning import Scan
+from cubelake.model.arrays import Ints
 
 
 def healpix_grid(nside: int, order: str) -> RowGrid:
@@ -27,7 +27,7 @@ class _Nested:
     low parts, with bits interleaved, give the place within it.
     """
 
-    def __init__(self, nside: int, ring: Integers, quarter: Integers, shifted: Integers) -> None:
+    def __init__(self, nside: int, ring: Ints, quarter: Ints, shifted: Ints) -> None:
         if nside & (nside - 1):
             raise ValueError(f"nested order needs Nside to be a power of 2, not {nside}")
         self._quarter = quarter
@@ -46,7 +46,7 @@ class _Nested:
         self._face_start = np.where(falling == rising, falling % 4 + 4, polar) * nside**2
         self._band = np.arange(5).repeat(nside)
 
-    def __call__(self, row: Integers, column: Integers) -> Integers:
+    def __call__(self, row: Ints, column: Ints) -> Ints:
         along = column + column // self._quarter[row] * self._gap[row]
         falling, rising = along + self._falling[row], along + self._rising[row]
         start = self._face_start[self._band[falling], self._band[rising]]

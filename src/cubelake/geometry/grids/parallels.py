@@ -7,9 +7,9 @@ from typing import Any
 import numpy as np
 
 from cubelake.geometry.areas import Box
-from cubelake.geometry.arrays import Floats, Integers
 from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.grids.scanning import NORTHWARD, Scan
+from cubelake.model.arrays import Floats, Ints
 
 _HEADER_ROUNDING = 1.001e-3  # degrees, in GRIB1
 _MAX_GAUSSIAN_N = 16_000  # the latitudes cost N squared
@@ -75,7 +75,7 @@ def _gaussian_latitudes(n: int) -> Floats:
     return np.array(list(eccodes.codes_get_gaussian_latitudes(n)))[::-1].copy()
 
 
-def _row_lengths(parameters: Mapping[str, Any]) -> Integers:
+def _row_lengths(parameters: Mapping[str, Any]) -> Ints:
     if parameters.get("octahedral"):
         row = parameters["top_row"] + np.arange(parameters["nj"])[::-1]
         return 20 + 4 * np.minimum(row, 2 * parameters["n"] - 1 - row)
@@ -83,7 +83,7 @@ def _row_lengths(parameters: Mapping[str, Any]) -> Integers:
     return stored if parameters["scan"] & NORTHWARD else stored[::-1]
 
 
-def _cut_circles(circle: Integers, west: float, width: float, size: int) -> tuple[Floats, Integers]:
+def _cut_circles(circle: Ints, west: float, width: float, size: int) -> tuple[Floats, Ints]:
     """Each row's first longitude and length, where the header counts whole circles."""
     step = 360 / np.maximum(circle, 1)
     for first, count in _cutting_rules(step, west, width):

@@ -6,11 +6,12 @@ from typing import Any
 import numpy as np
 import pyproj
 
-from cubelake.geometry.arrays import Flags, Floats, Integers, batches
+from cubelake.geometry.arrays import batches
 from cubelake.geometry.grids.base import Found
 from cubelake.geometry.grids.scanning import NORTHWARD, WESTWARD, Scan
 from cubelake.geometry.grids.scattered import ScatteredGrid
 from cubelake.geometry.sphere import fold, separation, tidy
+from cubelake.model.arrays import Flags, Floats, Ints
 
 _METRES_PER_DEGREE = 111_195
 _CORNERS = np.array([[0, 0, 1, 1], [0, 1, 0, 1]])
@@ -36,7 +37,7 @@ class ProjectedGrid(ScatteredGrid):
         self._left = x - (self._columns - 1) * self._dx if mode & WESTWARD else x
         self._bottom = y if mode & NORTHWARD else y - (self._rows - 1) * self._dy
 
-    def _cells(self, row: Integers, column: Integers) -> Found:
+    def _cells(self, row: Ints, column: Ints) -> Found:
         x, y = self._left + column * self._dx, self._bottom + row * self._dy
         longitude, latitude = self._map(x, y, inverse=True)
         return Found(self._storage(row, column), tidy(latitude), fold(longitude))

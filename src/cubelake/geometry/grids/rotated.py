@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from cubelake.geometry.arrays import Flags, Floats
 from cubelake.geometry.grids.base import Found
 from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.grids.scattered import ScatteredGrid
 from cubelake.geometry.sphere import fold, tidy, to_degrees, to_vectors
+from cubelake.model.arrays import Flags, Floats
 
 
 class RotatedGrid(ScatteredGrid):

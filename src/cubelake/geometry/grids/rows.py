@@ -5,10 +5,11 @@ from collections.abc import Callable
 import numpy as np
 
 from cubelake.geometry.areas import TOLERANCE, Area, Box
-from cubelake.geometry.arrays import Flags, Floats, Integers, batches, expand, merge
+from cubelake.geometry.arrays import batches, merge
 from cubelake.geometry.grids.base import Found, Grid
 from cubelake.geometry.limits import MAX_CELLS, check_limit
 from cubelake.geometry.sphere import EARTH_RADIUS, fold, haversine, tidy
+from cubelake.model.arrays import Flags, Floats, Ints, aranges
 
 _BATCH = 1 << 16  # cells worked on at once, which keeps temporaries in the CPU's cache
 _FIRST_REACH = 2  # rows searched on each side of a point, until that proves too few
@@ -20,10 +21,10 @@ class RowGrid(Grid):
     def __init__(
         self,
         latitude: Floats,
-        count: Integers,
+        count: Ints,
         west: Floats,
         step: Floats,
-        storage: Callable[[Integers, Integers], Integers],
+        storage: Callable[[Ints, Ints], Ints],
         weight: Floats,
         extent: Box | None,
     ) -> None:
@@ -39,14 +40,14 @@ class RowGrid(Grid):
         self._start = self._count.cumsum() - self._count
         self._storage, self._weight, self._extent = storage, weight[filled], extent
 
-    def _cells(self, row: Integers, column: Integers) -> Found:
+    def _cells(self, row: Ints, column: Ints) -> Found:
         longitude = fold(self._west[row] + column * self._step[row])
         return Found(self._storage(self._filled[row], column), self._latitude[row], longitude)
 
     def everything(self) -> Found:
         return self._numbered(np.arange(self.size))
 
-    def _numbered(self, ordinals: Integers) -> Found:
+    def _numbered(self, ordinals: Ints) -> Found:
         """Cells by their place in the table, row after row."""
         found = Found(ordinals, np.empty(len(ordinals)), np.empty(len(ordinals)))
         for batch in batches(len(ordinals), _BATCH):
@@ -78,7 +79,7 @@ class RowGrid(Grid):
             stops.append(start[held] + stop[held].astype(np.int64))
         first, stop = merge(np.concatenate(starts), np.concatenate(stops))
         check_limit(int((stop - first).sum()), MAX_CELLS, "cells on this grid")
-        return self._numbered(expand(first, stop - first))
+        return self._numbered(aranges(first, stop - first))
 
     def nearest(self, latitude: Floats, longitude: Floats) -> tuple[Found, Flags | None]:
         row, column = self._search(latitude, longitude, _FIRST_REACH)
@@ -90,7 +91,7 @@ class RowGrid(Grid):
         beside = (longitude - west + margin) % 360 > east - west + 2 * margin
         return cells, beside | (latitude < south - TOLERANCE) | (latitude > north + TOLERANCE)
 
-    def _search(self, latitude: Floats, longitude: Floats, reach: int) -> tuple[Integers, Integers]:
+    def _search(self, latitude: Floats, longitude: Floats, reach: int) -> tuple[Ints, Ints]:
         """The best of each nearby row's nearest cell, looking further until none can be better."""
         rows = len(self._latitude)
         if len(latitude) > 1 and len(latitude) * reach > _BATCH:

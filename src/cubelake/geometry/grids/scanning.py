@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cubelake.geometry.arrays import Integers
+from cubelake.model.arrays import Ints
 
 WESTWARD = 128
 NORTHWARD = 64
@@ -13,7 +13,7 @@ ALTERNATING = 16
 class Scan:
     """Rows count from the south and columns from the west, whatever the mode."""
 
-    def __init__(self, mode: int, counts: Integers) -> None:
+    def __init__(self, mode: int, counts: Ints) -> None:
         self._mode = mode
         self._counts = counts
         stored_row = np.arange(len(counts))
@@ -29,7 +29,7 @@ class Scan:
         self._western = np.where(backward, start + counts - 1, start)
         self._direction = np.where(backward, -1, 1)
 
-    def __call__(self, row: Integers, column: Integers) -> Integers:
+    def __call__(self, row: Ints, column: Ints) -> Ints:
         if not self._mode & BY_COLUMNS:
             return self._western[row] + self._direction[row] * column
         rows = len(self._counts)

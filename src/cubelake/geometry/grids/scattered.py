@@ -9,9 +9,9 @@ import numpy as np
 
 from cubelake.errors import TooLarge
 from cubelake.geometry.areas import TOLERANCE, Area, TooManyCrossings
-from cubelake.geometry.arrays import Flags, Floats, Integers
 from cubelake.geometry.grids.base import Found, Grid
 from cubelake.geometry.limits import MAX_CELLS, MAX_PLACED_CELLS, MAX_SCATTERED_SPANS, check_limit
+from cubelake.model.arrays import Flags, Floats, Ints
 
 _BATCH = 1 << 15
 _SMALLEST_BATCH = 1 << 11
@@ -80,7 +80,7 @@ def _covered(area: Area, latitude: Floats, longitude: Floats) -> Flags:
                 raise
             size //= 4
             continue
-        cell: Integers = start + row
+        cell: Ints = start + row
         held[cell[(longitude[cell] - west + TOLERANCE) % 360 <= east - west + 2 * TOLERANCE]] = True
         start += size
     return held

@@ -6,10 +6,10 @@ from typing import Any
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.geometry.arrays import Flags, Floats
 from cubelake.geometry.grids.base import Found
 from cubelake.geometry.grids.scattered import ScatteredGrid
 from cubelake.geometry.sphere import fold, to_vectors
+from cubelake.model.arrays import Flags, Floats
 
 # A point is off the grid when its nearest cell is further from it than from that cell's
 # sixth neighbour. Six is the first ring of a hexagonal mesh, and more than that of the others.

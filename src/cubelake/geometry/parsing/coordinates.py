@@ -10,9 +10,9 @@ from typing import Any
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.geometry.arrays import Floats
 from cubelake.geometry.features import Polygons
 from cubelake.geometry.limits import MAX_LONGITUDE, MAX_VERTICES, check_limit
+from cubelake.model.arrays import Floats
 
 LAT_LON = ("latitude", "longitude")
 LON_LAT = ("longitude", "latitude")

@@ -8,7 +8,6 @@ from typing import Any
 import msgspec
 
 from cubelake.errors import BadRequest
-from cubelake.geometry.arrays import Floats
 from cubelake.geometry.features import Circles, Feature, Points, Polygons, Trajectory
 from cubelake.geometry.limits import MAX_POINTS, check_limit
 from cubelake.geometry.parsing.axes import TIME_AXES, read_axes, read_range, span_text
@@ -24,6 +23,7 @@ from cubelake.geometry.parsing.coordinates import (
 )
 from cubelake.geometry.parsing.geojson import as_mapping, is_geojson, read_geojson
 from cubelake.geometry.sphere import EARTH_RADIUS
+from cubelake.model.arrays import Floats
 
 Raw = Mapping[str, Any]
 Parsed = tuple[Feature, dict[str, str]]

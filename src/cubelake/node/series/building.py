@@ -7,7 +7,7 @@ import numpy as np
 
 from cubelake import kernel
 from cubelake.kernel import segments
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Ints
 from cubelake.model.pieces import PLAIN_COLUMN
 from cubelake.node.disk import Disk
 from cubelake.node.files import write_at

@@ -11,7 +11,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from cubelake.config import Settings
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Ints
 from cubelake.model.pieces import PLAIN_COLUMN
 from cubelake.node.disk import Disk
 from cubelake.node.series.building import build, is_outdated

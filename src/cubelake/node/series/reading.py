@@ -9,7 +9,7 @@ from cubelake import kernel
 from cubelake.kernel import segments
 from cubelake.kernel.segments import PIECE_CELLS, RUN_STEPS, STRIP_CELLS
 from cubelake.model.answer import Buffer
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Ints
 from cubelake.model.pieces import COUNT, table_of
 from cubelake.node.disk import Disk
 from cubelake.node.series.segment import SEGMENT_STEPS, Segment, Slot

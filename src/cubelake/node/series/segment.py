@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from cubelake import kernel
 from cubelake.kernel import segments
-from cubelake.model.moments import Ints
+from cubelake.model.arrays import Flags, Ints
 from cubelake.node.files import read_into
 from cubelake.node.table import DIGEST, LENGTH
 from cubelake.node.volume import Volume
@@ -24,8 +24,6 @@ FACTS = struct.Struct("<8s7q")  # magic, volume, column, slot number, seed, skip
 STEP = np.dtype([("digest", "<i8", 2), ("scaling", segments.SCALING), ("status", "u1")])
 CHECK_BYTES = 8
 SCRUB_RUNS = 1024
-
-Mask = NDArray[np.bool_]
 
 
 class Slot(NamedTuple):
@@ -60,7 +58,7 @@ class Cover(NamedTuple):
     """The positions of a slot that a segment can serve, as of one version of the column."""
 
     version: int
-    usable: Mask
+    usable: Flags
     unbroken: int  # every position from the first step up to this one is usable
 
 
@@ -85,7 +83,7 @@ class Segment:
         self.stored = segments.Stored(fd, seed, end + CHECK_BYTES, self.steps["scaling"].tobytes())
         self._cover: Cover | None = None
 
-    def built_from(self, entries: Ints, status: int) -> Mask:
+    def built_from(self, entries: Ints, status: int) -> Flags:
         """Which of its slot's entries are the very fields that had this status in the build."""
         own = slice(self.skipped, self.skipped + len(self.steps))
         same = (entries[own, DIGEST:] == self.steps["digest"]).all(axis=1)

@@ -1,0 +1,36 @@
+"""Array types, and runs of integers made without a Python loop."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+Ints = NDArray[np.int64]
+Floats = NDArray[np.float64]
+Flags = NDArray[np.bool_]
+
+
+def ramps(counts: Ints) -> Ints:
+    """0..n-1 for each n of `counts`, end to end."""
+    return aranges(0, counts)
+
+
+def aranges(first: Ints | int, counts: Ints) -> Ints:
+    """The runs first, first + 1, ... of `counts` values each, end to end."""
+    values = (first + counts - counts.cumsum()).repeat(counts)
+    values += np.arange(len(values))
+    return values
+
+
+def run_starts(*columns: Ints) -> Ints:
+    """Where to cut equally long columns so that each piece has one stride in every column."""
+    count = len(columns[0])
+    if count < 3:
+        return np.zeros(min(count, 1), np.int64)
+    bends = np.zeros(count - 2, bool)
+    for column in columns:
+        strides = column[1:] - column[:-1]
+        bends |= strides[1:] != strides[:-1]
+    at = np.flatnonzero(bends)
+    # A jump bends twice in a row, and needs only one cut.
+    index = np.arange(len(at))
+    chain_start = np.maximum.accumulate(np.where(np.diff(at, prepend=-2) > 1, index, 0))
+    return np.concatenate([[0], at[(index - chain_start) % 2 == 0] + 2])
