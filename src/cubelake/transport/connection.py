@@ -76,7 +76,9 @@ class Connection(asyncio.BufferedProtocol):
     def send(self, kind: Kind, call_id: int, head: bytes, body: Sequence[Buffer] = ()) -> None:
         if self.transport and not self.transport.is_closing():
             prefix = PREFIX.pack(kind, call_id, len(head), sum(map(len, body)))
-            self.transport.writelines([prefix + head, *body])
+            # Under TLS, uvloop raises if the socket has closed and it has yet to tell us.
+            with contextlib.suppress(RuntimeError):
+                self.transport.writelines([prefix + head, *body])
 
     def get_buffer(self, sizehint: int) -> memoryview:
         if self._large is not None:
