@@ -8,7 +8,7 @@ import pytest
 import cubelake
 from cubelake.client.assembly import assemble
 from cubelake.errors import Overloaded
-from cubelake.gateway.reading.sharing import Admission, FairQueue
+from cubelake.gateway.reading.admission import Admission, FairQueue
 from tests.lake import BOX, Simulation, eventually
 
 WHOLE = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}

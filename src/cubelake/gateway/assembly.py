@@ -7,8 +7,8 @@ from pathlib import Path
 from cubelake.gateway.access import Access
 from cubelake.gateway.federation import Federation
 from cubelake.gateway.metrics import Metrics
+from cubelake.gateway.reading.admission import Admission
 from cubelake.gateway.reading.shares import Shares
-from cubelake.gateway.reading.sharing import Admission
 from cubelake.gateway.site import Site
 from cubelake.gateway.status import Reporter
 from cubelake.gateway.subscriptions import Subscriptions

@@ -14,7 +14,7 @@ from cubelake.catalog.replica import Replica
 from cubelake.config import GatewayConfig
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.app import make_app
-from cubelake.gateway.reading.shares import OpenShare
+from cubelake.gateway.reading.calls import OpenShare
 from cubelake.process import log_as, until_stopped
 from cubelake.security import tls
 from cubelake.transport import Server

@@ -18,8 +18,8 @@ from cubelake.gateway.http.common import (
 )
 from cubelake.gateway.http.outlet import ResponseOutlet
 from cubelake.gateway.reading.answer import Answer
+from cubelake.gateway.reading.calls import Want
 from cubelake.gateway.reading.feed import Order
-from cubelake.gateway.reading.shares import Want
 from cubelake.model.answer import CONTENT_TYPE, Failure, frame_head
 from cubelake.model.api import Query
 from cubelake.query import parse_request

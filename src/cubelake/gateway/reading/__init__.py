@@ -1,1 +1,1 @@
-"""A request's path: answer (all sites) > feed (one site) > shares > plan > fanout (nodes)."""
+"""A request's path: answer (all sites) > feed (one site) > shares > plan > batches > fanout."""

@@ -9,9 +9,9 @@ from cubelake.errors import BadRequest, Conflict, Overloaded, Unavailable
 from cubelake.gateway.doors import ask_site
 from cubelake.gateway.federation import Federation
 from cubelake.gateway.racing import all_of
+from cubelake.gateway.reading.admission import Admission
+from cubelake.gateway.reading.calls import Digests
 from cubelake.gateway.reading.feed import Feed, Order, Outlet
-from cubelake.gateway.reading.shares import Digests
-from cubelake.gateway.reading.sharing import Admission
 from cubelake.gateway.site import Site
 from cubelake.model.answer import End, ShortPeriods, frame_head
 from cubelake.model.api import Cost, SiteCost

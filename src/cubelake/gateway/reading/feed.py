@@ -10,8 +10,8 @@ from typing import Protocol
 from cubelake import geometry
 from cubelake.gateway.doors import Door, through_any
 from cubelake.gateway.racing import abandon
-from cubelake.gateway.reading.shares import HoldShare, Opened, OpenShare, ReadBatch, Want
-from cubelake.gateway.reading.sharing import Quota
+from cubelake.gateway.reading.admission import Quota
+from cubelake.gateway.reading.calls import HoldShare, Opened, OpenShare, ReadBatch, Want
 from cubelake.gateway.site import Site
 from cubelake.model.answer import Buffer, Omission, Share, frame_head
 from cubelake.process import request_id

@@ -1,0 +1,49 @@
+"""What the entry gateway asks of a gateway at each site, its own included."""
+
+from typing import Literal
+
+import msgspec
+
+from cubelake.model.answer import Share
+from cubelake.model.api import SiteCost
+from cubelake.model.field import Variable
+from cubelake.query import Request
+from cubelake.transport import Call
+
+Want = Literal["values", "messages", "keys", "cost"]
+
+
+class Opened(msgspec.Struct):
+    share: Share
+    cost: SiteCost
+    batches: int  # still to be read; if none, the body has all the frames
+    read_bytes: int = 0
+
+
+class OpenShare(Call[Opened]):
+    ticket: str
+    request: Request
+    want: Want
+    analyst: str
+    request_id: str
+
+
+class HoldShare(Call[None]):
+    """Lasts until it is cancelled, and the snapshot with it."""
+
+    ticket: str
+
+
+class ReadBatch(Call[int]):
+    """The body is frames; the reply, the bytes that nodes read. May be sent with OpenShare."""
+
+    ticket: str
+    number: int
+    cuts: dict[str, bytes] = {}  # as from `reductions.runs.omission_cuts`
+
+
+class Digests(Call[list[bytes]]):
+    """Of one variable's fields. Empty for one that has expired."""
+
+    variable: Variable
+    moments: bytes
