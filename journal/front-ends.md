@@ -1,0 +1,42 @@
+# Front ends: workers that are ordinary clients
+
+## The problem
+
+Polytope and EDR clients want one JSON document. A gateway relays frames that it does not decode, on one
+event loop. Thirty years over a basin is 1.8 GB of CoverageJSON and about 4 s of work, which that loop
+cannot spare. The front ends also had to keep the native API's rights, limits and promises.
+
+## The choice
+
+A gateway hands the request and the caller's token to a worker process. The worker calls that gateway with
+the Python client, writes a file, and the gateway sends it. There is no second read path, and a failure is
+known before the status line, which Polytope's client needs as much as a `Content-Length`. The price is
+one more hop and a file: the main point series takes 14 ms as arrays and 58 ms as parsed CoverageJSON.
+Encoding in the gateway or in its threads was not tried, as the encoders hold the GIL.
+
+A job's size is unknown until the sites announce their shares. Asking `/v1/cost` first would add a round
+trip between sites to every request. So each job starts as a small one, gives up as soon as the shares or
+its file pass 16 MiB, and queues again for the half of the workers that large jobs may use. The file's
+bound is `RLIMIT_FSIZE`, which holds for any library that writes.
+
+[docs/polytope.md](../docs/polytope.md#speed) has the figures. All were taken at a load average of 55 to 115
+on 32 cores, and need repeating on a quiet machine.
+
+## What went wrong
+
+- **The client opens files.** It reads a feature that is a path, so a worker would have read the gateway's
+  files for anyone. Workers now pass a `Query`, which the client sends untouched. A test covers it.
+- **`time=all` hides gaps.** EDR's intervals first became dates with `time=all`, and `all` means whatever
+  is stored. They now ask for `0000/to/2359`, allow a partial answer, and refuse only if a missing key lies
+  inside the interval.
+- **covjsonkit overwrites.** It indexes coverages by place, level, member and date, so a second model would
+  replace the first without a word. Such keys go into the variables' names.
+- **`format=json` went through Python lists.** With orjson on the arrays it went from 379 ms to 254 ms,
+  parsing included. It is still slower than CoverageJSON: it repeats the times and nests a list a step.
+- **Three runs disagreed about bystanders.** Beside two analysts building 1.8 GB documents, the Python
+  client's p99 was 97, 39 and 33 ms, against 34, 28 and 34 ms alone. Its median never moved by more than
+  1 ms. The same basins as frames cost it more (p99 145 and 158 ms), since they come far more often.
+- **polytope-client's tail does suffer:** p99 356, 643 and 469 ms, against about 150 ms alone, from 120 to
+  300 requests a run. The guess was that small jobs waited for a worker to start, so a large job now starts
+  all of them. The last figure is after that change, so the guess was at best part of the cause. Small jobs
+  share the large ones' low priority, on a machine that had no idle core; that has not been tested.
