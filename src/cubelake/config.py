@@ -100,6 +100,10 @@ class LakeConfig(Section):
     def url(self, gateway: GatewayConfig) -> str:
         return f"{'https' if self.tls else 'http'}://{gateway.host}:{gateway.port}"
 
+    def urls(self) -> dict[str, list[str]]:
+        """Of each site's gateways."""
+        return {name: list(map(self.url, site.gateways)) for name, site in self.sites.items()}
+
     def processes(self) -> list[GatewayConfig | NodeConfig | MemberConfig]:
         found: list[GatewayConfig | NodeConfig | MemberConfig] = []
         for site in self.sites.values():

@@ -34,18 +34,13 @@ def time_text(moment: float) -> str:
     return f"{when:%Y-%m-%d %H:%M:%S} UTC ({f'in {span}' if gap >= 0 else f'{span} ago'})"
 
 
-def print_table(
-    headers: Sequence[str], rows: Iterable[Sequence[str | Text]], title: str | None = None
-) -> None:
+def print_table(headers: Sequence[str], rows: Iterable[Sequence[str | Text]]) -> None:
     table = Table(box=box.SIMPLE_HEAD, show_edge=False, pad_edge=False)
     for header in headers:
         table.add_column(Text(header), overflow="fold")
     for row in rows:
         table.add_row(*(cell if isinstance(cell, Text) else Text(printable(cell)) for cell in row))
-    console = Console(width=None if sys.stdout.isatty() else UNWRAPPED)
-    if title:
-        console.print(Text(printable(title), "bold"))
-    console.print(table)
+    Console(width=None if sys.stdout.isatty() else UNWRAPPED).print(table)
 
 
 def printable(text: str) -> str:

@@ -49,9 +49,7 @@ def connect(
     address, timeouts = os.fspath(lake), timeouts or Timeouts()
     authority = Path(ca) if ca else None
     if "://" in address:
-        gateways = Gateways(
-            _checked(token or os.environ.get("CUBELAKE_TOKEN")), authority, timeouts
-        )
+        gateways = Gateways(_given_or_set(token), authority, timeouts)
         gateways.entry = gateways.discover(address.rstrip("/"))
     else:
         folder = Path(address).expanduser()
@@ -62,12 +60,8 @@ def connect(
             token = (folder / "token").read_text()
         if not authority and config.tls:
             authority = folder / "tls" / "ca.pem"
-        gateways = Gateways(
-            _checked(token or os.environ.get("CUBELAKE_TOKEN")), authority, timeouts
-        )
-        gateways.adopt(
-            {name: list(map(config.url, s.gateways)) for name, s in config.sites.items()}
-        )
+        gateways = Gateways(_given_or_set(token), authority, timeouts)
+        gateways.adopt(config.urls())
         gateways.entry = next(iter(config.sites))
     gateways.entry = gateways.site_named(site)
     return Lake(gateways, memory_limit)
@@ -294,6 +288,10 @@ class Lake:
                 return answer
 
         return self._gateways.call(attempt)
+
+
+def _given_or_set(token: str | None) -> str:
+    return _checked(token or os.environ.get("CUBELAKE_TOKEN"))
 
 
 def _checked(token: str | None) -> str:

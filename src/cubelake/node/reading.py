@@ -7,7 +7,7 @@ import numpy as np
 
 from cubelake import kernel
 from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Ints, aranges
+from cubelake.model.arrays import Flags, Ints, aranges
 from cubelake.model.pieces import VOLUME, expand, gather, spans_of, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.disk import Disk
@@ -25,7 +25,12 @@ class Found:
     fields: Ints
     entries: Ints
 
-    def where(self, which: Ints | np.ndarray) -> "Found":
+    @property
+    def rows(self) -> Ints:
+        """Of the answer."""
+        return self.fields[3]
+
+    def where(self, which: Flags) -> "Found":
         return Found(self.volume, self.fields[:, which], self.entries[which])
 
 
@@ -77,7 +82,7 @@ class Reading:
         self._answer.read_bytes += result.read_bytes
         done = result.status == kernel.OK
         if done.any():
-            self._add(found.fields[3, done], [result.tile])
+            self._add(found.rows[done], [result.tile])
         if not done.all():
             self._damaged(found.where(result.status == kernel.DAMAGED))
             self._decode_whole(found.where(result.status == kernel.OPAQUE), ranges)
@@ -98,7 +103,7 @@ class Reading:
             self._add(np.array(list(messages)), list(messages.values()), lengths.tobytes())
 
     def _digests(self, found: Found) -> None:
-        self._add(found.fields[3], [found.entries[:, DIGEST:].tobytes()])
+        self._add(found.rows, [found.entries[:, DIGEST:].tobytes()])
 
     def _whole(self, found: Found) -> Iterator[tuple[int, memoryview]]:
         damaged = np.zeros(len(found.entries), bool)
@@ -107,7 +112,7 @@ class Reading:
             damaged[at] = record is None
             if record is not None:
                 self._answer.read_bytes += len(record)
-                yield int(found.fields[3, at]), record[: entry[LENGTH]]
+                yield int(found.rows[at]), record[: entry[LENGTH]]
         self._damaged(found.where(damaged))
 
     def _damaged(self, found: Found) -> None:

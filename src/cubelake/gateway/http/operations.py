@@ -48,8 +48,7 @@ async def health(request: web.Request) -> web.Response:
 async def sites(request: web.Request) -> web.Response:
     authorize(request, "read")
     site = request.app[GATEWAY].site
-    urls = {name: list(map(site.config.url, s.gateways)) for name, s in site.config.sites.items()}
-    return reply(Sites(site.name, urls))
+    return reply(Sites(site.name, site.config.urls()))
 
 
 @routes.get("/v1/status")

@@ -21,7 +21,7 @@ class AtSite(msgspec.Struct, forbid_unknown_fields=True):
 
     def check(self, site: Site) -> None:
         if self.site is not None and site.check_site(self.site) != site.name:
-            urls = ", ".join(map(site.config.url, site.config.sites[self.site].gateways))
+            urls = ", ".join(site.config.urls()[self.site])
             raise BadRequest(f"this gateway is at {site.name}; {self.site} is reached at {urls}")
 
 

@@ -58,7 +58,7 @@ def already_saved(state: State, variable: int, moment: Moment, terms: Terms) -> 
     return saved
 
 
-def describe(state: State, one: Field) -> str:
+def key_of(state: State, one: Field) -> str:
     return key_text(state.tables.variables[one.variable].variable.key_at(*one.moment))
 
 
@@ -84,7 +84,7 @@ async def sort_out(site: Site, fields: list[Field], terms: Terms) -> Sorting:
     for (one, _, complaint), pair in zip(pairs, sides, strict=True):
         mine, other = (digests[side] if isinstance(side, tuple) else side for side in pair)
         if mine and other and mine != other:
-            raise Conflict(f"{complaint} {describe(state, one)}")
+            raise Conflict(f"{complaint} {key_of(state, one)}")
     return sorting
 
 
@@ -134,7 +134,7 @@ def _number_steps(state: State, new: list[Field], terms: Terms) -> dict[Step, li
         while (stream := state.tables.streams.get(name)) and not stream.accepts(moment):
             if terms.stream or terms.running:
                 raise Conflict(
-                    f"{describe(state, members[0])} is new, but the stream {name!r} has reached"
+                    f"{key_of(state, members[0])} is new, but the stream {name!r} has reached"
                     f" {key_text(step_key(stream, stream.last))}, and a saved step never"
                     " changes: write it to another stream"
                 )

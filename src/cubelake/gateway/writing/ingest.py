@@ -8,7 +8,7 @@ import numpy as np
 from cubelake.catalog.records import Lengthen
 from cubelake.errors import BadRequest, NotFound
 from cubelake.gateway.site import Site
-from cubelake.gateway.writing.commit import Field, Terms, commit, describe
+from cubelake.gateway.writing.commit import Field, Terms, commit, key_of
 from cubelake.gateway.writing.parts import commit_part
 from cubelake.gateway.writing.upload import Upload
 from cubelake.gateway.writing.volumes import Volumes
@@ -86,6 +86,6 @@ class Ingest:
             if (other.moment, other.stream) != (first.moment, first.stream):
                 cause = "time" if other.moment != first.moment else "simulation, or a named stream"
                 raise BadRequest(
-                    f"a step has one {cause}, but this one holds {describe(state, first)}"
-                    f" and {describe(state, other)}"
+                    f"a step has one {cause}, but this one holds {key_of(state, first)}"
+                    f" and {key_of(state, other)}"
                 )
