@@ -49,6 +49,7 @@ class Answer:
         analyst = self._order.analyst
         async with self._admission.opening(analyst):
             await all_of([self._open_feed(name) for name in self._names])
+            self._feeds = self._feeds_in_order()  # not in that of their replies
             await self._judge()
         if any(feed.opened.batches for feed in self._feeds.values()):
             cells = [c.count for feed in self._feeds.values() for c in feed.share.cells.values()]
@@ -109,6 +110,9 @@ class Answer:
                     self._verdict = None
         await self._judge()  # Refuse now, not after the other sites' values.
 
+    def _feeds_in_order(self) -> dict[str, Feed]:
+        return {name: self._feeds[name] for name in self._names if name in self._feeds}
+
     def _withdraw(self, name: str) -> None:
         if feed := self._feeds.pop(name, None):
             feed.close()
@@ -116,7 +120,7 @@ class Answer:
 
     async def _judge(self) -> query.Verdict:
         while self._verdict is None:
-            feeds = {name: self._feeds[name] for name in self._names if name in self._feeds}
+            feeds = self._feeds_in_order()
             silent = [name for name in self._names if name not in feeds]
             request, shares = self._order.request, [feed.share for feed in feeds.values()]
             sighted = {name: await self._federation.sightings(name, request) for name in silent}
