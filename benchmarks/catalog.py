@@ -82,6 +82,8 @@ def restart(cluster: LocalCluster, name: str) -> None:
             fetch_from_gateway(config, section, "GET", "/v1/health")
             break
         except Unavailable:
+            if cluster.pid(name) is None:
+                raise cluster.failure(name, "exited") from None
             time.sleep(0.05)
     took, cpu = time.monotonic() - began, sum(psutil.Process(cluster.pid(name)).cpu_times()[:2])
     print(f"start {name}: {took:.1f} s ({cpu:.1f} s of CPU), {mb(peak_memory(cluster, name))}")

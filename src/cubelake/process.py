@@ -55,16 +55,15 @@ async def until_stopped() -> None:
 
 
 class Pacer:
-    """For long work on the event loop, which then takes half of it at most, in short turns."""
+    """For long work on the event loop, which it takes in turns. By default it takes half."""
 
-    TURN = 0.002
-
-    def __init__(self) -> None:
+    def __init__(self, turn: float = 0.002, pause: float = 0.002) -> None:
+        self._turn, self._pause = turn, pause
         self._began = time.monotonic()
 
     async def rest(self) -> None:
-        if (worked := time.monotonic() - self._began) > self.TURN:
-            await asyncio.sleep(min(worked, 10 * self.TURN))
+        if time.monotonic() - self._began > self._turn:
+            await asyncio.sleep(self._pause)
             self._began = time.monotonic()
 
 

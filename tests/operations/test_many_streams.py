@@ -12,4 +12,4 @@ def test_a_listing_that_takes_several_calls_is_whole(make_cluster):
         cluster.start("kestrel-gateway-1")
         listed = lake.ls().sites[0].streams
         assert {stream.name: stream.fields for stream in listed} == dict.fromkeys(names, 2)
-        run.check_readable(lake, range(len(names)))  # So many streams are planned on a thread.
+        run.check_readable(lake, range(len(names)))

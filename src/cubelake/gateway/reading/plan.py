@@ -2,6 +2,7 @@
 
 import copy
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -12,9 +13,12 @@ from cubelake.catalog.stream import Stream
 from cubelake.catalog.tables import Known
 from cubelake.errors import TooLarge
 from cubelake.model.answer import Series, Share
-from cubelake.model.moments import Ints, ramps
+from cubelake.model.arrays import Ints, ramps
 from cubelake.model.pieces import COLUMN, COUNT, POSITION, ROW, VOLUME, gather, table_of
+from cubelake.process import Pacer
 from cubelake.query import Request
+
+PIECES_A_TURN = 8192
 
 
 @dataclass(slots=True)
@@ -36,13 +40,14 @@ class Plan:
 
 
 class Planner:
-    """Takes its snapshot when it is made. While that is pinned, `plan` may run on a thread."""
+    """Takes its snapshot when it is made. Later entries do not show in the plan."""
 
     def __init__(self, state: State, site: str, request: Request, most_fields: int) -> None:
         self._state = state
         self._request = request
         self._most_fields = most_fields
         self._share = Share(site)
+        self._plan = Plan(self._share, {})
         self._bounds = request.base_bounds()
         self._candidates: dict[int, tuple[str | None, list[Stream]]] = {}
         self._tracks: dict[tuple[object, ...], tuple[bytes, Cut]] = {}
@@ -57,28 +62,43 @@ class Planner:
             for number in state.searchable.match(request)
         ]
 
-    @property
-    def is_long(self) -> bool:
-        """Whether `plan` is likely to take over 10 ms."""
-        streams = [stream for _, near in self._candidates.values() for stream in near]
-        series = sum(len(near) for _, _, (_, near) in self._matches)
-        steps = sum(stop - start for start, stop in map(self._window, streams))
-        return 3e-6 * series + 150e-6 * len(streams) + 0.05e-6 * steps > 0.01
-
     def plan(self) -> Plan:
+        for _ in self._work():
+            pass
+        return self._plan
+
+    async def plan_in_turns(self) -> Plan:
+        """For the event loop. The snapshot must be pinned meanwhile."""
+        pacer = Pacer(turn=0.008, pause=0.001)  # Most plans end within one turn.
+        for _ in self._work():
+            await pacer.rest()
+        return self._plan
+
+    def _work(self) -> Iterator[None]:
+        """Yields wherever it may be interrupted."""
         share = self._share
         for number, known, (any_name, streams) in self._matches:
-            self._add_variable(number, known, any_name, streams)
+            yield from self._add_variable(number, known, any_name, streams)
         share.timelines, share.cadences = list(self._timelines), list(self._cadences)
-        pieces = {grid: self._pieces(grid) for grid, rows in share.rows.items() if rows}
-        share.whole_bytes = sum(
-            self._state.estimate_bytes(own[:, VOLUME], own[:, COUNT]) for own in pieces.values()
-        )
-        return Plan(share, pieces)
+        for grid in [grid for grid, rows in share.rows.items() if rows]:
+            parts = []
+            for cut in self._cuts.values():
+                if cut.rows and grid in cut.takers:
+                    parts.append(part := _pieces(cut, grid))
+                    for at in range(0, len(part), PIECES_A_TURN):
+                        some = part[at : at + PIECES_A_TURN]
+                        share.whole_bytes += self._state.estimate_bytes(
+                            some[:, VOLUME], some[:, COUNT]
+                        )
+                        yield
+            joined = np.concatenate(parts)
+            self._plan.pieces[grid] = (
+                joined[np.argsort(joined[:, ROW])] if len(parts) > 1 else joined
+            )
 
     def _add_variable(
         self, number: int, known: Known, any_name: str | None, streams: list[Stream]
-    ) -> None:
+    ) -> Iterator[None]:
         share, variable = self._share, known.variable
         cadence = self._cadences.setdefault(known.cadence, len(self._cadences))
         grid, announced = variable.key["gridspec"], len(share.series)
@@ -93,6 +113,7 @@ class Planner:
                 share.series.append(series)
                 cut.takers.setdefault(grid, []).append((runs, seat[1], row))
                 self._fields += cut.rows
+            yield
         self._check_size(self._fields)
         if any_name and len(share.series) == announced:
             # Nothing in the asked times, but its cadence says which keys are missing.
@@ -156,22 +177,17 @@ class Planner:
     def _timeline(self, packed: bytes) -> int:
         return self._timelines.setdefault(packed, len(self._timelines))
 
-    def _pieces(self, grid: str) -> Ints:
-        parts = []
-        for cut in self._cuts.values():
-            if cut.rows and grid in cut.takers:
-                packed_runs, columns, rows = zip(*cut.takers[grid], strict=True)
-                runs = table_of(b"".join(packed_runs)).reshape(len(rows), -1, 6)
-                runs = runs[:, cut.pieces[:, VOLUME]]
-                pieces = np.repeat(cut.pieces[None], len(rows), axis=0)
-                pieces[..., VOLUME] = runs[..., IN_VOLUME]
-                pieces[..., COLUMN] = runs[..., IN_COLUMN] + np.array(columns)[:, None]
-                pieces[..., POSITION] += runs[..., AT]
-                pieces[..., ROW] += np.array(rows)[:, None]
-                parts.append(pieces.reshape(-1, 6))
-        joined = np.concatenate(parts)
-        return joined[np.argsort(joined[:, ROW])] if len(parts) > 1 else joined
-
     def _check_size(self, fields: int) -> None:
         if fields > self._most_fields:
             raise TooLarge(f"the request covers more than {self._most_fields:,} fields at one site")
+
+
+def _pieces(cut: Cut, grid: str) -> Ints:
+    packed_runs, columns, rows = zip(*cut.takers[grid], strict=True)
+    runs = table_of(b"".join(packed_runs)).reshape(len(rows), -1, 6)[:, cut.pieces[:, VOLUME]]
+    pieces = np.repeat(cut.pieces[None], len(rows), axis=0)
+    pieces[..., VOLUME] = runs[..., IN_VOLUME]
+    pieces[..., COLUMN] = runs[..., IN_COLUMN] + np.array(columns)[:, None]
+    pieces[..., POSITION] += runs[..., AT]
+    pieces[..., ROW] += np.array(rows)[:, None]
+    return pieces.reshape(-1, 6)

@@ -58,7 +58,7 @@ class Shares:
             pin.enter_context(site.catalog.pinned())
             state = await site.catalog.sync()
             planner = Planner(state, site.name, call.request, site.settings.most_fields)
-            plan = await asyncio.to_thread(planner.plan) if planner.is_long else planner.plan()
+            plan = await planner.plan_in_turns()
             batches = Batches() if call.want == "keys" else await self._batcher.divide(plan, call)
             snapshot, cost = Snapshot(plan, call.analyst, batches), batches.cost
             if call.want == "cost":

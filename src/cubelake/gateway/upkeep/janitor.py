@@ -20,7 +20,7 @@ from cubelake.process import Pacer
 
 CHECKPOINT_ENTRIES = 10_000
 CHECKPOINT_BYTES = 4 << 20
-CHECKPOINT_REPLAY = 1.5  # seconds that the log would add to a gateway's start
+CHECKPOINT_REPLAY = 1.0  # seconds that the log would add to a gateway's start
 SHORT_A_LOOK = 200
 EXPIRING_A_RECORD = 50  # streams, unless more are due at the very same time
 ORPHAN_WAIT = 3.0  # a new gateway's volume can be seen before its heartbeat is
