@@ -65,6 +65,29 @@ def test_a_strained_gateway_refuses_the_greedy_first():
     asyncio.run(scenario())
 
 
+def test_a_late_loop_reads_less_ahead_and_refuses_large_answers_first():
+    async def scenario():
+        admission = Admission()
+        for number in range(8):
+            assert admission.large_answers.take(f"basin-{number}")
+        async with admission.opening("calm", large=True):
+            pass
+        for _ in range(9):
+            admission.note_lateness(0.05)
+        assert sum(admission.read_ahead.take("greedy") for _ in range(27)) == 2
+        assert admission.read_ahead.take("modest")
+        with pytest.raises(Overloaded):
+            async with admission.opening("ninth", large=True):
+                pass
+        async with admission.opening("point"):
+            pass
+        for _ in range(9):
+            admission.note_lateness(0.0)
+        assert sum(admission.read_ahead.take("greedy") for _ in range(27)) == 25
+
+    asyncio.run(scenario())
+
+
 def test_stalled_readers_are_capped_and_hold_up_nobody_else(make_cluster):
     cluster, run, days = make_cluster(), Simulation(nside=64), range(200)
     lake = cluster.connect()

@@ -15,6 +15,8 @@ OPENING_EACH = 4
 # A request takes about a dozen turns of the event loop, so this lateness adds some 0.3 s.
 STRAINED = 0.025
 OPENING_UNDER_STRAIN = 16
+LARGE_UNDER_STRAIN = 8
+BUSY = 0.002  # Past this lateness, reading ahead only makes each turn of the loop longer.
 
 
 class FairQueue:
@@ -65,12 +67,13 @@ class Quota:
 
     def __init__(self, total: int, each: int) -> None:
         self.taken = 0
+        self.scale = 1.0  # of both limits
         self._total = total
         self._each = each
         self._held: Counter[str] = Counter()
 
     def take(self, analyst: str, amount: int = 1) -> bool:
-        if self.taken >= self._total or self._held[analyst] >= self._each:
+        if self.taken >= self.scale * self._total or self._held[analyst] >= self.scale * self._each:
             return False
         self.taken += amount
         self._held[analyst] += amount
@@ -81,6 +84,10 @@ class Quota:
         self._held[analyst] -= amount
         if not self._held[analyst]:
             del self._held[analyst]
+
+    def is_crowded(self, analyst: str, places: int) -> bool:
+        """Whether so many are taken, and `analyst` would get none if each analyst had one."""
+        return self.taken >= places and (analyst in self._held or len(self._held) >= places)
 
 
 @dataclass
@@ -98,22 +105,21 @@ class Admission:
     read_ahead: Quota = field(default_factory=lambda: Quota(total=72, each=27))  # batches
     large_bodies: FairQueue = field(default_factory=lambda: FairQueue(2, longest_wait=10.0))
     _desks: dict[str, Desk] = field(default_factory=dict)
-    _lateness: deque[float] = field(default_factory=lambda: deque([0.0], maxlen=9))
+    _latenesses: deque[float] = field(default_factory=lambda: deque([0.0], maxlen=9))
+    _lateness: float = 0.0
 
     def note_lateness(self, seconds: float) -> None:
         """How late the event loop just ran a timer."""
-        self._lateness.append(seconds)
+        self._latenesses.append(seconds)
+        self._lateness = statistics.median(self._latenesses)  # passes over a single stall
+        self.read_ahead.scale = BUSY / max(self._lateness, BUSY)
 
     @contextlib.asynccontextmanager
-    async def opening(self, analyst: str) -> AsyncIterator[None]:
+    async def opening(self, analyst: str, *, large: bool = False) -> AsyncIterator[None]:
         """An analyst's requests beyond the first few wait behind that analyst's own."""
-        # The median passes over a single stall. Under strain, an analyst has one request at most.
-        strained = statistics.median(self._lateness) > STRAINED
-        crowded = self.requests.taken >= OPENING_UNDER_STRAIN
-        if (
-            strained
-            and crowded
-            and (analyst in self._desks or len(self._desks) >= OPENING_UNDER_STRAIN)
+        if self._lateness > STRAINED and (
+            self.requests.is_crowded(analyst, OPENING_UNDER_STRAIN)
+            or (large and self.large_answers.is_crowded(analyst, LARGE_UNDER_STRAIN))
         ):
             raise Overloaded("the gateway is too busy", retry_after=2.0)
         if not self.requests.take(analyst):

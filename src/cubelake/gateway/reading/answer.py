@@ -47,7 +47,7 @@ class Answer:
 
     async def open(self) -> None:
         analyst = self._order.analyst
-        async with self._admission.opening(analyst):
+        async with self._admission.opening(analyst, large=self._order.may_be_large):
             await all_of([self._open_feed(name) for name in self._names])
             self._feeds = self._feeds_in_order()  # not in that of their replies
             await self._judge()

@@ -66,6 +66,7 @@ class Batcher:
     def __init__(self, site: Site) -> None:
         self._site = site
         self._grid_files = GridFiles(site)
+        self._latest_grid = ""  # whose tables are therefore built
 
     async def divide(self, plan: Plan, call: OpenShare) -> Batches:
         """Also completes the plan's Share with its cells. The catalog must be pinned."""
@@ -97,7 +98,12 @@ class Batcher:
 
     async def _select(self, grid: GridSpec, feature: geometry.Feature) -> geometry.Selection:
         coordinates = await self._grid_files.coordinates(grid)
-        return await self._site.compute(geometry.select, grid, feature, coordinates)
+        one_point = geometry.is_points(feature) and len(feature.coordinates) == 1
+        if one_point and coordinates is None and grid.name == self._latest_grid:
+            return geometry.select(grid, feature)  # It takes less than waking a thread does.
+        selection = await self._site.compute(geometry.select, grid, feature, coordinates)
+        self._latest_grid = grid.name
+        return selection
 
 
 def _whole_fields(grid: GridSpec, share: Share, request_id: str) -> GridRead:
