@@ -5,7 +5,7 @@ import os
 
 import click
 
-from cubelake.errors import CubelakeError, Incomplete
+from cubelake.errors import CubelakeError
 
 # Each is "module:function", imported only when it is run or listed.
 COMMANDS = {
@@ -53,8 +53,7 @@ class Commands(click.Group):
         except (CubelakeError, OSError) as error:
             from cubelake.cli.display import printable
 
-            hint = "\n--partial returns the rest." if isinstance(error, Incomplete) else ""
-            raise click.ClickException(printable(str(error)) + hint) from error
+            raise click.ClickException(printable(str(error))) from error
 
 
 @click.group(cls=Commands, context_settings={"help_option_names": ["-h", "--help"]})

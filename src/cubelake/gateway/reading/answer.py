@@ -1,6 +1,7 @@
 """One request across all sites: gather their shares, judge them, and relay the frames."""
 
 import logging
+from dataclasses import replace
 
 from msgspec.structs import astuple
 
@@ -48,7 +49,11 @@ class Answer:
     async def open(self) -> None:
         analyst = self._order.analyst
         async with self._admission.opening(analyst, large=self._order.may_be_large):
-            await all_of([self._open_feed(name) for name in self._names])
+            try:
+                await all_of([self._open_feed(name) for name in self._names])
+            except BadRequest:
+                await self._refuse_if_ambiguous()
+                raise
             self._feeds = self._feeds_in_order()  # not in that of their replies
             await self._judge()
         if any(feed.opened.batches for feed in self._feeds.values()):
@@ -93,6 +98,14 @@ class Answer:
             )
         except Unavailable as error:
             log.warning("%s is left out of an answer: %s", name, error)
+
+    async def _refuse_if_ambiguous(self) -> None:
+        """A feature that misses some grid is beside the point if that grid may not be meant."""
+        self.close()
+        self._feeds, self._order = {}, replace(self._order, want="keys")
+        await all_of([self._open_feed(name) for name in self._names])
+        if len(self._feeds) == len(self._names):
+            query.judge(self._order.request, [f.share for f in self._feeds_in_order().values()], {})
 
     async def _relay_feed(self, name: str, outlet: Outlet) -> None:
         for restarts in range(RESTARTS + 1):
