@@ -1,6 +1,7 @@
 """Failures told as stories, against real processes."""
 
 import shutil
+import threading
 
 import pytest
 
@@ -143,3 +144,20 @@ def test_a_lost_site_is_refused_or_marked(make_cluster):
     assert result.partial
     assert {missing.reason for missing in result.missing} == {"unreachable"}
     assert [site.reachable for site in lake.ls().sites] == [True, False]
+
+
+def test_new_steps_leave_a_slow_node_and_keep_three_copies(make_cluster):
+    cluster = make_cluster(nodes=4, settings={"silence": 30})
+    lake = cluster.connect()
+    lake.ingest(RUN.steps([0]))
+    nodes = cluster.names(role="node")
+    slow = next(node for node in nodes if volume_files(cluster, node))
+    cluster.pause(slow)
+    threading.Timer(8, cluster.resume, [slow]).start()
+    lake.ingest(RUN.steps([1]))
+    lake.ingest(RUN.steps([2]))
+
+    def holds(node):
+        return any(RUN.field(2) in path.read_bytes() for path in volume_files(cluster, node))
+
+    assert [node for node in nodes if not holds(node)] == [slow]

@@ -174,6 +174,7 @@ class Replica:
             await self._finish_pending(await self._catch_up())
 
     async def _show(self, state: State, index: int, entry: bytes) -> None:
+        self._witnesses.draining = state.tables.draining
         await self._witnesses.save_entry(state.generation, index, entry)
         if await self._store.show(state.generation, index):
             self._apply(state, index, [entry])

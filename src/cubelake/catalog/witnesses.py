@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections import defaultdict
+from collections.abc import Container
 
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.errors import Unavailable
@@ -16,6 +17,7 @@ ENTRIES_A_TURN = 4096  # then other nodes take over
 
 class Witnesses:
     def __init__(self, nodes: Nodes) -> None:
+        self.draining: Container[str] = ()
         self._nodes = nodes
 
     def highest(self) -> int:
@@ -69,8 +71,11 @@ class Witnesses:
         await self._nodes.recheck()
         saved: list[NodeLink] = []
         candidates = self._nodes.in_turn(call.index // ENTRIES_A_TURN)
+        # A draining node is about to leave, with whatever only it has witnessed.
+        candidates.sort(key=lambda node: (node.name in self.draining, node.lagging))
         while chosen := self._nodes.spread(candidates, beside=saved):
-            calls = [node.witness.call(call, [body], SAVE_WAIT) for node in chosen]
+            finishes: list[float] = []
+            calls = [n.race(n.witness.call(call, [body], SAVE_WAIT), finishes) for n in chosen]
             results = await asyncio.gather(*calls, return_exceptions=True)
             for node, result in zip(chosen, results, strict=True):
                 candidates.remove(node)

@@ -3,7 +3,8 @@
 import asyncio
 import statistics
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Iterable, Sequence
+from typing import TypeVar
 
 from cubelake.config import NodeConfig, Settings, SiteConfig
 from cubelake.membership.link import Link
@@ -14,6 +15,8 @@ from cubelake.transport import Credentials, Peer
 SHUN_FOR = 5.0
 FORGIVE_IN = 10.0  # the half-life of a slow read's mark against a node
 CALL_COST = 0.005
+LAG_SECONDS, LAG_RATIO, AVOID_FOR = 0.25, 10, 60.0  # of a write, against its fastest copy
+T = TypeVar("T")
 
 
 class NodeLink(Link):
@@ -28,7 +31,7 @@ class NodeLink(Link):
         self.domain = section.domain or section.name
         self.vitals: Vitals | None = None
         self.reading = 0.0  # the cost of reads in flight
-        self._shunned_until = 0.0
+        self._shunned_until = self._lagging_until = 0.0
         self._slowness, self._observed = 1.0, 0.0
 
     async def beat(self, timeout: float) -> None:
@@ -44,6 +47,20 @@ class NodeLink(Link):
     @property
     def writable(self) -> bool:
         return self.up and time.monotonic() > self._shunned_until
+
+    @property
+    def lagging(self) -> bool:
+        """It takes writes, but so slowly that any other node would do better."""
+        return time.monotonic() < self._lagging_until
+
+    async def race(self, write: Awaitable[T], finishes: list[float]) -> T:
+        """`finishes` is shared by the writes of one thing's copies."""
+        began = time.monotonic()
+        result = await write
+        finishes.append(time.monotonic() - began)
+        if finishes[-1] > max(LAG_SECONDS, LAG_RATIO * finishes[0]):
+            self._lagging_until = time.monotonic() + AVOID_FOR
+        return result
 
     def slowness(self) -> float:
         """How many times longer than expected its reads have taken lately; at least 1."""

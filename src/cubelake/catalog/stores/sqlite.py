@@ -35,6 +35,8 @@ class SqliteStore(LogStore):
         """`patience` is how many seconds a call waits for another process's lock."""
         self._path = path
         self._writer = _Worker(path, "BEGIN IMMEDIATE", patience)
+        # Unsynced: after a power loss, each gateway starts by showing any entry that was decided.
+        self._shower = _Worker(path, "BEGIN IMMEDIATE", patience, synced=False)
         self._reader = _Worker(path, "BEGIN", patience)
         self._glance = _Handle(path)  # on the event loop: reads one row and never waits
 
@@ -71,7 +73,7 @@ class SqliteStore(LogStore):
             db.execute("UPDATE state SET shown = ?1 WHERE shown < ?1", (index,))
             return True
 
-        return await self._writer.run(work)
+        return await self._shower.run(work)
 
     async def load_checkpoint(self) -> Checkpoint:
         def work(db: sqlite3.Connection) -> Checkpoint:
@@ -107,6 +109,7 @@ class SqliteStore(LogStore):
     async def close(self) -> None:
         await self._reader.close()
         self._glance.close()
+        await self._shower.close()
         await self._writer.close()
 
 
@@ -145,8 +148,9 @@ class _Handle:
     Staying with a deleted file would split the gateways between two catalogs.
     """
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, synced: bool = True) -> None:
         self._path = path
+        self._synced = synced
         self._open: tuple[sqlite3.Connection, int] | None = None
 
     def current(self) -> sqlite3.Connection | None:
@@ -182,7 +186,7 @@ class _Handle:
         def version() -> int:
             return db.execute("PRAGMA user_version").fetchall()[0][0]
 
-        db.execute("PRAGMA synchronous = FULL")
+        db.execute(f"PRAGMA synchronous = {'FULL' if self._synced else 'NORMAL'}")
         db.execute(f"PRAGMA journal_size_limit = {64 << 20}")
         if version() == 0:
             db.execute("PRAGMA journal_mode = WAL").fetchall()
@@ -200,11 +204,11 @@ class _Handle:
 class _Worker:
     """A thread with its own connection, which runs each piece of work as one transaction."""
 
-    def __init__(self, path: Path, begin: str, patience: float) -> None:
+    def __init__(self, path: Path, begin: str, patience: float, *, synced: bool = True) -> None:
         self._path = path
         self._begin = begin
         self._patience = patience
-        self._handle = _Handle(path)
+        self._handle = _Handle(path, synced)
         self._thread = ThreadPoolExecutor(1, "catalog")
         self._closed = False
 

@@ -22,10 +22,10 @@ Source = tuple[str, int | None]  # stream and part
 
 
 def roomiest_first(site: Site, size: int) -> list[NodeLink]:
-    """Nodes that can take `size` bytes, in a random order weighted by room. Draining ones last."""
+    """Nodes that can take `size` bytes, in a random order weighted by room. Doubtful ones last."""
     draining = site.state.tables.draining
     roomy = [node for node in site.nodes.up() if node.free > size]
-    return sorted(roomy, key=lambda n: (n.name in draining, random.expovariate(n.free)))
+    return sorted(roomy, key=lambda n: (n.name in draining, n.lagging, random.expovariate(n.free)))
 
 
 def choose_nodes(site: Site, size: int) -> list[NodeLink]:
@@ -107,12 +107,16 @@ class Volumes:
         site = self._site
         await site.nodes.recheck()
         draining, writable = site.state.tables.draining, sum(n.writable for n in site.nodes.up())
+        prompt = [n for n in site.nodes.up() if n.writable and n.free and not n.lagging]
+        preferred = {node for node in prompt if node.name not in draining}
+        can_choose = len({node.domain for node in preferred}) >= site.nodes.copies
         can_drain = writable - len(draining) >= site.nodes.copies
         for volume in self._open:
             volume.retired |= (
                 volume.number not in site.state.open_volumes
                 or len(volume.nodes) < min(site.nodes.copies, writable)
                 or not all(node.writable and node.free for node in volume.nodes)
+                or (can_choose and not preferred.issuperset(volume.nodes))
                 or (can_drain and any(node.name in draining for node in volume.nodes))
             )
 
