@@ -6,10 +6,11 @@ import pytest
 
 from cubelake import kernel
 from cubelake.errors import CubelakeError, StorageFull
-from cubelake.grib import decode, describe
+from cubelake.grib import decode, describe, repacking
 from cubelake.kernel import segments
 from cubelake.model.pieces import PLAIN_COLUMN
 from cubelake.node.series.segment import DamagedSegment, Segment, Slot
+from tests import gribs
 from tests.kernel.fields import Field, encode, random_ranges, read
 from tests.lake import Simulation
 from tests.series.nodes import CELLS, VOLUME, Bench, varied_fields
@@ -73,7 +74,7 @@ def test_a_replaced_field_is_not_served_from_the_copy(bench, pool):
     assert bench.check(AREA, 0, 100) == 99
 
 
-def test_other_packings_stay_on_the_byte_index(bench, pool):
+def test_floats_stay_on_the_byte_index(bench, pool):
     eccodes = pytest.importorskip("eccodes")
     handle = eccodes.codes_new_from_message(encode(np.arange(CELLS) / 7.0).message)
     eccodes.codes_set(handle, "packingType", "grid_ieee")
@@ -187,3 +188,44 @@ def test_a_damaged_tile_stays_within_its_rows(bench, pool):
         with pytest.raises(CubelakeError):
             kernel.decode_tile(tile[: rng.integers(len(tile))], out, [[1, len(pool)]])
     assert not out[[0, -1]].any()
+
+
+@pytest.mark.parametrize(
+    ("edition", "packing"),
+    [
+        (1, "grid_second_order"),
+        (2, "grid_complex"),
+        (2, "grid_complex_spatial_differencing"),
+        (2, "grid_jpeg"),
+        (2, "grid_png"),
+    ],
+)
+def test_compressed_packings_are_restated_for_the_copy(bench, edition, packing):
+    messages = [
+        gribs.message(
+            {"decimalScaleFactor": seed % 3},
+            edition=edition,
+            packing=packing,
+            bits=(12, 16, 20)[seed % 4 % 3],
+            missing=0.2 * (seed % 2),
+            values=None if packing != "grid_png" else np.arange(496) // 8 + seed,
+            seed=seed,
+        )
+        for seed in range(24)
+    ]
+    messages.append(gribs.message(edition=edition, packing=packing, values=np.full(496, 3.5)))
+    fields = [Field(one, describe(one).packing, decode(one)) for one in messages]
+    assert fields[0].packing.kind == "other"
+    bench.append(fields)
+    assert (bench.build(), bench.build()) == (1, 0)
+    assert len(bench.files()) == 1
+    assert bench.check([[0, 496]], 0, 25) == 25
+    assert bench.check([[7, 8]], 1, 5, 5) == 5
+
+
+def test_a_field_that_is_restated_wrongly_stays_out(bench, monkeypatch):
+    messages = [gribs.message(packing="grid_complex", seed=seed) for seed in range(20)]
+    bench.append([Field(one, describe(one).packing, decode(one)) for one in messages])
+    monkeypatch.setattr(repacking, "read_scaling", lambda field: (0.1, 0, 0))
+    bench.build()
+    assert bench.check([[0, 496]], 0, 20) == 0

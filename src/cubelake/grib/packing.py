@@ -26,6 +26,14 @@ def read_packing(field: Sections, cells: int) -> Packing:
     return packing
 
 
+def read_scaling(field: Sections) -> tuple[float, int, int]:
+    """The reference value and the binary and decimal scales, of any packing of integers."""
+    if field.edition == 2:
+        octets = field.representation
+        return _ieee(unsigned(octets[11:15])), signed(octets[15:17]), signed(octets[17:19])
+    return _ibm(unsigned(field.data[6:10])), signed(field.data[4:6]), signed(field.product[26:28])
+
+
 def _grib2(field: Sections, cells: int) -> Packing:
     section = field.representation
     count, template = _COUNT_AND_TEMPLATE.unpack_from(section)
@@ -45,14 +53,15 @@ def _grib2(field: Sections, cells: int) -> Packing:
     if count != present and (bits or not has_bitmap):
         raise BadGrib(f"the field packs {count} values for {present} cells that are present")
     flags, block, rsi = _CCSDS_OPTIONS.unpack_from(section) if template == _CCSDS else (0, 0, 0)
+    reference, binary_scale, decimal_scale = read_scaling(field)
     return Packing(
         kind="ccsds" if template == _CCSDS else "simple",
         cells=cells,
         count=present,
         bits=bits,
-        reference=_ieee(unsigned(section[11:15])),
-        binary_scale=signed(section[15:17]),
-        decimal_scale=signed(section[17:19]),
+        reference=reference,
+        binary_scale=binary_scale,
+        decimal_scale=decimal_scale,
         data_offset=field.data_offset + 5,
         data_length=len(field.data) - 5,
         bitmap_offset=_bitmap_offset(field) if has_bitmap else -1,
@@ -68,14 +77,15 @@ def _grib1(field: Sections, cells: int) -> Packing:
         raise BadGrib(f"the field uses its centre's bitmap {number} without holding it")
     if not cells or section[3] & _GRIB1_NOT_SIMPLE or section[10] > _WIDEST:
         return Packing("other", cells)
+    reference, binary_scale, decimal_scale = read_scaling(field)
     return Packing(
         kind="simple",
         cells=cells,
         count=_present(field.bitmap, cells) if field.bitmap else cells,
         bits=section[10],
-        reference=_ibm(unsigned(section[6:10])),
-        binary_scale=signed(section[4:6]),
-        decimal_scale=signed(field.product[26:28]),
+        reference=reference,
+        binary_scale=binary_scale,
+        decimal_scale=decimal_scale,
         data_offset=field.data_offset + 11,
         data_length=len(section) - 11,
         bitmap_offset=_bitmap_offset(field) if field.bitmap else -1,

@@ -1,16 +1,18 @@
 """Decides whether a slot's segment is out of date, and builds it from the stored fields."""
 
+import contextlib
 import os
 import secrets
 
 import numpy as np
 
 from cubelake import kernel
-from cubelake.kernel import segments
+from cubelake.kernel import StoredFields, segments
 from cubelake.model.arrays import Ints
 from cubelake.model.pieces import PLAIN_COLUMN
 from cubelake.node.disk import Disk
 from cubelake.node.files import write_at
+from cubelake.node.series.restating import readable_fields
 from cubelake.node.series.segment import STEP, Slot, encode_header, header_bytes
 from cubelake.node.table import DIGEST, LENGTH
 from cubelake.node.volume import Volume, address_keys
@@ -37,7 +39,13 @@ def is_outdated(disk: Disk, volume: Volume, slot: Slot) -> bool:
 def build(disk: Disk, volume: Volume, slot: Slot) -> int:
     """Replaces or removes the slot's segment. Returns the steps in the new one, if any."""
     entries = slot.entries(volume)
-    survey = segments.survey(volume.stored_fields(entries))
+    with contextlib.ExitStack() as cleanup:
+        fields = readable_fields(disk, volume, entries, cleanup)
+        return _build(disk, volume, slot, entries, fields)
+
+
+def _build(disk: Disk, volume: Volume, slot: Slot, entries: Ints, fields: StoredFields) -> int:
+    survey = segments.survey(fields)
     taken = np.flatnonzero(survey.status == kernel.OK)
     if len(taken) < FEWEST_STEPS or slot.column & PLAIN_COLUMN:
         disk.series.remove(slot)
@@ -56,7 +64,8 @@ def build(disk: Disk, volume: Volume, slot: Slot) -> int:
     try:
         with disk.series.start_draft(slot).open("wb", buffering=0) as file:
             cells = int(survey.cells[taken].min())
-            if not _write(disk, volume, slot, file.fileno(), entries[own], steps, first, cells):
+            sources = StoredFields._make(column[own] for column in fields)
+            if not _write(disk, slot, file.fileno(), sources, steps, first, cells):
                 return 0
         disk.series.publish_draft(slot)
     finally:
@@ -73,10 +82,9 @@ def build(disk: Disk, volume: Volume, slot: Slot) -> int:
 
 def _write(
     disk: Disk,
-    volume: Volume,
     slot: Slot,
     fd: int,
-    entries: Ints,
+    fields: StoredFields,
     steps: np.ndarray,
     skipped: int,
     cells: int,
@@ -85,7 +93,7 @@ def _write(
     seed, directory = secrets.randbits(32), header_bytes(len(steps))
     end = directory + segments.count_runs(len(steps), cells) * segments.RUN_ENTRY.itemsize
     disk.series.grow_draft(slot, end)
-    for band in segments.bands(volume.stored_fields(entries), cells, seed, end):
+    for band in segments.bands(fields, cells, seed, end):
         kept = disk.series.grow_draft(slot, len(band.runs))
         if not (kept and disk.holds(slot.volume)) or disk.spare() < disk.headroom:
             return False

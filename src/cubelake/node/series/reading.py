@@ -88,14 +88,15 @@ class SeriesReading:
     def _take_usable(self, volume: Volume, segment: Segment, piece: Piece) -> None:
         number, column, position, count, stride, row = piece
         cover, first = segment.cover(volume), position % SEGMENT_STEPS
+        take = self._take if cover.restated else self._take_if_cheaper
         if segment.skipped <= first and first + (count - 1) * stride < cover.unbroken:
-            return self._take_if_cheaper(segment, piece)
+            return take(segment, piece)
         usable = cover.usable[first::stride][:count]
         edges = [0, *(np.flatnonzero(usable[1:] != usable[:-1]) + 1).tolist(), count]
         for start, stop in itertools.pairwise(edges):
             part = (number, column, position + start * stride, stop - start, stride, row + start)
             if usable[start]:
-                self._take_if_cheaper(segment, part)
+                take(segment, part)
             else:
                 self._left.append(part)
 
@@ -104,7 +105,12 @@ class SeriesReading:
         first = position % SEGMENT_STEPS - segment.skipped
         runs = (first + (count - 1) * stride) // RUN_STEPS - first // RUN_STEPS + 1
         if self._cost(len(segment.steps), count, runs) < count * self._field_cost:
-            self._taken.append((segment, piece))
-            self._slices.append((segment.stored, first, count, stride))
+            self._take(segment, piece)
         else:
             self._left.append(piece)
+
+    def _take(self, segment: Segment, piece: Piece) -> None:
+        _, _, position, count, stride, _ = piece
+        first = position % SEGMENT_STEPS - segment.skipped
+        self._taken.append((segment, piece))
+        self._slices.append((segment.stored, first, count, stride))

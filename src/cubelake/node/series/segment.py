@@ -13,9 +13,10 @@ from numpy.typing import NDArray
 
 from cubelake import kernel
 from cubelake.kernel import segments
+from cubelake.kernel.index import opaque_index_length
 from cubelake.model.arrays import Flags, Ints
 from cubelake.node.files import read_into
-from cubelake.node.table import DIGEST, LENGTH
+from cubelake.node.table import DIGEST, INDEX_LENGTH, LENGTH
 from cubelake.node.volume import Volume
 
 SEGMENT_STEPS = 1024
@@ -60,6 +61,7 @@ class Cover(NamedTuple):
     version: int
     usable: Flags
     unbroken: int  # every position from the first step up to this one is usable
+    restated: bool  # most are in a packing that the byte index cannot read
 
 
 class Segment:
@@ -94,9 +96,11 @@ class Segment:
     def cover(self, volume: Volume) -> Cover:
         cover, version = self._cover, volume.version(self.slot.column)
         if cover is None or cover.version != version:
-            usable = self.built_from(self.slot.entries(volume), kernel.OK)
+            entries = self.slot.entries(volume)
+            usable = self.built_from(entries, kernel.OK)
+            opaque = entries[usable, INDEX_LENGTH] == opaque_index_length()
             unbroken = self.skipped + int(np.append(usable[self.skipped :], False).argmin())
-            cover = self._cover = Cover(version, usable, unbroken)
+            cover = self._cover = Cover(version, usable, unbroken, 2 * opaque.sum() > len(opaque))
         return cover
 
     def verify(self) -> Iterator[int]:

@@ -4,10 +4,12 @@ import contextlib
 import logging
 import os
 import re
+import tempfile
 import threading
 from collections import Counter, OrderedDict
 from collections.abc import Callable
 from pathlib import Path
+from typing import BinaryIO
 
 from cubelake.node.series.segment import DamagedSegment, Segment, Slot
 
@@ -68,6 +70,10 @@ class Shelf:
             log.warning("the series copy %s is lost or damaged", self._path(slot).name)
             self._counters["series_damaged"] += 1
             self.on_loss(slot)
+
+    def scratch_file(self) -> BinaryIO:
+        self._folder.mkdir(exist_ok=True)
+        return tempfile.TemporaryFile(suffix=DRAFT, dir=self._folder)
 
     def start_draft(self, slot: Slot) -> Path:
         self._folder.mkdir(exist_ok=True)
