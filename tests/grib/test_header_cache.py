@@ -95,3 +95,29 @@ def test_a_full_cache_stays_bounded_and_right_across_threads():
         found = list(pool.map(cache.describe, messages))
     assert [int(header.variable.key["levelist"]) for header in found] == levels
     assert len(cache) == 3
+
+
+def member(number, edition, mars, **keys):
+    keys |= {"productDefinitionTemplateNumber": 1} if edition == 2 else {}
+    keys |= {"stream": "enfo", "type": "pf"} if mars else {}
+    return gribs.message(keys | {"perturbationNumber": number}, edition=edition, mars=mars)
+
+
+@pytest.mark.parametrize(("edition", "mars"), [(1, True), (2, True), (2, False)])
+def test_eccodes_sees_only_two_members_of_an_ensemble(edition, mars, monkeypatch):
+    cache = headers.HeaderCache()
+    messages = [member(number, edition, mars, step=6) for number in (0, 255, 7, 3)]
+    found = [cache.describe(message) for message in messages]
+    monkeypatch.setattr(headers, "_reader", None)
+    messages += [member(number, edition, mars, step=number) for number in (1, 2, 50, 254)]
+    found += [cache.describe(message) for message in messages[4:]]
+    for message, header in zip(messages, found, strict=True):
+        reading = read_identity(only_field(message))
+        assert (header.variable, header.lead) == (reading.variable, reading.timing.lead)
+    assert len({header.variable.identity for header in found}) == 8
+
+
+def test_a_number_that_is_overridden_is_not_predicted():
+    cache = headers.HeaderCache()
+    found = [cache.describe(member(n, 2, True), {"number": 2}) for n in range(1, 6)]
+    assert {header.variable.key["number"] for header in found} == {"2"}

@@ -4,6 +4,8 @@ from collections.abc import Hashable, Mapping
 from threading import Lock
 from typing import Any, NamedTuple, TypeVar
 
+from msgspec.structs import replace
+
 from cubelake.errors import BadGrib
 from cubelake.grib.isolation import Children
 from cubelake.grib.keys import Reading, read_identity, read_time_only
@@ -18,8 +20,9 @@ from cubelake.model.field import FieldHeader, GridSpec, Variable
 from cubelake.model.moments import time_key
 
 Value = TypeVar("Value")
+Pairs = tuple[tuple[str, str], ...]  # overrides
 
-_reader = Children(size=1, patience=120)
+_reader = Children(size=4, patience=120, calls_each=100)
 
 
 class _Series(NamedTuple):
@@ -35,6 +38,19 @@ class _Series(NamedTuple):
     follows_clock: bool  # False if only ecCodes can tell the key at another time
 
 
+class _Ensemble(NamedTuple):
+    """Fields whose headers differ only in the member's number."""
+
+    member: int
+    series: _Series  # of that member
+    proven: bool  # ecCodes has read two members, and found no other difference
+
+    def series_of(self, member: int) -> _Series:
+        known = self.series.variable
+        variable = replace(known, key=known.key | {"number": str(member)})
+        return self.series._replace(variable=variable, simulation=simulation_name(variable))
+
+
 class HeaderCache:
     """Thread-safe. Each table holds at most `limit` entries, and drops its oldest first."""
 
@@ -43,6 +59,8 @@ class HeaderCache:
         self._lock = Lock()
         self._layouts: dict[Hashable, Layout] = {}
         self._series: dict[Hashable, _Series] = {}
+        self._member_octets: dict[Hashable, int] = {}
+        self._ensembles: dict[Hashable, _Ensemble] = {}
         self._variables: dict[Hashable, Variable] = {}
         self._grids: dict[Hashable, GridSpec] = {}
 
@@ -67,7 +85,10 @@ class HeaderCache:
         series = None
         if layout := self._layouts.get(_shape(field)):
             clock = layout.read(field)
-            series = self._series.get((clock.signature, layout.step_at, pairs))
+            name = clock.signature, layout.step_at, pairs
+            series = self._series.get(name)
+            if series is None and (series := self._from_other_members(field, layout, pairs)):
+                self._keep(self._series, name, series)
         if series and series.follows_clock:
             base = base_of(series.own_axes, clock.when)
             lead = 0 if series.lead_after_start is None else clock.start + series.lead_after_start
@@ -83,11 +104,7 @@ class HeaderCache:
         return series, stream, base, lead
 
     def _learn(
-        self,
-        field: Sections,
-        reading: Reading,
-        pairs: tuple[tuple[str, str], ...],
-        follows_clock: bool,
+        self, field: Sections, reading: Reading, pairs: Pairs, follows_clock: bool
     ) -> _Series:
         overrides = Overrides.parse(pairs)
         variable = overrides.variable(reading.variable)
@@ -106,7 +123,37 @@ class HeaderCache:
         )
         self._keep(self._series, (clock.signature, layout.step_at, pairs), series)
         self._keep(self._layouts, _shape(field), layout)
+        if reading.member_at and follows_clock:
+            self._keep(self._member_octets, (_shape(field), len(field.product)), reading.member_at)
+            self._learn_member(field, layout, pairs, series)
         return series
+
+    def _membership(
+        self, field: Sections, layout: Layout, pairs: Pairs
+    ) -> tuple[Hashable, int] | None:
+        """The field's ensemble and its number there. A control run, 0, has other keys."""
+        at = self._member_octets.get((_shape(field), len(field.product)))
+        if at is None or not 0 < field.product[at] < 255:
+            return None
+        anonymous = layout._replace(blanks=(*layout.blanks, (at, 1)))
+        return (anonymous.read(field).signature, anonymous, pairs), field.product[at]
+
+    def _learn_member(self, field: Sections, layout: Layout, pairs: Pairs, series: _Series) -> None:
+        key = series.variable.key
+        # Beside `realization`, the number is left out for the one member where they are equal.
+        if "realization" not in key and (membership := self._membership(field, layout, pairs)):
+            name, member = membership
+            other = self._ensembles.get(name)
+            if key.get("number") == str(member) and not (other and other.member == member):
+                proven = other is not None and other.series_of(member) == series
+                self._keep(self._ensembles, name, _Ensemble(member, series, proven))
+
+    def _from_other_members(self, field: Sections, layout: Layout, pairs: Pairs) -> _Series | None:
+        if membership := self._membership(field, layout, pairs):
+            name, member = membership
+            if (ensemble := self._ensembles.get(name)) and ensemble.proven:
+                return ensemble.series_of(member)
+        return None
 
     def _keep(self, table: dict[Hashable, Value], key: Hashable, value: Value) -> Value:
         """Stores `value` and returns it, or returns the equal one that is stored."""

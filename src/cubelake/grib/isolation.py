@@ -1,6 +1,7 @@
 """Runs functions in child processes, because corrupt input can make ecCodes abort or segfault."""
 
 import atexit
+import itertools
 import os
 import pickle
 import signal
@@ -17,16 +18,22 @@ Result = TypeVar("Result")
 
 
 class Children:
-    """Up to `size` processes, started when needed. They end when this process does."""
+    """Up to `size` processes, started when needed. They end when this process does.
 
-    def __init__(self, size: int, patience: float) -> None:
-        self._size, self._patience = size, patience
+    With `calls_each`, a further one is allowed only after each so many calls.
+    """
+
+    def __init__(self, size: int, patience: float, calls_each: int = 0) -> None:
+        self._size, self._patience, self._calls_each = size, patience, calls_each
         self._start_afresh()
         os.register_at_fork(after_in_child=self._start_afresh)
         atexit.register(self.close)
 
     def call(self, function: Callable[..., Result], *arguments: Any) -> Result:
         """Blocks, and is thread-safe. A crash or a hang is the input's fault: BadGrib."""
+        calls = next(self._calls)
+        if calls < self._size * self._calls_each and not calls % self._calls_each:
+            self._turns.release()
         with self._turns:
             child = self._take()
             try:
@@ -52,7 +59,8 @@ class Children:
 
     def _start_afresh(self) -> None:
         self._idle: list[_Child] = []
-        self._turns = Semaphore(self._size)
+        self._turns = Semaphore(1 if self._calls_each else self._size)
+        self._calls = itertools.count(1)
 
 
 class _Child:

@@ -25,6 +25,7 @@ class Reading(NamedTuple):
     dated: tuple[object, ...]  # the parts of the variable that ecCodes may work out from the time
     grid: GridSpec
     layout: Layout
+    member_at: int | None  # the octet of the product section that numbers ensemble members
 
 
 def read_identity(field: Sections) -> Reading:
@@ -41,8 +42,9 @@ def read_identity(field: Sections) -> Reading:
             **param_names(handle, key["param"]),
             step_type=handle.text("stepType") or "instant",
         )
-        layout = Layout.of(handle, field)
-        return Reading(variable, timing, _dated_keys(handle, mars, timing), grid, layout)
+        dated, layout = _dated_keys(handle, mars, timing), Layout.of(handle, field)
+        members = Layout.spans(handle, field, {"perturbationNumber": 1})
+        return Reading(variable, timing, dated, grid, layout, members[0][0] if members else None)
 
 
 def read_time_only(field: Sections) -> tuple[Timing, tuple[object, ...]]:

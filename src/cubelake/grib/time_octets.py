@@ -47,8 +47,8 @@ class Layout(NamedTuple):
 
     @staticmethod
     def spans(handle: Handle, field: Sections, widths: dict[str, int]) -> tuple[Span, ...]:
-        """Where those of the keys lie that this GRIB2 product section has."""
-        start = handle.integer("offsetSection4") or 0
+        """Where those of the keys lie that this product section has."""
+        start = handle.integer("offsetSection4" if field.edition == 2 else "offsetSection1") or 0
         found = (((handle.offset(key) or 0) - start, width) for key, width in widths.items())
         return tuple((at, width) for at, width in found if 9 <= at <= len(field.product) - width)
 
