@@ -47,6 +47,8 @@ class Site:
         self.read_paces: defaultdict[tuple[str, bool], Pace] = defaultdict(Pace)
         self.handlers: dict[type, Handler] = {}  # for calls from gateways, this one included
         self._threads = ThreadPoolExecutor(self.settings.threads, "work")
+        # Apart, since an upload may wait long for ecCodes, and reads must not queue behind it.
+        self.upload_threads = ThreadPoolExecutor(self.settings.threads, "upload")
 
     @property
     def state(self) -> State:

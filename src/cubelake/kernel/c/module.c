@@ -4,17 +4,28 @@
 #include "crc32c.h"
 #include "sums.h"
 
+/* Under contention, getting the GIL back takes longer than indexing a message of this size. */
+#define SMALL_MESSAGE (16 << 10)
+#define QUICK_CHECKSUM (256 << 10) /* or than a checksum of this size */
+
+static PyThreadState *release_gil_if(bool worthwhile) {
+    return worthwhile ? PyEval_SaveThread() : NULL;
+}
+
+static void regain_gil(PyThreadState *state) {
+    if (state) PyEval_RestoreThread(state);
+}
+
 static PyObject *index_of(Layout *layout, const Py_buffer *message) {
-    Py_BEGIN_ALLOW_THREADS
+    PyThreadState *state = release_gil_if(message->len > QUICK_CHECKSUM);
     plan_index(layout, message->buf, message->len);
-    Py_END_ALLOW_THREADS
+    regain_gil(state);
     PyObject *index = PyBytes_FromStringAndSize(NULL, layout->length);
     if (!index) return NULL;
     uint8_t *bytes = (uint8_t *)PyBytes_AS_STRING(index);
-    BuildResult result;
-    Py_BEGIN_ALLOW_THREADS
-    result = build_index(layout, message->buf, bytes);
-    Py_END_ALLOW_THREADS
+    state = release_gil_if(message->len > SMALL_MESSAGE || layout->header.cells > SMALL_MESSAGE);
+    BuildResult result = build_index(layout, message->buf, bytes);
+    regain_gil(state);
     if (result == BUILT) return index;
     Py_DECREF(index);
     if (result == BUILD_NO_MEMORY) return PyErr_NoMemory();
