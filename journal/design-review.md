@@ -1,6 +1,6 @@
 # Review of the design
 
-Many hands wrote the code at once, so someone who wrote none of it followed a request and a step
+The code's parts were written side by side. So a separate reading followed a request and a step
 through it, drew the graph of imports, and searched for twins and dead code: with a detector of
 repeated lines, vulture, a list of defaulted parameters that no call passes, and by reading.
 `geometry`, `grib`, `query`, `frontends`, the tools and the C were searched but not read through.

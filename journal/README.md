@@ -1,0 +1,29 @@
+# Journal
+
+A file for each design decision: the problem, the options with their measurements, and what failed.
+Figures here date from the decision. Current ones are in [docs](../README.md#documentation).
+
+| Decision | In a line |
+| --- | --- |
+| [Baseline](baseline.md) | The first working version, with one read a field, timed beside its peers |
+| [Byte index](byte-index.md) | A decoder that resumes at a checksummed mark every 256 values |
+| [Series copy](series-copy.md) | Each node derives its own time-ordered copy, in strips of 16 cells |
+| [Wire tiles](wire-tiles.md) | Values travel as packed integers with their scaling |
+| [Volumes](volumes.md) | A field's address is a volume, a column and a position, and is written once |
+| [Catalog as a log](catalog-as-a-log.md) | One log a site, folded into every gateway's memory and synced on nodes |
+| [Catalog at scale](catalog-at-scale.md) | The layout that holds 100 million fields |
+| [etcd reads](etcd-reads.md) | Reads go through the Raft log, so none is stale |
+| [etcd supervisor](etcd-supervisor.md) | Every member's directory is doubted at start |
+| [Key identity](key-identity.md) | MARS keys, and more only where they would not tell two fields apart |
+| [Header cache](header-cache.md) | ecCodes is asked only about the first field of a variable |
+| [Missing keys](missing-keys.md) | An answer is compared with its request once for each distinct timeline |
+| [Geometry](geometry.md) | Areas are spans on parallels, found without the grid's coordinates |
+| [Reductions](reductions.md) | Exact sums, so the bits do not depend on where the fields lie |
+| [Client results](client-results.md) | Frames decode straight into the answer's arrays |
+| [Fair sharing](fair-sharing.md) | Queues ordered by each analyst's cost so far, in place of rate limits |
+| [Tokens](tokens.md) | Signed tokens that a site can check while it is cut off |
+| [Front ends](front-ends.md) | Other formats are written by worker processes that are ordinary clients |
+| [Local links](local-links.md) | A proxy delays and cuts links on one machine, without root |
+| [Promise check](promise-check.md) | The promises are judged from outside, on a record of what clients saw |
+| [Review of assumptions](review-of-assumptions.md) | Faults found by reading for unlucky orders of events and wrong assumptions |
+| [Design review](design-review.md) | What following a request and a step through the code changed |
