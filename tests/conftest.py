@@ -8,6 +8,7 @@ import pytest
 
 from cubelake.local import LocalCluster
 
+LONGEST_FILES = {"test_manual.py", "test_planted_bugs.py", "test_under_faults.py"}
 # Short enough for tests to wait on, long enough for two busy cores.
 FAST_SETTINGS = {
     "heartbeat": 0.25,
@@ -76,3 +77,8 @@ def run_cli():
 
 def _text(argument):
     return str(argument.folder if isinstance(argument, LocalCluster) else argument)
+
+
+def pytest_collection_modifyitems(items):
+    """The longest files start first, so that no worker is left to run one of them alone."""
+    items.sort(key=lambda item: item.path.name not in LONGEST_FILES)
