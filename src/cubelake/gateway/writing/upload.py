@@ -17,13 +17,14 @@ from cubelake.gateway.writing.commit import Field, Terms, already_saved
 from cubelake.gateway.writing.volumes import OpenVolume, Volumes, choose_nodes
 from cubelake.membership.nodes import NodeLink
 from cubelake.model.answer import Buffer
-from cubelake.model.field import FieldHeader, Variable
+from cubelake.model.field import FieldHeader, Identity, Variable
 from cubelake.model.pieces import Address
 from cubelake.node import table
 from cubelake.node.calls import Append
 
 BATCH_BYTES = 2 << 20
 SLICE_BYTES = 128 << 10  # A step of one batch is indexed in slices, while the rest arrives.
+MANY_PARTS = 128  # One copy of so many small buffers is cheaper than sending each to every node.
 BYTES_IN_FLIGHT = 512 << 20
 MOST_FIELDS = 200_000
 APPEND_WAIT = 20.0  # plus a second for each 5 MB
@@ -43,6 +44,7 @@ Preparing = asyncio.Future[list[Prepared]]
 @dataclass(slots=True)
 class Received:
     header: FieldHeader
+    variable: Identity
     size: int
     digest: bytes
     address: Address | None  # None where the key was saved before
@@ -103,7 +105,8 @@ class Upload:
     def _start_preparing(self) -> None:
         if messages := self._unprepared:
             self._unprepared = []
-            self._preparing.append(self._site.compute(prepare, messages, self._terms.overrides))
+            work = self._site.upload_threads.submit(prepare, messages, self._terms.overrides)
+            self._preparing.append(asyncio.wrap_future(work))
 
     async def _start_batch(self) -> None:
         while self._batches and (
@@ -130,9 +133,9 @@ class Upload:
         bodies: defaultdict[OpenVolume, list[Buffer]] = defaultdict(list)
         for one in prepared:
             header, size, address = one.header, len(one.message), None
-            if not self._is_saved(header):
+            variable = header.variable.identity
+            if not self._is_saved(header, variable):
                 source = (self._terms.stream or header.stream, self._terms.part)
-                variable = header.variable.identity
                 volume = await self._volumes.volume_for(source, variable, size)
                 volume.uploads += volume not in self._used
                 self._used.add(volume)
@@ -140,7 +143,7 @@ class Upload:
                 seal, checks = kernel.seal(one.index), table.checks(one.digest, one.index)
                 entries[volume].append((*address[1:], 0, size, len(one.index), seal, *checks))
                 bodies[volume] += [one.message, one.index]
-            self._received.append(Received(header, size, one.digest, address))
+            self._received.append(Received(header, variable, size, one.digest, address))
         if len(self._received) > MOST_FIELDS:
             raise TooLarge(
                 f"one upload may hold {MOST_FIELDS:,} fields: send fewer steps at a time"
@@ -149,7 +152,10 @@ class Upload:
         calls = {
             v: Append(v.number, np.array(rows, "<i8").tobytes()) for v, rows in entries.items()
         }
-        await all_of([self._append(n, calls[v], bodies[v]) for v in calls for n in v.nodes])
+        for volume, parts in bodies.items():
+            if len(parts) > MANY_PARTS:
+                bodies[volume] = [b"".join(parts)]
+        await all_of([self._append_copies(v, calls[v], bodies[v]) for v in calls])
 
     def _is_plain(self, variable: Variable) -> bool:
         chosen = self._site.settings.series_params
@@ -157,11 +163,15 @@ class Upload:
             return False
         return {variable.key["param"], variable.short_name}.isdisjoint(map(str, chosen))
 
-    def _is_saved(self, header: FieldHeader) -> bool:
+    def _is_saved(self, header: FieldHeader, variable: Identity) -> bool:
         state = self._site.state
-        number = state.numbers.get(header.variable.identity)
+        number = state.numbers.get(variable)
         moment = (header.base, header.lead)
         return number is not None and already_saved(state, number, moment, self._terms) is not None
+
+    async def _append_copies(self, volume: OpenVolume, call: Append, body: list[Buffer]) -> None:
+        finishes: list[float] = []
+        await all_of([n.race(self._append(n, call, body), finishes) for n in volume.nodes])
 
     async def _append(self, node: NodeLink, call: Append, body: list[Buffer]) -> None:
         size = sum(map(len, body))
@@ -180,14 +190,14 @@ class Upload:
 
     async def _numbered(self) -> list[Field]:
         site = self._site
-        headers = {one.header.variable.identity: one.header for one in self._received}
+        headers = {one.variable: one.header for one in self._received}
         new = [header for identity, header in headers.items() if identity not in site.state.numbers]
         if new:
             grids = {h.grid.name: h.grid for h in new if h.grid.name not in site.state.tables.grids}
             await site.catalog.propose(Define([h.variable for h in new], list(grids.values())))
         return [
             Field(
-                site.state.numbers[one.header.variable.identity],
+                site.state.numbers[one.variable],
                 self._terms.stream or one.header.stream,
                 (one.header.base, one.header.lead),
                 one.address,
