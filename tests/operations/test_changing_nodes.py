@@ -1,5 +1,7 @@
 """Nodes come and go by a change of the config."""
 
+import signal
+
 import pytest
 
 from cubelake.config import save_config
@@ -39,10 +41,19 @@ def test_a_removed_node_s_copies_are_made_anew(make_cluster, run_cli, told_by):
 
 def test_a_gateway_that_was_not_told_shows(make_cluster, run_cli, ask):
     cluster = make_cluster(nodes=4, gateways=2)
+    status = ("status", cluster.url(), "--token", cluster.token)
     cluster.stop("kestrel-node-4")
+    cluster.pause("kestrel-gateway-2")
     remove_from_config(cluster, "kestrel-node-4")
     ask(cluster, "kestrel-gateway-1", "POST", "/v1/admin/reload")
-    eventually(lambda: "ANOTHER CONFIG" in run_cli("status", cluster).stdout)
+    # It would catch up by itself within seconds, so at first it finds no config to read.
+    hidden = cluster.config_path.rename(cluster.folder / "hidden.yaml")
+    try:
+        cluster.processes.send("kestrel-gateway-2", signal.SIGCONT)
+        eventually(lambda: "ANOTHER CONFIG" in run_cli(*status).stdout)
+    finally:
+        hidden.rename(cluster.config_path)
+    eventually(lambda: "ANOTHER CONFIG" not in run_cli(*status).stdout)
     cluster.stop("kestrel-gateway-2")
     assert "1 of 2 gateways" in run_cli("reload", cluster, check=False).stderr
     cluster.start("kestrel-gateway-2")
