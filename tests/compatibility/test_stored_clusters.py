@@ -1,0 +1,94 @@
+"""Every release must go on reading what the earlier ones stored."""
+
+import json
+import re
+import shutil
+import tarfile
+
+import pytest
+
+import cubelake
+from cubelake.local.ports import reserve_port
+from tests.compatibility.store_a_cluster import (
+    EXPIRED_DAYS,
+    PLACEHOLDER,
+    RUN,
+    SITE,
+    STORED,
+    digest,
+    history,
+)
+from tests.lake import Simulation, counter, eventually, when
+
+RELEASES = ["0.1.0"]
+GLOBE = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
+
+
+@pytest.fixture(params=RELEASES)
+def cluster(request, make_cluster):
+    """The stored disks and config, with new ports and a new secret. Nothing runs yet."""
+    cluster = make_cluster(start=False)
+    with tarfile.open(STORED / f"{request.param}.tar.xz") as archive:
+        archive.extractall(cluster.folder, filter="data")
+    config = cluster.config_path.read_text().replace(PLACEHOLDER, str(cluster.folder))
+    cluster.config_path.write_text(
+        re.sub(r"port: \d+", lambda _: f"port: {reserve_port()}", config)
+    )
+    return cluster
+
+
+def canonical(key):
+    return json.dumps(key, sort_keys=True)
+
+
+def total(cluster, lake, name):
+    return sum(counter(lake, node, name) for node in cluster.names(role="node"))
+
+
+def check_contents(cluster, lake):
+    expected = json.loads((cluster.folder / "expected.json").read_text())
+    fields = {canonical(field["key"]): field for field in expected["fields"]}
+    assert sorted(map(canonical, lake.keys())) == sorted(fields)
+    for field in fields.values():
+        assert digest(bytes(lake.download(field["key"]))) == field["message"]
+
+    values = {}
+    for stream in expected["streams"]:
+        everything = {"source": stream, "param": "all", "date": "all", "step": "all"}
+        for field in lake.extract(everything, feature=GLOBE).fields():
+            values[canonical(field.key)] = digest(field.values.tobytes())
+    assert values == {key: field["values"] for key, field in fields.items()}
+
+    assert history(lake) == expected["streams"]
+    for day in EXPIRED_DAYS:
+        with pytest.raises(cubelake.Incomplete) as refusal:
+            lake.download(RUN.request([day]))
+        assert {missing.reason for missing in refusal.value.missing} == {"expired"}
+
+
+def check_writing_goes_on(lake):
+    saved = lake.download(RUN.request([10]))
+    assert [step.status for step in lake.ingest(saved, stream="climate").steps] == ["replayed"]
+    with pytest.raises(cubelake.Conflict):
+        lake.ingest(Simulation(seed=1).steps([10]))
+    (step,) = lake.ingest(RUN.steps([29]), stream="climate").steps
+    assert (step.status, step.sequence, step.key["date"]) == ("saved", 30, f"{when(29):%Y%m%d}")
+    RUN.check_readable(lake, [29])
+
+
+def test_it_reads_back_and_its_series_copy_is_used(cluster):
+    lake = cluster.up().connect()
+    check_contents(cluster, lake)
+    eventually(lambda: total(cluster, lake, "series_fields"))
+    for name in ("series_damaged", "damaged_fields", "repaired_bytes"):
+        assert total(cluster, lake, name) == 0
+    assert "rebuilt the catalog" not in cluster.processes.log(f"{SITE}-gateway-1").read_text()
+    check_writing_goes_on(lake)
+
+
+def test_it_is_rebuilt_from_the_nodes_and_read_through_the_byte_indexes(cluster):
+    shutil.rmtree(cluster.folder / "data" / f"{SITE}-catalog")
+    lake = cluster.up(settings={"series_copy": False}).connect()
+    assert "rebuilt the catalog" in cluster.processes.log(f"{SITE}-gateway-1").read_text()
+    check_contents(cluster, lake)
+    check_writing_goes_on(lake)
