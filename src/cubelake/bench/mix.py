@@ -46,9 +46,9 @@ def run_mix(
     """A request still unanswered `patience` seconds after the run's end is a miss."""
     fields = oracles[0].fields
     arrivals = draw_arrivals(traffic, oracles[0].atlas(), len(oracles))
-    tokens = _issue_tokens(target, sorted({arrival.identity for arrival in arrivals}))
-    hands = _deal(arrivals, traffic.seconds, processes)
     entries = sites or target.sites()
+    tokens = _issue_tokens(target, entries[0], sorted({arrival.identity for arrival in arrivals}))
+    hands = _deal(arrivals, traffic.seconds, processes)
     jobs: list[Job] = [Analysts(target, entries, oracles, hand, tokens) for hand in hands]
     with Crew(jobs + _side_jobs(target, oracles[0], traffic, side)) as crew:
         start = start_at or time.time() + 0.2
@@ -61,11 +61,11 @@ def run_mix(
     return Run(traffic.rate, start, traffic.seconds, traffic.seed, fields, records, usage)
 
 
-def _issue_tokens(target: Target, identities: list[int]) -> dict[int, str]:
+def _issue_tokens(target: Target, site: str, identities: list[int]) -> dict[int, str]:
     def issue(identity: int) -> str:
         return admin.issue_token(f"bench-{identity}", "read", lifetime=TOKEN_LIFETIME)["token"]
 
-    with target.connect() as admin, ThreadPoolExecutor(4) as pool:
+    with target.connect(site) as admin, ThreadPoolExecutor(4) as pool:
         return dict(zip(identities, pool.map(issue, identities), strict=True))
 
 
