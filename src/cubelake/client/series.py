@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import pairwise
 from typing import TYPE_CHECKING
 
@@ -257,6 +257,7 @@ def _moment(piece: Piece, row: int) -> tuple[int, int]:
     return piece.moments.base.item(row), piece.moments.lead.item(row)
 
 
+@lru_cache(maxsize=4096)  # an ensemble asks about the same few values thousands of times
 def natural(value: str) -> tuple[int, float, str]:
     """Sorts numbers by size, before words."""
     digits = value.removeprefix("-").replace(".", "", 1)
