@@ -23,7 +23,7 @@ from cubelake.node import table
 from cubelake.node.calls import Append
 
 BATCH_BYTES = 2 << 20
-SLICE_BYTES = 128 << 10  # A step of one batch is indexed in slices, while the rest arrives.
+SLICE_BYTES = 128 << 10  # of the first batch, so that new variables are named in parallel
 MANY_PARTS = 128  # One copy of so many small buffers is cheaper than sending each to every node.
 BYTES_IN_FLIGHT = 512 << 20
 MOST_FIELDS = 200_000
