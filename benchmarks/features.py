@@ -102,7 +102,7 @@ def theirs(
     python: str, grib: Path, requests: Requests, kind: str, resolution: int
 ) -> dict[str, dict[str, Any]]:
     script = Path(__file__).parent / "peers" / "polytope_peer.py"
-    command = [python, script, grib, grib.parent / "peer", kind, str(resolution)]
+    command = [python, script, "features", grib, grib.parent / "peer", kind, str(resolution)]
     done = subprocess.run(command, input=json.dumps(requests), capture_output=True, text=True)
     if done.returncode:
         raise click.ClickException(f"the peer failed:\n{done.stderr[-2000:]}")

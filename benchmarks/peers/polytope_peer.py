@@ -1,9 +1,12 @@
-"""Times polytope-mars on FDB and GribJump. `benchmarks/features.py` runs it.
+"""Times polytope-mars on FDB and GribJump, up to CoverageJSON: no server, no HTTP.
 
-    python polytope_peer.py GRIB_FILE SCRATCH MAPPER RESOLUTION < requests.json
+    pip install polytope-mars==0.3.14 pyfdb==5.25.0.33 pygribjump==0.13.1.33 gribjumplib==0.13.1.33
+    python polytope_peer.py series GRIBS STORE
+    python polytope_peer.py features GRIB_FILE SCRATCH MAPPER RESOLUTION < requests.json
 
-Needs polytope-mars, pyfdb, pygribjump, gribjumplib and eccodes. Prints a line of JSON for each
-request. The clock covers `extract`, which ends with CoverageJSON as a dict: no server, no HTTP.
+`series` is the main point series. GRIBS are the files of `cubelake bench load --keep`. STORE holds
+fdb.yaml and gribjump.yaml for an FDB of them, with GribJump's indexes built.
+`features` is run by benchmarks/features.py, and prints a line of JSON for each request.
 """
 
 import contextlib
@@ -24,10 +27,15 @@ SCHEMA = """date: Date; time: Time; expver: Expver; param: Param; levelist: Doub
 AXES = ["latitude", "longitude"]
 THREADS = 16
 ENOUGH_SECONDS = 10
+SERIES_RUNS, SERIES_FIELDS = 3, 87_656
+SIMULATION = {"class": "d1", "dataset": "climate-dt", "activity": "scenariomip", "type": "fc"}
+SIMULATION |= {"experiment": "ssp3-7.0", "generation": "2", "realization": "1", "expver": "0001"}
+SIMULATION |= {"stream": "clte", "resolution": "standard", "levtype": "sfc"}
+SERIES = {"param": "167/235055/151/165", "date": "19900101/to/20191231", "time": "0000"}
+SERIES |= {"feature": {"type": "timeseries", "points": [[48.86, 2.35]], "time_axis": "date"}}
 
 
-def fill_store(grib: Path, scratch: Path) -> str:
-    """Returns the grid's hash."""
+def fill_store(grib: Path, scratch: Path) -> None:
     (scratch / "fdb").mkdir(parents=True)
     (scratch / "schema").write_text(SCHEMA)
     roots = [{"handler": "Default", "roots": [{"path": str(scratch / "fdb")}]}]
@@ -38,7 +46,6 @@ def fill_store(grib: Path, scratch: Path) -> str:
     for name, own in settings.items():
         (scratch / f"{name}.yaml").write_text(json.dumps(own))
         os.environ[f"{name}_CONFIG_FILE"] = str(scratch / f"{name}.yaml")
-    import eccodes
     import pyfdb
 
     store = pyfdb.FDB()
@@ -50,11 +57,17 @@ def fill_store(grib: Path, scratch: Path) -> str:
     for data in (scratch / "fdb").rglob("*.data"):
         scan = [homes[0] / "bin" / "gribjump-scan-files", data]
         subprocess.run(scan, env=os.environ | libraries, check=True, stdout=subprocess.DEVNULL)
+
+
+def mapper_for(grib: Path, kind: str, resolution: int) -> dict:
+    import eccodes
+
     with grib.open("rb") as file:
-        return eccodes.codes_get(eccodes.codes_grib_new_from_file(file), "md5GridSection")
+        md5 = eccodes.codes_get(eccodes.codes_grib_new_from_file(file), "md5GridSection")
+    return {"name": "mapper", "type": kind, "resolution": resolution, "axes": AXES, "md5_hash": md5}
 
 
-def configuration(request: dict, mapper: dict) -> dict:
+def configuration(request: dict, mapper: dict, fixed=("class", "dataset", "levtype")) -> dict:
     """Climate DT series and polygons keep date and time apart; other features merge them."""
     changes = {
         "values": mapper,
@@ -69,7 +82,7 @@ def configuration(request: dict, mapper: dict) -> dict:
     options = {
         "axis_config": [{"axis_name": a, "transformations": [how]} for a, how in changes.items()],
         "compressed_axes_config": [*AXES, *(key for key in request if key != "feature")],
-        "pre_path": {key: request[key] for key in ("class", "dataset", "levtype")},
+        "pre_path": {key: request[key] for key in fixed},
     }
     return {"datacube": {"type": "gribjump"}, "options": options}
 
@@ -90,18 +103,41 @@ def timed(request: dict, mapper: dict) -> dict:
                 raise
             answer = {"coverages": []}
         times.append(time.perf_counter() - began)
+    return {"seconds": median(times[1:] or times), "values": len(values_of(answer))}
+
+
+def values_of(answer: dict) -> list:
     ranges = [own for coverage in answer["coverages"] for own in coverage["ranges"].values()]
-    return {"seconds": median(times[1:] or times), "values": sum(len(r["values"]) for r in ranges)}
+    return [value for own in ranges for value in own["values"]]
 
 
-def main() -> None:
-    grib, scratch, kind, resolution = sys.argv[1:]
+def series(gribs: str, store: str) -> None:
+    os.environ["FDB5_CONFIG_FILE"] = f"{store}/fdb.yaml"
+    os.environ["GRIBJUMP_CONFIG_FILE"] = f"{store}/gribjump.yaml"
+    from polytope_mars.api import PolytopeMars
+
+    mapper, seconds = mapper_for(next(Path(gribs).glob("*.grib2")), "healpix_nested", 64), []
+    for _ in range(1 + SERIES_RUNS):  # The first run fills the caches.
+        began, count = time.perf_counter(), 0
+        for model in ("icon", "ifs-nemo"):  # Its CoverageJSON has no place for a second model.
+            simulation = SIMULATION | {"model": model}
+            request = simulation | SERIES
+            answer = PolytopeMars(configuration(request, mapper, simulation)).extract(request)
+            json.dumps(answer)
+            count += sum(value is not None for value in values_of(answer))
+        seconds.append(time.perf_counter() - began)
+        assert count == SERIES_FIELDS, count
+    first, *rest = seconds
+    spread = f"({min(rest):.1f} to {max(rest):.1f})"
+    print(f"{median(rest):.1f} s {spread}, first {first:.1f} s", flush=True)
+
+
+def features(grib: str, scratch: str, kind: str, resolution: str) -> None:
     requests = json.load(sys.stdin)
-    del sys.argv[1:]  # Polytope reads the command line for its own settings.
     results = os.fdopen(os.dup(1), "w")
     os.dup2(2, 1)  # The libraries log to standard output.
-    mapper = {"name": "mapper", "type": kind, "resolution": int(resolution), "axes": AXES}
-    mapper["md5_hash"] = fill_store(Path(grib), Path(scratch))
+    fill_store(Path(grib), Path(scratch))
+    mapper = mapper_for(Path(grib), kind, int(resolution))
     for name, request in requests.items():
         try:
             outcome = timed(request, mapper)
@@ -111,4 +147,7 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    job, *arguments = sys.argv[1:]
+    del sys.argv[1:]  # Polytope reads the command line for its own settings.
+    {"series": series, "features": features}[job](*arguments)
+    os._exit(0)  # The libraries can crash while they unload.
