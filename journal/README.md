@@ -28,3 +28,4 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Promise check](promise-check.md) | The promises are judged from outside, on a record of what clients saw |
 | [Review of assumptions](review-of-assumptions.md) | Faults found by reading for unlucky orders of events and wrong assumptions |
 | [Design review](design-review.md) | What following a request and a step through the code changed |
+| [Worst gaps](worst-gaps.md) | Timing every other feature, and mending JPEG series, ensembles and small fields |

@@ -1,0 +1,66 @@
+# The worst gaps beside the main job
+
+## Problem
+
+The main job takes about 0.2 µs a field, and everything had been tuned to it. `benchmarks/everything`
+times each other feature on inputs that nothing was tuned to. Figures below are single runs on 8 cores
+of a shared AMD EPYC VM. [The manual](../docs/performance.md#every-feature) has the full table.
+
+| Gap, worst first | Before | After |
+| --- | --- | --- |
+| A point series of 2,000 JPEG 2000 fields | 11.2 s | 5.4 ms |
+| The same in complex packing | 2.2 s | 5.7 ms |
+| An ensemble's first step, 5,000 variables | 65 s | 3.5 s |
+| Its second step | 65 s | 2.0 s |
+| A later step as a file, by the command | 54 s | 3.7 s |
+| 40,000 fields of 5 kB, one gateway (two runs each, alternating) | 8.6, 8.5 s | 7.4, 6.6 s |
+| The gateway's CPU for those | 9.7, 10.1 s | 6.9, 6.4 s |
+
+## Packings that only ecCodes reads
+
+The series copy left them out, so each read decoded every field whole: 1.2 ms for complex packing and
+5.7 ms for JPEG. Threads could divide that by four at best, and decoders of our own would have to match
+ecCodes in each of six templates.
+
+All six hold scaled integers, though. So a build decodes each field once with ecCodes, recovers the
+integers by rounding, and writes them as simple packing to a scratch file. The kernel reads that back,
+and the field joins the copy only if every bit equals ecCodes' value. No stored format changed.
+
+The price is a decode on each of the three nodes, in the background, and a copy that is larger than
+such well-compressed fields. The read's estimate assumed a byte index and would have sent sparse
+requests back to ecCodes, so restated segments now skip it.
+
+## First sight of a variable
+
+A header cost about 11 ms in one child process, and a profile showed no single cause: two handles, six
+searches of the parameter tables, and Python's binding. Step 0 and later steps have different
+signatures, so an ensemble paid twice. The client paid again when it sorted a file.
+
+Members differ in one octet. Once ecCodes has read two members and found that only `number` differs,
+the cache predicts the others. Member 0, and fields with `realization`, always go to ecCodes, since
+their keys follow other rules. Levels are not predicted, because a level can select the parameter.
+A further child now starts after each 100 misses, up to four, so a plain stream still has one.
+
+Uploads waited for ecCodes on the threads that also select cells for reads. They now have their own.
+
+## Small fields in bulk
+
+Preparing a field took 30 µs alone, but the gateway spent 240. Nine tenths of its threads' samples were
+in `build_index`, waiting to get back the GIL that it had released twice for 10 µs of work. It now keeps
+the GIL for small messages. What is left is Python spread evenly over splitting, naming, placing and
+the receipt.
+
+## Wrong guesses
+
+- `to_xarray` first showed 7 s and `extract -o x.nc` 10 s. That environment had no cached bytecode, and
+  was overloaded. With the cache the command takes 1.6 s, nearly all of it imports; the call takes 23 ms.
+- Alternating gateways, half-missing requests and a daily series from hourly output were expected to
+  be slow. None took over 35 ms.
+
+## Left
+
+- **Reversed dates, a call each.** 1,000 calls make 1,000 streams, and a series over them takes 217 ms.
+  Four fifths of the gateway's time is planning, once a stream. A cure needs streams that can grow backwards.
+- **New levels and params** cost the client 11 ms each, on one thread.
+- **A tiny request** takes 3 to 6 ms, so single points and profiles miss 20 times polytope-mars. Planning
+  is a fifth of the gateway's part, and selecting, the catalog read, judging and logging about 6% each.
