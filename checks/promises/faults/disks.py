@@ -1,5 +1,7 @@
 """Harm done to a process's folder."""
 
+import contextlib
+import os
 import random
 import shutil
 import subprocess
@@ -34,6 +36,18 @@ def flip_bytes(folder: Path, dice: random.Random, count: int) -> None:
                     file.write(bytes([content[at] ^ 1 << dice.randrange(8)]))
         except FileNotFoundError:  # its owner is running
             continue
+
+
+def spoil(folder: Path, dice: random.Random) -> None:
+    """Delete some files and cut some short, then flip about two bits in each that is left."""
+    paths = sorted(folder.iterdir())
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError):  # its owner is running
+            if (fate := dice.random()) < 0.2:
+                path.unlink()
+            elif fate < 0.4:
+                os.truncate(path, int(path.stat().st_size * dice.random()))
+    flip_bytes(folder, dice, 2 * len(paths))
 
 
 def mount(folder: Path) -> None:

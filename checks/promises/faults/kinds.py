@@ -80,6 +80,14 @@ def flip_bytes(blow: Blow) -> None:
     time.sleep(3 * blow.rig.cluster.config.settings.scrub_pause)  # no status shows it before
 
 
+def spoil_series(blow: Blow) -> None:
+    """The series copy is derived, so all of a site's may be lost or damaged at once."""
+    for name in blow.victims:
+        for folder in blow.rig.disk(name).glob("*/series"):
+            disks.spoil(folder, blow.dice)
+    blow.hold()
+
+
 def full_disk(blow: Blow) -> None:
     for name in blow.victims:
         disks.leave_room(blow.rig.disk(name), blow.dice.choice([0, 20_000]))
@@ -209,6 +217,7 @@ SITE_FAULTS = [
     Kind("lose-catalog", empty_disk, [CATALOG, CATALOG | GATEWAYS], destroys=True),
     Kind("old-disk", old_disk, [NODE, MEMBER], destroys=True),
     Kind("flip-bytes", flip_bytes, [NODE, NODE, MEMBER], destroys=True),
+    Kind("spoil-series", spoil_series, [NODES]),
     Kind("clock-skew", clock_skew, ANY_ONE),
     Kind("add-node", add_node, [NODE], destroys=True),
     Kind("drain", drain, [NODE], destroys=True),

@@ -91,7 +91,7 @@ class _Answer:
                 known.append((key, found))
         if read.verb == "extract":
             messages = [history.genuine[key].grib for key, _ in known]
-            right = oracle.digests(messages, read.request["feature"])
+            right = oracle.digests(messages, read.request["feature"], read.request.get("reduce"))
             for (key, found), wanted in zip(known, right, strict=True):
                 if found != wanted:
                     yield Promise.EXACT, "values differ from ecCodes", key

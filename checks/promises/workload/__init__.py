@@ -38,7 +38,7 @@ def run_workload(target: Target, folder: Path, seed: int, seconds: float, analys
         writing[f"{site}-whole"] = partial(simulations.simulate, site=site, parts=1)
         writing[f"{site}-parts"] = partial(simulations.simulate, site=site, parts=3)
         writing[f"{site}-files"] = partial(simulations.ingest_files, site=site)
-    reading: dict[str, Role] = {"slow": readers.read_slowly}
+    reading: dict[str, Role] = {"slow": readers.read_slowly, "reducer": readers.reduce_areas}
     for number in range(analysts):
         reading[f"analyst-{number}"] = readers.analyse
     for number in range(analysts // 2):

@@ -21,6 +21,17 @@ def analyse(clients: Clients, dice: random.Random, pace: float) -> None:
         read(clients, dice, dice.choice(VERBS), selection, allow_partial=dice.random() < 0.7)
 
 
+def reduce_areas(clients: Clients, dice: random.Random, pace: float) -> None:
+    """Asks the nodes for one number a field."""
+    while clients.rest(dice, pace):
+        selection = _any_selection(clients, dice)
+        request = _spell(selection, clients.expver, dice)
+        request["reduce"] = dice.choice(["area-mean", "area-sum", "area-min", "area-max"])
+        read(
+            clients, dice, "extract", selection, allow_partial=dice.random() < 0.7, request=request
+        )
+
+
 def read_slowly(clients: Clients, dice: random.Random, pace: float) -> None:
     """Stops reading the newest bulky stream at its first values, until they have expired."""
     while clients.rest(dice, 10 * pace):
@@ -49,7 +60,9 @@ def read(
 ) -> None:
     """`request` is another spelling of `selection`."""
     asked = dict(request or _spell(selection, clients.expver, dice))
-    if verb == "extract":
+    if "reduce" in asked:
+        asked["feature"] = _box(dice, dice.uniform(15, 80), dice.uniform(25, 200))
+    elif verb == "extract":
         asked["feature"] = _box(dice, 80, 340) if stall else _any_feature(dice)
     entry = clients.pick_entry(dice)
     lake = clients.lakes[entry]
