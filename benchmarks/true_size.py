@@ -19,7 +19,6 @@ from cubelake.grib.sections import only_field
 from cubelake.grib.synthetic import climate_field
 
 FIRST_DAY = datetime(2020, 1, 1)
-PARAMS = ("2t", "msl")
 POINT = {"type": "timeseries", "points": [[48.86, 2.35]]}
 REFERENCE_TIME = 12  # its offset in section 1
 
@@ -46,15 +45,23 @@ def counter(lake: cubelake.Lake, name: str) -> int:
 @click.option("--token", envvar="CUBELAKE_TOKEN")
 @click.option("--ca")
 @click.option("--nside", default=2048, show_default=True)
+@click.option("--param", "params", multiple=True, default=["2t", "msl"], show_default=True)
 @click.option("--writers", default=4, show_default=True)
 @click.option("--steps", default=20, show_default=True, help="Under 16 get no series copy.")
 @click.option("--start-at", default=0.0, help="Seconds since 1970, for machines to start together.")
 def main(
-    address: str, token: str, ca: str, nside: int, writers: int, steps: int, start_at: float
+    address: str,
+    token: str,
+    ca: str,
+    nside: int,
+    params: list[str],
+    writers: int,
+    steps: int,
+    start_at: float,
 ) -> None:
     access = {"lake": address, "token": token, "ca": ca}
     lake = cubelake.connect(**access)
-    fields = [climate_field("icon", param, FIRST_DAY, nside=nside) for param in PARAMS]
+    fields = [climate_field("icon", param, FIRST_DAY, nside=nside) for param in params]
     expvers = [f"t{secrets.token_hex(2)[:3]}" for _ in range(writers)]
     with multiprocessing.get_context("spawn").Pool(writers) as pool:
         start = max(start_at, time.time() + 3)
@@ -66,7 +73,7 @@ def main(
     for what, end in (("saved", saved), ("series copy whole", time.time())):
         click.echo(f"{what} after {end - start:.1f} s: {size / 1e6 / (end - start):.0f} MB/s")
 
-    for param, field in zip(PARAMS, fields, strict=True):
+    for param, field in zip(params, fields, strict=True):
         request = {"expver": expvers[0], "param": param, "date": "all", "feature": POINT}
         (series,) = lake.extract(request).series()
         expected = np.full(steps, decode(field)[series.index[0]])

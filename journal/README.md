@@ -13,6 +13,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Ingest latency](ingest-latency.md) | What a small step waits for, and why twice FDB's rate is missed |
 | [Catalog as a log](catalog-as-a-log.md) | One log a site, folded into every gateway's memory and synced on nodes |
 | [Catalog at scale](catalog-at-scale.md) | The layout that holds 100 million fields |
+| [Scaling out](scaling-out.md) | What power loss, long links and 300 nodes showed on separate machines |
 | [etcd reads](etcd-reads.md) | Reads go through the Raft log, so none is stale |
 | [etcd supervisor](etcd-supervisor.md) | Every member's directory is doubted at start |
 | [Key identity](key-identity.md) | MARS keys, and more only where they would not tell two fields apart |
