@@ -53,6 +53,11 @@ class OpenVolume:
     uploads: int = 0
     retired: bool = False  # takes no more fields, and closes after its last upload
     used: float = field(default_factory=time.monotonic)
+    incarnations: dict[NodeLink, int] = field(default_factory=dict)
+
+    def has_restarted_node(self) -> bool:
+        """It may have lost fields that are yet to commit, and repair sees those on closing."""
+        return any(n.vitals and n.vitals.incarnation != at for n, at in self.incarnations.items())
 
     def allot(self, variable: Identity, size: int, *, plain: bool = False) -> Address:
         """A plain column gets no series copy."""
@@ -114,6 +119,7 @@ class Volumes:
         for volume in self._open:
             volume.retired |= (
                 volume.number not in site.state.open_volumes
+                or volume.has_restarted_node()
                 or len(volume.nodes) < min(site.nodes.copies, writable)
                 or not all(node.writable and node.free for node in volume.nodes)
                 or (can_choose and not preferred.issuperset(volume.nodes))
@@ -144,6 +150,7 @@ class Volumes:
         site = self._site
         nodes = choose_nodes(site, size)
         record = Open([node.name for node in nodes], site.gateway, site.incarnation)
-        volume = OpenVolume(await site.catalog.propose(record), nodes)
+        incarnations = {node: node.vitals.incarnation for node in nodes if node.vitals}
+        volume = OpenVolume(await site.catalog.propose(record), nodes, incarnations=incarnations)
         self._open.add(volume)
         return volume
