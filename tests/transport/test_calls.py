@@ -6,6 +6,7 @@ import pytest
 import uvloop
 
 from cubelake.errors import Conflict, Unavailable
+from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
 from cubelake.transport import Call, Credentials, Peer, Reply, Server
 
@@ -21,7 +22,7 @@ class Hang(Call[None]):
 
 
 @contextlib.asynccontextmanager
-async def serving():
+async def serving(credentials=CREDENTIALS):
     hanging = asyncio.Queue()
 
     async def echo(call, body):
@@ -36,10 +37,10 @@ async def serving():
         finally:
             hanging.put_nowait("ended")
 
-    server, port = Server("a", CREDENTIALS, {Echo: echo, Hang: hang}), reserve_port()
+    server, port = Server("a", credentials, {Echo: echo, Hang: hang}), reserve_port()
     await server.start("127.0.0.1", port)
     with contextlib.closing(server):
-        yield Peer("a", "127.0.0.1", port, CREDENTIALS), hanging
+        yield Peer("a", "127.0.0.1", port, credentials), hanging
 
 
 def test_concurrent_calls_of_every_size_keep_their_bytes():
@@ -76,5 +77,28 @@ def test_a_stranger_or_a_misdirected_peer_gets_no_answer(name, secret):
         async with serving() as (peer, _):
             with pytest.raises(Unavailable):
                 await Peer(name, peer.host, peer.port, Credentials(secret)).ask(Echo(1))
+
+    uvloop.run(scenario())
+
+
+def test_large_encrypted_messages_keep_their_bytes_among_small_and_cancelled_ones(tmp_path):
+    config = LocalCluster(tmp_path).configure(sites=["kestrel"], tls=True).config
+
+    async def scenario():
+        dice = random.Random(2)
+        bodies = [dice.randbytes(size) for size in [9_000_001, 10, 5 << 20, 70_000] * 3]
+        async with serving(Credentials.of(config, "kestrel-node-1")) as (peer, _):
+            await peer.ask(Echo(0))
+            abandoned = asyncio.create_task(peer.call(Echo(0), [bodies[0]]))
+            calls = asyncio.gather(*[peer.call(Echo(n), [b]) for n, b in enumerate(bodies)])
+            await asyncio.sleep(0)
+            abandoned.cancel()
+            assert [(r.value, bytes(r.body)) for r in await calls] == list(enumerate(bodies))
+            cut_off = asyncio.create_task(peer.call(Echo(0), [bodies[0]]))
+            await asyncio.sleep(0)
+            peer.close()
+            with pytest.raises(Unavailable):
+                await cut_off
+            assert await peer.ask(Echo(1)) == 1
 
     uvloop.run(scenario())

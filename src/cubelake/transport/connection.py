@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import struct
+from collections import deque
 from collections.abc import Sequence
 from enum import IntEnum
 from typing import cast
@@ -15,6 +16,7 @@ from cubelake.model.answer import Buffer
 PREFIX = struct.Struct("<BIIQ")  # kind, call id, bytes of head, bytes of body
 STAGING_BYTES = 1 << 16
 WRITE_BUFFER_BYTES = 4 << 20
+SLICE_BYTES = 512 << 10  # of a large message, encrypted in one turn of the event loop
 
 
 class Kind(IntEnum):
@@ -44,6 +46,8 @@ class Connection(asyncio.BufferedProtocol):
         self._large: memoryview | None = None
         self._large_filled = 0
         self._large_prefix = (0, 0, 0)
+        self._unsent: deque[Buffer] = deque()
+        self._slicer: asyncio.Task[None] | None = None
         self._writable = asyncio.Event()
         self._writable.set()
 
@@ -70,15 +74,38 @@ class Connection(asyncio.BufferedProtocol):
         self._writable.set()
 
     async def drain(self) -> None:
-        while not self._writable.is_set():
-            await self._writable.wait()
+        while self._slicer or not self._writable.is_set():
+            await (asyncio.shield(self._slicer) if self._slicer else self._writable.wait())
 
     def send(self, kind: Kind, call_id: int, head: bytes, body: Sequence[Buffer] = ()) -> None:
+        size = sum(map(len, body))
+        parts = [PREFIX.pack(kind, call_id, len(head), size) + head, *body]
+        if self._slicer or (size > WRITE_BUFFER_BYTES and self._is_encrypted()):
+            self._unsent += parts
+            self._slicer = self._slicer or asyncio.create_task(self._send_in_slices())
+        else:
+            self._write(parts)
+
+    def _is_encrypted(self) -> bool:
+        return bool(self.transport and self.transport.get_extra_info("ssl_object"))
+
+    async def _send_in_slices(self) -> None:
+        """Encrypting a 100 MB field in one go would hold the event loop for 0.3 s."""
+        while self._unsent and self.transport:
+            part = memoryview(self._unsent.popleft())
+            if len(part) > SLICE_BYTES:
+                self._unsent.appendleft(part[SLICE_BYTES:])
+            self._write([part[:SLICE_BYTES]])
+            await asyncio.sleep(0)
+            await self._writable.wait()
+        self._unsent.clear()
+        self._slicer = None
+
+    def _write(self, parts: Sequence[Buffer]) -> None:
         if self.transport and not self.transport.is_closing():
-            prefix = PREFIX.pack(kind, call_id, len(head), sum(map(len, body)))
             # Under TLS, uvloop raises if the socket has closed and it has yet to tell us.
             with contextlib.suppress(RuntimeError):
-                self.transport.writelines([prefix + head, *body])
+                self.transport.writelines(parts)
 
     def get_buffer(self, sizehint: int) -> memoryview:
         if self._large is not None:
