@@ -1,0 +1,57 @@
+# Keeping the slowest 1% fast
+
+All figures are from `benchmarks/under_load.py` on a 32-vCPU AMD EPYC VM that ran nothing else, though
+its host had other tenants. [Performance](../docs/performance.md#under-load) has the set-up and
+today's figures.
+
+## The problem
+
+With the series copy, first trials of 12 s held the table at 500,000 requests an hour. Three things
+were wrong: a greedy analyst tripled the median point, overload made admitted points wait 20 s, and
+at 50,000 an hour the points' p99 was 0.42 s against 0.25.
+
+## Batches in flight make every turn of the loop longer
+
+A point needs about a dozen turns of a gateway's event loop, and a turn handles every batch that has
+arrived. Admission counted a request only while it opened, so basins piled up behind it, with up to
+72 batches read ahead whatever the load.
+
+Now the limits on reading ahead shrink in proportion once the loop runs over 2 ms late. Over 25 ms, a
+gateway that is relaying eight large answers takes more only for analysts who have none, up to eight
+analysts. A single point's cell is also found on the loop and not on a thread. Commits 243c70b and
+c65149d alternated, in trials of 10 s:
+
+| Seconds | Before | After |
+| --- | --- | --- |
+| Greedy analyst: points' p50 | 0.40, 0.38, 0.36 | 0.22, 0.26, 0.22 |
+| Points' p99 | 33 of 1,282 refused, 0.85, 0.86 | 0.36, **1.09**, 0.61 |
+| 3,000,000 an hour: points answered | 2,649, 2,778 | 2,586, 2,726 |
+| Their p99 | 19.4, 20.9 | 6.9, 3.5 |
+| p99 of a refusal | 5.7, 20.1 | 5.2, 2.9 |
+| Basins missed | 43%, 41% | 58%, 63% |
+| Largest gateway, MB | 440, 473 | 414, 347 |
+
+Basins pay for it under overload. Finding the point on the loop saved nothing that could be measured:
+a request cost gateways 24 ms before and 25 after, in one run each.
+
+## The first second after a start
+
+In a trial of 40 s at 50,000 an hour, every point over 0.21 s fell in the first 1.3 s. That is when
+each gateway's first upload waits for ecCodes to start, and uploads shared four threads with the
+search for a request's cells. Uploads now have threads of their own. The p99 was 0.24 s before and
+0.15 s after. That is one run each, of different lengths, and the second also had Python's bytecode
+cached, so the cause is likely and not proved.
+
+## What was not the problem
+
+- Relaying batches strictly in order. A full basin takes 0.6 s over the lossy links, so it was left.
+- A slow or dead node. Hedging hid both from readers in the first trial.
+- Two gateways a site, at 500,000 an hour. Four gave the same p99 (0.51 against 0.47 s) for more CPU
+  (31 against 25 ms a request).
+
+## Left
+
+- The slowest refusals take seconds. The generator competes for the same cores then. Connections
+  waiting to be accepted by a late loop are another suspect, which was not tested.
+- Of a request's 60 ms of CPU at 500,000 an hour, 19 are the catalog's. A gateway's 22 have no one
+  large part: in a sampled profile, socket writes took 19% and planning 9%.
