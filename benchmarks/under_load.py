@@ -33,7 +33,15 @@ PEAK = 500_000
 NODE = "orca-node-1"
 GROUPS = {
     "calm": ["mission", "peak"],
-    "faults": ["killed", "slow-node", "greedy", "full-link", "slow-readers", "evicted"],
+    "faults": [
+        "killed",
+        "slow-node",
+        "greedy",
+        "full-link",
+        "saturated-link",
+        "slow-readers",
+        "evicted",
+    ],
 }
 TRIALS = [*GROUPS["calm"], *GROUPS["faults"], "overload", "rates", "basins"]
 Disturbance = Callable[[threading.Event], object]
@@ -69,9 +77,10 @@ class Trials:
         self._mix(PEAK, "--greedy", 8)
 
     def full_link(self) -> None:
-        self._cluster.links.set("kestrel", "orca", **LINKS | {"rate": 1e9})
-        self._mix(PEAK, "--greedy", 3)
-        self._cluster.links.set("kestrel", "orca", **LINKS)
+        self._narrow_link(1e9, greedy=3)
+
+    def saturated_link(self) -> None:
+        self._narrow_link(0.6e9, greedy=9)
 
     def slow_readers(self) -> None:
         self._mix(PEAK, "--slow-readers", 24, "--slow-pace", self._seconds / 2)
@@ -96,6 +105,20 @@ class Trials:
 
     def basins(self) -> None:
         self._rise(self._rates or [10_000, 15_000, 20_000, 30_000, 50_000], "--share", "full=1")
+
+    def _narrow_link(self, rate: float, greedy: int) -> None:
+        links, samples = self._cluster.links, []
+
+        def sample(stop: threading.Event) -> None:
+            while not stop.wait(1):
+                samples.append((time.time(), sum(links.carried("kestrel", "orca").values()) / 2))
+
+        links.set("kestrel", "orca", **LINKS | {"rate": rate})
+        with meanwhile(sample):
+            run = self._mix(PEAK, "--greedy", greedy)
+        links.set("kestrel", "orca", **LINKS)
+        first, last = np.interp([run.start, run.start + run.seconds], *np.transpose(samples))
+        print(f"  the link was {8 * (last - first) / run.seconds / rate:.0%} full")
 
     def _rise(self, rates: list[float], *options: object) -> None:
         for rate in rates:
