@@ -25,6 +25,7 @@ machines.
 | Aborted and abandoned steps stayed on disk for an hour, whatever `abandon_after` said, because only then did an idle volume close. | With no process harmed, 15 dead messages were still there two minutes after the end. | b5d24a9 |
 | Repair stopped for good at a site once one of its gateways restarted after a node was added at another site. Its config then differed from its sibling's. | Seed 11: a drain hung with 23 volumes, and 23 damaged volumes were never mended. | b5d24a9 |
 | With two sites silent, keys that one had saved after the cut were listed as unreachable at the other only, from a stale summary. | Seed 21: once in 54,000 requests. | 302c5bd |
+| A site never came back from the loss of its catalog, seven seconds after two nodes returned empty. The last checkpoint was taken while they were down, and the status did not count the one they were owed. The janitor's pause between checkpoints probably held it back. Two other nodes still had the checkpoint and every later entry. | Seed 103 at 04bf2f6: "4 nodes answer with their records, and 5 must", for seven minutes, until the sweep was stopped. | not yet |
 
 No run showed a wrong value, a lost or half step, or a repeated or skipped event.
 
@@ -38,6 +39,43 @@ All four showed in the first two runs.
 | Conflicting bytes were sometimes on another grid. The grid is part of the key, so they were a new field, and the lake was right to save them. | A decoy keeps its key's grid, and may change the packing. |
 | It allowed a node 1 MiB of overhead, a guess. An almost empty node holds 12 MB: 8 MiB of ballast for a full disk, and its journal. | 16 MiB. The rule that no message of a dead stream may stay is unchanged. |
 | A one-message ingest was split into two files, and the empty one was rightly refused. | No file is empty. |
+
+## A second look at the check
+
+| Correction above | As strict as before? |
+| --- | --- |
+| Denied steps | As strict as the promise. A key listed as absent still always fails. |
+| Decoys keep their grid | No: a case left the workload. By hand, the same MARS keys on another grid went to a side stream, and the request that had worked was then refused as ambiguous. |
+| 16 MiB a node | No. In three short runs the bound was 79 to 96 MiB above the use, and more than all that was written. Only the rule on dead messages would catch a leak there. |
+| No empty file | Yes. By hand, empty input is refused. |
+
+The check asked for no reduction, and a short run's counters showed no damaged series file. It now has a
+reducer and `spoil-series`. Nodes count from their last start, and at the end of seeds 101, 102 and 104
+they showed 1,525 segments built, 41,859 fields read from them and 666 found lost or damaged.
+
+These were checked once, by hand, on two sites.
+
+| Case | Result |
+| --- | --- |
+| Monthly reductions of a year over two sites, with the series copy spoilt or a node dead | The same bits as NumPy on ecCodes' values |
+| The same with a site cut off | Refused, or partial with the cut month marked |
+| One key with different bytes at two sites | Extraction, download and reduction refused, naming both |
+| Expiry of steps with a series copy | Refused 0.14 s after the stated time, and no series file left 0.85 s after it. A first try read too early, having timed from before a slow ingest. |
+| Slow readers, in a run with no faults | All three kept their snapshots |
+
+## Earlier runs
+
+With `--isolate`, three at a time, before `spoil-series` and the reducer. The last three shared ten cores.
+
+| Commit | Options | Faults | Requests | Steps | Fields delivered | Broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| a77b10d | `--seed 11 --seconds 480 --analysts 20` | 223 | 29,079 | 5,671 | 436,361 | none |
+| a77b10d | `--seed 12 --seconds 480 --analysts 20 --tls` | 192 | 27,952 | 5,411 | 460,757 | none |
+| a77b10d | `--seed 13 --seconds 480 --analysts 20` | 216 | 29,111 | 5,700 | 495,533 | none |
+| 302c5bd | `--seed 21 --seconds 660 --analysts 28` | 234 | 22,301 | 3,724 | 175,495 | none |
+| 302c5bd | `--seed 22 --seconds 660 --analysts 28 --tls` | 200 | 20,011 | 2,811 | 188,533 | none |
+| 302c5bd | `--seed 23 --seconds 660 --analysts 28` | 240 | 22,258 | 3,645 | 232,974 | none |
+| Both | | 1,305 | 150,712 | 26,962 | 1,989,653 | none |
 
 ## What it cannot see
 
