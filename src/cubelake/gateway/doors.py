@@ -10,7 +10,7 @@ from typing import TypeVar
 from cubelake.errors import Unavailable
 from cubelake.gateway.racing import first_of
 from cubelake.gateway.site import Site
-from cubelake.membership.gateways import GatewayLink, Lane
+from cubelake.membership.gateways import GatewayLink
 from cubelake.transport import Call, Reply
 
 R = TypeVar("R")
@@ -23,13 +23,13 @@ class Door:
     site: Site
     link: GatewayLink | None  # None for this gateway itself
 
-    async def call(self, call: Call[R], lane: Lane = "small") -> Reply[R]:
+    async def call(self, call: Call[R], *, bulk: bool = False) -> Reply[R]:
         if self.link is None:
             result = await self.site.handlers[type(call)](call, memoryview(b""))
             return result if isinstance(result, Reply) else Reply(result)
         self.link.requests += 1
         try:
-            return await self.link.lanes[lane].call(call)
+            return await (self.link.bulk if bulk else self.link.small).call(call)
         finally:
             self.link.requests -= 1
 

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable
-from typing import Literal, get_args
 
 import msgspec
 
@@ -14,7 +13,6 @@ from cubelake.transport import Call, Credentials, Peer
 PARTNERS = 2
 # One lost packet stalls a connection for a round trip, so a long link gets several.
 DISTANT_LINES = 8
-Lane = Literal["small", "first batches", "bulk"]
 
 
 class Presence(msgspec.Struct):
@@ -49,9 +47,8 @@ class GatewayLink(Link):
                 section.name, host, int(port), credentials, lines=lines, certified_as=section.host
             )
 
-        # A full link is shared by connection, so each size of answer has its own.
-        self.lanes: dict[Lane, Peer] = {lane: peer(lines) for lane in get_args(Lane)}
-        super().__init__(peer(1), list(self.lanes.values()), settings)
+        self.small, self.bulk = peer(lines), peer(lines)
+        super().__init__(peer(1), [self.small, self.bulk], settings)
         self.address = (section, route)
         self.presence: Presence | None = None
         self.horizon = 0  # none of its requests reads a catalog state older than this

@@ -13,7 +13,6 @@ from cubelake.gateway.racing import abandon
 from cubelake.gateway.reading.admission import Quota
 from cubelake.gateway.reading.calls import HoldShare, Opened, OpenShare, ReadBatch, Want
 from cubelake.gateway.site import Site
-from cubelake.membership.gateways import Lane
 from cubelake.model.answer import Buffer, Omission, Share, frame_head
 from cubelake.process import request_id
 from cubelake.query import Request
@@ -154,8 +153,7 @@ class Feed:
             not self._batches or self._read_ahead.take(self._order.analyst)
         ):
             call = ReadBatch(self._ticket, self._sent + len(self._batches), self._cuts)
-            lane: Lane = "first batches" if call.number < FIRST_WINDOW else "bulk"
-            self._batches.append(asyncio.create_task(self._door.call(call, lane)))
+            self._batches.append(asyncio.create_task(self._door.call(call, bulk=True)))
 
     def _take_first(self) -> asyncio.Task[Reply[int]]:
         if len(self._batches) > 1:
