@@ -161,3 +161,21 @@ def test_new_steps_leave_a_slow_node_and_keep_three_copies(make_cluster):
         return any(RUN.field(2) in path.read_bytes() for path in volume_files(cluster, node))
 
     assert [node for node in nodes if not holds(node)] == [slow]
+
+
+def test_a_site_that_looks_mended_can_lose_its_catalog(make_cluster):
+    cluster = make_cluster(nodes=5)
+    lake = cluster.connect()
+    lake.ingest(RUN.steps([0]))
+    cluster.pause(THREE)  # so that the checkpoint for the next two is a slow one
+    cluster.kill(ONE, TWO)
+    eventually(lambda: sum(node["up"] for node in lake.status()["nodes"]) == 2)
+    cluster.resume(THREE)
+    for node in (ONE, TWO):
+        shutil.rmtree(cluster.data(node))
+    cluster.start(ONE, TWO)
+    eventually(lambda: all(node["up"] for node in lake.status()["nodes"]) and is_mended(lake))
+    cluster.kill(*cluster.names())
+    forget_catalog(cluster)
+    cluster.up()
+    RUN.check_readable(lake, [0])

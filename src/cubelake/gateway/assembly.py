@@ -53,7 +53,9 @@ class Gateway:
         await self.site.store.close()
 
     async def status(self) -> SiteStatus:
-        return await self._reporter.status(self._janitor.repairer.worklist, self.ingest.lag())
+        status = await self._reporter.status(self._janitor.repairer.worklist, self.ingest.lag())
+        status.repairs_waiting += self._janitor.owes_checkpoint + len(self.site.nodes.blank())
+        return status
 
     async def _probe_loop(self) -> None:
         began = time.monotonic()
@@ -71,7 +73,7 @@ class Gateway:
             ready=catalog.ready,
             oldest_pin=catalog.oldest_pin(),
             revocations=self.access.fingerprint(),
-            repairs_waiting=len(self._janitor.repairer.worklist),
+            repairs_waiting=len(self._janitor.repairer.worklist) + self._janitor.owes_checkpoint,
             repairs_sweeping=self._janitor.repairer.worklist.sweeping,
             config=self.site.config_fingerprint,
         )

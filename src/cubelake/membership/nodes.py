@@ -100,6 +100,10 @@ class Nodes:
     def up(self) -> list[NodeLink]:
         return [node for node in self.all.values() if node.up]
 
+    def blank(self) -> list[NodeLink]:
+        """Those whose journal is empty, and so could not help to rebuild the catalog."""
+        return [node for node in self.up() if node.vitals and not node.vitals.witnessed]
+
     def named(self, names: Iterable[str]) -> list[NodeLink]:
         return [self.all[name] for name in names if name in self.all]
 

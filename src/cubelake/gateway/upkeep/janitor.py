@@ -35,7 +35,7 @@ class Janitor:
         self._standings: dict[str, tuple[object, ...]] = {}
         self._orphans: dict[Writer, float] = {}
         self._unseen_volume = 0  # the first that was opened since the last look
-        self._witnesses_changed = False
+        self._witness_changes = 0
         self._checkpoint_bytes = 0
         self._next_checkpoint = 0.0
 
@@ -61,21 +61,22 @@ class Janitor:
     async def checkpoint(self) -> None:
         """When the log has grown as large as the state, or a witness may have lost its records."""
         catalog = self._site.catalog
-        due = (
-            self._witnesses_changed
+        routine = time.monotonic() > self._next_checkpoint and (
+            self._site.nodes.blank()  # It missed the last checkpoint's notice.
             or catalog.state.index - catalog.checkpointed > CHECKPOINT_ENTRIES
             or catalog.replay_seconds > CHECKPOINT_REPLAY
             or catalog.logged_bytes > max(CHECKPOINT_BYTES, self._checkpoint_bytes)
         )
-        if self._state and due and time.monotonic() > self._next_checkpoint:
-            began, self._witnesses_changed = time.monotonic(), False
-            try:
-                self._checkpoint_bytes = await catalog.checkpoint()
-            except BaseException:
-                self._witnesses_changed = True
-                raise
-            finally:
-                self._next_checkpoint = time.monotonic() + 10 * (time.monotonic() - began)
+        if self._state and (routine or self.owes_checkpoint):
+            began, changes = time.monotonic(), self._witness_changes
+            self._checkpoint_bytes = await catalog.checkpoint()
+            self._witness_changes -= changes
+            self._next_checkpoint = time.monotonic() + 10 * (time.monotonic() - began)
+
+    @property
+    def owes_checkpoint(self) -> bool:
+        """Until it is taken, the nodes may be unable to rebuild the catalog."""
+        return self._state is not None and self._witness_changes > 0
 
     async def take_stock(self) -> None:
         """A deletion can be lost, or undone by a late copy, with no change that is noticed."""
@@ -109,7 +110,7 @@ class Janitor:
             standing = self._standings[name] = self._standing(node) if node else ()
             if standing == before:
                 continue
-            self._witnesses_changed = True
+            self._witness_changes += 1
             leaving = not standing or any(standing[1:])
             # A node that has only just fallen silent calls for nothing yet.
             if leaving or (before is not None and node and node.up):
