@@ -25,7 +25,7 @@ machines.
 | Aborted and abandoned steps stayed on disk for an hour, whatever `abandon_after` said, because only then did an idle volume close. | With no process harmed, 15 dead messages were still there two minutes after the end. | b5d24a9 |
 | Repair stopped for good at a site once one of its gateways restarted after a node was added at another site. Its config then differed from its sibling's. | Seed 11: a drain hung with 23 volumes, and 23 damaged volumes were never mended. | b5d24a9 |
 | With two sites silent, keys that one had saved after the cut were listed as unreachable at the other only, from a stale summary. | Seed 21: once in 54,000 requests. | 302c5bd |
-| A site never came back from the loss of its catalog, seven seconds after two nodes returned empty. The last checkpoint was taken while they were down, and the status did not count the one they were owed. The janitor's pause between checkpoints probably held it back. Two other nodes still had the checkpoint and every later entry. | Seed 103 at 04bf2f6: "4 nodes answer with their records, and 5 must", for seven minutes, until the sweep was stopped. | not yet |
+| A site never came back from the loss of its catalog, seven seconds after two nodes returned empty. The last checkpoint was taken while they were down, and the status did not count the one they were owed. The janitor's pause between checkpoints probably held it back. Two other nodes still had the checkpoint and every later entry. | Seed 103 at 04bf2f6: "4 nodes answer with their records, and 5 must", for seven minutes, until the sweep was stopped. | 54a55b3: an owed checkpoint is taken at once, and counts as a repair |
 
 No run showed a wrong value, a lost or half step, or a repeated or skipped event.
 

@@ -58,3 +58,10 @@ true-size fields do to the number of calls; that is the largest thing left unmea
 | 48 nodes; 12 nodes at 50,000 and 75,000 | 290427a, with the filler |
 | 300 nodes; 12 nodes at 25,000 and 37,500 | c65149d |
 | True-size ingest | c31d47c |
+
+## True-size fields under TLS
+
+Six nodes, three gateways and three writers on 24 cores of one machine, with three copies in tmpfs and no reads, saved
+9.5 GB at 123 MB/s, or 105 with the series copy. That is far below the 290 of one writer without TLS. One cause: the
+event loop encrypted a whole 100 MB message in one call, which took 0.3 s. Between two processes, slices of 512 kB
+raised 100 MB calls from 240 to 520 MB/s, in one run each. The site has not been measured again since.

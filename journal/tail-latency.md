@@ -49,6 +49,21 @@ cached, so the cause is likely and not proved.
 - Two gateways a site, at 500,000 an hour. Four gave the same p99 (0.51 against 0.47 s) for more CPU
   (31 against 25 ms a request).
 
+## A link that stays full
+
+The first trial of a narrow link left it half idle, and passed. At 93% full, small basins had a p99 of 3.6 to 7.6 s
+in six trials, against 4 allowed. The guess was that their batches queued behind full basins' on the same
+connections, so an answer's first four batches got eight connections of their own (commit 1a43ac0).
+
+| Alternating, 25 s each | Small basins' p50 | p99 | Full basins' p99 |
+| --- | --- | --- | --- |
+| Shared connections | 1.14, 1.94, 1.62 | 5.2, 9.3, 5.3 | 11.6, 14.8, 11.8 |
+| Their own | 1.21, 1.17, 1.32 | 4.5, 6.7, 7.9 | 14.6, 15.8, 20.5 |
+
+The tail did not move and full basins paid, so it was taken back. Other analysts alone fill an estimated two thirds
+of that link, and a site's fair queue shares its nodes, not the link. Holding batches back by analyst while a link's
+queue is long is the next thing to try.
+
 ## Left
 
 - The slowest refusals take seconds. The generator competes for the same cores then. Connections
