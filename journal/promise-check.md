@@ -77,6 +77,23 @@ With `--isolate`, three at a time, before `spoil-series` and the reducer. The la
 | 302c5bd | `--seed 23 --seconds 660 --analysts 28` | 240 | 22,258 | 3,645 | 232,974 | none |
 | Both | | 1,305 | 150,712 | 26,962 | 1,989,653 | none |
 
+Four at a time, with `--seconds 600 --analysts 20`. Even seeds had TLS.
+
+| Commit | Seeds | Verdict |
+| --- | --- | --- |
+| 04bf2f6 | 101, 102, 104 | Passed: 772 faults, 96,570 requests |
+| 04bf2f6 | 103 | Failed: a site could not rebuild its catalog, as above |
+| 1a43ac0 | 202, 203, 204 | Passed: 744 faults, 89,694 requests |
+| 1a43ac0 | 201 | A site stayed down in the same way: two empty disks, then a lost catalog. Stopped before its verdict. |
+
+## A finding that appears to be the judge's
+
+At 54a55b3, seed 301 gave "a step cannot be saved" for one step of three parts. They were sent at 7.824, 7.854 and
+7.899 s, and the second was answered `saved` at 8.406. `History._note_write` takes sends and receipts in one pass,
+and ignores a sighting while a step still lacks a part. So a receipt that is noted before the last part's send is
+dropped, and if nobody reads the step it never counts as visible. Two passes should mend it. The judge is unchanged,
+since such a change needs a second reader, and the run stands as failed.
+
 ## What it cannot see
 
 Space is freed by the page and the volume, so the census holds only streams with no live step to leaving
