@@ -11,7 +11,8 @@ import numpy as np
 
 from cubelake.catalog import records, rules
 from cubelake.catalog.state import State
-from cubelake.gateway.writing.volumes import MOST_LANES, VOLUME_BYTES
+from cubelake.config import Settings
+from cubelake.gateway.writing.volumes import MOST_LANES
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moments, time_key
 
@@ -103,7 +104,7 @@ def build(simulations: Iterator[Simulation], nodes: list[str]) -> State:
         apply(records.Define(simulation.variables, [GRID]))
         numbers = np.array([state.numbers[one.identity] for one in simulation.variables])
         column, lane = np.divmod(np.arange(len(numbers)), MOST_LANES)
-        depth = max(1, round(VOLUME_BYTES / FIELD_BYTES / (len(numbers) / MOST_LANES)))
+        depth = max(1, round(Settings().volume_bytes / FIELD_BYTES / (len(numbers) / MOST_LANES)))
         for after in range(0, len(simulation.moments), depth):
             moments = simulation.moments[after : after + depth]
             opened = [apply(records.Open(dice.sample(nodes, 3), "", 0)) for _ in range(MOST_LANES)]

@@ -2,7 +2,7 @@
 
 import zlib
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -81,6 +81,8 @@ class Settings(Section):
     most_fields: int = 10_000_000  # that one request may ask of a site
     most_values: int = 10_000_000_000
     threads: int = 4  # of each process, for work that releases the GIL
+    volume_bytes: Annotated[int, msgspec.Meta(gt=0)] = 32 << 30  # at which a volume closes
+    lane_step_bytes: Annotated[int, msgspec.Meta(gt=0)] = 64 << 20  # of a step, in one volume
     series_copy: bool = True  # nodes keep each variable again in time order, for fast series
     series_params: list[str | int] | None = None  # if set, only for these ids or short names
     format_workers: int = 4  # processes of a gateway that write CoverageJSON and other formats

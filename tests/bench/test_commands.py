@@ -35,6 +35,7 @@ def test_once_times_every_class_warm_and_cold(cluster, bench):
     for timing in report["timings"]:
         assert (timing["waits"]["requests"], timing["waits"]["misses"]) == (2, {})
         assert timing["waits"]["site_bytes"] > 0
+    assert report["fan_outs"]["point"] == {"calls": 2, "nodes": 2, "busiest": 1}
 
 
 def test_a_wrong_answer_fails_the_command(cluster, run_cli, tmp_path):
@@ -68,6 +69,7 @@ def test_two_generators_and_their_side_load_merge_into_one_report(cluster, bench
         h["waits"]["point"]["requests"] for h in halves
     )
     assert len(whole["windows"]) >= 3
+    assert whole["calls_per_request"] >= 2 == whole["fan_out"]["nodes"]
 
 
 def test_requests_to_a_lake_that_lost_a_site_are_misses(cluster, bench):

@@ -11,6 +11,7 @@ import msgspec
 from cubelake.bench import machine
 from cubelake.bench.analysts import Analysts, BasinReader
 from cubelake.bench.crew import Crew, Job, sleep_until
+from cubelake.bench.fan_out import CallMeter
 from cubelake.bench.oracle import Oracle
 from cubelake.bench.records import Run
 from cubelake.bench.schedule import Arrival, Traffic, draw_arrivals
@@ -50,6 +51,7 @@ def run_mix(
     tokens = _issue_tokens(target, entries[0], sorted({arrival.identity for arrival in arrivals}))
     hands = _deal(arrivals, traffic.seconds, processes)
     jobs: list[Job] = [Analysts(target, entries, oracles, hand, tokens) for hand in hands]
+    calls = CallMeter(target)
     with Crew(jobs + _side_jobs(target, oracles[0], traffic, side)) as crew:
         start = start_at or time.time() + 0.2
         if start < time.time():
@@ -57,8 +59,8 @@ def run_mix(
         sleep_until(start - 0.1)
         with machine.Meter(target.cluster()) as meter:
             records, client_seconds = crew.run(start, start + traffic.seconds, patience)
-    usage = meter.usage(client_seconds)
-    return Run(traffic.rate, start, traffic.seconds, traffic.seed, fields, records, usage)
+    usage, fan_out = meter.usage(client_seconds), calls.lap()
+    return Run(traffic.rate, start, traffic.seconds, traffic.seed, fields, records, usage, fan_out)
 
 
 def _issue_tokens(target: Target, site: str, identities: list[int]) -> dict[int, str]:

@@ -8,6 +8,7 @@ import numpy as np
 from cubelake.bench import machine
 from cubelake.bench.asking import ask
 from cubelake.bench.classes import CLASSES
+from cubelake.bench.fan_out import CallMeter, FanOut
 from cubelake.bench.oracle import Oracle
 from cubelake.bench.places import Atlas, Place
 from cubelake.bench.records import Usage
@@ -27,6 +28,7 @@ class Timings(msgspec.Struct):
     fields: int
     seed: int
     timings: list[Timing]
+    fan_outs: dict[str, FanOut]  # of one more request of each class
 
 
 def time_single_requests(
@@ -53,7 +55,11 @@ def time_single_requests(
                     client_seconds += time.process_time() - before
             usage = meter.usage(client_seconds)
             timings.append(Timing(kind, cache, waits_of(records), usage, commonest_causes(records)))
-    return Timings(oracle.fields, seed, timings)
+    calls, fan_outs = CallMeter(target), {}
+    for kind in kinds:
+        ask(lakes[0], oracle, kind, _new_places(atlas, kind, 1, rng)[0])
+        fan_outs[kind] = calls.lap()
+    return Timings(oracle.fields, seed, timings, fan_outs)
 
 
 def _new_places(atlas: Atlas, kind: str, count: int, rng: np.random.Generator) -> list[Place]:

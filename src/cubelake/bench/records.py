@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from cubelake.bench.fan_out import FanOut
 from cubelake.errors import BadRequest
 
 Outcome = Literal["ok", "refused", "partial", "wrong", "failed"]
@@ -35,6 +36,7 @@ class Run(msgspec.Struct):
     fields: int  # that one request covers
     records: list[Record]
     usage: Usage
+    fan_out: FanOut = msgspec.field(default_factory=FanOut)
 
     def save(self, path: Path) -> None:
         path.write_bytes(msgspec.json.encode(self))
@@ -57,6 +59,7 @@ def merge_runs(paths: list[Path]) -> Run:
         start=min(run.start for run in runs),
         records=[record for run in runs for record in run.records],
         usage=Usage(cpu, max(peaks, default=None), max(run.usage.load_average for run in runs)),
+        fan_out=max((run.fan_out for run in runs), key=lambda seen: seen.calls),
     )
 
 

@@ -32,6 +32,8 @@ def timings(report: Timings) -> Iterator[str]:
             for each in report.timings
         ),
     )
+    for kind, fan_out in report.fan_outs.items():
+        yield f"One more {kind} request made {fan_out.calls} calls to {fan_out.nodes} nodes"
     for each in report.timings:
         yield from _causes(each.causes)
 
@@ -59,6 +61,10 @@ def summary(report: Summary) -> Iterator[str]:
     yield "Within the table." if report.within_table else "NOT within the table."
     cpu = ", ".join(f"{role} {_time(used)}" for role, used in report.cpu_per_request.items())
     yield f"CPU a request, side load and the client's checks included: {cpu}"
+    yield (
+        f"Calls to nodes: {report.calls_per_request:.1f} a request. {report.fan_out.nodes} nodes"
+        f" took any, the busiest {report.fan_out.busiest:,} of {report.fan_out.calls:,}"
+    )
     yield from _machine(report.usage)
     yield from _causes(report.causes)
     if report.windows:

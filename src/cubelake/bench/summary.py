@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from cubelake.bench.classes import CLASSES
+from cubelake.bench.fan_out import FanOut
 from cubelake.bench.records import Record, Run, Usage
 
 
@@ -38,6 +39,8 @@ class Summary(msgspec.Struct):
     allowed_p99: dict[str, float]
     within_table: bool
     cpu_per_request: dict[str, float]  # seconds by role, side loads included
+    calls_per_request: float  # to nodes
+    fan_out: FanOut  # of the whole run
     usage: Usage
     causes: dict[str, int]  # the commonest reasons for a miss
     windows: list[Window]
@@ -56,6 +59,8 @@ def summarise(run: Run, window: float | None = None) -> Summary:
         allowed_p99=allowed,
         within_table=bool(allowed) and all(waits[k].p99 <= most for k, most in allowed.items()),
         cpu_per_request={role: used / requests for role, used in run.usage.cpu_seconds.items()},
+        calls_per_request=run.fan_out.calls / requests,
+        fan_out=run.fan_out,
         usage=run.usage,
         causes=commonest_causes(run.records),
         windows=_windows(run, window) if window else [],

@@ -6,7 +6,6 @@ from pathlib import Path
 
 from cubelake.gateway.access import Access
 from cubelake.gateway.federation import Federation
-from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.reading.admission import Admission
 from cubelake.gateway.reading.shares import Shares
 from cubelake.gateway.site import Site
@@ -31,7 +30,7 @@ class Gateway:
         self._subscriptions = Subscriptions(site)
         self._janitor = Janitor(site)
         self._reporter = Reporter(site)
-        self.metrics = Metrics()
+        self.metrics = site.metrics
         site.handlers[Greet] = self._greet
 
     def start(self) -> None:

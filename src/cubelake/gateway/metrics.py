@@ -19,6 +19,7 @@ from cubelake.model.status import SiteStatus
 # With a bound at each of the waits that are promised: 0.25, 1, 2, 5 and 10 s.
 REQUEST_BUCKETS = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 5, 10, 30, 120, 900)
 STALL_BUCKETS = (0.002, 0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1, 5)
+FAN_OUT_BUCKETS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 64, 128)
 NODE_GAUGES = ("series_backlog", "series_bytes")  # the rest of a node's counters only rise
 
 
@@ -39,6 +40,11 @@ class Metrics:
         )
         self._stalls = histogram(
             "loop_stall_seconds", "How late the event loop ran a timer", buckets=STALL_BUCKETS
+        )
+        self.fan_out = histogram(
+            "read_nodes",
+            "Nodes of this site asked for a small answer, or for one batch of a large one",
+            buckets=FAN_OUT_BUCKETS,
         )
         self._worst_stall = 0.0
         gauge("loop_worst_stall_seconds", "The latest timer since the last scrape").set_function(

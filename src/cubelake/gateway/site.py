@@ -15,6 +15,7 @@ from cubelake.catalog.stores import open_store
 from cubelake.catalog.witnesses import Witnesses
 from cubelake.config import load_config
 from cubelake.errors import BadRequest
+from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.racing import Hedges, Pace
 from cubelake.membership.gateways import Gateways, Greet
 from cubelake.membership.nodes import Nodes
@@ -36,6 +37,7 @@ class Site:
         self.incarnation = secrets.randbits(48)
         self.credentials = Credentials.of(config, gateway)
         self.background = Background()
+        self.metrics = Metrics()
         self.store = open_store(config, self.name, gateway)
         self.nodes = Nodes(self.credentials, self.settings, self.background)
         self.catalog = Replica(self.store, Witnesses(self.nodes), self.settings.site_deadline)

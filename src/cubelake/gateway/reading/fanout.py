@@ -38,6 +38,8 @@ class Fanout:
         except Unavailable:
             await self._site.nodes.look_for_restarts()
             groups = self._assign(pieces, tried)
+        if not tried:
+            self._site.metrics.fan_out.observe(len(groups))
         work = [self._hedged(node, group, tried | {node}) for node, group in groups.items()]
         return [reply for replies in await all_of(work) for reply in replies]
 

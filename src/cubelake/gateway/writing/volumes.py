@@ -13,9 +13,7 @@ from cubelake.membership.nodes import NodeLink
 from cubelake.model.field import Identity
 from cubelake.model.pieces import PLAIN_COLUMN, Address
 
-VOLUME_BYTES = 32 << 30
 VOLUME_STEPS = 4096
-LANE_STEP_BYTES = 64 << 20  # a step's variables spread over more volumes beyond this
 MOST_LANES = 32
 
 Source = tuple[str, int | None]  # stream and part
@@ -67,10 +65,10 @@ class OpenVolume:
         self.bytes += size
         return self.number, column[0], column[1] - 1
 
-    def has_room(self, variable: Identity) -> bool:
+    def has_room(self, variable: Identity, volume_bytes: int) -> bool:
         steps = self.columns.get(variable, (0, 0))[1]
         # A step that has begun may finish: variables that move on together share a catalog track.
-        most_bytes = VOLUME_BYTES if steps == self.depth else 2 * VOLUME_BYTES
+        most_bytes = volume_bytes if steps == self.depth else 2 * volume_bytes
         return not self.retired and self.bytes < most_bytes and steps < VOLUME_STEPS
 
 
@@ -91,15 +89,15 @@ class Volumes:
         self._open: set[OpenVolume] = set()
 
     async def volume_for(self, source: Source, variable: Identity, size: int) -> OpenVolume:
-        lanes = self._lanes[source]
+        lanes, settings = self._lanes[source], self._site.settings
         if variable not in lanes.of:
             most = min(MOST_LANES, len(self._site.nodes.all))
-            lanes.of[variable] = lanes.step_bytes // LANE_STEP_BYTES % most
-            lanes.step_bytes += min(size, LANE_STEP_BYTES)
+            lanes.of[variable] = lanes.step_bytes // settings.lane_step_bytes % most
+            lanes.step_bytes += min(size, settings.lane_step_bytes)
         lane = lanes.of[variable]
         async with lanes.opening:
             volume = lanes.volumes.get(lane)
-            if volume is None or not volume.has_room(variable):
+            if volume is None or not volume.has_room(variable, settings.volume_bytes):
                 if volume:
                     volume.retired = True
                 columns = volume.columns if volume else {}  # kept, whatever order fields come in
