@@ -1,5 +1,7 @@
 """The judge on records made by hand, for the breaches that no planted bug reaches."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -158,3 +160,80 @@ def test_a_lake_that_refuses_everything_fails():
 def test_missing_ranges_are_expanded():
     gap = Gap.of(Missing({"param": "all", "date": "20000101/to/20000105/by/2/20000110"}, "absent"))
     assert [day for day in range(12) if gap.covers(r.Key(7, 7, 167, day))] == [0, 2, 4, 9]
+
+
+def part(number, start, end, status=None):
+    """One of a step's three parts. Without a status, its call failed."""
+    return r.Write(
+        start=start,
+        end=end,
+        stream=0,
+        intent="save",
+        sequences=[1],
+        lifetime=1000,
+        part=number,
+        parts=3,
+        receipt=[r.Saved("run", 0, status, 1, end + 1000)] if status else [],
+        error=None if status else "unavailable",
+    )
+
+
+def findings_in_each_order(*entries):
+    run = r.Run(seed=0, expver="test", sites=["orca"], start=0, seconds=600, wall_offset=0)
+    for order in itertools.permutations(entries):
+        verdict = judge(History([run, STREAM, r.Healed(at=600), *order]))
+        yield {finding.rule for finding in verdict.findings} - {"too few calls are served"}
+
+
+def test_the_part_that_commits_may_be_answered_before_the_others():
+    parts = (
+        part(0, 7.824, 8.41, "pending"),
+        part(1, 7.854, 8.406, "saved"),
+        part(2, 7.899, 8.42, "pending"),
+    )
+    assert not any(findings_in_each_order(*parts))
+
+
+@pytest.mark.parametrize(("saved_at", "stalled"), [(None, True), (130.1, True), (129.9, False)])
+def test_a_stall_counts_from_the_first_send_of_the_last_part(saved_at, stalled):
+    parts = [part(0, 8, 9, "pending"), part(1, 9, 10, "pending"), part(2, 10, 11)]
+    parts.append(part(2, 125, saved_at or 126, saved_at and "saved"))
+    for found in findings_in_each_order(*parts):
+        assert found == ({"a step cannot be saved"} if stalled else set())
+
+
+def test_an_early_receipt_binds_the_lake(sent):
+    parts = part(0, 7, 9, "pending"), part(1, 7, 8, "saved"), part(2, 7, 10, "pending")
+    for found in findings_in_each_order(*parts, download(20, gap="absent"), sent[0]):
+        assert found == {"a step acknowledged earlier is called absent"}
+
+
+def test_an_extension_rests_on_the_one_before(sent):
+    def extension(at):
+        return r.Extend(
+            start=at,
+            end=at + 1,
+            stream=0,
+            sequences=[1, 2],
+            lifetime=100,
+            expired=1,
+            expires=at + 100,
+        )
+
+    late = download(200, gap="expired")
+    for found in findings_in_each_order(
+        sent[0], write(10, "saved"), extension(50), extension(140), late
+    ):
+        assert "a step expires early" in found
+
+
+def test_parts_that_all_stay_pending():
+    parts = [part(number, 10 + number, 11 + number, "pending") for number in range(3)]
+    for found in findings_in_each_order(part(0, 100, 101, "pending"), *parts):
+        assert "every part of a step is called pending" in found
+
+
+def test_a_later_round_of_parts_is_not_held_against_the_first():
+    parts = part(0, 10, 11, "pending"), part(1, 50, 51, "pending"), part(2, 51, 52, "pending")
+    for found in findings_in_each_order(*parts):
+        assert "every part of a step is called pending" not in found

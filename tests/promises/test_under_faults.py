@@ -1,10 +1,18 @@
 """The short run: three sites on etcd, with the faults that need no privilege."""
 
+import random
+
+from checks.promises.judge import History, judge
 from checks.promises.local import Plan, check_locally
-from checks.promises.record import Fault
+from checks.promises.record import Fault, load
 
 
 def test_no_promise_is_broken(tmp_path):
     verdict = check_locally(tmp_path, Plan(seed=1, seconds=40, analysts=4))
     assert not verdict.findings, f"{verdict}\nThe record and the logs are in {tmp_path}"
     assert len(verdict.history.all(Fault)) >= 4
+
+    entries = list(load(tmp_path / "record"))
+    random.Random(1).shuffle(entries)
+    shuffled = judge(History(entries))
+    assert not shuffled.findings, f"only when the record is shuffled: {shuffled}"

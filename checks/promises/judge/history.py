@@ -36,6 +36,9 @@ class History:
         self._entries: dict[type, list] = defaultdict(list)
         for entry in entries:
             self._entries[type(entry)].append(entry)
+        for kind, some in self._entries.items():
+            if issubclass(kind, record.Call):  # so the order of the record decides nothing
+                some.sort(key=lambda call: (call.end, call.start))
         (self.run,) = self.all(record.Run)
         self.streams = {stream.id: stream for stream in self.all(Stream)}
         self.messages = {digest(message.grib): message for message in self.all(record.Message)}
@@ -47,8 +50,11 @@ class History:
             stream = self.streams[message.stream]
             self.step_of[key] = self.step(stream.id, key.day - stream.first_day + 1)
             self.generations[key.generation].append(key)
+        # All sends first: the part that commits a step can be answered before the other parts.
+        for write in sorted(self.all(record.Write), key=lambda write: write.start):
+            self._note_send(write)
         for write in self.all(record.Write):
-            self._note_write(write)
+            self._note_receipt(write)
         for extension in self.all(record.Extend):
             self._note_extension(extension)
         for listen in self.all(record.Listen):
@@ -85,7 +91,7 @@ class History:
             for fault in self.all(record.Fault)
         )
 
-    def _note_write(self, write: record.Write) -> None:
+    def _note_send(self, write: record.Write) -> None:
         for sequence in write.sequences:
             step = self.step(write.stream, sequence)
             step.longest_lifetime = max(step.longest_lifetime, write.lifetime)
@@ -94,6 +100,8 @@ class History:
                 if len(step.parts_sent) == write.parts:
                     step.sent = max(step.parts_sent.values())
                     step.kept_until = min(step.parts_sent.values()) + write.lifetime
+
+    def _note_receipt(self, write: record.Write) -> None:
         first_day = self.streams[write.stream].first_day
         for saved in write.receipt if write.intent == "save" else []:
             step = self.step(write.stream, saved.day - first_day + 1)

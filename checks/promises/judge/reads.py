@@ -17,7 +17,7 @@ AFTERSHOCK = 20.0  # seconds after a fault in which a request may still have to 
 def judge_reads(history: History) -> Iterator[Finding]:
     oracle = Oracle()
     # In the order of their ends, so that what was seen to expire is known to later reads.
-    for read in sorted(history.all(Read), key=lambda read: read.end):
+    for read in history.all(Read):
         if read.error in (None, "incomplete"):
             breaches = {rule: (p, what) for p, rule, what in _Answer(history, read).judge(oracle)}
             for rule, (promise, what) in breaches.items():
