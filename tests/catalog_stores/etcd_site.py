@@ -161,6 +161,22 @@ async def commit(store, index, entry, generation=1):
     assert (await settled(store.read, index - 1)).entries[:1] == [entry]
 
 
+async def keep_writing(store, entries, pause):
+    """Each is in `entries` once it is acknowledged."""
+    while True:
+        await commit(store, len(entries) + 1, entry := b"entry %d" % len(entries))
+        entries.append(entry)
+        await asyncio.sleep(pause)
+
+
+async def start_log(site, *entries):
+    await site.healthy()
+    async with closing(site.store()) as store:
+        await begin(store)
+        for index, entry in enumerate(entries, 1):
+            await commit(store, index, entry)
+
+
 async def whole_log(store, after=0):
     entries = []
     while more := (await settled(store.read, after + len(entries))).entries:

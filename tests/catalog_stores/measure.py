@@ -25,6 +25,7 @@ from tests.catalog_stores.etcd_site import (
     closing,
     commit,
     eventually,
+    keep_writing,
     settled,
     whole_log,
 )
@@ -169,14 +170,7 @@ async def soak(site, rounds=40, seed=1):
     entries, times = [], []
     async with closing(site.store()) as store:
         await begin(store)
-
-        async def write():
-            while True:
-                await commit(store, len(entries) + 1, entry := b"entry %d" % len(entries))
-                entries.append(entry)
-                await asyncio.sleep(0.005)
-
-        writer = asyncio.create_task(write())
+        writer = asyncio.create_task(keep_writing(store, entries, 0.005))
         for _ in range(rounds):
             victims = chance.sample(NAMES, chance.choice([1, 2, 3, 3]))
             disk = chance.choice(["old", "empty", "flipped"])

@@ -13,8 +13,9 @@ from cubelake.catalog.stores.etcd.client import EtcdClient, Refused
 from cubelake.catalog.stores.etcd.store import EtcdStore
 from cubelake.catalog.stores.etcd.wire import RangeReply, Reply, logged_read, prefix_end
 from cubelake.catalog.supervisor import find_etcd
+from cubelake.catalog.supervisor.audit import holds_damaged_values
 from cubelake.catalog.supervisor.upkeep import Upkeep
-from cubelake.errors import BadRequest, Unavailable
+from cubelake.errors import BadRequest, CubelakeError, Unavailable
 from cubelake.local.ports import reserve_port
 from tests.catalog_stores.etcd_site import (
     NAMES,
@@ -142,6 +143,23 @@ async def test_abandoned_uploads_are_removed_and_space_comes_back(module_site):
             return await status(client, "dbSize") < 2 << 20
 
         await eventually(small)
+
+
+@asynchronous
+async def test_a_catalog_of_another_version_is_refused_and_left_alone(site):
+    await site.healthy()
+    async with closing(site.client()) as client:
+        store = EtcdStore(client)
+        for version in (0, 2, 10):
+            key = b"cubelake/%d/head" % version
+            await settled(client.call, "kv/put", {"key": key, "value": b"unknown"}, Reply)
+            for call in ([store.read, 0], [store.restore, 0, Checkpoint(1, 0, b"")]):
+                with pytest.raises(CubelakeError, match=f"version {version}; this release reads 1"):
+                    await settled(*call)
+            assert await count_keys(client, layout.ALL_VERSIONS) == 1
+            assert not await settled(holds_damaged_values, client, client.urls[0])
+            await settled(client.call, "kv/deleterange", {"key": key}, Reply)
+        assert not (await settled(store.read, 0)).generation
 
 
 @asynchronous

@@ -24,7 +24,9 @@ from tests.catalog_stores.etcd_site import (
     closing,
     commit,
     eventually,
+    keep_writing,
     settled,
+    start_log,
     whole_log,
 )
 
@@ -39,13 +41,11 @@ async def every_member_holds(site, entries):
 
 async def set_up_lost_write(site):
     """Only A and B hold "second". All are down, and B has a directory from before it."""
-    await site.healthy()
+    await start_log(site, b"first")
+    await every_member_holds(site, [b"first"])
+    old = site.copy(B)
+    site.kill(C)
     async with closing(site.store()) as store:
-        await begin(store)
-        await commit(store, 1, b"first")
-        await every_member_holds(site, [b"first"])
-        old = site.copy(B)
-        site.kill(C)
         await commit(store, 2, b"second")
     site.kill(A, B)
     site.swap(B, old)
@@ -96,10 +96,7 @@ async def test_supervised_etcd_keeps_it(site, disk):
 
 @asynchronous
 async def test_a_member_returns_under_a_new_id_and_etcd_dies_with_it(site):
-    await site.healthy()
-    async with closing(site.store()) as store:
-        await begin(store)
-        await commit(store, 1, b"first")
+    await start_log(site, b"first")
     # Enough entries for a snapshot, which a learner must be sent and a survey must start from.
     async with closing(site.client()) as client:
 
@@ -139,10 +136,7 @@ async def test_a_member_returns_under_a_new_id_and_etcd_dies_with_it(site):
 @asynchronous
 async def test_damaged_directories_are_mended_after_a_site_restart(site):
     entries = [b"a value to damage"]
-    await site.healthy()
-    async with closing(site.store()) as store:
-        await begin(store)
-        await commit(store, 1, entries[0])
+    await start_log(site, entries[0])
 
     def log(name):
         return next(site.directory(name).etcd.glob("member/wal/*.wal"))
@@ -170,10 +164,7 @@ async def test_damaged_directories_are_mended_after_a_site_restart(site):
 
 @asynchronous
 async def test_a_member_that_cannot_run_keeps_its_data_and_is_waited_for(site):
-    await site.healthy()
-    async with closing(site.store()) as store:
-        await begin(store)
-        await commit(store, 1, b"first")
+    await start_log(site, b"first")
     await every_member_holds(site, [b"first"])
     site.kill(*NAMES)
     site.swap(C)
@@ -209,10 +200,8 @@ async def test_a_member_with_a_full_disk_returns_when_there_is_room(site):
 
 @asynchronous
 async def test_with_two_directories_lost_the_catalog_starts_empty(site):
-    await site.healthy()
+    await start_log(site, b"first")
     async with closing(site.store()) as store:
-        await begin(store)
-        await commit(store, 1, b"first")
         site.kill(B, C)
         site.swap(B)
         site.swap(C)
@@ -231,14 +220,7 @@ async def test_supervisors_killed_midway_lose_nothing(site):
     entries = []
     async with closing(site.store()) as store:
         await begin(store)
-
-        async def write():
-            while True:
-                await commit(store, len(entries) + 1, entry := b"entry %d" % len(entries))
-                entries.append(entry)
-                await asyncio.sleep(0.01)
-
-        writer = asyncio.create_task(write())
+        writer = asyncio.create_task(keep_writing(store, entries, 0.01))
         for _ in range(5):
             await asyncio.sleep(chance.uniform(0.2, 2))
             victims = chance.sample(NAMES, chance.choice([1, 1, 2, 3]))

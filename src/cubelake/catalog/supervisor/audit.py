@@ -20,7 +20,7 @@ async def holds_damaged_values(client: EtcdClient, url: str) -> bool:
     ]
     for start, end, limit in spans:
         async for pair in _scan(client, url, start, {"range_end": end, "limit": limit}):
-            if not layout.is_intact(pair):
+            if not layout.is_intact(pair) and layout.other_version(pair.key) is None:
                 return True
     return False
 

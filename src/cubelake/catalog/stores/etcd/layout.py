@@ -12,6 +12,7 @@ Numbers are big-endian, so etcd's byte order is their order, in keys and in valu
 An UPLOAD is a generation, an index and a random tag.
 """
 
+import re
 import struct
 
 import xxhash
@@ -19,7 +20,9 @@ import xxhash
 from cubelake.catalog.stores.etcd.wire import Json, Pair, put
 from cubelake.errors import Unavailable
 
-ROOT = b"cubelake/1/"  # with the format's version
+FORMAT_VERSION = 1
+ALL_VERSIONS = b"cubelake/"
+ROOT = ALL_VERSIONS + b"%d/" % FORMAT_VERSION
 HEAD = ROOT + b"head"
 SHOWN = ROOT + b"shown"
 CHECKPOINT = ROOT + b"checkpoint"
@@ -39,6 +42,12 @@ CHUNKS_A_CALL = REPLY_BYTES // CHUNK_BYTES
 POSITION = struct.Struct(">QQ")
 ENTRY_HEADER = struct.Struct(f">{TAG_BYTES}sI")
 CHECKPOINT_RECORD = struct.Struct(f">{POSITION.size + TAG_BYTES}sQ")
+
+
+def other_version(key: bytes) -> int | None:
+    """The format that the key belongs to, if that is not this release's."""
+    found = re.match(ALL_VERSIONS + rb"(\d+)/", key)
+    return int(found[1]) if found and not key.startswith(ROOT) else None
 
 
 def entry_key(index: int, piece: int = 0) -> bytes:

@@ -5,6 +5,7 @@ twice, and carries a random tag by which it recognises its own earlier effect.
 """
 
 import asyncio
+import itertools
 import os
 
 from cubelake.catalog.stores.base import Checkpoint, LogStore, Page, check_entry
@@ -44,7 +45,7 @@ from cubelake.catalog.stores.etcd.wire import (
     txn,
     value_is,
 )
-from cubelake.errors import Unavailable
+from cubelake.errors import CubelakeError, Unavailable
 
 GET_STATE = [get(HEAD), get(SHOWN), get(CHECKPOINT), get(ORIGIN)]
 
@@ -59,7 +60,7 @@ class EtcdStore(LogStore):
         pieces = get(entry_key(after + 1), entry_key(after + 1 + PIECES_A_CALL), PIECES_A_CALL)
         reply = await self._txn(logged_read(*GET_STATE, pieces))
         *state, found = reply.ranges
-        page = _State(state).page
+        page = (await self._recognised(state)).page
         if found and found[-1].key == entry_key(after + 1, PIECES_A_CALL - 1):
             rest = entry_key(after + 1, PIECES_A_CALL), entry_key(after + 2)
             found += await self._range(*rest, reply.header.revision)
@@ -99,7 +100,7 @@ class EtcdStore(LogStore):
 
     async def load_checkpoint(self) -> Checkpoint:
         reply = await self._txn(logged_read(*GET_STATE))
-        state = _State(reply.ranges)
+        state = await self._recognised(reply.ranges)
         count = -(-state.size // CHUNK_BYTES)
         chunks: list[bytes] = []
         for first in range(0, count, CHUNKS_A_CALL):
@@ -163,7 +164,21 @@ class EtcdStore(LogStore):
         return await self._client.call("kv/txn", body, TxnReply, check=check, bulky=bulky)
 
     async def _state(self) -> "_State":
-        return _State((await self._txn(logged_read(*GET_STATE))).ranges)
+        return await self._recognised((await self._txn(logged_read(*GET_STATE))).ranges)
+
+    async def _recognised(self, ranges: list[list[Pair]]) -> "_State":
+        """Another version's catalog must not pass for an empty one, which would be rebuilt."""
+        if not any(ranges):
+            before = get(layout.ALL_VERSIONS, layout.ROOT, 1)
+            after = get(prefix_end(layout.ROOT), prefix_end(layout.ALL_VERSIONS), 1)
+            reply = await self._client.call("kv/txn", logged_read(before, after), TxnReply)
+            for pair in itertools.chain(*reply.ranges):
+                if (found := layout.other_version(pair.key)) is not None:
+                    raise CubelakeError(
+                        f"the catalog in etcd has version {found};"
+                        f" this release reads {layout.FORMAT_VERSION}"
+                    )
+        return _State(ranges)
 
     async def _upload(
         self, checkpoint: Checkpoint, wanted: list[Json]
