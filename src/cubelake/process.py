@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import json
 import logging
+import os
 import re
 import signal
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from contextvars import ContextVar
-from typing import Any
+from typing import Any, NoReturn
 
 from cubelake.errors import Unavailable
 
@@ -45,6 +46,12 @@ def log_as(process_name: str) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(JsonLines(process_name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+
+
+def halt(reason: str) -> NoReturn:
+    """For an exception that leaves memory untrustworthy. As with a kill, nothing else runs."""
+    log.critical(reason, exc_info=True)
+    os._exit(os.EX_SOFTWARE)
 
 
 async def until_stopped() -> None:

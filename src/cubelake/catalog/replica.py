@@ -15,12 +15,12 @@ from collections.abc import Iterator
 
 from cubelake.catalog import checkpoints, records
 from cubelake.catalog.records import Record
-from cubelake.catalog.rules import apply_entry
+from cubelake.catalog.rules import HalfApplied, apply_entry
 from cubelake.catalog.state import State
 from cubelake.catalog.stores.base import ENTRY_LIMIT, Checkpoint, LogStore, Page
 from cubelake.catalog.witnesses import Witnesses
 from cubelake.errors import CubelakeError, TooLarge, Unavailable
-from cubelake.process import Background
+from cubelake.process import Background, halt
 
 log = logging.getLogger(__name__)
 
@@ -39,6 +39,7 @@ class Replica:
         self.replay_seconds = 0.0  # that applying them took, as it will for a gateway that starts
         self.last_step: float | None = None  # when one was last applied, by the monotonic clock
         self.shown_elsewhere = 0  # an index that a sibling has applied, so any new sync reaches it
+        self.trouble = "it has not been read yet"  # the last reason that it gave no answer
         self._store = store
         self._witnesses = witnesses
         self._read_wait = read_wait
@@ -49,7 +50,6 @@ class Replica:
         self._outcomes: dict[bytes, list[int] | None] = {}  # of this gateway's entries in flight
         self._loading = asyncio.Lock()
         self._pins: Counter[int] = Counter()
-        self._trouble = "it has not been read yet"
 
     def start(self, background: Background) -> None:
         background.repeat(self._serve_readers, 0)
@@ -68,7 +68,7 @@ class Replica:
             async with asyncio.timeout(self._read_wait):
                 await reader
         except TimeoutError:
-            raise Unavailable(f"the site's catalog is not available: {self._trouble}") from None
+            raise Unavailable(f"the site's catalog is not available: {self.trouble}") from None
         return self.state
 
     async def propose(self, record: Record) -> int:
@@ -80,7 +80,7 @@ class Replica:
             async with asyncio.timeout(PROPOSAL_WAIT):
                 return await outcome
         except TimeoutError:
-            raise Unavailable(f"the site's catalog takes no changes: {self._trouble}") from None
+            raise Unavailable(f"the site's catalog takes no changes: {self.trouble}") from None
 
     @contextlib.contextmanager
     def pinned(self) -> Iterator[None]:
@@ -174,7 +174,6 @@ class Replica:
             await self._finish_pending(await self._catch_up())
 
     async def _show(self, state: State, index: int, entry: bytes) -> None:
-        self._witnesses.draining = state.tables.draining
         await self._witnesses.save_entry(state.generation, index, entry)
         if await self._store.show(state.generation, index):
             self._apply(state, index, [entry])
@@ -215,7 +214,10 @@ class Replica:
         for index, entry in enumerate(entries, first):
             if index == state.index + 1:
                 began = time.thread_time()
-                outcomes = apply_entry(state, entry)
+                try:
+                    outcomes = apply_entry(state, entry)
+                except HalfApplied as error:  # Running requests hold the state too.
+                    halt(f"{error}, so the gateway stops")
                 self.replay_seconds += time.thread_time() - began
                 self.logged_bytes += len(entry)
                 if state.appended == index:
@@ -260,10 +262,10 @@ class Replica:
     async def _note(self, error: BaseException) -> None:
         if not isinstance(error, Exception):
             raise error
-        if str(error) != self._trouble:
+        if str(error) != self.trouble:
             unforeseen = None if isinstance(error, Unavailable) else error
             log.warning("catalog: %s", error, exc_info=unforeseen)
-        self._trouble = str(error)
+        self.trouble = str(error)
         await asyncio.sleep(RETRY_PAUSE)
 
 

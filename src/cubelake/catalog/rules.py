@@ -13,17 +13,29 @@ from cubelake.catalog.runs import IN_VOLUME, LENGTH
 from cubelake.catalog.state import State
 from cubelake.catalog.stream import Stream
 from cubelake.catalog.tables import VARIABLES_A_PAGE, Known, Staged, Volume
+from cubelake.errors import CubelakeError
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.pieces import table_of
 from cubelake.query import Cadence
 
 
+class HalfApplied(CubelakeError):
+    """A rule raised. The state may hold part of the entry, and must never be used again."""
+
+    def __init__(self, index: int) -> None:
+        super().__init__(f"entry {index} of the catalog cannot be applied")
+        self.index = index
+
+
 def apply_entry(state: State, entry: bytes) -> list[int]:
     """The outcome of each record: 0 if it was turned down, a volume's number for Open, else 1."""
     records = r.decode_entry(entry)
     state.index += 1
-    return [int(apply(state, record)) for record in records]
+    try:
+        return [int(apply(state, record)) for record in records]
+    except Exception as error:
+        raise HalfApplied(state.index) from error
 
 
 def apply(state: State, record: r.AnyRecord) -> int:

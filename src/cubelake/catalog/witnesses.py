@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import defaultdict
-from collections.abc import Container
+from collections.abc import Callable, Container
 
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.errors import Unavailable
@@ -16,9 +16,9 @@ ENTRIES_A_TURN = 4096  # then other nodes take over
 
 
 class Witnesses:
-    def __init__(self, nodes: Nodes) -> None:
-        self.draining: Container[str] = ()
+    def __init__(self, nodes: Nodes, draining: Callable[[], Container[str]]) -> None:
         self._nodes = nodes
+        self._draining = draining
 
     def highest(self) -> int:
         """An index that the store must have reached, unless it has lost entries."""
@@ -72,7 +72,7 @@ class Witnesses:
         saved: list[NodeLink] = []
         candidates = self._nodes.in_turn(call.index // ENTRIES_A_TURN)
         # A draining node is about to leave, with whatever only it has witnessed.
-        candidates.sort(key=lambda node: (node.name in self.draining, node.lagging))
+        candidates.sort(key=lambda node: (node.name in self._draining(), node.lagging))
         while chosen := self._nodes.spread(candidates, beside=saved):
             finishes: list[float] = []
             calls = [n.race(n.witness.call(call, [body], SAVE_WAIT), finishes) for n in chosen]

@@ -39,7 +39,7 @@ class Access:
         if (now := self._site.nodes.now()) >= identity.expires:
             self._verify(token, now)
         if not self._site.catalog.ready:
-            raise Unavailable("this gateway has not read its site's catalog yet")
+            raise Unavailable(f"the site's catalog is not available: {self._site.catalog.trouble}")
         revoked = self._site.state.tables.revoked
         for scope in {None, identity.site}:
             since = revoked.get(revocation_name(scope, None, identity.subject), -1.0)

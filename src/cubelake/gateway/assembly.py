@@ -52,9 +52,7 @@ class Gateway:
         await self.site.store.close()
 
     async def status(self) -> SiteStatus:
-        status = await self._reporter.status(self._janitor.repairer.worklist, self.ingest.lag())
-        status.repairs_waiting += self._janitor.owes_checkpoint + len(self.site.nodes.blank())
-        return status
+        return await self._reporter.status(self._janitor, self.ingest.lag())
 
     async def _probe_loop(self) -> None:
         began = time.monotonic()
@@ -72,7 +70,7 @@ class Gateway:
             ready=catalog.ready,
             oldest_pin=catalog.oldest_pin(),
             revocations=self.access.fingerprint(),
-            repairs_waiting=len(self._janitor.repairer.worklist) + self._janitor.owes_checkpoint,
-            repairs_sweeping=self._janitor.repairer.worklist.sweeping,
+            repairs_waiting=self._janitor.repairs_waiting,
+            repairs_sweeping=self._janitor.repairs_sweeping,
             config=self.site.config_fingerprint,
         )

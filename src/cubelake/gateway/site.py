@@ -40,7 +40,8 @@ class Site:
         self.metrics = Metrics()
         self.store = open_store(config, self.name, gateway)
         self.nodes = Nodes(self.credentials, self.settings, self.background)
-        self.catalog = Replica(self.store, Witnesses(self.nodes), self.settings.site_deadline)
+        witnesses = Witnesses(self.nodes, lambda: self.state.tables.draining)
+        self.catalog: Replica = Replica(self.store, witnesses, self.settings.site_deadline)
         self.gateways = Gateways(
             gateway, self.credentials, self.background, lambda: Greet(gateway, self.state.index)
         )

@@ -6,8 +6,8 @@ import time
 from cubelake.catalog.supervisor.coordinator import statuses
 from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
-from cubelake.gateway.upkeep.worklist import Worklist
-from cubelake.membership.gateways import PARTNERS, GatewayLink
+from cubelake.gateway.upkeep.janitor import Janitor
+from cubelake.membership.gateways import PARTNERS, GatewayLink, Presence
 from cubelake.membership.nodes import NodeLink
 from cubelake.model.status import CatalogStatus, LinkStatus, MemberStatus, NodeStatus, SiteStatus
 from cubelake.security import tls
@@ -25,12 +25,13 @@ class Reporter:
             for member in site.config.sites[site.name].members
         ]
 
-    async def status(self, repairs: Worklist, ingest_lag: float) -> SiteStatus:
+    async def status(self, janitor: Janitor, ingest_lag: float) -> SiteStatus:
         site = self._site
         available, members = await asyncio.gather(self._catalog_answers(), self._members())
         state, now, last_step = site.state, site.nodes.now(), site.catalog.last_step
         tables = state.tables
         presences = [link.presence for link in site.gateways.siblings if link.up and link.presence]
+        keepers: list[Janitor | Presence] = [janitor, *presences]
         up = {node.name for node in site.nodes.up()}
         return SiteStatus(
             site=site.name,
@@ -54,8 +55,8 @@ class Reporter:
                 if link.serving or name == site.name or len(site.gateways.partners(name)) < PARTNERS
             ],
             missing_copies=state.missing_copies(up, site.nodes.copies),
-            repairs_waiting=len(repairs) + sum(presence.repairs_waiting for presence in presences),
-            repairs_sweeping=repairs.sweeping + sum(one.repairs_sweeping for one in presences),
+            repairs_waiting=sum(one.repairs_waiting for one in keepers) + len(site.nodes.blank()),
+            repairs_sweeping=sum(one.repairs_sweeping for one in keepers),
             since_last_step=None if last_step is None else time.monotonic() - last_step,
             ingest_lag=ingest_lag,
             copies=site.nodes.copies,

@@ -67,14 +67,22 @@ class Janitor:
             or catalog.replay_seconds > CHECKPOINT_REPLAY
             or catalog.logged_bytes > max(CHECKPOINT_BYTES, self._checkpoint_bytes)
         )
-        if self._state and (routine or self.owes_checkpoint):
+        if self._state and (routine or self._owes_checkpoint):
             began, changes = time.monotonic(), self._witness_changes
             self._checkpoint_bytes = await catalog.checkpoint()
             self._witness_changes -= changes
             self._next_checkpoint = time.monotonic() + 10 * (time.monotonic() - began)
 
     @property
-    def owes_checkpoint(self) -> bool:
+    def repairs_waiting(self) -> int:
+        return len(self.repairer.worklist) + self._owes_checkpoint
+
+    @property
+    def repairs_sweeping(self) -> int:
+        return self.repairer.worklist.sweeping
+
+    @property
+    def _owes_checkpoint(self) -> bool:
         """Until it is taken, the nodes may be unable to rebuild the catalog."""
         return self._state is not None and self._witness_changes > 0
 
