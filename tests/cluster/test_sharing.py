@@ -2,12 +2,15 @@ import asyncio
 import contextlib
 import http.client
 import json
+import socket
 
 import pytest
+import uvloop
 
 import cubelake
 from cubelake.client.assembly import assemble
 from cubelake.errors import Overloaded
+from cubelake.gateway.http.listening import listen
 from cubelake.gateway.reading.admission import Admission, FairQueue
 from tests.lake import BOX, Simulation, eventually
 
@@ -63,6 +66,28 @@ def test_a_strained_gateway_refuses_the_greedy_first():
                 await running.enter_async_context(admission.opening("one too many"))
 
     asyncio.run(scenario())
+
+
+def test_a_late_loop_accepts_a_crowd_of_connections_in_a_few_turns():
+    accepted = []
+
+    class Counting(asyncio.Protocol):
+        def connection_made(self, transport):
+            accepted.append(transport)
+            transport.close()
+
+    async def scenario():
+        with contextlib.ExitStack() as stack:
+            servers = await listen(Counting, "127.0.0.1", 0, None)
+            for server in servers:
+                stack.callback(server.close)
+            for _ in range(100):  # The loop does not turn meanwhile.
+                stack.enter_context(socket.create_connection(servers[0].sockets[0].getsockname()))
+            for _ in range(20):
+                await asyncio.sleep(0)
+
+    uvloop.run(scenario())
+    assert len(accepted) == 100
 
 
 def test_a_late_loop_reads_less_ahead_and_refuses_large_answers_first():

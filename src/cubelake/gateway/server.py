@@ -14,6 +14,7 @@ from cubelake.catalog.replica import Replica
 from cubelake.config import GatewayConfig
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.app import make_app
+from cubelake.gateway.http.listening import listen
 from cubelake.gateway.reading.calls import OpenShare
 from cubelake.process import log_as, until_stopped
 from cubelake.security import tls
@@ -63,11 +64,14 @@ async def serve(
     )
     await runner.setup()
     context = tls.server_context(config, name, mutual=False)
-    await web.TCPSite(runner, address, section.port, ssl_context=context, backlog=2048).start()
+    assert runner.server
+    listeners = await listen(runner.server, address, section.port, context)
     gateway.site.background.spawn(_freeze_each_catalog(gateway.site.catalog))
     gc.set_threshold(20_000, 20, 100)
     log.info("listening at %s", config.url(section))
     await until_stopped()
     peers.close()
+    for listener in listeners:
+        listener.close()
     await runner.cleanup()
     await gateway.stop()

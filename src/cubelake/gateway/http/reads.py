@@ -68,6 +68,7 @@ def body_turn(request: web.Request, analyst: str) -> contextlib.AbstractAsyncCon
 async def _new_answer(request: web.Request, want: Want) -> Answer:
     analyst = authorize(request, "read").subject
     gateway = request.app[GATEWAY]
+    gateway.admission.refuse_if_strained(analyst)  # before it costs a parse, or a wait for one
     async with body_turn(request, analyst):
         query = await read_body(request, Query, MOST_JSON_BYTES)
         short = request.content.total_bytes < PARSE_INLINE_BYTES

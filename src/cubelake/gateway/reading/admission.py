@@ -114,14 +114,17 @@ class Admission:
         self._lateness = statistics.median(self._latenesses)  # passes over a single stall
         self.read_ahead.scale = BUSY / max(self._lateness, BUSY)
 
-    @contextlib.asynccontextmanager
-    async def opening(self, analyst: str, *, large: bool = False) -> AsyncIterator[None]:
-        """An analyst's requests beyond the first few wait behind that analyst's own."""
+    def refuse_if_strained(self, analyst: str, *, large: bool = False) -> None:
         if self._lateness > STRAINED and (
             self.requests.is_crowded(analyst, OPENING_UNDER_STRAIN)
             or (large and self.large_answers.is_crowded(analyst, LARGE_UNDER_STRAIN))
         ):
             raise Overloaded("the gateway is too busy", retry_after=2.0)
+
+    @contextlib.asynccontextmanager
+    async def opening(self, analyst: str, *, large: bool = False) -> AsyncIterator[None]:
+        """An analyst's requests beyond the first few wait behind that analyst's own."""
+        self.refuse_if_strained(analyst, large=large)
         if not self.requests.take(analyst):
             raise Overloaded("too many requests are waiting", retry_after=1.0)
         desk = self._desks.setdefault(analyst, Desk(asyncio.Semaphore(OPENING_EACH)))
