@@ -12,7 +12,8 @@ import msgspec
 
 from cubelake.errors import CubelakeError, Problem
 from cubelake.transport.call import Credentials, Reply
-from cubelake.transport.connection import Connection, Kind, prefer_bbr
+from cubelake.transport.congestion import LongLink
+from cubelake.transport.connection import Connection, Kind
 
 log = logging.getLogger(__name__)
 
@@ -52,6 +53,7 @@ class Answering(Connection):
         super().__init__()
         self._server = server
         self._distant = distant
+        self._long_link: LongLink | None = None
         self._admitted = False
         self._running: dict[int, asyncio.Task[None]] = {}
 
@@ -59,7 +61,7 @@ class Answering(Connection):
         super().connection_made(transport)
         self._server.connections.add(self)
         if self._distant and not transport.get_extra_info("peername")[0].startswith("127."):
-            prefer_bbr(transport.get_extra_info("socket"))
+            self._long_link = LongLink(transport.get_extra_info("socket"))
         self._eviction = asyncio.get_running_loop().call_later(GREETING_WAIT, self.abort)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -99,4 +101,6 @@ class Answering(Connection):
             result = Problem("unavailable", f"{type(error).__name__}: {error}")
         reply = result if isinstance(result, Reply) else Reply(result)
         await self.drain()
+        if self._long_link and self.transport:
+            self._long_link.before_sending(sum(map(len, reply.buffers)))
         self.send(kind, call_id, msgspec.msgpack.encode(reply.value), reply.buffers)

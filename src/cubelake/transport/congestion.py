@@ -1,0 +1,37 @@
+"""Congestion control for replies that cross a long, lossy link."""
+
+import contextlib
+import fcntl
+import socket
+import termios
+
+# Smaller replies fit a first window, and larger ones last long enough to be measured.
+BURST_BYTES = range(14_000, 1 << 20)
+
+
+class LongLink:
+    """Asks for BBR, since loss-based control collapses on such a link. The kernel may say no."""
+
+    def __init__(self, sock: socket.socket) -> None:
+        self._socket = sock
+        self._has_bbr = self._control_by(b"bbr")
+
+    def before_sending(self, size: int) -> None:
+        """Starts BBR afresh for a burst on an idle connection, with the window that it had.
+
+        From bursts alone BBR concludes that the link carries one a round trip, and paces to that.
+        """
+        if self._has_bbr and size in BURST_BYTES and self._is_idle():
+            self._control_by(b"reno")  # Naming the algorithm in use would do nothing.
+            self._control_by(b"bbr")
+
+    def _is_idle(self) -> bool:
+        with contextlib.suppress(OSError, ValueError):  # The socket may have just closed.
+            return not any(fcntl.ioctl(self._socket.fileno(), termios.TIOCOUTQ, bytes(4)))
+        return False
+
+    def _control_by(self, algorithm: bytes) -> bool:
+        with contextlib.suppress(OSError, AttributeError):
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm)
+            return True
+        return False
