@@ -63,16 +63,20 @@ def check_locally(folder: Path, plan: Plan) -> Verdict:
         Schedule(rig, recorder, plan.seed, plan.faults).run(plan.seconds - 2 * HEAD_START)
         workload.join()
         sweep(target, records)
-        for census in _await_tidy_disks(rig, History(record.load(records)), plan.cleanup_wait):
-            recorder.add(census)
+        disks = {name: rig.disk(name) for name in rig.cluster.names(role="node")}
+        add_censuses(records, disks, plan.cleanup_wait)
     shutil.rmtree(rig.cluster.folder / "backups", ignore_errors=True)
     return judge(History(record.load(records)))
 
 
-def _await_tidy_disks(rig: Rig, history: History, patience: float) -> list[record.Census]:
-    deadline = time.monotonic() + patience
+def add_censuses(records: Path, disks: Mapping[str, Path], patience: float) -> None:
+    """The first that the judge would pass or, after `patience` seconds, the last."""
+    history, deadline = History(record.load(records)), time.monotonic() + patience
     while True:
-        censuses = [take_census(name, rig.disk(name)) for name in rig.cluster.names(role="node")]
+        censuses = [take_census(name, disk) for name, disk in disks.items()]
         if not any(judge_disks(history, censuses)) or time.monotonic() > deadline:
-            return censuses
+            break
         time.sleep(2)
+    recorder = record.Recorder(records, "census")
+    for census in censuses:
+        recorder.add(census)

@@ -171,12 +171,28 @@ class Counters(Entry):
     sums: dict[str, int]
 
 
+class Found(NamedTuple):
+    """A whole GRIB message, and where it lies in its file."""
+
+    digest: int
+    start: int
+    stop: int
+
+
+class StoredFile(NamedTuple):
+    path: str
+    disk_bytes: int
+    messages: list[Found]
+
+
 class Census(Entry):
-    """The whole GRIB messages that one node's disk holds at the end."""
+    """What one node's disk holds at the end."""
 
     node: str
-    digests: list[int]
-    disk_bytes: int
+    files: list[StoredFile] = []
+
+    def digests(self) -> set[int]:
+        return {found.digest for file in self.files for found in file.messages}
 
 
 class Trouble(Entry):

@@ -150,6 +150,52 @@ def test_disks(rules, sent, tmp_path):
     assert rules(gone, *disks) == {"dead bytes stay on disk"}
 
 
+@pytest.fixture
+def disk_rules(rules, sent):
+    """What is broken, if three nodes hold the live step and the first also holds `files`."""
+
+    def broken(files, dead=()):
+        found = [r.Found(r.digest(m.grib), n * 2000, n * 2000 + 1500) for n, m in enumerate(sent)]
+        found += [r.Found(found[2].digest, start, stop) for start, stop in dead]
+        volume = r.StoredFile("v1/volumes/1.data", 8192, found)
+        extra = [r.StoredFile(path, size, []) for path, size in files.items()]
+        disks = [r.Census(node=f"node-{n}", files=[volume, *extra * (n == 0)]) for n in range(3)]
+        return rules(download(50, sent[:2], final=True), *disks)
+
+    return broken
+
+
+MIB = 1 << 20
+
+
+def test_what_a_node_keeps_by_design_is_no_leak(disk_rules):
+    kept = {"v1/ballast": 8 * MIB, "v1/journal.sqlite-wal": 4 * MIB, "v1/series/1-0-0": 4096}
+    assert not disk_rules(kept | {"v1/journal.sqlite": MIB // 2})
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"v1/forgotten": MIB + 50_000},  # neither an absent ballast nor other nodes lend it room
+        {"v1/journal.sqlite": MIB + 50_000},
+        {"v1/journal.sqlite-wal": 5 * MIB + 50_000},
+        {"v1/ballast": 9 * MIB + 50_000},
+        {"v1/ballast.old": 8 * MIB},
+    ],
+)
+def test_a_leak_of_a_megabyte(disk_rules, files):
+    assert disk_rules(files) == {"space does not come back"}
+
+
+@pytest.mark.parametrize("path", ["v1/series/2-0-0", "v1/volumes/2.table", "v1/volumes/2.data"])
+def test_a_dead_volume_leaves_no_file(disk_rules, path):
+    assert disk_rules({path: 0}) == {"files of a volume outlive its fields"}
+
+
+def test_dead_fields_beside_live_ones_become_holes(disk_rules):
+    assert disk_rules({}, dead=[(8192, 20_000)]) == {"pages of dead messages are not freed"}
+
+
 def test_a_lake_that_refuses_everything_fails():
     run = r.Run(seed=0, expver="test", sites=["orca"], start=0, seconds=60, wall_offset=0)
     refusal = r.Write(stream=0, intent="save", sequences=[1], lifetime=9, error="unavailable")

@@ -8,15 +8,17 @@ import pytest
 
 from checks.promises import record
 from checks.promises.judge import History, Promise, judge
+from checks.promises.local import add_censuses
 from checks.promises.workload import run_workload
 from checks.promises.workload.clients import Target
+from checks.promises.workload.sweep import sweep
 
 SECONDS = 15
 
 
 @pytest.fixture
 def check_with(make_cluster, tmp_path):
-    def check(bug, *, sites=("kestrel",), cut_after=None, **shape):
+    def check(bug, *, sites=("kestrel",), cut_after=None, census=False, **shape):
         cluster = make_cluster(sites=sites, start=False, **shape)
         paths = [str(Path(__file__).with_name("bugs")), os.environ.get("PYTHONPATH")]
         environment = {"PLANTED_BUG": bug, "PYTHONPATH": os.pathsep.join(filter(None, paths))}
@@ -26,6 +28,10 @@ def check_with(make_cluster, tmp_path):
         run_workload(Target(str(cluster.folder)), tmp_path, seed=1, seconds=SECONDS, analysts=8)
         if cut_after:
             cut.join()
+        if census:
+            sweep(Target(str(cluster.folder)), tmp_path)
+            disks = {name: cluster.data(name) for name in cluster.names(role="node")}
+            add_censuses(tmp_path, disks, patience=0)
         verdict = judge(History(record.load(tmp_path)))
         print(verdict)
         return {(finding.promise, finding.rule) for finding in verdict.findings}
@@ -53,3 +59,9 @@ def test_exactly_once(check_with):
 def test_never_silently_incomplete(check_with):
     found = check_with("keep_quiet_about_lost_sites", sites=("kestrel", "orca"), cut_after=5)
     assert (Promise.NEVER_SILENT, "a key is neither delivered nor listed") in found
+
+
+def test_space_comes_back(check_with):
+    found = check_with("keep_remains_of_deleted_files", census=True, settings={"abandon_after": 3})
+    assert (Promise.EXPIRY, "space does not come back") in found
+    assert (Promise.EXPIRY, "files of a volume outlive its fields") in found

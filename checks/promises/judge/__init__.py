@@ -4,7 +4,8 @@ import time
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from checks.promises.judge.aftermath import judge_disks, judge_expiry
+from checks.promises.judge.disks import judge_disks
+from checks.promises.judge.expiry import judge_expiry
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import History
 from checks.promises.judge.progress import judge_progress

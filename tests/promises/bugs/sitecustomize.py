@@ -67,5 +67,24 @@ def keep_quiet_about_lost_sites():
     query.judge = judge_leniently
 
 
+def keep_remains_of_deleted_files():
+    """Half a megabyte for each deleted volume, and every series file. None holds any GRIB."""
+    from pathlib import Path
+
+    unlink, truncate = os.unlink, os.truncate
+
+    def is_series(path):
+        return Path(path).parent.name == "series"
+
+    def unlink_badly(path, **options):
+        if str(path).endswith(".data") and os.path.exists(path):
+            Path(path).parents[1].joinpath(Path(path).name).write_bytes(os.urandom(1 << 19))
+        if not is_series(path):
+            unlink(path, **options)
+
+    os.unlink = unlink_badly
+    os.truncate = lambda path, length: is_series(path) or truncate(path, length)
+
+
 if "serve" in sys.orig_argv:
     globals()[os.environ["PLANTED_BUG"]]()

@@ -1,0 +1,110 @@
+"""Judges the disks at the end: they hold all that is owed, and what else is there has a reason.
+
+The files' names and purposes are those of docs/formats.md.
+"""
+
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+
+from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.history import History
+from checks.promises.record import Census, Found, Read, StoredFile
+
+COPIES = 3
+# Files whose size does not follow the data. Each is excused up to its own size, and what it does
+# not use is no room for anything else.
+FIXED_FILES = {
+    re.compile(r"(.*/)?v\d+/ballast"): 8 << 20,
+    re.compile(r"(.*/)?v\d+/journal\.sqlite-wal"): 4 << 20,
+}
+# For all the rest: indexes, derived copies, and the catalog's records.
+BYTES_PER_LIVE_BYTE = 4
+BYTES_PER_STEP = 1024
+BYTES_PER_NODE = 1 << 20
+OF_A_VOLUME = re.compile(r"(?:.*/)?v\d+/(?:volumes|series)/(\d+)[.-].*")
+PAGE = 4096
+PINNED_PAGES = 3  # by a small field that was damaged past recognition when its neighbours went
+
+
+def judge_disks(history: History, censuses: list[Census]) -> Iterator[Finding]:
+    if not censuses:
+        return
+    owed = _Owed(history)
+    yield from _copies(history, owed, censuses)
+    held = COPIES * sum(owed.of_live_streams.values())
+    yield from _space(history, censuses, held)
+    for census in censuses:
+        held = sum(owed.of_live_streams.get(digest, 0) for digest in census.digests())
+        yield from _space(history, [census], held)
+        yield from _volumes(owed, census)
+
+
+class _Owed:
+    """The messages that were sent, by digest, as the sweep found them."""
+
+    def __init__(self, history: History) -> None:
+        finals = (history.delivered(read) for read in history.all(Read) if read.final)
+        keys = {key for fields in finals for key, _ in fields}
+        streams = {history.step_of[key].stream.id for key in keys if key in history.step_of}
+        sent = history.messages.items()
+        self.live = {digest for digest, m in sent if m.key in keys and not m.decoy}
+        self.dead = history.messages.keys() - self.live
+        self.of_live_streams = {digest: len(m.grib) for digest, m in sent if m.stream in streams}
+
+
+def _copies(history: History, owed: _Owed, censuses: list[Census]) -> Iterator[Finding]:
+    holders = defaultdict(list)
+    for census in censuses:
+        for digest in census.digests():
+            holders[digest].append(census.node)
+    for digest, message in history.messages.items():
+        nodes, stream = holders[digest], history.streams[message.stream]
+        where = f"{message.key} of stream {stream.id} at {stream.site} is on {nodes}"
+        if digest in owed.live and len(nodes) < COPIES:
+            yield Finding(Promise.SAVED, "copies are not restored", where)
+        if nodes and digest not in owed.of_live_streams:
+            yield Finding(Promise.EXPIRY, "dead bytes stay on disk", where)
+
+
+def _space(history: History, censuses: list[Census], held: int) -> Iterator[Finding]:
+    used: Counter[str] = Counter()
+    for census in censuses:
+        for file in census.files:
+            fixed = sum(size for name, size in FIXED_FILES.items() if name.fullmatch(file.path))
+            used[f"{census.node}/{file.path}"] = max(0, file.disk_bytes - fixed)
+    steps = sum(bool(step.parts_sent) for step in history.steps.values())
+    overhead = BYTES_PER_NODE + BYTES_PER_STEP * steps // len(history.run.sites)
+    allowed = BYTES_PER_LIVE_BYTE * held + overhead * len(censuses)
+    if used.total() > allowed:
+        detail = (
+            f"{used.total():,} bytes on {len(censuses)} disks, where {held:,} of live streams "
+            f"allow {allowed:,}. The largest: {used.most_common(3)}"
+        )
+        yield Finding(Promise.EXPIRY, "space does not come back", detail)
+
+
+def _volumes(owed: _Owed, census: Census) -> Iterator[Finding]:
+    """A message that this run did not send counts as live: it may be another run's."""
+    volumes: dict[str, list[StoredFile]] = defaultdict(list)
+    for file in census.files:
+        if named := OF_A_VOLUME.fullmatch(file.path):
+            volumes[named[1]].append(file)
+        dead = _pages((m.start, m.stop) for m in file.messages if m.digest in owed.dead)
+        needed = _pages(_with_index(m) for m in file.messages if m.digest not in owed.dead)
+        if len(dead - needed) > PINNED_PAGES:
+            detail = f"{len(dead - needed)} in {census.node}/{file.path}"
+            yield Finding(Promise.EXPIRY, "pages of dead messages are not freed", detail)
+    for files in volumes.values():
+        if all(found.digest in owed.dead for file in files for found in file.messages):
+            detail = f"{census.node}: {sorted(file.path for file in files)}"
+            yield Finding(Promise.EXPIRY, "files of a volume outlive its fields", detail)
+
+
+def _with_index(found: Found) -> tuple[int, int]:
+    """A message is followed by its byte index: a header, and about 4% of its length."""
+    return found.start, found.stop + 256 + (found.stop - found.start) // 10
+
+
+def _pages(spans: Iterable[tuple[int, int]]) -> set[int]:
+    return {page for start, stop in spans for page in range(start // PAGE, -(-stop // PAGE))}
