@@ -83,6 +83,18 @@ def test_a_store_copied_just_before_its_last_entry_was_shown_hides_nothing(tmp_p
     asyncio.run(main())
 
 
+def test_a_lagging_gateway_leaves_nothing_out_of_its_checkpoint(tmp_path):
+    async def main():
+        path, witnesses = tmp_path / "catalog", Witnesses()
+        async with gateway(path, witnesses) as first, gateway(path, witnesses) as lagging:
+            await lagging.sync()
+            await first.propose(Drain("a", True))
+            await lagging.checkpoint()
+            assert witnesses.checkpoint.index == first.state.index
+
+    asyncio.run(main())
+
+
 def test_a_lagging_gateway_does_not_write_over_what_an_old_store_forgot(tmp_path):
     async def main():
         path, witnesses = tmp_path / "catalog", Witnesses()

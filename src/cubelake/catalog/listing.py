@@ -9,6 +9,7 @@ from cubelake.catalog.stream import EXPIRED, Stream
 from cubelake.model.api import StreamListing
 from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import time_key
+from cubelake.model.pieces import table_of
 
 Shape = tuple[dict[str, list[str]], dict[str, str]]
 
@@ -17,6 +18,13 @@ def step_key(stream: Stream, sequence: int) -> dict[str, str]:
     """A selector for the step's fields."""
     shared = {name: value for name, value in stream.key.items() if name not in SOFT_KEYS}
     return shared | time_key(stream.axes, *stream.moment(sequence))
+
+
+def sealed_notice(stream: Stream) -> str:
+    return (
+        f"the stream {stream.name!r} ends at step {stream.last}, since any later ones were lost"
+        " with the site's catalog: new steps go in another stream"
+    )
 
 
 def describe_shape(state: State, stream: Stream) -> Shape:
@@ -49,4 +57,12 @@ def list_stream(stream: Stream, keys: dict[str, list[str]], names: dict[str, str
         bytes=stream.live_bytes,
         first_expiry=stream.next_expiry if len(live) else None,
         last_expiry=float(expiries.max()) if len(live) else None,
+        longest_lead=_longest_lead(stream),
     )
+
+
+def _longest_lead(stream: Stream) -> int:
+    """Leads are evenly spaced within a stretch, so the longest is at the end of one."""
+    firsts = table_of(stream.stretches, 5)[:, 0]
+    ends = np.concatenate([firsts, firsts[1:] - 1, [stream.last]])
+    return int(stream.moments(ends).lead.max())

@@ -20,7 +20,9 @@ from cubelake.catalog.state import State
 from cubelake.catalog.stores.base import ENTRY_LIMIT, Checkpoint, LogStore, Page
 from cubelake.catalog.witnesses import Witnesses
 from cubelake.errors import CubelakeError, TooLarge, Unavailable
+from cubelake.membership.gateways import Memory, Recollect
 from cubelake.process import Background, halt
+from cubelake.transport import Reply
 
 log = logging.getLogger(__name__)
 
@@ -99,10 +101,18 @@ class Replica:
 
     async def checkpoint(self) -> int:
         """Lets the store and the nodes forget the entries so far. Returns the bytes it took."""
-        checkpoint = await self._snapshot(self.state)
+        # It makes an emptied node a witness again, so it must cover all that the node once held.
+        checkpoint = await self._snapshot(await self.sync())
         await self._witnesses.save_checkpoint(checkpoint)
         await self._store.save_checkpoint(checkpoint)
         return len(checkpoint.state)
+
+    async def recollect(self, call: Recollect, body: memoryview) -> Reply[Memory]:
+        """For a rescue. The state outlives a store that is lost."""
+        if not self.state.generation:
+            raise Unavailable("this gateway has not read the catalog")
+        ready, checkpoint = self.ready, await self._snapshot(self.state)
+        return Reply(Memory(checkpoint.generation, checkpoint.index, ready), [checkpoint.state])
 
     async def _serve_readers(self) -> None:
         """One read of the store serves everyone who asked before it began."""
@@ -230,7 +240,7 @@ class Replica:
     async def _load(self, outdated: State) -> None:
         async with self._loading:
             if self.state is outdated:
-                self.state = await asyncio.to_thread(_unpack, await self._store.load_checkpoint())
+                self.state = await asyncio.to_thread(replay, await self._store.load_checkpoint())
 
     async def _anchor(self, state: State, page: Page) -> None:
         """A generation vouches for nothing until nodes could rebuild it."""
@@ -246,11 +256,11 @@ class Replica:
     async def _rebuild(self, page: Page) -> None:
         """The store is empty, or older than the nodes. A new site starts this way too."""
         checkpoint, entries = await self._witnesses.recover()
-        state = await asyncio.to_thread(_unpack, checkpoint, entries)
+        state = await asyncio.to_thread(replay, checkpoint, entries)
         if state.index < self.state.index:
             raise Unavailable("the nodes recall less than this gateway has already shown")
         # Two beyond, to pass an entry that was decided and reached only a silent node.
-        state.generation, state.index = secrets.randbits(62) + 1, state.index + 2
+        state.generation, state.index = new_generation(), state.index + 2
         if await self._store.restore(page.generation, await self._snapshot(state)) and entries:
             log.warning("rebuilt the catalog from the nodes, up to entry %d", state.index)
 
@@ -269,7 +279,11 @@ class Replica:
         await asyncio.sleep(RETRY_PAUSE)
 
 
-def _unpack(checkpoint: Checkpoint, entries: list[bytes] | None = None) -> State:
+def new_generation() -> int:
+    return secrets.randbits(62) + 1
+
+
+def replay(checkpoint: Checkpoint, entries: list[bytes] | None = None) -> State:
     state = State(checkpoint.generation, checkpoint.index, checkpoint.state)
     for entry in entries or []:
         apply_entry(state, entry)

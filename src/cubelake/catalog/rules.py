@@ -60,8 +60,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.Close():
             _close(state, record.volumes)
         case r.Lengthen():
-            tables.streams[record.stream].lengthen(record.first, record.last, record.expires)
-            tables.streams[record.stream].changed = state.index
+            return _lengthen(state, record)
         case r.MoveCursor():
             cursors = tables.cursors.setdefault(record.stream, {})
             cursors[record.name] = max(cursors.get(record.name, 0), record.sequence)
@@ -145,6 +144,15 @@ def _close(state: State, volumes: list[int]) -> None:
         state.shrunk.add(number)
 
 
+def _lengthen(state: State, record: r.Lengthen) -> bool:
+    stream = state.tables.streams.get(record.stream)
+    if stream is None:  # Proposed before a rescue that lost the stream.
+        return False
+    stream.lengthen(record.first, record.last, record.expires)
+    stream.changed = state.index
+    return True
+
+
 def _expire(state: State, now: float) -> None:
     for name in list(state.live_streams):
         stream = state.tables.streams[name]
@@ -168,7 +176,7 @@ def _commit(state: State, record: r.Commit) -> bool:
         _append(state, append)
     _fill_volumes(state, record)
     for lengthen in record.lengthen:
-        apply(state, lengthen)
+        _lengthen(state, lengthen)
     return True
 
 

@@ -134,7 +134,7 @@ class State:
             last < streams[s].first_kept for s, _, last in volume.spans
         )
 
-    def contents(self, number: int) -> tuple[Ints, Ints]:
+    def contents(self, number: int, *, staged: bool = True) -> tuple[Ints, Ints]:
         """The pieces of a volume that must be kept, and those that have expired."""
         kept, expired = [np.zeros((2, 0), np.int64)], [np.zeros((2, 0), np.int64)]
         for name, first, last in self.tables.volumes[number].spans:
@@ -148,8 +148,8 @@ class State:
             live = stream.are_live(sequences_of(runs))
             kept.append(places[:, live])
             expired.append(places[:, ~live])
-        for staged in self.tables.staged.values():
-            for part in staged.parts.values():
+        for step in self.tables.staged.values() if staged else ():
+            for part in step.parts.values():
                 fields = table_of(part.fields, 5)
                 kept.append(fields[fields[:, 1] == number, 2:4].T)
         return _pieces(number, kept), _pieces(number, expired)

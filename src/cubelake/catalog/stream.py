@@ -52,6 +52,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False):
     key: dict[str, str] = {}  # what all its variables share
     axes: tuple[str, ...] = ()
     changed: int = 0  # the index of the last entry that touched it
+    sealed: bool = False  # by a rescue: later sequences may have been given out, and lost
 
     def moment(self, sequence: int) -> Moment:
         count = len(self.stretches) // STRETCH.size
@@ -76,7 +77,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False):
         return bisect.bisect_left(range(self.last + 1), moment, lo=1, key=self.moment)
 
     def accepts(self, moment: Moment) -> bool:
-        return not self.last or moment > self.ends
+        return not self.sealed and (not self.last or moment > self.ends)
 
     def find(self, moment: Moment) -> int | None:
         sequence = self.first_from(moment)

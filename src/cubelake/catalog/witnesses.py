@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import defaultdict
 from collections.abc import Callable, Container
+from typing import NamedTuple
 
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.errors import Unavailable
@@ -13,12 +14,25 @@ from cubelake.node.calls import Recall, Testify, Testimony, Trim, Witness
 SAVE_WAIT = 10.0
 TESTIFY_WAIT = 30.0
 ENTRIES_A_TURN = 4096  # then other nodes take over
+WAY_ON = "If the catalog and those records are lost for good, see `cubelake rescue`"
+
+
+class History(NamedTuple):
+    generation: int  # 0 if no checkpoint is left
+    start: int  # the checkpoint's index
+    entries: list[bytes]
+    known: int  # the highest index that anyone has heard of
 
 
 class Witnesses:
     def __init__(self, nodes: Nodes, draining: Callable[[], Container[str]]) -> None:
         self._nodes = nodes
         self._draining = draining
+
+    @property
+    def enough(self) -> int:
+        """So many nodes that every entry is on one of them."""
+        return len(self._nodes.all) - self._nodes.least_copies + 1
 
     def highest(self) -> int:
         """An index that the store must have reached, unless it has lost entries."""
@@ -42,28 +56,40 @@ class Witnesses:
     async def recover(self) -> tuple[Checkpoint, list[bytes]]:
         """The longest history that the nodes hold, if too few are silent to hide a longer one."""
         await self.hear(enough=True)
+        heard = await self.testimonies()
+        if not any(t.floor or t.checkpoints or t.entries or t.volumes for t in heard.values()):
+            self._require_enough(len(heard), len(self._nodes.all))  # or the site may not be new
+            return Checkpoint(0, 0, b""), []
+        self._require_enough(sum(not testimony.is_blank for testimony in heard.values()))
+        history = longest_history(list(heard.values()))
+        if not history.generation or history.start + len(history.entries) < history.known:
+            raise Unavailable(f"the nodes' records of the catalog have a gap. {WAY_ON}")
+        return await self.recall(heard, history), history.entries
+
+    async def testimonies(self) -> dict[NodeLink, Testimony]:
         nodes = self._nodes.up()
         asked = [node.writes.ask(Testify(), TESTIFY_WAIT) for node in nodes]
         answers = await asyncio.gather(*asked, return_exceptions=True)
-        heard = {n: a for n, a in zip(nodes, answers, strict=True) if isinstance(a, Testimony)}
-        if not any(t.floor or t.checkpoints or t.entries or t.volumes for t in heard.values()):
-            self._require_enough(len(heard))
-            return Checkpoint(0, 0, b""), []
-        self._require_enough(sum(1 for t in heard.values() if t.floor or t.checkpoints))
-        generation, index, entries = _longest_history(list(heard.values()))
+        return {n: a for n, a in zip(nodes, answers, strict=True) if isinstance(a, Testimony)}
+
+    async def recall(self, heard: dict[NodeLink, Testimony], history: History) -> Checkpoint:
+        """The checkpoint that the history starts from."""
+        if not history.generation:
+            return Checkpoint(0, 0, b"")
+        name = history.generation, history.start
         for node, testimony in heard.items():
-            if (generation, index) in testimony.checkpoints:
+            if name in testimony.checkpoints:
                 with contextlib.suppress(Unavailable):
-                    reply = await node.writes.call(Recall(generation, index), timeout=TESTIFY_WAIT)
-                    return Checkpoint(generation, index, bytes(reply.body)), entries
+                    reply = await node.writes.call(Recall(*name), timeout=TESTIFY_WAIT)
+                    return Checkpoint(*name, bytes(reply.body))
         raise Unavailable("no node gave up the catalog's checkpoint")
 
     def _require_enough(self, heard: int, needed: int | None = None) -> None:
-        needed = needed or len(self._nodes.all) - self._nodes.least_copies + 1
+        needed = needed or self.enough
         if heard < needed:
             raise Unavailable(
                 f"{heard} nodes answer with their records, and {needed} must before the"
-                " catalog can be trusted"
+                f" catalog can be trusted. {WAY_ON}"
             )
 
     async def _spread(self, call: Witness, body: bytes) -> None:
@@ -85,7 +111,7 @@ class Witnesses:
             raise Unavailable(f"only {len(saved)} nodes could sync the change")
 
 
-def _longest_history(testimonies: list[Testimony]) -> tuple[int, int, list[bytes]]:
+def longest_history(testimonies: list[Testimony]) -> History:
     logs: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
     for testimony in testimonies:
         for generation, index, entry in testimony.entries:
@@ -98,6 +124,5 @@ def _longest_history(testimonies: list[Testimony]) -> tuple[int, int, list[bytes
         histories.append((end, end > start, start, generation))
     known = max([t.floor for t in testimonies] + [max(log, default=0) for log in logs.values()])
     end, _, start, generation = max(histories, default=(-1, False, 0, 0))
-    if end < known:
-        raise Unavailable("the nodes' records of the catalog have a gap")
-    return generation, start, [logs[generation][index] for index in range(start + 1, end + 1)]
+    entries = [logs[generation][index] for index in range(start + 1, end + 1)]
+    return History(generation, start, entries, known)

@@ -13,7 +13,7 @@ from cubelake.gateway.status import Reporter
 from cubelake.gateway.subscriptions import Subscriptions
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.writing.ingest import Ingest
-from cubelake.membership.gateways import Greet, Presence
+from cubelake.membership.gateways import Greet, Presence, Recollect
 from cubelake.model.status import SiteStatus
 
 PROBE_PAUSE = 0.01
@@ -31,7 +31,7 @@ class Gateway:
         self._janitor = Janitor(site)
         self._reporter = Reporter(site)
         self.metrics = site.metrics
-        site.handlers[Greet] = self._greet
+        site.handlers |= {Greet: self._greet, Recollect: site.catalog.recollect}
 
     def start(self) -> None:
         site, beat = self.site, self.site.settings.heartbeat

@@ -63,9 +63,13 @@ class Heard:
     sightings: dict[int, bytes] = field(default_factory=dict)
     searchable: asyncio.Future[tuple[VariableIndex, list[Sighting]]] | None = None
 
-    def take(self, summary: Summary) -> None:
-        if summary.generation != self.generation or summary.index >= self.index:
-            self.generation, self.index = summary.generation, summary.index
+    def take(self, call: Summarize, summary: Summary) -> None:
+        if summary.generation not in (self.generation, call.generation):
+            # It starts from the beginning, and a rescued catalog may lack what the last one had.
+            self.generation, self.index, self.searchable = summary.generation, 0, None
+            self.streams, self.members, self.sightings = {}, {}, {}
+        if summary.generation == self.generation and summary.index >= self.index:
+            self.index = summary.index
             self.streams |= {stream.name: stream for stream in summary.streams}
             self.members |= summary.members
             self.sightings |= summary.sightings
@@ -119,7 +123,8 @@ class Federation:
         with contextlib.suppress(Unavailable):
             while more:
                 call = Summarize(heard.generation, heard.index)
-                heard.take(summary := await ask_site(self._site, name, call, expected=3.0))
+                summary = await ask_site(self._site, name, call, expected=3.0)
+                heard.take(call, summary)
                 more = summary.more
             heard.when = time.time()
         return not more

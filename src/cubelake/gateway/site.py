@@ -40,8 +40,8 @@ class Site:
         self.metrics = Metrics()
         self.store = open_store(config, self.name, gateway)
         self.nodes = Nodes(self.credentials, self.settings, self.background)
-        witnesses = Witnesses(self.nodes, lambda: self.state.tables.draining)
-        self.catalog: Replica = Replica(self.store, witnesses, self.settings.site_deadline)
+        self.witnesses = Witnesses(self.nodes, lambda: self.state.tables.draining)
+        self.catalog: Replica = Replica(self.store, self.witnesses, self.settings.site_deadline)
         self.gateways = Gateways(
             gateway, self.credentials, self.background, lambda: Greet(gateway, self.state.index)
         )

@@ -4,10 +4,10 @@ import asyncio
 import contextlib
 import time
 
-from cubelake.catalog.listing import step_key
+from cubelake.catalog.listing import sealed_notice, step_key
 from cubelake.catalog.records import MoveCursor
 from cubelake.catalog.stream import EXPIRED
-from cubelake.errors import BadRequest
+from cubelake.errors import BadRequest, Conflict
 from cubelake.gateway.site import Site
 from cubelake.model.api import Cursor, Event, Events
 from cubelake.transport import Call
@@ -44,6 +44,9 @@ class Subscriptions:
         after = call.after
         if call.cursor is not None:
             after = max(after, state.tables.cursors.get(call.stream, {}).get(call.cursor, 0))
+        known = state.tables.streams.get(call.stream)
+        if known and known.sealed and after >= known.last:
+            raise Conflict(sealed_notice(known))
         self._waiting += 1
         try:
             while self._last(call.stream) <= after and time.monotonic() < until:

@@ -30,6 +30,16 @@ class Greet(Call[Presence]):
     index: int = 0  # of the caller's catalog
 
 
+class Memory(msgspec.Struct):
+    generation: int
+    index: int
+    ready: bool
+
+
+class Recollect(Call[Memory]):
+    """The reply's body is a checkpoint of the gateway's catalog."""
+
+
 class GatewayLink(Link):
     def __init__(
         self,

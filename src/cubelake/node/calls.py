@@ -94,6 +94,12 @@ class Inventory(Call[list[int]]):
     pass
 
 
+class Contents(Call[bytes]):
+    """The entry of every field that the node has of a volume."""
+
+    volume: int
+
+
 class Witness(Call[None]):
     """Sync a catalog entry or checkpoint, which is the body."""
 
@@ -113,6 +119,11 @@ class Testimony(msgspec.Struct):
     volumes: int
     checkpoints: list[tuple[int, int]]  # generation, index
     entries: list[tuple[int, int, bytes]]
+
+    @property
+    def is_blank(self) -> bool:
+        """The node may have witnessed more than this, on a disk that is gone."""
+        return not (self.floor or self.checkpoints)
 
 
 class Testify(Call[Testimony]):

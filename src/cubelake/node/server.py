@@ -69,6 +69,7 @@ class Node:
             calls.Release: threaded(self._release, None),
             calls.Delete: threaded(self._delete, self._witness),
             calls.Inventory: threaded(lambda *_: disk.numbers(), None),
+            calls.Contents: threaded(self._contents, None),
             calls.Witness: threaded(self._save, self._witness),
             calls.Trim: threaded(lambda call, _: journal.trim(call.index), self._witness),
             calls.Testify: threaded(lambda *_: journal.testify(len(disk.numbers())), None),
@@ -132,6 +133,10 @@ class Node:
                 self.disk.delete(number)
                 self.keeper.forget(number)
                 self.journal.drop_fence(number, call.index)
+
+    def _contents(self, call: calls.Contents, body: memoryview) -> bytes:
+        volume = self.disk.volume(call.volume)
+        return volume.entries().tobytes() if volume else b""
 
     def _save(self, call: calls.Witness, body: memoryview) -> None:
         kind = CHECKPOINT if call.checkpoint else ENTRY

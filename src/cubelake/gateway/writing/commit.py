@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from cubelake.catalog.listing import step_key
+from cubelake.catalog.listing import sealed_notice, step_key
 from cubelake.catalog.records import Append, Commit, Lengthen
 from cubelake.catalog.runs import RUN, add_run
 from cubelake.catalog.state import Saved, State
@@ -133,6 +133,8 @@ def _number_steps(state: State, new: list[Field], terms: Terms) -> dict[Step, li
         name, side = asked, 0
         while (stream := state.tables.streams.get(name)) and not stream.accepts(moment):
             if terms.stream or terms.running:
+                if stream.sealed:
+                    raise Conflict(sealed_notice(stream))
                 raise Conflict(
                     f"{key_of(state, members[0])} is new, but the stream {name!r} has reached"
                     f" {key_text(step_key(stream, stream.last))}, and a saved step never"

@@ -1,0 +1,225 @@
+"""Makes a catalog from whatever is left, when the nodes cannot prove that they hold all of it.
+
+It runs beside the gateways, on an operator's word. What was lost with the last entries is unknown,
+so nothing that they could have given out is given out again.
+"""
+
+import asyncio
+import contextlib
+import os
+from collections.abc import AsyncIterator, Awaitable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import BinaryIO, TypeVar
+
+import numpy as np
+
+from cubelake.catalog import records, rules
+from cubelake.catalog.replica import new_generation, replay
+from cubelake.catalog.state import State
+from cubelake.catalog.stores import Checkpoint
+from cubelake.catalog.witnesses import longest_history
+from cubelake.config import GatewayConfig
+from cubelake.errors import BadRequest, Conflict, Unavailable
+from cubelake.gateway.site import Site
+from cubelake.membership.gateways import Memory, Recollect
+from cubelake.membership.nodes import NodeLink
+from cubelake.model.arrays import Ints
+from cubelake.model.pieces import expand, pieces_at, table_of
+from cubelake.node import table
+from cubelake.node.calls import Contents, Fetch, Inventory, Testimony
+from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH, LENGTH
+from cubelake.transport import Peer, Reply
+
+T = TypeVar("T")
+CALL_WAIT = 30.0
+FETCH_FIELDS = 4096
+# Past any entry or volume number that the lost catalog reached. A silent node that returned with a
+# higher entry would otherwise have the old history rebuilt over the new.
+LEAP = 1_000_000_000
+
+Places = dict[tuple[int, int], int]  # a field's column and position, and its bytes
+
+
+@dataclass
+class Findings:
+    state: State
+    whole: bool  # nothing that was acknowledged can be missing
+    known: int  # the highest entry that anything has heard of
+    failed_entry: int | None
+    silent: list[str]  # nodes
+    blank: list[str]  # nodes without records
+    forgetful: list[str]  # gateways that are silent, or started after the loss
+    held: dict[NodeLink, set[int]]  # volumes
+    # By volume, then node: fields that the state does not name.
+    unrecorded: dict[int, dict[NodeLink, Places]] = field(default_factory=dict)
+
+    def unrecorded_sizes(self) -> list[int]:
+        return [size for copies in self.unrecorded.values() for size in _merged(copies).values()]
+
+    def volumes_not_found(self) -> int:
+        found = set[int]().union(*self.held.values())
+        volumes = self.state.tables.volumes
+        return sum(1 for number in volumes.keys() - found if volumes[number].fields)
+
+
+@contextlib.asynccontextmanager
+async def reach_site(config_path: Path, gateway: str) -> AsyncIterator[Site]:
+    """Its nodes and store, with that gateway's credentials. Nothing of a gateway runs."""
+    site = Site(config_path, gateway)
+    try:
+        site.nodes.configure(site.config.sites[site.name])
+        await site.nodes.look_for_restarts()
+        yield site
+    finally:
+        site.background.cancel()
+        await site.store.close()
+        for node in site.nodes.all.values():
+            node.close()
+
+
+async def survey(site: Site) -> Findings:
+    """Changes nothing."""
+    if (await site.store.read(0)).generation:
+        raise BadRequest(f"{site.name} has a catalog, and only an empty store can be rescued")
+    gateways = site.config.sites[site.name].gateways
+    replies = await asyncio.gather(*[_or_none(_recollect(site, one)) for one in gateways])
+    memories = {one.name: reply for one, reply in zip(gateways, replies, strict=True) if reply}
+    remembered = {(r.value.generation, r.value.index): bytes(r.body) for r in memories.values()}
+    heard = await site.witnesses.testimonies()
+    if not heard:
+        raise Unavailable(f"no node of {site.name} answers")
+    history = longest_history([*heard.values(), Testimony(0, 0, [*remembered], [])])
+    if (start := (history.generation, history.start)) in remembered:
+        checkpoint = Checkpoint(*start, remembered[start])
+    else:
+        checkpoint = await site.witnesses.recall(heard, history)
+    state, failed = await asyncio.to_thread(_replay_what_applies, checkpoint, history.entries)
+    blank = [node.name for node, testimony in heard.items() if testimony.is_blank]
+    # Whatever a client was told, some gateway had applied, and a ready one has missed nothing old.
+    forgetful = [
+        g.name for g in gateways if g.name not in memories or not memories[g.name].value.ready
+    ]
+    proven = len(heard) - len(blank) >= site.witnesses.enough and state.index >= history.known
+    inventories = await asyncio.gather(*[n.control.ask(Inventory(), CALL_WAIT) for n in heard])
+    findings = Findings(
+        state,
+        whole=failed is None and (proven or not forgetful),
+        known=history.known,
+        failed_entry=failed,
+        silent=[name for name, node in site.nodes.all.items() if node not in heard],
+        blank=blank,
+        forgetful=forgetful,
+        held=dict(zip(heard, map(set, inventories), strict=True)),
+    )
+    if not findings.whole:
+        await _find_unrecorded(findings)
+    return findings
+
+
+async def save_unrecorded(findings: Findings, folder: Path) -> int:
+    """As GRIB, a file for each volume, since upkeep will free them. Returns how many are intact."""
+    saved = 0
+    folder.mkdir(parents=True, exist_ok=True)
+    if any(folder.iterdir()):
+        raise BadRequest(f"{folder} is not empty")
+    for number, copies in sorted(findings.unrecorded.items()):
+        done: set[tuple[int, int]] = set()
+        with (folder / f"volume-{number}.grib").open("wb") as file:
+            for node, places in copies.items():
+                done |= await _copy_fields(node, number, sorted(places.keys() - done), file)
+            file.flush()
+            os.fsync(file.fileno())
+        saved += len(done)
+    os.fsync(names := os.open(folder, os.O_RDONLY))
+    os.close(names)
+    return saved
+
+
+async def install(site: Site, findings: Findings) -> None:
+    """Gateways load it as they would any rebuilt catalog."""
+    state = findings.state
+    state.index = max(state.index, findings.known) + LEAP
+    if not findings.whole:
+        _allow_for_lost_entries(state, findings.held)
+    if not await site.store.restore(0, Checkpoint(new_generation(), state.index, state.pack())):
+        raise Conflict("the catalog came back meanwhile, so it was left as it is")
+
+
+def _allow_for_lost_entries(state: State, held: dict[NodeLink, set[int]]) -> None:
+    tables = state.tables
+    for step, staged in list(tables.staged.items()):
+        rules.apply(state, records.Abandon(step, staged.begun))
+    rules.apply(state, records.Close(list(state.open_volumes)))
+    for node, numbers in held.items():
+        tables.next_volume = max(tables.next_volume, max(numbers, default=0) + 1)
+        # A lost entry may have moved a volume here, and the old holders may have deleted theirs.
+        for number in (numbers - state.volumes_on[node.name]) & tables.volumes.keys():
+            volume = tables.volumes[number]
+            rules.apply(state, records.Place(number, volume.placed, [*volume.nodes, node.name]))
+    tables.next_volume += LEAP
+    for stream in tables.streams.values():
+        stream.sealed = True
+
+
+def _replay_what_applies(checkpoint: Checkpoint, entries: list[bytes]) -> tuple[State, int | None]:
+    try:
+        return replay(checkpoint, entries), None
+    except rules.HalfApplied as error:
+        return replay(checkpoint, entries[: error.index - checkpoint.index - 1]), error.index
+
+
+async def _find_unrecorded(findings: Findings) -> None:
+    """Only a volume that was open, or unknown, or held a part of a step, can have any."""
+    state, tables = findings.state, findings.state.tables
+    parts = [part.fields for staged in tables.staged.values() for part in staged.parts.values()]
+    unsure = state.open_volumes.union(table_of(b"".join(parts), 5)[:, 1].tolist())
+    for node, numbers in findings.held.items():
+        for number in [n for n in numbers if n in unsure or n >= tables.next_volume]:
+            entries = table_of(await node.control.ask(Contents(number), CALL_WAIT), ENTRY_WIDTH)
+            places = dict(zip(_places(entries), entries[:, LENGTH].tolist(), strict=True))
+            if number in tables.volumes:
+                committed = expand(np.concatenate(state.contents(number, staged=False)))
+                for column, position in committed[1:3].T.tolist():
+                    places.pop((column, position), None)
+            if places:
+                findings.unrecorded.setdefault(number, {})[node] = places
+
+
+async def _copy_fields(
+    node: NodeLink, volume: int, places: list[tuple[int, int]], file: BinaryIO
+) -> set[tuple[int, int]]:
+    """Returns those that the node had intact."""
+    copied: set[tuple[int, int]] = set()
+    at = 0
+    while asked := places[at : at + FETCH_FIELDS]:
+        pieces = pieces_at([(volume, *place) for place in asked])
+        reply = await node.bulk.call(Fetch(pieces.tobytes()), timeout=CALL_WAIT)
+        entries, offset = table_of(reply.value, ENTRY_WIDTH), 0
+        for length, size in zip(entries[:, LENGTH], table.sizes(entries), strict=True):
+            file.write(reply.body[offset : offset + length])
+            offset += size
+        copied.update(found := _places(entries))
+        at += asked.index(found[-1]) + 1 if found else len(asked)
+    return copied
+
+
+async def _recollect(site: Site, gateway: GatewayConfig) -> Reply[Memory]:
+    peer = Peer(gateway.name, gateway.host, gateway.peer_port, site.credentials)
+    with contextlib.closing(peer):
+        return await peer.call(Recollect(), timeout=CALL_WAIT)
+
+
+async def _or_none(work: Awaitable[T]) -> T | None:
+    try:
+        return await work
+    except Unavailable:
+        return None
+
+
+def _places(entries: Ints) -> list[tuple[int, int]]:
+    return list(zip(entries[:, AT_COLUMN].tolist(), entries[:, AT_POSITION].tolist(), strict=True))
+
+
+def _merged(copies: dict[NodeLink, Places]) -> Places:
+    return {place: size for places in copies.values() for place, size in places.items()}
