@@ -91,7 +91,8 @@ def test_a_features_range_is_an_axis_given_once():
 
 def test_area_is_a_box_that_runs_eastwards():
     box = {"type": "boundingbox", "points": [[40, 170], [60, 190]]}
-    assert parse_request({"area": "60/170/40/-170"}) == parse_request({"feature": box})
+    for area in ("60/170/40/-170", "60/170/40/-530"):
+        assert parse_request({"area": area}) == parse_request({"feature": box})
 
 
 def test_keys_that_select_no_fields():

@@ -152,6 +152,26 @@ def test_accumulations_count_where_they_fell(lake):
         lake.extract(load_ranges("running", ["0-12", "0-24"]))
 
 
+def test_means_over_successive_runs_count_where_they_start(lake):
+    def january_means(name, starts, hours):
+        keys = {"productDefinitionTemplateNumber": 8, "typeOfStatisticalProcessing": 0}
+        keys |= {"typeOfTimeIncrement": 1, "lengthOfTimeRange": hours}
+        lake.ingest(
+            [
+                gribs.message(keys | {"dataDate": day}, values=np.full(496, day % 100), mars=False)
+                for day in starts
+            ],
+            set={"case": name},
+        )
+        request = {"case": name, "date": "all", "feature": BOX, "reduce": "area-max/monthly-mean"}
+        [series] = lake.extract(request).series()
+        assert series.times.astype("M8[D]").astype(str).tolist() == ["2020-01-01"]
+        return series.values[:, 0].tolist()
+
+    assert january_means("days", range(20200101, 20200132), 24) == [16]
+    assert january_means("months", [20200101], 31 * 24) == [1]
+
+
 def test_monthly_means_make_years(lake):
     keys = {"stream": "clmn", "expver": "mnth"}
     months = [datetime(2001 + n // 12, n % 12 + 1, 1) for n in range(18)]

@@ -20,6 +20,7 @@ _SCAN_FLAGS = {
     "alternativeRowScanning": ALTERNATING,
 }
 _SOUTH_POLE_ON_PLANE = 128
+_WHOLE_CIRCLE = 315  # degrees at least; reduced grids often misstate their last longitude
 _SIGN_BIT_DEGREES = 2**31 / 1e6
 
 
@@ -30,7 +31,8 @@ def grid_parameters(kind: str, handle: Any) -> Parameters:
         return {}
     keys = _Keys(handle)
     try:
-        return reader(keys) | (_rotation(keys) if "rotated" in kind else {})
+        found = reader(keys) | (_rotation(keys) if "rotated" in kind else {})
+        return found | ({"contrary": True} if "width" in found and _is_contrary(keys) else {})
     except eccodes.CodesInternalError:
         # The field can still be stored and downloaded. Extraction names the grid type.
         return {}
@@ -84,6 +86,12 @@ def _latitudes(keys: _Keys) -> tuple[float, float]:
     return min(first, last), max(first, last)
 
 
+def _is_contrary(keys: _Keys) -> bool:
+    """Whether the rows run north by the first and last points, and south by the scanning mode."""
+    rise = keys.degrees("latitudeOfLastGridPoint") - keys.degrees("latitudeOfFirstGridPoint")
+    return keys.integer("Nj") > 1 and (rise < 0 if keys.scan() & NORTHWARD else rise > 0)
+
+
 def _columns(keys: _Keys) -> Parameters:
     found = {"ni": keys.integer("Ni")} | _longitudes(keys)
     if found["ni"] > 1 and found["width"] == 0:
@@ -120,7 +128,7 @@ def _regular_gaussian(keys: _Keys) -> Parameters:
 def _reduced_gaussian(keys: _Keys) -> Parameters:
     found = _gaussian_rows(keys) | _longitudes(keys)
     lengths = keys.row_lengths()
-    if sum(lengths) == keys.integer("numberOfDataPoints"):
+    if sum(lengths) == keys.integer("numberOfDataPoints") and found["width"] >= _WHOLE_CIRCLE:
         found["width"] = 360.0
     rows = found["top_row"] + np.arange(len(lengths))
     octahedral = (20 + 4 * np.minimum(rows, 2 * found["n"] - 1 - rows)).tolist()

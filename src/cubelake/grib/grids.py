@@ -6,8 +6,9 @@ from typing import Any
 import msgspec
 
 from cubelake.errors import BadGrib
+from cubelake.geometry.grids.parallels import parallels_grid
 from cubelake.grib.codes import Handle
-from cubelake.grib.sections import Sections
+from cubelake.grib.sections import Sections, cells_told_by_data
 from cubelake.model.answer import Buffer
 from cubelake.model.field import GridSpec
 
@@ -27,6 +28,8 @@ def read_grid(handle: Handle, field: Sections) -> GridSpec:
     if not size or size < 0:
         raise BadGrib(f"the {kind} grid has no cells, or the message does not describe it")
     parameters = grid_parameters(kind, handle.raw)
+    if parameters and cells_told_by_data(field):
+        _check_enough_data(handle, parameters, size)
     name = _whole_globe(kind, size, parameters)
     if name is None:
         content = msgspec.msgpack.encode([kind, size, parameters], order="sorted")
@@ -34,6 +37,16 @@ def read_grid(handle: Handle, field: Sections) -> GridSpec:
             f"{_family(kind, parameters)}-{short_hash(content if parameters else _encoding(field))}"
         )
     return GridSpec(name, kind, size, parameters)
+
+
+def _check_enough_data(handle: Handle, parameters: dict[str, Any], size: int) -> None:
+    """ecCodes takes data that are cut short for a smaller grid."""
+    expected = handle.integer("numberOfDataPointsExpected") or 0
+    if size < expected:
+        try:
+            parallels_grid(parameters, size)
+        except ValueError:
+            raise BadGrib(f"the field has {size} values for its {expected} cells") from None
 
 
 def _encoding(field: Sections) -> Buffer:
@@ -52,10 +65,10 @@ def _whole_globe(kind: str, size: int, grid: dict[str, Any]) -> str | None:
             raise BadGrib(f"a HEALPix grid of nside {grid['nside']} cannot have {size} cells")
         return f"h{grid['nside']}-{grid['order']}"
     n = grid.get("n", 0)
-    if not n or grid["nj"] != 2 * n or grid["scan"] or grid["west"]:
+    if not n or grid["nj"] != 2 * n or grid["scan"] or grid["west"] or "contrary" in grid:
         return None
-    if kind == "reduced_gg" and grid.get("octahedral") and size == 4 * n * (n + 9):
-        return f"o{n}"
+    if kind == "reduced_gg" and grid.get("octahedral") and grid["width"] == 360:
+        return f"o{n}" if size == 4 * n * (n + 9) else None
     if kind == "regular_gg" and size == 8 * n * n and grid["width"] == 360 - 360 / (4 * n):
         return f"f{n}"
     return None

@@ -10,7 +10,7 @@ from cubelake.grib.products import param_id, product_keys
 from cubelake.grib.sections import Sections, without_values
 from cubelake.grib.time_octets import Layout
 from cubelake.grib.times import Timing, read_timing
-from cubelake.model.field import GridSpec, Variable
+from cubelake.model.field import ACROSS_RUNS, GridSpec, Variable
 from cubelake.model.moments import TIME_AXES
 
 RESERVED_KEYS = ("site", "source", "feature", "reduce", "format")
@@ -40,7 +40,7 @@ def read_identity(field: Sections) -> Reading:
             {name: _plain(value) for name, value in key.items()},
             timing.axes,
             **param_names(handle, key["param"]),
-            step_type=handle.text("stepType") or "instant",
+            step_type=(handle.text("stepType") or "instant") + ACROSS_RUNS * timing.across_runs,
         )
         dated, layout = _dated_keys(handle, mars, timing), Layout.of(handle, field)
         members = Layout.spans(handle, field, {"perturbationNumber": 1})

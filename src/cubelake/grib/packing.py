@@ -6,14 +6,13 @@ from struct import Struct
 import numpy as np
 
 from cubelake.errors import BadGrib
-from cubelake.grib.sections import NO_BITMAP, Sections, signed, unsigned
+from cubelake.grib.sections import GRIB1_NOT_SIMPLE, NO_BITMAP, Sections, signed, unsigned
 from cubelake.model.field import Packing
 
 _SIMPLE, _CCSDS = 0, 42
 _WIDEST = 32  # bits a value that the kernel reads
 _COUNT_AND_TEMPLATE = Struct(">5xIH")
 _CCSDS_OPTIONS = Struct(">21xBBH")
-_GRIB1_NOT_SIMPLE = 0xD0  # spectral, second order, or with further flags
 
 
 def read_packing(field: Sections, cells: int) -> Packing:
@@ -75,7 +74,7 @@ def _grib1(field: Sections, cells: int) -> Packing:
     section = field.data
     if field.bitmap and (number := unsigned(field.bitmap[4:6])):
         raise BadGrib(f"the field uses its centre's bitmap {number} without holding it")
-    if not cells or section[3] & _GRIB1_NOT_SIMPLE or section[10] > _WIDEST:
+    if not cells or section[3] & GRIB1_NOT_SIMPLE or section[10] > _WIDEST:
         return Packing("other", cells)
     reference, binary_scale, decimal_scale = read_scaling(field)
     return Packing(

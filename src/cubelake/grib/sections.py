@@ -4,6 +4,8 @@ from collections.abc import Iterator
 from struct import Struct
 from typing import NamedTuple
 
+import numpy as np
+
 from cubelake.errors import BadGrib
 from cubelake.model.answer import Buffer
 
@@ -16,6 +18,8 @@ _SHORTEST = {1: 21, 2: 5, 3: 14, 4: 11, 5: 11, 6: 6, 7: 5}
 _MAY_FOLLOW = {0: (1,), 1: (2, 3), 2: (3,), 3: (4,), 4: (5,), 5: (6,), 6: (7,), 7: (2, 3, 4)}
 _HAS_GRID, _HAS_BITMAP = 0x80, 0x40
 _LARGE = 0x800000
+GRIB1_NOT_SIMPLE = 0xD0  # spectral, second order, or with further flags
+_GRIB1_GAUSSIAN = (4, 14)  # plain and rotated
 _ABSENT = memoryview(b"")
 
 
@@ -109,8 +113,30 @@ def without_values(field: Sections) -> bytes:
         return join_grib2(*field[1:6], rest)
     product = bytearray(field.product)
     product[7] &= ~_HAS_BITMAP
-    body = b"".join([product, field.grid, b"\0\0\x0c\x08" + bytes(8), END])
+    cells = cells_told_by_data(field)  # then each gets one bit
+    octets = -(-cells // 8) or 1
+    data = (11 + octets).to_bytes(3, "big") + bytes([8 * octets - cells, *bytes(6), cells > 0])
+    body = b"".join([product, field.grid, data, bytes(octets), END])
     return b"GRIB" + (len(body) + 8).to_bytes(3, "big") + b"\x01" + body
+
+
+def cells_told_by_data(field: Sections) -> int:
+    """The size of a reduced Gaussian grid in GRIB1, else 0. Also 0 if the data do not show it.
+
+    That edition states no size, and producers differ on which cells lie at a sub-area's edge.
+    """
+    grid, bitmap, data = field.grid, field.bitmap, field.data
+    if field.edition != 1 or not grid or grid[5] not in _GRIB1_GAUSSIAN or grid[6:8] != b"\xff\xff":
+        return 0
+    if bitmap:
+        cells = 8 * (len(bitmap) - 6) - bitmap[3]
+    elif data[10] and not data[3] & GRIB1_NOT_SIMPLE:
+        cells = (8 * (len(data) - 11) - (data[3] & 15)) // data[10]
+    else:
+        return 0
+    circles = grid[grid[4] - 1 + 4 * grid[3] :][: 2 * unsigned(grid[8:10])]
+    cells = min(cells, int(np.frombuffer(circles, ">u2", len(circles) // 2).sum()))
+    return cells if 0 < cells < 7 * _LARGE else 0
 
 
 def join_grib2(indicator: Buffer, *sections: Buffer) -> bytes:

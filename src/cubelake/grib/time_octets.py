@@ -6,7 +6,7 @@ from struct import Struct
 from typing import NamedTuple
 
 from cubelake.grib.codes import Handle
-from cubelake.grib.sections import Sections, only_field, signed, without_values
+from cubelake.grib.sections import Sections, cells_told_by_data, only_field, signed, without_values
 from cubelake.grib.times import GRIB1_INSTANTS, grib1_steps, seconds
 from cubelake.model.answer import Buffer
 
@@ -59,7 +59,8 @@ class Layout(NamedTuple):
             unit, _, second, indicator = product[17:21]
             start, end, length = grib1_steps(*product[17:21])
             plain = length is not None or indicator in GRIB1_INSTANTS
-            traits = (end - start if plain else seconds(1, second, unit), product[12] == 255)
+            period = end - start if plain else seconds(1, second, unit)
+            traits = period, product[12] == 255, cells_told_by_data(field)
             header: tuple[Buffer, ...] = (repr(traits).encode(),)
         else:
             when = _REFERENCE_TIME.unpack_from(field.identification, 12)

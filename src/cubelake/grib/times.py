@@ -37,6 +37,7 @@ class Timing(NamedTuple):
     base: int
     lead: int
     keys: dict[str, str]  # what belongs to the variable: `timespan` and `climdate`
+    across_runs: bool  # the period starts at the step, where others end
 
 
 def seconds(edition: int, amount: int, unit: int | None) -> int:
@@ -95,7 +96,9 @@ def read_timing(handle: Handle, mars: dict[str, str]) -> Timing:
     if steps.length is not None:
         keys["timespan"] = _timespan(steps, steps.length, "step" in axes)
     ordered = tuple(axis for axis in TIME_AXES if axis in axes)
-    return Timing(ordered, base_of(ordered, when), steps.end if "step" in axes else 0, keys)
+    lead = steps.end if "step" in axes else 0
+    across_runs = "step" in axes and bool(steps.length) and steps.start == steps.end
+    return Timing(ordered, base_of(ordered, when), lead, keys, across_runs)
 
 
 def _timespan(steps: Steps, length: int, has_step: bool) -> str:

@@ -12,6 +12,8 @@ from cubelake.model.moments import time_key
 SOFT_KEYS = ("gridspec", "timespan")
 # Fields with this key hold a grid file. Only a request that gives the key sees them.
 GRID_FILE_KEY = "gridfile"
+# Ends the `step_type` of a statistic over successive runs, whose period starts at its step.
+ACROSS_RUNS = "-across-runs"
 
 Identity = tuple[tuple[tuple[str, str], ...], tuple[str, ...]]
 

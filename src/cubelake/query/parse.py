@@ -127,7 +127,8 @@ def _bounding_box(edges: list[str]) -> dict[str, Any]:
     except ValueError:
         raise bad_value("area", "/".join(edges), "write north/west/south/east") from None
     # An area runs eastwards from its west edge, across the date line if need be.
-    east += 360 * (east < west)
+    if east < west:
+        east = west + (east - west) % 360
     return {"type": "boundingbox", "points": [[south, west], [north, east]]}
 
 

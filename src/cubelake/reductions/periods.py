@@ -3,7 +3,7 @@
 import numpy as np
 
 from cubelake.model.arrays import Ints
-from cubelake.model.field import Variable
+from cubelake.model.field import ACROSS_RUNS, Variable
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import Period
 from cubelake.query.spelling import FROM_START, parse_duration
@@ -16,11 +16,12 @@ _AXES = {"day": ("date",), "month": ("year", "month"), "year": ("year",)}
 def covered(variable: Variable, moments: Moments) -> tuple[Ints, Ints] | None:
     """The start and end of each accumulation, mean or extreme. None for instants.
 
-    It ends at its `step`. Without that axis, it starts at its date and time.
+    It ends at its `step`. Without that axis, or across runs, it starts at its valid time.
     """
     valid = moments.base + moments.lead
     span = variable.key.get("timespan", "1mo" if "month" in variable.axes else "")
-    direction = -1 if "step" in variable.axes else 1
+    across_runs = ACROSS_RUNS in variable.step_type or (span in _MONTHS and not moments.lead.any())
+    direction = -1 if "step" in variable.axes and not across_runs else 1
     if span == FROM_START:
         other = moments.base
     elif span in _MONTHS:

@@ -8,6 +8,7 @@ from cubelake.client.progress import Progress
 from cubelake.client.result import Result
 from cubelake.client.series import Series
 from cubelake.model.arrays import Floats
+from cubelake.model.field import ACROSS_RUNS
 
 ABSENT = ""  # the label of a key that a series does not have
 METHODS = {"accum": "sum", "avg": "mean", "max": "maximum", "min": "minimum"}
@@ -46,7 +47,7 @@ def by_quantity(series: Iterable[Series]) -> list[list[Series]]:
 def cell_methods(series: Series) -> str:
     """In CF's words, and in the order applied: the field's own, then area, then period."""
     reduced = series.reduced
-    applied = [("time", series.variable.step_type)]
+    applied = [("time", series.variable.step_type.removesuffix(ACROSS_RUNS))]
     applied += [("area", reduced.area or ""), ("time", reduced.time or "")] if reduced else []
     return " ".join(f"{over}: {METHODS[how]}" for over, how in applied if how in METHODS)
 

@@ -8,6 +8,8 @@ from cubelake.model.arrays import Ints
 
 
 def healpix_grid(nside: int, order: str) -> RowGrid:
+    if order not in ("nested", "ring"):
+        raise ValueError(f"its order is {order}, and neither ring nor nested")
     ring = np.arange(4 * nside - 1, 0, -1)  # counted from the north pole
     quarter = np.minimum(np.minimum(ring, 4 * nside - ring), nside)  # cells in 90 degrees
     in_cap = 90 - 2 * np.degrees(np.arcsin(quarter / (nside * np.sqrt(6))))

@@ -17,6 +17,8 @@ _LONE_STEP = 1.0  # degrees taken as the size of a grid's only cell
 
 
 def parallels_grid(parameters: Mapping[str, Any], size: int) -> RowGrid:
+    if "contrary" in parameters:
+        raise ValueError("its first and last latitudes contradict its scanning mode")
     west, width = parameters["west"], parameters["width"]
     latitude, edges = _latitudes(parameters)
     rows = len(latitude)
@@ -29,10 +31,13 @@ def parallels_grid(parameters: Mapping[str, Any], size: int) -> RowGrid:
         count = _row_lengths(parameters)
         step = 360 / np.maximum(count, 1)
         first = np.full(rows, float(west))
-        if count.sum() != size:
+        # A Gaussian row keeps to multiples of its step, wherever the header starts it.
+        if count.sum() != size or ("n" in parameters and width == 360):
             first, count = _cut_circles(count, west, width, size)
-        elif width + step.min() < 360 - _HEADER_ROUNDING:  # each row spans the sub-area
+        elif width + 2 * step.min() < 360 + _HEADER_ROUNDING:  # each row spans the sub-area
             step = width / np.maximum(count - 1, 1)
+        else:
+            width = 360
     if width + step.min() >= 360 - 2 * _HEADER_ROUNDING:
         width = 360
     whole = width == 360 and edges[0] == -90 and edges[-1] == 90
@@ -86,17 +91,26 @@ def _row_lengths(parameters: Mapping[str, Any]) -> Ints:
 def _cut_circles(circle: Ints, west: float, width: float, size: int) -> tuple[Floats, Ints]:
     """Each row's first longitude and length, where the header counts whole circles."""
     step = 360 / np.maximum(circle, 1)
-    for first, count in _cutting_rules(step, west, width):
+    for first, count in _cutting_rules(circle, step, west, width):
         kept = np.clip(count, 0, circle).astype(np.int64)
         if kept.sum() == size:
             return first * step, kept
     raise ValueError(f"its rows do not add up to its {size:,} cells")
 
 
-def _cutting_rules(step: Floats, west: float, width: float) -> Iterator[tuple[Floats, Floats]]:
+def _cutting_rules(
+    circle: Ints, step: Floats, west: float, width: float
+) -> Iterator[tuple[Floats, Floats]]:
     """Producers disagree on the cells at a sub-area's edge. The cell count tells which rule."""
-    for slack in (1e-9, 1e-6, _HEADER_ROUNDING / 2, _HEADER_ROUNDING):
+
+    def between_edges(slack: float) -> tuple[Floats, Floats]:
         first = np.ceil((west - slack) / step)
-        yield first, np.floor((west + width + slack) / step) - first + 1
-    # Older software counted the steps in the width, wherever the first cell fell.
-    yield np.ceil((west - 1e-9) / step), np.floor((width + 1e-9) / step) + 1
+        return first, np.floor((west + width + slack) / step) - first + 1
+
+    yield (exact := between_edges(1e-9))
+    # Older software counted the steps in the width, wherever the first cell fell. A whole number
+    # of them could come out one short, by its arithmetic on the header's two longitudes.
+    apart = (round((west + width) % 360, 9) - west) % 360
+    yield exact[0], np.floor(apart * circle / 360 + 1)
+    yield exact[0], np.floor((width + 1e-9) / step) + 1
+    yield from map(between_edges, (1e-6, _HEADER_ROUNDING / 2, _HEADER_ROUNDING))

@@ -37,6 +37,8 @@ class RowGrid(Grid):
         self._cosine = np.cos(np.radians(self._latitude))
         self._count, self._west, self._step = count[filled], west[filled], step[filled]
         self._width = (self._count - 1) * self._step
+        # A span, what of it passes a row's first meridian, and what a second lap repeats.
+        self._turns = (0, 360, -360) if self._width.max() >= 360 else (0, 360)
         self._start = self._count.cumsum() - self._count
         self._storage, self._weight, self._extent = storage, weight[filled], extent
 
@@ -71,7 +73,7 @@ class RowGrid(Grid):
         high = low + (east - west + 2 * TOLERANCE)
         step, count, start = self._step[row], self._count[row], self._start[row]
         starts, stops = [], []
-        for turn in (0, 360):  # the span, and what of it passes the row's first meridian
+        for turn in self._turns:
             first = np.maximum(np.ceil((low - turn) / step), 0)
             stop = np.minimum(np.floor((high - turn) / step) + 1, count)
             held = first < stop

@@ -1,0 +1,87 @@
+"""Headers that do not place their cells in the plain way: rightly placed, or refused."""
+
+import eccodes
+import numpy as np
+import pytest
+
+from cubelake.errors import BadGrib, BadRequest
+from cubelake.grib import describe
+from tests import gribs
+from tests.geometry.grids import WORLD, Case, first, last
+from tests.geometry.test_grids import assert_placed
+
+LATITUDES = list(eccodes.codes_get_gaussian_latitudes(32))
+CIRCLES = [20, 27, 36, 40, 45, 50, 60, 64, 72, 75, 80, 90]  # the first rows of N32
+
+
+def reduced_gaussian(edition, west, east, size, pl=CIRCLES, missing=False):
+    keys = {"Nj": len(pl), "pl": pl} | first(LATITUDES[0], west) | last(LATITUDES[11], east)
+    keys |= {"numberOfDataPoints": size} if edition == 2 else {}
+    values = np.where(missing & (np.arange(size) % 7 == 0), np.nan, np.arange(size))
+    return gribs.message(keys, edition=edition, grid="reduced_gg", values=values, bits=11)
+
+
+def cells_of(message, feature=WORLD):
+    return Case(describe(message).grid, None, None).select(feature)
+
+
+def assert_as_in_eccodes(message):
+    handle = eccodes.codes_new_from_message(message)
+    places = [eccodes.codes_get_array(handle, name) for name in ("latitudes", "longitudes")]
+    eccodes.codes_release(handle)
+    assert_placed(cells_of(message), *places)
+
+
+@pytest.mark.parametrize("edition", [1, 2])
+@pytest.mark.parametrize("missing", [False, True])
+def test_a_sub_area_has_the_cells_that_its_producer_counted(edition, missing):
+    west, east = 61.4, 93
+    between_edges = sum(int(east * n // 360 + -west * n // 360) + 1 for n in CIRCLES)
+    steps_in_width = sum(int((east - west) * n / 360) + 1 for n in CIRCLES)
+    sizes = between_edges, steps_in_width
+    messages = [reduced_gaussian(edition, west, east, size, missing=missing) for size in sizes]
+    for message in messages * 2:  # In GRIB1 their headers are the same.
+        assert_as_in_eccodes(message)
+    assert len({describe(message).grid.name for message in messages}) == 2
+
+
+def test_short_data_are_not_taken_for_a_smaller_grid():
+    with pytest.raises(BadGrib, match="600 values for its 659 cells"):
+        describe(reduced_gaussian(1, 0, 356, 600))
+
+
+@pytest.mark.parametrize("edition", [1, 2])
+@pytest.mark.parametrize("west", [-180, -30])
+def test_whole_gaussian_circles_keep_a_cell_on_greenwich(edition, west):
+    assert_as_in_eccodes(reduced_gaussian(edition, west, west + 359.9, sum(CIRCLES)))
+
+
+@pytest.mark.parametrize("edition", [1, 2])
+def test_rows_that_count_only_their_sub_area_stay_inside_it(edition):
+    cells = cells_of(reduced_gaussian(edition, 10, 50, sum(CIRCLES)))
+    longitudes = np.concatenate([np.linspace(10, 50, count) for count in CIRCLES])
+    assert_placed(cells, np.repeat(LATITUDES[:12], CIRCLES), longitudes)
+
+
+def test_an_area_takes_the_columns_that_overlap():
+    keys = {"Ni": 39, "Nj": 1} | first(0, -180) | last(0, 200)
+    message = gribs.message(keys, edition=1, values=np.arange(39))
+    box = {"type": "boundingbox", "points": [[-1, -175], [1, -155]]}
+    assert cells_of(message, box).index.tolist() == [1, 2, 37, 38]
+
+
+@pytest.mark.parametrize(
+    ("grid", "keys", "words"),
+    [
+        ("global_ll", {"jScansPositively": 1}, "contradict its scanning mode"),
+        ("regular_gg", {"jScansPositively": 1}, "contradict its scanning mode"),
+        ("global_ll", first(-90, 0) | last(90, 350), "contradict its scanning mode"),
+        ("healpix_ring", {"ordering": 192}, "neither ring nor nested"),
+    ],
+)
+def test_an_order_that_would_be_a_guess_is_refused(grid, keys, words):
+    usual = gribs.message(grid=grid)
+    odd = gribs.changed(usual, keys)
+    assert describe(odd).grid.name != describe(usual).grid.name
+    with pytest.raises(BadRequest, match=words):
+        cells_of(odd)
