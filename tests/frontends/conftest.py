@@ -34,6 +34,24 @@ def http(cluster):
         yield session
 
 
+@pytest.fixture
+def address(cluster):
+    return {"address": cluster.url(), "insecure": True, "user_key": cluster.token, "quiet": True}
+
+
+@pytest.fixture
+def earthkit(address):
+    import earthkit.data
+
+    def ask(request, stream=False):
+        with earthkit.data.config.temporary("cache-policy", "off"):
+            return earthkit.data.from_source(
+                "polytope", "destination-earth", request, stream=stream, **address
+            )
+
+    return ask
+
+
 @pytest.fixture(autouse=True)
 def away_from_home(monkeypatch, tmp_path):
     """The real clients must find no key, address or proxy of whoever runs the tests."""

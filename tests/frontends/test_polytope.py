@@ -28,11 +28,6 @@ ICON = [climate("icon", "2t", day) for day in DAYS]
 
 
 @pytest.fixture
-def address(cluster):
-    return {"address": cluster.url(), "insecure": True, "user_key": cluster.token, "quiet": True}
-
-
-@pytest.fixture
 def connect(address, tmp_path, monkeypatch):
     from polytope.api import Client, helpers
 
@@ -41,19 +36,6 @@ def connect(address, tmp_path, monkeypatch):
 
     monkeypatch.setattr(helpers, "time", type("Clock", (), {"sleep": staticmethod(never)}))
     return lambda **changes: Client(config_path=tmp_path, **address | changes)
-
-
-@pytest.fixture
-def earthkit(address):
-    import earthkit.data
-
-    def ask(request, stream=False):
-        with earthkit.data.config.temporary("cache-policy", "off"):
-            return earthkit.data.from_source(
-                "polytope", "destination-earth", request, stream=stream, **address
-            )
-
-    return ask
 
 
 def refusal(call, *arguments, **options):

@@ -103,6 +103,7 @@ class StreamListing(msgspec.Struct):
     bytes: int
     first_expiry: float | None
     last_expiry: float | None
+    longest_lead: int = 0  # the greatest `step` that it has had, in seconds
 
 
 class SiteListing(msgspec.Struct):

@@ -79,7 +79,7 @@ class Cube:
 
     def _key_axes(self) -> list[KeyAxis]:
         names = {name for own in self.variables for name in varying_keys(own)} - set(SOFT_KEYS)
-        if any(map(self.periods_overlap, self.variables)):
+        if any(self.overlap(own, "timespan") for own in self.variables):
             names.add("timespan")
         axes: list[KeyAxis] = []
         for name in [
@@ -107,11 +107,11 @@ class Cube:
         axis.followers[name] = [label for _, label in sorted(pairs)]
         return True
 
-    def periods_overlap(self, variable: list[Series]) -> bool:
-        """Whether two fields differ in nothing but `timespan`."""
+    def overlap(self, variable: list[Series], key: str) -> bool:
+        """Whether two fields differ in nothing but this key."""
         moments: dict[frozenset, list[Ints]] = {}
         for each in variable:
-            rest = frozenset((each.key | {"timespan": ABSENT}).items())
+            rest = frozenset((each.key | {key: ABSENT}).items())
             moments.setdefault(rest, []).append(self.time.positions(each))
         joined = (np.concatenate(own) for own in moments.values() if len(own) > 1)
         return any(len(np.unique(positions)) < len(positions) for positions in joined)

@@ -18,6 +18,17 @@ def crop_times(result: Result, first: int, last: int, partial: bool) -> None:
         raise NotFound("no step lies in that interval of time")
 
 
+def check_times(result: Result, times: list[int]) -> None:
+    """Many runs are asked for `all` their steps, so the gateway misses no time of a path."""
+    if result.partial:
+        return
+    lacking = np.array(times, "M8[s]")
+    for series in result.series():
+        lacking = np.setdiff1d(lacking, series.times)
+    if len(lacking):
+        raise NotFound(f"no step is valid at {lacking[0]}Z")
+
+
 def _may_be_within(entry: Missing, first: int, last: int) -> bool:
     if entry.count is None or "step" in entry.key or not {"date", "time"} <= entry.key.keys():
         return True

@@ -9,7 +9,7 @@ from cubelake.client.download import Download
 from cubelake.client.lake import Lake
 from cubelake.client.result import Result
 from cubelake.errors import BadRequest, StorageFull
-from cubelake.frontends.conversion.cropping import crop_times
+from cubelake.frontends.conversion.cropping import check_times, crop_times
 from cubelake.frontends.conversion.orders import MEDIA, Assignment, Format, Order, Product
 from cubelake.frontends.covjson import polytope, standard
 from cubelake.frontends.covjson.writing import write_json
@@ -44,7 +44,10 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
 def _extract(lake: Lake, query: Query, assignment: Assignment) -> Result:
     crop, most_values = assignment.order.crop, assignment.most_bytes // BYTES_A_VALUE
     if crop.first is None or crop.last is None:
-        return lake.extract(query, most_values=most_values)
+        result = lake.extract(query, most_values=most_values)
+        if crop.times:
+            check_times(result, crop.times)
+        return result
     result = lake.extract(Query(query.request, partial=True), most_values=most_values)
     crop_times(result, crop.first, crop.last, query.partial)
     return result

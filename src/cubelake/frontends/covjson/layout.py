@@ -36,6 +36,8 @@ def as_number(text: str) -> float | int:
 class Layout:
     """Any other key that varies goes into the parameter's name, as in `2t_icon`."""
 
+    NAMED_IF_OVERLAPPING: tuple[str, ...] = ("timespan",)
+
     def __init__(self, result: Result) -> None:
         series = result.series()
         self._cube = Cube(series)
@@ -116,13 +118,16 @@ class Layout:
         variables: dict[str, list[Series]] = {}
         for (short, param), own in by_param.items():
             stem = short if namesakes[short] == 1 else f"{short}_{param}"
-            telling = [key for key in varying_keys(own) if key not in OWN_AXES]
-            if "timespan" in telling and not self._cube.periods_overlap(own):
-                telling.remove("timespan")
+            telling = [key for key in varying_keys(own) if self._tells_apart(key, own)]
             for each in own:
                 name = "_".join([stem, *(each.key.get(key, "none") for key in telling)])
                 variables.setdefault(name, []).append(each)
         return variables
+
+    def _tells_apart(self, key: str, own: list[Series]) -> bool:
+        if key in self.NAMED_IF_OVERLAPPING:
+            return self._cube.overlap(own, key)
+        return key not in OWN_AXES
 
 
 def _layer(series: Series) -> Layer:

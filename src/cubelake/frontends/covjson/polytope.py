@@ -7,18 +7,18 @@ import numpy as np
 
 from cubelake.client.export.labels import partial_mark
 from cubelake.client.result import Result
-from cubelake.client.series import Series
+from cubelake.client.series import Series, natural
 from cubelake.errors import Incomplete
 from cubelake.frontends.covjson.layout import (
     GEOGRAPHIC,
     Layer,
-    Layout,
     as_number,
     describe_range,
     describe_tuples,
 )
+from cubelake.frontends.covjson.twins import AreaLayout, PointLayout
 from cubelake.frontends.covjson.writing import encoded
-from cubelake.geometry import Trajectory, on_path
+from cubelake.geometry import Trajectory, is_points, on_path
 from cubelake.query import incomplete
 
 Json = dict[str, Any]
@@ -63,7 +63,8 @@ def _parameter(name: str, series: Series) -> Json:
 
 class _Coverages:
     def __init__(self, result: Result) -> None:
-        self.layout = layout = Layout(result)
+        at_points = result.feature is not None and is_points(result.feature)
+        self.layout = layout = PointLayout(result) if at_points else AreaLayout(result)
         self._result = result
         self._names = list(layout.variables)
         # Only `mars:metadata` reaches an xarray user, so the partial mark goes there.
@@ -85,9 +86,11 @@ class _Coverages:
                         yield self._coverage(number, about | label, axes, values)
 
     def profiles(self) -> Iterator[Json]:
+        """Every grid gets all levels, since twins must have the same."""
         layout = self.layout
+        named = sorted({layer.level for layer in layout.layers}, key=natural)
         for grid in layout.grids:
-            layers = layout.layers_of(grid)
+            layers = [Layer(level, grid) for level in named]
             levels, points = [layer.height for layer in layers], layout.cells(layers[0])
             for number, position, rows in self._moments(layers):
                 about = {"Forecast date": layout.base(position), "step": layout.hours(position)}

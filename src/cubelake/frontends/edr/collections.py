@@ -33,9 +33,17 @@ class Collection:
     members: set[str] = field(default_factory=set)
     sites: dict[str, bool] = field(default_factory=dict)  # whether each is reachable
     ends: list[Moment] = field(default_factory=list)  # the first and last of each stream
+    longest_lead: int = 0
+
+    @property
+    def has_many_runs(self) -> bool:
+        return "step" in self.axes and "date" not in self.keys
 
     @property
     def interval(self) -> tuple[int, int]:
+        """Valid times. Runs overlap, so for many of them these are only bounds."""
+        if self.has_many_runs:
+            return min(self.ends)[0], max(self.ends)[0] + self.longest_lead
         valid = [base + lead for base, lead in self.ends]
         return min(valid), max(valid)
 
@@ -58,8 +66,12 @@ class Collections:
         return list(self._known.values())
 
     async def find(self, id: str, *, fresh: bool) -> Collection:
-        """Its keys never change, so only a caller that needs its extent has to ask the sites."""
-        if fresh or id not in self._known or time.monotonic() > self._read_at + REUSE_FOR:
+        """Its keys never change, so only a caller that needs its extent has to ask the sites.
+
+        Which of many runs a time lies in always depends on the extent.
+        """
+        known, old = self._known.get(id), time.monotonic() > self._read_at + REUSE_FOR
+        if fresh or old or known is None or known.has_many_runs:
             await self.all()
         if id not in self._known:
             raise NotFound(f"no collection is named {id[:200]!r}: see /edr/collections")
@@ -71,9 +83,11 @@ def _gather(
 ) -> dict[str, Collection]:
     found: dict[tuple, Collection] = {}
     for site, reachable, stream, packed in streams:
+        first, last = _moment(stream.first), _moment(stream.last)
         for part in _parts(packed):
             name, keys = part.id, part.keys
-            if is_operational_forecast(next(iter(part.parameters.values()))):
+            one_run = first[0] == last[0]  # A stream that its writer named may hold many.
+            if one_run and is_operational_forecast(next(iter(part.parameters.values()))):
                 run = {axis: stream.first[axis] for axis in ("date", "time")}
                 name, keys = "_".join([name, *run.values()]), keys | run
             identity = name, tuple(sorted(keys.items())), part.axes
@@ -82,7 +96,8 @@ def _gather(
             whole.levels |= part.levels
             whole.members |= part.members
             whole.sites[site] = reachable
-            whole.ends += [_moment(stream.first), _moment(stream.last)]
+            whole.ends += [first, last]
+            whole.longest_lead = max(whole.longest_lead, stream.longest_lead, first[1], last[1])
     named: dict[str, Collection] = {}
     for _, collection in sorted(found.items()):
         while collection.id in named:  # Keys that differ only in unsafe characters, or in name.

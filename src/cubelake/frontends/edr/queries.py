@@ -27,11 +27,17 @@ EXTRA_KEYS = ("number", "gridspec", "timespan", "site")
 _SPELLINGS = {"parameter-names": "parameter-name", "cube-z": "z"}  # OWSLib's
 
 
-def read_order(
-    kind: str, pairs: Iterable[tuple[str, str]], within: Collection, token: str
-) -> Order:
-    given = {name.lower().replace("_", "-"): value.strip() for name, value in pairs}
-    given = {_SPELLINGS.get(name, name): value for name, value in given.items() if value}
+def read_parameters(pairs: Iterable[tuple[str, str]]) -> Given:
+    """By the standard's names. An empty one counts as left out."""
+    given: Given = {}
+    for spelled, text in pairs:
+        name, value = spelled.lower().replace("_", "-"), text.strip()
+        if value and given.setdefault(_SPELLINGS.get(name, name), value) != value:
+            raise BadRequest(f"{spelled[:40]!r} is given twice: a list takes commas")
+    return given
+
+
+def read_order(kind: str, given: Given, within: Collection, token: str) -> Order:
     _check_crs(given.pop("crs", "CRS84"))
     form, crop = _format(given.pop("f", "CoverageJSON")), Crop()
     partial = given.pop("partial", "false").lower()

@@ -10,7 +10,7 @@ from cubelake.errors import CubelakeError
 from cubelake.frontends.delivery import caller, convert_and_send
 from cubelake.frontends.edr import documents, times
 from cubelake.frontends.edr.collections import Collections
-from cubelake.frontends.edr.queries import FEATURES, read_order
+from cubelake.frontends.edr.queries import FEATURES, read_order, read_parameters
 from cubelake.gateway.http.common import refusal, reply
 
 COLLECTIONS = web.AppKey("edr_collections", Collections)
@@ -67,8 +67,8 @@ async def collection(request: web.Request) -> web.Response:
 @routes.get(f"/edr/collections/{{id}}/{{kind:{'|'.join(FEATURES)}}}", allow_head=False)
 async def query(request: web.Request) -> web.StreamResponse:
     subject, token = caller(request)
-    needs_extent = times.is_open(request.query.get("datetime", ""))
+    given = read_parameters(request.query.items())
+    needs_extent = times.is_open(given.get("datetime", ""))
     within = await request.app[COLLECTIONS].find(request.match_info["id"], fresh=needs_extent)
-    kind, pairs = request.match_info["kind"], list(request.query.items())
-    order = await asyncio.to_thread(read_order, kind, pairs, within, token)
+    order = await asyncio.to_thread(read_order, request.match_info["kind"], given, within, token)
     return await convert_and_send(request, subject, order)

@@ -40,18 +40,18 @@ def covering_interval(first: int, last: int, collection: Collection) -> dict[str
         if "time" in keys and len(set(collection.ends)) > 1:
             keys["time"] = "0000/to/2359"
         return keys
-    if (base := _only_run(collection)) is not None:
-        return {"step": "/to/".join(_step(when, base) for when in (first, last))}
-    return _earlier_runs(first, last, collection)
+    if collection.has_many_runs:
+        return _earlier_runs(first, last, collection)
+    return {"step": "/to/".join(_step(when, collection) for when in (first, last))}
 
 
 def covering_instants(instants: list[int], collection: Collection) -> dict[str, str]:
     if "step" not in collection.axes:
         keys = [time_key(("date", "time"), when, 0) for when in instants]
         return {axis: "/".join(dict.fromkeys(key[axis] for key in keys)) for axis in keys[0]}
-    if (base := _only_run(collection)) is not None:
-        return {"step": "/".join(_step(when, base) for when in sorted(set(instants)))}
-    return _earlier_runs(min(instants), max(instants), collection)
+    if collection.has_many_runs:
+        return _earlier_runs(min(instants), max(instants), collection)
+    return {"step": "/".join(_step(when, collection) for when in sorted(set(instants)))}
 
 
 def covering_all(collection: Collection) -> dict[str, str]:
@@ -60,8 +60,8 @@ def covering_all(collection: Collection) -> dict[str, str]:
 
 def _earlier_runs(first: int, last: int, collection: Collection) -> dict[str, str]:
     """Every step of each run that can reach into the interval."""
-    bases, leads = zip(*collection.ends, strict=True)
-    earliest, latest = first - max(leads), last
+    bases = [base for base, _ in collection.ends]
+    earliest, latest = first - collection.longest_lead, last
     if first >= collection.interval[0]:
         earliest = max(earliest, min(bases))
     if last <= collection.interval[1]:
@@ -74,11 +74,8 @@ def _every(collection: Collection, *axes: str) -> dict[str, str]:
     return {axis: "all" for axis in axes if axis in collection.axes and axis not in collection.keys}
 
 
-def _only_run(collection: Collection) -> int | None:
-    return collection.ends[0][0] if "date" in collection.keys else None
-
-
-def _step(when: int, base: int) -> str:
+def _step(when: int, only_run: Collection) -> str:
+    base, _ = only_run.ends[0]
     if when < base:
         raise BadRequest(f"{iso(when)} is before this forecast's start, {iso(base)}")
     return duration_text(when - base)
