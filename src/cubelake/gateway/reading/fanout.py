@@ -3,17 +3,17 @@
 import asyncio
 import functools
 import time
-from collections import defaultdict
 
 import msgspec
 import numpy as np
 
 from cubelake.errors import Unavailable
 from cubelake.gateway.racing import all_of, first_of
+from cubelake.gateway.reading.routing import route
 from cubelake.gateway.site import Site
 from cubelake.membership.nodes import NodeLink
 from cubelake.model.arrays import Ints
-from cubelake.model.pieces import COUNT, VOLUME, Address, pieces_at, rows_of, table_of
+from cubelake.model.pieces import COUNT, Address, pieces_at, rows_of, table_of
 from cubelake.node.calls import Read, Tiles
 from cubelake.transport import Reply
 
@@ -44,23 +44,7 @@ class Fanout:
         return [reply for replies in await all_of(work) for reply in replies]
 
     def _assign(self, pieces: Ints, tried: frozenset[NodeLink]) -> dict[NodeLink, Ints]:
-        numbers, which = np.unique(pieces[:, VOLUME], return_inverse=True)
-        costs = np.bincount(which, pieces[:, COUNT]) * self._cost
-        given: defaultdict[NodeLink, float] = defaultdict(float)
-        chosen = []
-        for number, cost in zip(numbers.tolist(), costs.tolist(), strict=True):
-            volume = self._site.state.tables.volumes.get(number)
-            holders = self._site.nodes.named(volume.nodes if volume else [])
-            usable = [node for node in holders if node.up and node not in tried]
-            if not usable:
-                raise Unavailable(f"no node of {self._site.name} can serve volume {number}")
-            node = min(usable, key=lambda n: (n.reading + given[n] + cost) * n.slowness())
-            given[node] += cost
-            chosen.append(node)
-        groups = {}
-        for node in dict.fromkeys(chosen):
-            groups[node] = pieces[np.array([other is node for other in chosen])[which]]
-        return groups
+        return route(self._site, pieces, self._cost, tried, self._call.ranges)
 
     async def _hedged(self, node: NodeLink, pieces: Ints, tried: frozenset[NodeLink]) -> Replies:
         cost = self._cost * int(pieces[:, COUNT].sum())

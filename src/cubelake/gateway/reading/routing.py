@@ -1,0 +1,109 @@
+"""Which copy of each volume a read goes to: as few nodes as will do, and idle ones first."""
+
+import heapq
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import numpy as np
+import xxhash
+
+from cubelake.errors import Unavailable
+from cubelake.gateway.site import Site
+from cubelake.membership.nodes import NodeLink
+from cubelake.model.arrays import Ints
+from cubelake.model.pieces import COUNT, VOLUME
+
+# In the seconds that Fanout estimates. A node gets one portion before other copies share the work.
+PORTION = 0.05
+CALL = 0.02  # A node with this much in flight is half as attractive as an idle one.
+WHIM = 0.1  # parts equal copies, so that each serves, and caches, some of a series' cells
+
+
+@dataclass(slots=True, eq=False)
+class Bundle:
+    """Volumes with the same holders, which go to one of them together."""
+
+    cost: float = 0.0
+    places: list[int] = field(default_factory=list)  # among the read's volumes
+    taken: bool = False
+
+
+def route(
+    site: Site, pieces: Ints, cost: float, tried: frozenset[NodeLink], cells: bytes
+) -> dict[NodeLink, Ints]:
+    """The pieces for each node, in their order. `cost` is that of one field."""
+    numbers, which = np.unique(pieces[:, VOLUME], return_inverse=True)
+    costs = np.bincount(which, pieces[:, COUNT]) * cost
+    held = _bundles(site, numbers.tolist(), costs.tolist(), tried)
+    shares = _cover(held, xxhash.xxh32_intdigest(cells))
+    if len(shares) == 1:
+        return dict.fromkeys(shares, pieces)
+    takers = np.empty(len(numbers), np.int16)
+    for taker, places in enumerate(shares.values()):
+        takers[places] = taker
+    takers = takers[which]
+    grouped, stops = pieces[takers.argsort(kind="stable")], np.bincount(takers).cumsum().tolist()
+    return {node: grouped[a:b] for node, a, b in zip(shares, [0, *stops], stops, strict=False)}
+
+
+def _bundles(
+    site: Site, numbers: list[int], costs: list[float], tried: frozenset[NodeLink]
+) -> dict[NodeLink, list[Bundle]]:
+    """Those that each node could serve."""
+    volumes = site.state.tables.volumes
+    filling: dict[tuple[str, ...], Bundle] = {}
+    held: defaultdict[NodeLink, list[Bundle]] = defaultdict(list)
+    for place, (number, cost) in enumerate(zip(numbers, costs, strict=True)):
+        holders = volume.nodes if (volume := volumes.get(number)) else ()
+        bundle = filling.get(holders)
+        if bundle is None or bundle.cost + cost > PORTION:
+            usable = [node for node in site.nodes.named(holders) if node.up and node not in tried]
+            if not usable:
+                raise Unavailable(f"no node of {site.name} can serve volume {number}")
+            bundle = filling[holders] = Bundle()
+            for node in usable:
+                held[node].append(bundle)
+        bundle.cost += cost
+        bundle.places.append(place)
+    return held
+
+
+def _cover(held: dict[NodeLink, list[Bundle]], seed: int) -> dict[NodeLink, list[int]]:
+    """Greedy set cover: the node that offers the most for its price takes a portion, and so on.
+
+    A node's bid only falls as others take bundles, so it is renewed when it reaches the top.
+    """
+    shares: defaultdict[NodeLink, list[int]] = defaultdict(list)
+    nodes, bids = list(held), []
+    loads = [CALL + node.reading for node in nodes]
+    whims = [1 + WHIM * xxhash.xxh32_intdigest(node.name.encode(), seed) / 2**32 for node in nodes]
+    # Squared, since a slow node holds up the whole answer, however many calls it saves.
+    dislikes = [whim * node.slowness() ** 2 for node, whim in zip(nodes, whims, strict=True)]
+    for at, node in enumerate(nodes):
+        bids.append((-_offer(held[node])[1] / (loads[at] * dislikes[at]), at))
+    heapq.heapify(bids)
+    while bids:
+        at = heapq.heappop(bids)[1]
+        bundles, cost = _offer(held[nodes[at]])
+        if not bundles:
+            continue
+        bid = -cost / (loads[at] * dislikes[at]), at
+        if not bids or bid <= bids[0]:
+            loads[at] += cost
+            for bundle in bundles:
+                bundle.taken = True
+                shares[nodes[at]] += bundle.places
+        heapq.heappush(bids, bid)
+    return shares
+
+
+def _offer(bundles: list[Bundle]) -> tuple[list[Bundle], float]:
+    """Up to a portion of those that are left."""
+    offered, cost = [], 0.0
+    for bundle in bundles:
+        if not bundle.taken:
+            offered.append(bundle)
+            cost += bundle.cost
+            if cost >= PORTION:
+                break
+    return offered, cost
