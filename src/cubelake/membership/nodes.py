@@ -45,6 +45,11 @@ class NodeLink(Link):
         return self.vitals.free if self.vitals else 0
 
     @property
+    def room(self) -> float:
+        """The share of its space that is free."""
+        return self.free / (self.free + self.vitals.used) if self.vitals and self.free else 0.0
+
+    @property
     def writable(self) -> bool:
         return self.up and time.monotonic() > self._shunned_until
 
@@ -127,12 +132,10 @@ class Nodes:
         chosen = list(beside)
         for apart in (True, False):
             for node in candidates:
+                if len(chosen) >= self.copies:
+                    break
                 shares_domain = any(node.domain == other.domain for other in chosen)
-                if (
-                    len(chosen) < self.copies
-                    and node not in chosen
-                    and not (apart and shares_domain)
-                ):
+                if node not in chosen and not (apart and shares_domain):
                     chosen.append(node)
         return chosen[len(beside) :]
 

@@ -1,0 +1,51 @@
+"""The files that a node keeps open because they were used lately."""
+
+import contextlib
+import os
+import resource
+from collections import OrderedDict
+from pathlib import Path
+from typing import Generic, TypeVar
+
+K = TypeVar("K")
+V = TypeVar("V")
+FEWEST, MOST = 256, 8192
+BUDGET = 128 << 20  # bytes of memory, unless the fewest take more
+
+
+def announce(paths: list[Path], length: int = 0) -> None:
+    """Starts the disk on each file's first bytes, or all, so that opening them waits only once."""
+    for path in paths if len(paths) > 1 and hasattr(os, "posix_fadvise") else ():
+        with contextlib.suppress(OSError), path.open("rb", buffering=0) as file:
+            os.posix_fadvise(file.fileno(), 0, length, os.POSIX_FADV_WILLNEED)
+
+
+class Recent(Generic[K, V]):
+    """Drops the least recently used. Not thread-safe."""
+
+    def __init__(self) -> None:
+        self._held: OrderedDict[K, tuple[V, int]] = OrderedDict()
+        self._bytes = 0
+        files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._most = MOST if files == resource.RLIM_INFINITY else min(MOST, files // 8)
+
+    def __contains__(self, key: K) -> bool:
+        return key in self._held
+
+    def use(self, key: K) -> V | None:
+        if held := self._held.get(key):
+            self._held.move_to_end(key)
+            return held[0]
+        return None
+
+    def put(self, key: K, value: V, size: int) -> None:
+        self.pop(key)
+        self._held[key] = value, size
+        self._bytes += size
+        while len(self._held) > FEWEST and (len(self._held) > self._most or self._bytes > BUDGET):
+            self.pop(next(iter(self._held)))
+
+    def pop(self, key: K) -> V | None:
+        value, size = self._held.pop(key, (None, 0))
+        self._bytes -= size
+        return value
