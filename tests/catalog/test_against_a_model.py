@@ -14,6 +14,7 @@ from cubelake.gateway.writing.commit import Field, appends_for
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moments, time_key
 from cubelake.model.pieces import expand
+from cubelake.node.calls import digest_volumes
 from cubelake.query import parse_request
 
 DAY = 86400
@@ -100,6 +101,12 @@ def test_plans_follow_the_model(seed):
         site.apply(records.Expire(now))
         expired |= {key for key in live if expiry[key] <= now}
         live = {key: address for key, address in live.items() if key not in expired}
+        state = site.state
+        assert state.tables.streams["s"].volumes_with_expired_steps() == {
+            number for number in state.tables.volumes if len(state.contents(number)[1])
+        }
+        assert [when for when, _ in state.live_streams.above(0)] == [min(map(expiry.get, live))]
+        assert state.holdings("n") == digest_volumes(state.tables.volumes)
         for number in list(site.state.tables.volumes):
             kept = {tuple(row[:3]) for row in expand(site.state.contents(number)[0]).T.tolist()}
             assert kept == {address for address in live.values() if address[0] == number}
@@ -161,6 +168,16 @@ def test_a_surplus_copy_hides_no_missing_one():
         site.apply(records.Open(list(nodes), "g", 0))
     assert site.state.missing_copies(set("abcde"), 3) == 1
     assert site.state.missing_copies(set("acde"), 3) == 3
+
+
+def test_a_digest_follows_a_volume_that_moves():
+    site = Site()
+    number = site.apply(records.Open(["a", "b"], "g", 0))
+    placed, mark = site.state.index, digest_volumes([number])
+    assert [*map(site.state.holdings, "abc")] == [mark, mark, 0]
+    site.apply(records.Close([number]))
+    assert site.apply(records.Place(number, placed, ["b", "c"]))
+    assert [*map(site.state.holdings, "abc")] == [0, mark, mark]
 
 
 def test_a_closed_volume_takes_no_commit():

@@ -1,6 +1,5 @@
 """How each record changes the state. Deterministic: every gateway must come to the same result."""
 
-import math
 from collections import Counter
 from collections.abc import Iterator
 from sys import intern
@@ -142,6 +141,7 @@ def _close(state: State, volumes: list[int]) -> None:
     for number in state.open_volumes.intersection(volumes):
         state.put_volume(number, replace(state.tables.volumes[number], writer=None))
         state.shrunk.add(number)
+        state.closed.add(number)
 
 
 def _lengthen(state: State, record: r.Lengthen) -> bool:
@@ -149,19 +149,15 @@ def _lengthen(state: State, record: r.Lengthen) -> bool:
     if stream is None:  # Proposed before a rescue that lost the stream.
         return False
     stream.lengthen(record.first, record.last, record.expires)
-    stream.changed = state.index
+    state.note_change(stream)
     return True
 
 
 def _expire(state: State, now: float) -> None:
-    for name in list(state.live_streams):
+    for _, name in state.live_streams.up_to(now):
         stream = state.tables.streams[name]
-        if stream.next_expiry > now:
-            continue
         state.shrunk.update(stream.expire(now))
-        stream.changed = state.index
-        if stream.next_expiry == math.inf:
-            state.live_streams.remove(name)
+        state.note_change(stream)
 
 
 def _commit(state: State, record: r.Commit) -> bool:
@@ -207,8 +203,7 @@ def _append(state: State, append: r.Append) -> None:
         state.tables.streams[append.stream] = Stream(intern(append.stream))
     stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
     stream.add_steps(moments, append.expires)
-    state.live_streams.add(stream.name)
-    stream.changed = state.index
+    state.note_change(stream)
     state.note_new_steps()
     runs = table_of(append.runs, 7)
     if newcomers := stream.add_runs(runs):

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from cubelake.catalog import checkpoints
+from cubelake.catalog.ranking import Ranking
 from cubelake.catalog.roster import Roster
 from cubelake.catalog.runs import AT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
 from cubelake.catalog.stream import EXPIRED, Stream
@@ -15,6 +16,7 @@ from cubelake.model.arrays import Ints, ramps
 from cubelake.model.field import Identity, Variable
 from cubelake.model.moments import Moment
 from cubelake.model.pieces import Address, gather, table_of
+from cubelake.node.calls import digest_volumes
 from cubelake.query import VariableIndex
 
 Streams = tuple[Stream, ...]
@@ -38,7 +40,10 @@ class State:
         self.tables = tables = checkpoints.unpack(packed) if packed else Tables()
         self.appended = 0  # the index of the last entry that added steps
         self.shrunk: set[int] = set()  # volumes that may have space to free; upkeep empties it
-        self.live_streams = {name for name, stream in tables.streams.items() if stream.expiries}
+        self.closed: set[int] = set()  # lately; upkeep empties this too
+        streams = tables.streams.values()
+        self.live_streams = Ranking((s.next_expiry, s.name) for s in streams if s.expiries)
+        self.by_change = Ranking((stream.changed, stream.name) for stream in streams)
 
         self.numbers: dict[Identity, int] = {}
         self.searchable = VariableIndex()
@@ -50,7 +55,7 @@ class State:
             if known.latest:
                 self.searchable.add(number, known.variable)
         alike: defaultdict[Roster, list[Stream]] = defaultdict(list)
-        for stream in tables.streams.values():
+        for stream in streams:
             alike[stream.roster].append(stream)
         self._enrol_all(alike)
 
@@ -58,6 +63,7 @@ class State:
         self.opened_by: defaultdict[Writer, set[int]] = defaultdict(set)
         self.volumes_on: defaultdict[str, set[int]] = defaultdict(set)
         self.by_holders: defaultdict[int, set[int]] = defaultdict(set)  # volumes with so many
+        self._holdings: dict[str, int] = {}
         for number, volume in tables.volumes.items():
             self._index_volume(number, volume)
 
@@ -79,6 +85,11 @@ class State:
                 longer[id(before)] = before, before + streams
             self.streams_of[variable] = longer[id(before)][1]
 
+    def note_change(self, stream: Stream) -> None:
+        stream.changed = self.index
+        self.by_change.put(stream.name, self.index)
+        self.live_streams.put(stream.name, stream.next_expiry if stream.expiries else None)
+
     def note_new_steps(self) -> None:
         self.appended = self.index
         self._steps_at.clear()
@@ -94,11 +105,19 @@ class State:
                 self.opened_by[before.writer].remove(number)
                 if not self.opened_by[before.writer]:
                     del self.opened_by[before.writer]
+        for node in self._holdings.keys() & (_holders(before) ^ _holders(volume)):
+            self._holdings[node] ^= digest_volumes([number])
         if volume:
             self.tables.volumes[number] = volume
             self._index_volume(number, volume)
         else:
             del self.tables.volumes[number]
+
+    def holdings(self, node: str) -> int:
+        """The digest of its volumes. Worked out when first asked for, and then kept up to date."""
+        if node not in self._holdings:
+            self._holdings[node] = digest_volumes(self.volumes_on[node])
+        return self._holdings[node]
 
     def locate(self, variable: int, moment: Moment) -> Saved | None:
         """A readable copy of a key if there is one, else an expired one."""
@@ -179,6 +198,10 @@ class State:
         if volume.writer:
             self.open_volumes.add(number)
             self.opened_by[volume.writer].add(number)
+
+
+def _holders(volume: Volume | None) -> set[str]:
+    return set(volume.nodes if volume else ())
 
 
 def _pieces(volume: int, places: list[Ints]) -> Ints:

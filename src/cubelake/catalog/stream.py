@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from cubelake.catalog.roster import NO_TRACK, Roster
 from cubelake.catalog.runs import (
+    FIRST,
     IN_COLUMN,
     IN_VOLUME,
     RUN,
@@ -179,6 +180,13 @@ class Stream(msgspec.Struct, array_like=True, gc=False):
         left = self.live_fields - int(counts @ self.roster.sizes[tracks])
         self.live_fields, self.live_bytes = left, self.live_bytes * left // self.live_fields
         return runs[counts > 0, IN_VOLUME].tolist()
+
+    def volumes_with_expired_steps(self) -> set[int]:
+        """Those not yet dropped. In a rolling stream, that is the few where expiry has got to."""
+        gaps = np.flatnonzero(self.expiry_array() == EXPIRED) + self.first_kept
+        runs, _ = self.runs_around(1, int(gaps.max(initial=self.first_kept - 1)))
+        spent = (runs[:, FIRST] < self.first_kept) | (count_held(runs, gaps) > 0)
+        return set(runs[spent, IN_VOLUME].tolist()) - {0}
 
     def forget_volume(self, volume: int, first: int, last: int) -> None:
         runs, on_tracks = self.runs_around(first, last)

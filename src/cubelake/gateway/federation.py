@@ -136,8 +136,10 @@ class Federation:
             self._shapes.clear()
             self._pages.clear()
         since = call.index if call.generation == state.generation else -1
-        streams = [(s.changed, s) for s in state.tables.streams.values() if s.changed > since]
-        pages = [(index, page) for page, index in state.tables.reshaped.items() if index > since]
+        changed = [state.tables.streams[name] for _, name in state.by_change.above(since)]
+        streams = [(stream.changed, stream) for stream in changed]
+        reshaped = state.tables.reshaped if streams else {}  # Only a stream's change reshapes one.
+        pages = [(index, page) for page, index in reshaped.items() if index > since]
         changes = sorted(index for index, _ in [*streams, *pages])
         more = len(changes) > CHANGES_A_CALL
         summary = Summary(state.generation, changes[CHANGES_A_CALL] if more else state.index, more)

@@ -1,11 +1,21 @@
 """What gateways and other nodes can ask of a storage node. `pieces` are packed int64 rows."""
 
+import functools
+import operator
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
+import xxhash
 
 from cubelake.model.reduction import Reduction
 from cubelake.transport import Call
+
+
+def digest_volumes(numbers: Iterable[int]) -> int:
+    """That of a set. The digest of a change is added, or taken away, by exclusive or."""
+    marks = (xxhash.xxh3_64_intdigest(b"", number) for number in numbers)
+    return functools.reduce(operator.xor, marks, 0)
 
 
 class Vitals(msgspec.Struct):
@@ -16,6 +26,7 @@ class Vitals(msgspec.Struct):
     witnessed: int  # the highest catalog index in the journal
     damaged: list[int]  # volumes with fields that failed a checksum
     counters: dict[str, int]
+    holdings: int | None = None  # the digest of its volumes
 
 
 class Pulse(Call[Vitals]):
@@ -73,6 +84,7 @@ class Fill(Call[int]):
     index: int  # of the catalog state that made this node a holder
     pieces: bytes
     sources: list[Source]
+    closed: bool = False  # so these pieces are all that the volume will ever need
 
 
 class Release(Call[None]):
@@ -91,7 +103,9 @@ class Delete(Call[None]):
 
 
 class Inventory(Call[list[int]]):
-    pass
+    """Its volumes. One is settled once, in this run of the node, it was both filled and trimmed."""
+
+    unsettled: bool = False  # only those
 
 
 class Contents(Call[bytes]):

@@ -1,20 +1,23 @@
 """A node's data folder: its volumes, its room, and the damage found in it."""
 
+import contextlib
 import errno
 import fcntl
 import logging
 import shutil
 import threading
 import weakref
-from collections import Counter, OrderedDict
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import numpy as np
 
 from cubelake.errors import BadRequest, StorageFull, Unavailable
 from cubelake.model.arrays import Ints
+from cubelake.node.calls import digest_volumes
 from cubelake.node.files import sync_folder
+from cubelake.node.recent import Recent, announce
 from cubelake.node.series.shelf import Shelf
 from cubelake.node.table import OFFSET
 from cubelake.node.volume import Volume, address_keys, volume_files
@@ -22,7 +25,6 @@ from cubelake.node.volume import Volume, address_keys, volume_files
 log = logging.getLogger(__name__)
 
 LAYOUT = "v1"  # the format version is a folder's name, which no flipped bit can change
-OPEN_VOLUMES = 256
 RESERVE_BYTES = 32 << 20  # left for the journal, so that a full disk can still record expiry
 MOST_HEADROOM = 2 << 30
 
@@ -45,6 +47,7 @@ class Disk:
         self._sizes = {
             int(path.stem): path.stat().st_blocks * 512 for path in self.folder.glob("*.data")
         }
+        self.holdings = digest_volumes(self._sizes)
         self._field_bytes = sum(self._sizes.values())
         self.counters: Counter[str] = Counter()
         self.series = Shelf(self.root / "series", self.counters)
@@ -53,8 +56,9 @@ class Disk:
         self.on_append: Callable[[int, Ints], None] = lambda number, entries: None
         self.damage: dict[int, set[int]] = {}  # address keys by volume
         self.finished: set[int] = set()  # volumes that a late writer must not add to
+        self.whole: set[int] = set()  # closed volumes in which a Fill left nothing lacking
         self._open: weakref.WeakValueDictionary[int, Volume] = weakref.WeakValueDictionary()
-        self._recent: OrderedDict[int, Volume] = OrderedDict()
+        self._recent: Recent[int, Volume] = Recent()
         self._lock = threading.Lock()
 
     def dedicate(self, site: str) -> None:
@@ -68,6 +72,9 @@ class Disk:
 
     def numbers(self) -> list[int]:
         return list(self._sizes)
+
+    def unsettled(self) -> list[int]:
+        return [n for n in self.numbers() if n not in self.whole or n not in self.finished]
 
     def holds(self, number: int) -> bool:
         return number in self._sizes
@@ -89,6 +96,11 @@ class Disk:
         with self._lock:
             return self._load(number) if number in self._sizes else None
 
+    def announce(self, numbers: Iterable[int]) -> None:
+        """That these volumes will be opened next."""
+        closed = [number for number in numbers if number not in self._recent]
+        announce([volume_files(self.folder, number)[1] for number in closed])
+
     def append(self, number: int, entries: Ints, records: memoryview) -> None:
         if (short := len(records) - self.spare()) > 0:
             if short > self.series.bytes:
@@ -97,7 +109,9 @@ class Disk:
         try:
             with self._lock:
                 volume = self._load(number)
-                self._sizes.setdefault(number, 0)
+                if number not in self._sizes:
+                    self._sizes[number] = 0
+                    self.holdings ^= digest_volumes([number])
             volume.append(entries, records)
         except OSError as error:
             kind = StorageFull if error.errno in (errno.ENOSPC, errno.EDQUOT) else Unavailable
@@ -115,14 +129,19 @@ class Disk:
                 size = volume.stored_bytes()
                 self._field_bytes += size - self._sizes[volume.number]
                 self._sizes[volume.number] = size
+            if self._open.get(volume.number) is volume:
+                self._keep_open(volume)
 
     def delete(self, number: int) -> None:
         with self._lock:
             self.finished.add(number)
-            self._field_bytes -= self._sizes.pop(number, 0)
+            self.whole.discard(number)
+            if number in self._sizes:
+                self._field_bytes -= self._sizes.pop(number)
+                self.holdings ^= digest_volumes([number])
             self.damage.pop(number, None)
             self._open.pop(number, None)
-            last_reference = self._recent.pop(number, None)
+            last_reference = self._recent.pop(number)
             for path in reversed(volume_files(self.folder, number)):
                 path.unlink(missing_ok=True)
         del last_reference  # Closing frees the blocks, which is too slow to do under the lock.
@@ -138,13 +157,18 @@ class Disk:
             self.damage.setdefault(volume.number, set()).update(keys)
 
     def _load(self, number: int) -> Volume:
+        if volume := self._recent.use(number):
+            return volume
         volume = self._open.get(number)
         if volume is None:
             volume = self._open[number] = Volume(self.folder, number)
             if not volume.table_is_whole:
                 self.damage.setdefault(number, set())
-        self._recent[number] = volume
-        self._recent.move_to_end(number)
-        if len(self._recent) > OPEN_VOLUMES:
-            self._recent.popitem(last=False)
+        self._keep_open(volume)
         return volume
+
+    def _keep_open(self, volume: Volume) -> None:
+        """Its table takes about as much memory as disk."""
+        with contextlib.suppress(OSError):
+            size = volume_files(self.folder, volume.number)[1].stat().st_size
+            self._recent.put(volume.number, volume, size)

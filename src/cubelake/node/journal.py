@@ -22,6 +22,7 @@ PRAGMA journal_size_limit = 4194304;
 CREATE TABLE IF NOT EXISTS records (
     number INTEGER, generation INTEGER, kind TEXT, checksum INTEGER, body BLOB,
     PRIMARY KEY (number, generation, kind));
+CREATE INDEX IF NOT EXISTS fences ON records (generation, number) WHERE kind = 'fence';
 """
 # `floor` has no body. A `fence` is the catalog index at which a volume (its generation) came here.
 ENTRY, CHECKPOINT, FLOOR, FENCE = "entry", "checkpoint", "floor", "fence"
@@ -64,8 +65,8 @@ class Journal:
         self._keep_ballast()
 
     def fence(self, volume: int) -> int:
-        query = "SELECT max(number) FROM records WHERE kind = ? AND generation = ?"
-        return self._run(query, FENCE, volume)[0][0] or 0
+        query = "SELECT max(number) FROM records WHERE kind = 'fence' AND generation = ?"
+        return self._run(query, volume)[0][0] or 0
 
     def set_fence(self, volume: int, index: int) -> None:
         with self._lock:
@@ -74,8 +75,8 @@ class Journal:
                 self.drop_fence(volume, index - 1)
 
     def drop_fence(self, volume: int, up_to: int) -> None:
-        query = "DELETE FROM records WHERE kind = ? AND generation = ? AND number <= ?"
-        self._run(query, FENCE, volume, up_to)
+        query = "DELETE FROM records WHERE kind = 'fence' AND generation = ? AND number <= ?"
+        self._run(query, volume, up_to)
 
     def testify(self, volumes: int) -> Testimony:
         testimony = Testimony(0, volumes, [], [])

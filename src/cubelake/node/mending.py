@@ -55,7 +55,9 @@ class Mender:
         self._turn = asyncio.Lock()  # One fetch at a time makes the rate the node's.
 
     async def fill(self, call: Fill) -> int:
-        self._disk.finished.discard(call.volume)
+        self._disk.whole.discard(call.volume)
+        if not call.closed:
+            self._disk.finished.discard(call.volume)
         reported = set(self._disk.damage.get(call.volume, ()))
         wanted = await asyncio.to_thread(self._lacking, call, reported)
         for source in call.sources:
@@ -65,6 +67,8 @@ class Mender:
         damage -= reported.difference((wanted[1] << 32 | wanted[2]).tolist())  # mended
         if not (wanted.shape[1] or damage):
             self._disk.damage.pop(call.volume, None)
+            if call.closed and self._disk.holds(call.volume):
+                self._disk.whole.add(call.volume)
         return wanted.shape[1]
 
     async def scrub(self) -> None:

@@ -68,7 +68,7 @@ class Node:
             calls.Fill: self._fill,
             calls.Release: threaded(self._release, None),
             calls.Delete: threaded(self._delete, self._witness),
-            calls.Inventory: threaded(lambda *_: disk.numbers(), None),
+            calls.Inventory: threaded(self._inventory, None),
             calls.Contents: threaded(self._contents, None),
             calls.Witness: threaded(self._save, self._witness),
             calls.Trim: threaded(lambda call, _: journal.trim(call.index), self._witness),
@@ -92,6 +92,7 @@ class Node:
             witnessed=self.journal.highest,
             damaged=list(self.disk.damage),
             counters=dict(self.disk.counters) | self.keeper.gauges(),
+            holdings=self.disk.holdings,
         )
 
     async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
@@ -133,6 +134,9 @@ class Node:
                 self.disk.delete(number)
                 self.keeper.forget(number)
                 self.journal.drop_fence(number, call.index)
+
+    def _inventory(self, call: calls.Inventory, body: memoryview) -> list[int]:
+        return self.disk.unsettled() if call.unsettled else self.disk.numbers()
 
     def _contents(self, call: calls.Contents, body: memoryview) -> bytes:
         volume = self.disk.volume(call.volume)

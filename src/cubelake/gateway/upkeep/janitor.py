@@ -5,7 +5,6 @@ breaks if two gateways do this at once, or if one wakes from a pause.
 """
 
 import contextlib
-import heapq
 import time
 
 from cubelake.catalog.records import Abandon, Close, Drain, Expire
@@ -33,6 +32,8 @@ class Janitor:
         self.repairer = Repairer(site, self.reclaimer)
         self._state: State | None = None
         self._standings: dict[str, tuple[object, ...]] = {}
+        self._unasked: set[str] = set()  # nodes that have not said what they need
+        self._asking: set[str] = set()
         self._orphans: dict[Writer, float] = {}
         self._unseen_volume = 0  # the first that was opened since the last look
         self._witness_changes = 0
@@ -44,6 +45,7 @@ class Janitor:
         if not (site.catalog.ready and site.gateways.leads()):
             self._state = None
             site.state.shrunk.clear()
+            site.state.closed.clear()
             self.repairer.short.clear()
             self.repairer.worklist.clear()
             self.reclaimer.worklist.clear()
@@ -75,7 +77,7 @@ class Janitor:
 
     @property
     def repairs_waiting(self) -> int:
-        return len(self.repairer.worklist) + self._owes_checkpoint
+        return len(self.repairer.worklist) + len(self._asking) + self._owes_checkpoint
 
     @property
     def repairs_sweeping(self) -> int:
@@ -88,20 +90,26 @@ class Janitor:
 
     async def take_stock(self) -> None:
         """A deletion can be lost, or undone by a late copy, with no change that is noticed."""
+        pacer = Pacer()
         for node in self._site.nodes.up() if self._state else []:
             with contextlib.suppress(Unavailable):
                 await self.reclaimer.take_stock(node)
+            await pacer.rest()
 
     def _take_over(self, state: State) -> None:
-        """What the last janitor left undone is unknown, so every volume gets a look, in time."""
+        """The catalog shows some of what the last janitor left undone, and nodes know the rest."""
         self._state, self._standings = state, {}
         self._unseen_volume = state.tables.next_volume
-        numbers = list(state.tables.volumes)
-        self.repairer.worklist.sweep(numbers)  # the newest first
-        self.reclaimer.worklist.sweep(numbers[::-1])
+        self._site.background.spawn(self._find_expired(state))
         for holders, some in state.by_holders.items():
             if holders != self._site.nodes.copies:
                 self.repairer.worklist.add(some, urgent=True)
+
+    async def _find_expired(self, state: State) -> None:
+        pacer = Pacer()
+        for stream in list(state.tables.streams.values()):
+            state.shrunk |= stream.volumes_with_expired_steps()
+            await pacer.rest()
 
     def _standing(self, node: NodeLink) -> tuple[object, ...]:
         """Whenever this changes, the node's volumes need a look."""
@@ -126,20 +134,35 @@ class Janitor:
             if node and node.up:
                 if before is not None:
                     self.reclaimer.worklist.add(state.volumes_on[name])
-                self._site.background.spawn(self._take_stock(node))
+                self._unasked.add(name)
             await pacer.rest()
         for node in self._site.nodes.up():
+            if node.name in self._unasked and node.name not in self._asking:
+                self._unasked.remove(node.name)
+                self._asking.add(node.name)
+                self._site.background.spawn(self._ask_what_is_due(node))
             damaged = node.vitals.damaged if node.vitals else []
             repairs.add([number for number in damaged if number not in repairs], urgent=True)
 
-    async def _take_stock(self, node: NodeLink) -> None:
-        self.repairer.worklist.add(await self.reclaimer.take_stock(node), urgent=True)
+    async def _ask_what_is_due(self, node: NodeLink) -> None:
+        try:
+            absent = await self.reclaimer.take_stock(node)
+            unsettled = sorted(await self.reclaimer.unsettled(node), reverse=True)
+        except Unavailable:
+            self._unasked.add(node.name)
+        else:
+            self.repairer.worklist.add(absent, urgent=True)
+            self.repairer.worklist.add(unsettled)  # the newest first, which an old disk would lack
+            self.reclaimer.worklist.add([*absent, *unsettled])
+        finally:
+            self._asking.remove(node.name)
 
     async def _watch_volumes(self, state: State) -> None:
         site, short, pacer = self._site, self.repairer.short, Pacer()
         while state.shrunk:
             self.reclaimer.add(state.shrunk.pop())
             await pacer.rest()
+        self._check_closed(state)
         self.repairer.worklist.add(self.repairer.repaired_while_open - state.open_volumes)
         self.repairer.repaired_while_open &= state.open_volumes
         short |= dict.fromkeys(range(self._unseen_volume, state.tables.next_volume))
@@ -152,6 +175,15 @@ class Janitor:
                 short[number] = None
                 if spare.difference(volume.nodes) and number not in self.repairer.worklist:
                     self.repairer.worklist.add([number], urgent=True)
+
+    def _check_closed(self, state: State) -> None:
+        """Once for each volume, so that its nodes can tell a later janitor that it is whole."""
+        volumes = state.tables.volumes
+        # Repair would replace a node that has only just failed the write that closed the volume.
+        shunned = {node.name for node in self._site.nodes.up() if not node.writable}
+        due = {n for n in state.closed if n not in volumes or shunned.isdisjoint(volumes[n].nodes)}
+        state.closed -= due
+        self.repairer.worklist.sweep(due)
 
     async def _forget_removed(self, state: State) -> None:
         """A drained node that has left the config frees its name for a new one."""
@@ -176,8 +208,7 @@ class Janitor:
         site, now = self._site, self._site.nodes.passed_by_most()
         if now is None:
             return
-        expiries = (state.tables.streams[name].next_expiry for name in state.live_streams)
-        if due := heapq.nsmallest(EXPIRING_A_RECORD, (when for when in expiries if when <= now)):
+        if due := [when for when, _ in state.live_streams.up_to(now)[:EXPIRING_A_RECORD]]:
             await site.catalog.propose(Expire(now if len(due) < EXPIRING_A_RECORD else due[-1]))
         for step, staged in list(state.tables.staged.items()):
             if max(part.at for part in staged.parts.values()) + site.settings.abandon_after < now:

@@ -33,6 +33,8 @@ class Reclaimer:
 
         Returns the volumes that the node should hold and does not.
         """
+        if node.vitals and node.vitals.holdings == self._site.state.holdings(node.name):
+            return set()
         held = await node.control.ask(Inventory(), CALL_WAIT)
         async with self._stocktaking:  # One at a time, or one read would wake them all at once.
             state = await self._site.catalog.sync()
@@ -40,6 +42,9 @@ class Reclaimer:
         if strays := [n for n in held if n < state.tables.next_volume and n not in placed]:
             self.evict([node.name], strays)
         return placed.difference(held)
+
+    async def unsettled(self, node: NodeLink) -> list[int]:
+        return await node.control.ask(Inventory(unsettled=True), CALL_WAIT)
 
     async def _reclaim(self, number: int) -> bool:
         site = self._site

@@ -10,7 +10,7 @@ from cubelake.errors import CubelakeError
 from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.worklist import Worklist
-from cubelake.gateway.writing.volumes import roomiest_first
+from cubelake.gateway.writing.placement import choose_replacements
 from cubelake.membership.nodes import NodeLink
 from cubelake.node.calls import Fill, Source
 
@@ -57,7 +57,8 @@ class Repairer:
             self.repaired_while_open.add(number)
         pieces = site.state.contents(number)[0].tobytes()
         targets = [node for node in self.staying(volume) if node.up]
-        fills = [self._fill(node, Fill(number, placed, pieces, []), holders) for node in targets]
+        closed = volume.writer is None
+        fills = [self._fill(n, Fill(number, placed, pieces, [], closed), holders) for n in targets]
         filled = await asyncio.gather(*fills)
         complete = [node.name for node, done in zip(targets, filled, strict=True) if done]
         if len(complete) >= site.nodes.copies and len(volume.nodes) > site.nodes.copies:
@@ -70,16 +71,11 @@ class Repairer:
 
     async def _add_holders(self, number: int, volume: Volume) -> None:
         """In the catalog first, so that no clean-up takes a copy that is being made."""
-        site, draining = self._site, self._site.state.tables.draining
+        site = self._site
         staying = [node for node in self.staying(volume) if node.writable or not node.up]
         if len(staying) >= site.nodes.copies:
             return
-        candidates = [
-            node
-            for node in roomiest_first(site, volume.bytes)
-            if node.name not in volume.nodes and node.name not in draining
-        ]
-        if added := [node.name for node in site.nodes.spread(candidates, beside=staying)]:
+        if added := [node.name for node in choose_replacements(site, number, volume, staying)]:
             if volume.writer:
                 await site.catalog.propose(Close([number]))
             log.info("copying volume %d to %s", number, ", ".join(added))

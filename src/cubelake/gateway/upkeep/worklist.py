@@ -64,9 +64,9 @@ class Worklist:
         (self._urgent if urgent else self._routine).update(dict.fromkeys(numbers))
         self._start()
 
-    def sweep(self, numbers: list[int]) -> None:
+    def sweep(self, numbers: Iterable[int]) -> None:
         """Goes through these, last first, though nothing is known to be wrong with them."""
-        self._sweep = numbers
+        self._sweep += numbers
         self._start()
 
     def clear(self) -> None:

@@ -1,0 +1,87 @@
+"""Upkeep follows what changed, and a gateway that takes it over finds what was left undone."""
+
+import asyncio
+import shutil
+
+from cubelake.catalog.records import Expire
+from cubelake.gateway.writing.commit import Terms
+from cubelake.node.calls import Fill, Inventory, Release
+from cubelake.transport import Peer
+from tests.cluster.test_unlucky_timing import ONE, THREE, TWO, body, gateway_here, until
+from tests.lake import Simulation, eventually, is_mended, stored_bytes, volume_files
+
+RUN = Simulation(nside=64)
+GATEWAY = "kestrel-gateway-1"
+QUICK = {"abandon_after": 0.5, "scrub_pause": 0.2, "series_copy": False}
+
+
+async def mended(gateway):
+    """With every volume closed, for a few looks in a row."""
+    calm = 0
+    while calm < 8:
+        busy = (await gateway.status()).repairs_waiting or gateway.site.state.open_volumes
+        calm = 0 if busy or len(gateway._janitor.reclaimer.worklist) else calm + 1
+        await asyncio.sleep(gateway.site.settings.heartbeat / 2)
+
+
+def test_a_take_over_and_the_time_after_it_look_at_no_settled_volume(make_cluster, monkeypatch):
+    cluster, asked, ask = make_cluster(settings=QUICK), [], Peer.ask
+
+    async def record(peer, call, timeout=None):
+        asked.append(call)
+        return await ask(peer, call, timeout)
+
+    async def main():
+        async with gateway_here(cluster) as gateway:
+            for day in range(5):
+                await gateway.ingest.save(body(RUN.steps([day])), Terms(stream=f"s{day}"))
+            await mended(gateway)
+            await gateway.site.catalog.checkpoint()  # A replayed change gets a second look.
+        monkeypatch.setattr(Peer, "ask", record)
+        async with gateway_here(cluster) as gateway:
+            await until(lambda: asked.count(Inventory(unsettled=True)) == 3)
+            await mended(gateway)
+
+    asyncio.run(main())
+    assert len(volume_files(cluster, ONE)) == 5
+    assert not [call for call in asked if isinstance(call, Fill | Release) or call == Inventory()]
+
+
+def test_a_disk_that_went_back_while_no_gateway_watched_is_filled(make_cluster, tmp_path):
+    cluster = make_cluster()
+    lake = cluster.connect()
+    lake.ingest(RUN.steps([0]))
+    shutil.copytree(cluster.data(ONE), tmp_path / "old")
+    lake.ingest(RUN.steps([1]))
+    cluster.kill(GATEWAY)
+    cluster.start(GATEWAY)  # It closes the volume, and checks it.
+    size = stored_bytes(cluster, ONE)
+    eventually(lambda: is_mended(lake))
+    cluster.kill(GATEWAY, ONE)
+    shutil.rmtree(cluster.data(ONE))
+    shutil.copytree(tmp_path / "old", cluster.data(ONE))
+    cluster.start(ONE, GATEWAY)
+    eventually(lambda: stored_bytes(cluster, ONE) >= size and is_mended(lake))
+    cluster.kill(TWO, THREE)
+    RUN.check_readable(lake, [0, 1])
+
+
+def test_space_that_the_last_janitor_did_not_free_is_freed(make_cluster, monkeypatch):
+    cluster = make_cluster(settings=QUICK)
+
+    async def main():
+        async with gateway_here(cluster) as gateway:
+            await gateway.ingest.save(body(RUN.steps(range(4))), Terms(expires="1h"))
+            await gateway.ingest.save(body(RUN.steps([4])), Terms(expires="3h"))
+            await gateway.ingest.save(body(RUN.steps([5])), Terms(expires="1h", stream="spent"))
+            await mended(gateway)
+            monkeypatch.setattr(gateway._janitor.reclaimer, "add", lambda number: None)
+            await gateway.site.catalog.propose(Expire(gateway.site.nodes.now() + 7200))
+            await gateway.site.catalog.checkpoint()  # so that no replay shows the expiry
+
+    asyncio.run(main())
+    before = stored_bytes(cluster, ONE)
+    cluster.start(GATEWAY)
+    eventually(lambda: stored_bytes(cluster, ONE) < before / 4)
+    eventually(lambda: len(volume_files(cluster, ONE)) == 1)
+    RUN.check_readable(cluster.connect(), [4])
