@@ -50,7 +50,7 @@ class _TermsMet(dict[str, tuple[str, ...]]):
 def _getter(names: list[str]) -> Callable[[dict[str, str]], tuple[str, ...]]:
     if len(names) > 1:
         return itemgetter(*names)
-    return lambda key: tuple([key[name] for name in names])
+    return (lambda key: (key[names[0]],)) if names else lambda key: ()
 
 
 class Layout:

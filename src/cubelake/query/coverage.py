@@ -26,6 +26,10 @@ from cubelake.query.selection import (
     months_of,
 )
 from cubelake.query.spelling import DAY, shorten
+from cubelake.query.timelines import Timelines
+
+# Of one stream's part of a series: packed timeline, expired and cadence, and if its site is silent.
+Times = tuple[bytes, bytes, bytes, bool]
 
 
 @dataclass(slots=True)
@@ -47,7 +51,35 @@ class History:
     cadence: Cadence  # with what the silent sites held when last heard
 
 
-def cover(asked: dict[str, Axis], history: History) -> Coverage:
+class Coverages:
+    """Of many series against the same times. Those written together are worked out once."""
+
+    def __init__(self, asked: dict[str, Axis], timelines: Timelines) -> None:
+        self._asked, self._timelines = asked, timelines
+        self._known: dict[object, Coverage] = {}
+
+    def of(self, axes: tuple[str, ...], held: tuple[Times, ...]) -> Coverage:
+        coverage = self._known.get((axes, held))
+        if coverage is None:
+            delivered, expired, cadences, _ = zip(*held, strict=True)
+            answering = tuple(cadence for _, _, cadence, silent in held if not silent)
+            union, merged = self._timelines.union, self._timelines.cadence
+            history = History(
+                axes, union(delivered), union(expired), merged(answering), merged(cadences)
+            )
+            coverage = self._known[axes, held] = _cover(self._asked, history)
+        return coverage
+
+    def is_whole_once(self, axes: tuple[str, ...], held: tuple[Times, ...]) -> bool:
+        """Whether every time due is delivered, and none twice."""
+        delivered = tuple(timeline for timeline, *_ in held if timeline)
+        if not delivered or (len(delivered) > 1 and self._timelines.overlaps(delivered)):
+            return False
+        coverage = self.of(axes, held)
+        return not (coverage.lacking or coverage.expired)
+
+
+def _cover(asked: dict[str, Axis], history: History) -> Coverage:
     """Raises BadRequest if a time axis was left out and has several values."""
     coverage = Coverage(len(history.delivered) > 0)
     dimensions = {

@@ -4,6 +4,7 @@ import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import UTC, date, datetime
+from functools import lru_cache
 from itertools import islice
 from typing import Any
 
@@ -94,10 +95,22 @@ def read_terms(key: str, value: Any) -> list[Term]:
     return terms
 
 
-def read_values(key: str, terms: list[Term]) -> Values:
+def read_values(key: str, value: Any) -> Values:
+    """Requests repeat the same few words, so those are remembered. A range may be huge."""
+    if type(value) is str and len(key + value) <= 200 and "to" not in value.lower():
+        return _read_words(key, value)
+    return _read_values(key, value)
+
+
+@lru_cache(maxsize=1024)
+def _read_words(key: str, words: str) -> Values:
+    return _read_values(key, words)
+
+
+def _read_values(key: str, value: Any) -> Values:
     listed: list[str] = []
     spans = []
-    for term in terms:
+    for term in read_terms(key, value):
         if term.last is None:
             listed.append(fold(key, canonical_value(key, term.first)))
             continue

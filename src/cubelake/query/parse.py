@@ -28,6 +28,7 @@ from cubelake.query.text import read_structure, read_text
 
 _IGNORED_KEYS = ("target", "expect")  # they speak to a MARS client
 _VERTICES = ("points", "shape", "coordinates", "geometry", "features")  # read as whole arrays
+_COMBINATIONS = "combinations of keys other than time"
 _REFUSED_KEYS = ("grid", "interpolation", "rotation", "resol", "truncation")
 
 
@@ -51,6 +52,12 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
     if "format" in given:
         request.format = "/".join(split_items("format", given.pop("format"))).lower()
 
+    combinations = 1
+    for key in [key for key in given if key not in TIME_AXES]:
+        request.keys[key] = values = read_values(key, given.pop(key))
+        combinations *= len(values.terms)
+        # Each time, since one key can take a while to spell out.
+        check_limit(combinations, limits.MAX_COMBINATIONS, _COMBINATIONS)
     terms = {key: read_terms(key, value) for key, value in given.items()}
     if terms.get("date"):
         terms["date"], times = split_date_times(terms["date"])
@@ -61,9 +68,6 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
     plain_steps, periods = split_periods(terms.get("step", []))
     if "step" in terms:
         terms["step"] = plain_steps + [end for ends in periods.values() for end in ends]
-    for key in [key for key in terms if key not in TIME_AXES]:
-        request.keys[key] = read_values(key, terms[key])
-        _count_combinations(request)  # Each time, since one key can take a while to spell out.
     request.axes = {k: read_axis(k, terms[k], today) for k in TIME_AXES if k in terms}
     _divide_into_parts(request, plain_steps, periods)
     _check_size(request)
@@ -150,15 +154,10 @@ def _divide_into_parts(request: Request, plain: list[Term], periods: dict[int, l
     check_limit(len(request.parts), limits.MAX_PERIODS, "periods of different lengths")
 
 
-def _count_combinations(request: Request) -> int:
-    combinations = prod(len(values.terms) for values in request.keys.values())
-    check_limit(combinations, limits.MAX_COMBINATIONS, "combinations of keys other than time")
-    return combinations
-
-
 def _check_size(request: Request) -> None:
     """A range without `by` counts once here; the judge knows its cadence, and checks again."""
-    combinations = _count_combinations(request)
+    combinations = prod(len(values.terms) for values in request.keys.values())
+    check_limit(combinations, limits.MAX_COMBINATIONS, _COMBINATIONS)
     counts = {k: axis.listed_count + len(axis.spans) or 1 for k, axis in request.axes.items()}
     filters = ("year", "month") if "date" in counts else ()
     moments = prod(count for name, count in counts.items() if name not in filters)

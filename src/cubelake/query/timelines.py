@@ -1,6 +1,6 @@
 """Set operations on the packed timelines of one answer, each worked out once."""
 
-from functools import cache, reduce
+from functools import reduce
 from itertools import pairwise
 
 import numpy as np
@@ -11,29 +11,43 @@ from cubelake.query.cadence import Cadence
 
 # For timelines a < b: the rows of b that a was first to hold, and where a holds them.
 Overlap = tuple[int, Ints, int, Ints]
-_EMPTY = Moments(np.zeros(0, np.int64), np.zeros(0, np.int64))
 
 
 class Timelines:
     """Thousands of variables share a handful of timelines, so results are kept by their bytes."""
 
     def __init__(self) -> None:
-        self.moments = cache(_unpack)
-        self.overlaps = cache(self._overlaps)
-        self.cadence = cache(_merge_cadences)
+        self._moments = {b"": Moments(np.zeros(0, np.int64), np.zeros(0, np.int64))}
+        self._overlaps: dict[tuple[bytes, ...], list[Overlap]] = {}
+        self._cadences: dict[tuple[bytes, ...], Cadence] = {(): Cadence()}
+
+    def moments(self, packed: bytes) -> Moments:
+        if packed not in self._moments:
+            self._moments[packed] = Moments.unpack(packed)
+        return self._moments[packed]
+
+    def cadence(self, packed: tuple[bytes, ...]) -> Cadence:
+        if packed not in self._cadences:
+            self._cadences[packed] = reduce(Cadence.merge, map(Cadence.unpack, set(packed)))
+        return self._cadences[packed]
 
     def union(self, packed: tuple[bytes, ...]) -> Moments:
         """Ascending and distinct."""
         parts = sorted((self.moments(p) for p in set(packed) if p), key=_start)
         if len(parts) < 2:
-            return parts[0] if parts else _EMPTY
+            return parts[0] if parts else self.moments(b"")
         joined = _concatenate(parts)
         if _follow_each_other(parts):
             return joined
         order, fresh = _sort(joined)
         return joined[order[fresh]]
 
-    def _overlaps(self, packed: tuple[bytes, ...]) -> list[Overlap]:
+    def overlaps(self, packed: tuple[bytes, ...]) -> list[Overlap]:
+        if packed not in self._overlaps:
+            self._overlaps[packed] = self._find_overlaps(packed)
+        return self._overlaps[packed]
+
+    def _find_overlaps(self, packed: tuple[bytes, ...]) -> list[Overlap]:
         parts = [self.moments(p) for p in packed]
         if _follow_each_other(sorted(filter(len, parts), key=_start)):
             return []
@@ -49,14 +63,6 @@ class Timelines:
             (a, b), these = divmod(pair, len(parts)), pairs == pair
             found.append((a, row[originals[these]], b, row[copies[these]]))
         return found
-
-
-def _unpack(packed: bytes) -> Moments:
-    return Moments.unpack(packed) if packed else _EMPTY
-
-
-def _merge_cadences(packed: tuple[bytes, ...]) -> Cadence:
-    return reduce(Cadence.merge, map(Cadence.unpack, set(packed)), Cadence())
 
 
 def _start(moments: Moments) -> int:

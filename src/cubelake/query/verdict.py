@@ -2,6 +2,7 @@
 
 Every combination of asked values needs one variable, and that variable needs every time due.
 `candidates` sorts the variables, `choice` picks among them, `coverage` checks their times.
+`plain` spares an ordinary whole answer the first two.
 """
 
 from collections.abc import Iterator, Mapping
@@ -16,8 +17,9 @@ from cubelake.model.field import SOFT_KEYS
 from cubelake.query.candidates import Candidate, Holding, Sorter
 from cubelake.query.choice import choose, delivers, has_expired, narrow, settle_soft_keys
 from cubelake.query.compact import merge_missing
-from cubelake.query.coverage import Coverage, History, cover
+from cubelake.query.coverage import Coverages
 from cubelake.query.explain import ambiguity, check_keys_known, near_misses
+from cubelake.query.plain import is_plainly_whole
 from cubelake.query.request import Part, Request
 from cubelake.query.rows import RowLedger, Twin
 from cubelake.query.selection import ALL, Axis, Values
@@ -46,11 +48,14 @@ def judge(
     if not unreachable:
         check_keys_known(request, shares)
     timelines = Timelines()
+    coverages = [Coverages(request.axes_of(part), timelines) for part in request.parts]
+    if not (unreachable or listing) and is_plainly_whole(request, shares, coverages[0]):
+        return Verdict([], [], [])
     ledger = RowLedger(timelines)
     holdings = list(_holdings(shares, {} if listing else unreachable))
     missing = []
-    for part in request.parts:
-        hearing = _Hearing(request, part, holdings, sorted(unreachable), timelines, ledger)
+    for part, own in zip(request.parts, coverages, strict=True):
+        hearing = _Hearing(request, part, holdings, sorted(unreachable), timelines, ledger, own)
         if listing:
             hearing.keep_everything()
         else:
@@ -91,15 +96,15 @@ class _Hearing:
         silent: list[str],
         timelines: Timelines,
         ledger: RowLedger,
+        coverages: Coverages,
     ) -> None:
         self.request, self.part, self.silent = request, part, silent
-        self.timelines, self.ledger = timelines, ledger
+        self.timelines, self.ledger, self.coverages = timelines, ledger, coverages
         self.axes = request.axes_of(part)
         self.missing: list[Missing] = []
         # Whether the keys asked for are the same whatever the silent sites hold.
         self.spelled = not any(v.every or v.spans for v in request.keys.values())
         self.sorter = Sorter(request)
-        self._coverages: dict[object, Coverage] = {}
         whole = part == Part()
         for holding in holdings:
             if narrowed := holding if whole else narrow(holding, part, timelines):
@@ -161,7 +166,8 @@ class _Hearing:
         if len(holdings) > 1 and len({h.soft for h in holdings}) > 1:
             holdings = settle_soft_keys(holdings, self.request, self.part, self.timelines)
         self.ledger.keep(holdings)
-        coverage = self._coverage(candidate.variable.axes, holdings)
+        times = tuple([(h.timeline, h.expired, h.cadence, h.series < 0) for h in holdings])
+        coverage = self.coverages.of(candidate.variable.axes, times)
         if not (coverage.spelled and candidate.layout.spelled):
             self.spelled = False
         if not (coverage.lacking or coverage.expired):
@@ -178,20 +184,6 @@ class _Hearing:
         for box in coverage.lacking:
             self._report_lacking(key | box.key, box.moments, sites)
         return True
-
-    def _coverage(self, axes: tuple[str, ...], holdings: list[Holding]) -> Coverage:
-        times = (axes, *[(h.timeline, h.expired, h.cadence, h.series < 0) for h in holdings])
-        coverage = self._coverages.get(times)
-        if coverage is None:
-            history = History(
-                axes,
-                self.timelines.union(tuple(h.timeline for h in holdings)),
-                self.timelines.union(tuple(h.expired for h in holdings)),
-                self.timelines.cadence(tuple(h.cadence for h in holdings if h.series >= 0)),
-                self.timelines.cadence(tuple(h.cadence for h in holdings)),
-            )
-            coverage = self._coverages[times] = cover(self.axes, history)
-        return coverage
 
     def _report_lacking(self, key: dict[str, str], count: int | None, sites: list[str]) -> None:
         reason = "unreachable" if sites else "absent"
