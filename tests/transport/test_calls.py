@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import random
+import socket
 
 import pytest
 import uvloop
@@ -9,8 +10,10 @@ from cubelake.errors import Conflict, Unavailable
 from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
 from cubelake.transport import Call, Credentials, Peer, Reply, Server
+from cubelake.transport.freight import CARRIERS, LEAST_BYTES
 
 CREDENTIALS = Credentials(b"secret")
+LARGE = bytes(LEAST_BYTES)
 
 
 class Echo(Call[int]):
@@ -56,11 +59,12 @@ def test_concurrent_calls_of_every_size_keep_their_bytes():
     uvloop.run(scenario())
 
 
+@pytest.mark.parametrize("size", [0, LEAST_BYTES])
 @pytest.mark.parametrize("how", ["cancel", "disconnect"])
-def test_a_caller_that_leaves_ends_the_work(how):
+def test_a_caller_that_leaves_ends_the_work(how, size):
     async def scenario():
         async with serving() as (peer, hanging):
-            call = asyncio.create_task(peer.ask(Hang()))
+            call = asyncio.create_task(peer.call(Hang(), [bytes(size)]))
             assert await hanging.get() == "began"
             call.cancel() if how == "cancel" else peer.close()
             assert await hanging.get() == "ended"
@@ -77,6 +81,8 @@ def test_a_stranger_or_a_misdirected_peer_gets_no_answer(name, secret):
         async with serving() as (peer, _):
             with pytest.raises(Unavailable):
                 await Peer(name, peer.host, peer.port, Credentials(secret)).ask(Echo(1))
+            with pytest.raises(Unavailable):
+                await Peer(name, peer.host, peer.port, Credentials(secret)).call(Echo(1), [LARGE])
 
     uvloop.run(scenario())
 
@@ -100,5 +106,39 @@ def test_large_encrypted_messages_keep_their_bytes_among_small_and_cancelled_one
             with pytest.raises(Unavailable):
                 await cut_off
             assert await peer.ask(Echo(1)) == 1
+
+    uvloop.run(scenario())
+
+
+def test_a_peer_holds_few_large_bodies_and_closing_fails_those_that_wait():
+    async def scenario():
+        async with serving() as (peer, hanging):
+            calls = [asyncio.create_task(peer.call(Hang(), [LARGE])) for _ in range(3 * CARRIERS)]
+            assert [await hanging.get() for _ in range(CARRIERS)] == ["began"] * CARRIERS
+            assert await peer.ask(Echo(1)) == 1
+            peer.close()
+            outcomes = await asyncio.gather(*calls, return_exceptions=True)
+            assert all(isinstance(outcome, Unavailable) for outcome in outcomes)
+            assert [await hanging.get() for _ in range(CARRIERS)] == ["ended"] * CARRIERS
+            assert (await peer.call(Echo(2), [LARGE])).body == LARGE
+
+    uvloop.run(scenario())
+
+
+def test_a_large_call_times_out_on_a_peer_that_reads_nothing():
+    async def scenario():
+        with socket.create_server(("127.0.0.1", 0)) as deaf:
+            peer = Peer("a", *deaf.getsockname(), CREDENTIALS)
+            for _ in range(CARRIERS + 1):
+                with pytest.raises(Unavailable, match="did not answer"):
+                    await peer.call(Echo(1), [LARGE] * 64, timeout=0.05)
+            port = deaf.getsockname()[1]
+
+        async def echo(call, body):
+            return len(body)
+
+        with contextlib.closing(Server("a", CREDENTIALS, {Echo: echo})) as server:
+            await server.start("127.0.0.1", port)
+            assert (await peer.call(Echo(1), [LARGE])).value == len(LARGE)
 
     uvloop.run(scenario())

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import IO, NamedTuple, cast
 
+from cubelake import buffers
 from cubelake.errors import BadGrib, TooLarge
 from cubelake.model.answer import Buffer
 
@@ -39,7 +40,11 @@ class Spool:
             message = whole if len(whole) == len(message) else message  # needs no copy
         if len(message) <= self._room:
             self._room -= len(message)
-            return bytes(message)
+            if isinstance(message, bytes) or len(message) < buffers.GRAIN:
+                return bytes(message)
+            copy = buffers.take(len(message))
+            copy[:] = message
+            return copy
         try:
             self._file = self._file or tempfile.TemporaryFile(prefix="cubelake-")  # noqa: SIM115
             offset = self._file.tell()

@@ -8,8 +8,7 @@ import stat
 from collections.abc import Iterator
 from functools import partial
 
-import numpy as np
-
+from cubelake import buffers
 from cubelake.errors import BadGrib
 from cubelake.grib.sections import END, message_length, standalone
 from cubelake.model.answer import Buffer
@@ -161,7 +160,7 @@ class Splitter:
                 view = view[length:]
             else:
                 # Unlike a bytearray this takes memory only as the bytes arrive.
-                self._body, self._filled = np.empty(length, np.uint8).data, 0
+                self._body, self._filled = buffers.take(length), 0
 
     def _refuse_other_formats(self, view: memoryview) -> None:
         if len(self._opening) < _SIGNATURE_BYTES:

@@ -9,11 +9,12 @@ from collections.abc import Sequence
 from enum import IntEnum
 from typing import cast
 
-import numpy as np
-
+from cubelake import buffers
 from cubelake.model.answer import Buffer
 
 PREFIX = struct.Struct("<BIIQ")  # kind, call id, bytes of head, bytes of body
+Outcome = tuple[int, memoryview, memoryview] | None  # kind, head and body; None if it was lost
+CONNECT_WAIT = 3.0
 STAGING_BYTES = 1 << 16
 WRITE_BUFFER_BYTES = 4 << 20
 SLICE_BYTES = 512 << 10  # of a large message, encrypted in one turn of the event loop
@@ -25,12 +26,6 @@ class Kind(IntEnum):
     REPLY = 2
     PROBLEM = 3
     CANCEL = 4
-
-
-def prefer_bbr(sock: socket.socket) -> None:
-    """Loss-based congestion control collapses on a long, lossy link. The kernel may say no."""
-    with contextlib.suppress(OSError, AttributeError):
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
 
 
 class Connection(asyncio.BufferedProtocol):
@@ -135,7 +130,7 @@ class Connection(asyncio.BufferedProtocol):
             start = at + PREFIX.size
             at = min(start + head + body, self._staged)
             if at - start < head + body:
-                self._large = np.empty(head + body, np.uint8).data
+                self._large = buffers.take(head + body)
                 self._large[: at - start] = self._staging[start:at]
                 self._large_filled, self._large_prefix = at - start, (kind, call_id, head)
                 break

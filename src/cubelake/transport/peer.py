@@ -10,11 +10,10 @@ import msgspec
 from cubelake.errors import CubelakeError, Problem, Unavailable
 from cubelake.model.answer import Buffer
 from cubelake.transport.call import Call, Credentials, Reply, reply_decoder
-from cubelake.transport.connection import Connection, Kind
+from cubelake.transport.connection import CONNECT_WAIT, Connection, Kind, Outcome
+from cubelake.transport.freight import LEAST_BYTES, Destination, Freight
 
 R = TypeVar("R")
-CONNECT_WAIT = 3.0
-Outcome = tuple[int, memoryview, memoryview] | None  # None: the connection was lost
 
 
 class Asking(Connection):
@@ -60,6 +59,7 @@ class Peer:
         self._credentials = credentials
         self._certified_as = certified_as or host
         self._lines = [Line() for _ in range(lines)]
+        self._freight = Freight(Destination(name, host, port, credentials, self._certified_as))
         self._ids = itertools.count()
         self.refused = False  # the last dial found the machine up and nothing listening
 
@@ -98,11 +98,14 @@ class Peer:
 
     def close(self) -> None:
         """Fail every running call, and drop the connections. A later call dials again."""
+        self._freight.close()
         for line in self._lines:
             if line.connection:
                 line.connection.abort()
 
     async def _exchange(self, line: Line, head: bytes, body: Sequence[Buffer]) -> Outcome:
+        if sum(map(len, body)) >= LEAST_BYTES:
+            return await self._freight.exchange(head, body)
         connection = line.connection
         if not (connection and connection.transport):
             connection = await asyncio.shield(self._dial(line))

@@ -1,0 +1,64 @@
+"""Large buffers that are used again. Fresh pages cost more to fault in than to decrypt into."""
+
+import contextlib
+import threading
+import time
+import weakref
+from collections import deque
+
+import numpy as np
+
+GRAIN = 8 << 20  # smaller buffers are left to malloc, which recycles them itself
+MOST_IDLE_BYTES = 512 << 20
+KEPT_FOR = 5.0
+
+
+class Recycler:
+    """Thread-safe without a lock, since the collector may return a buffer at any moment."""
+
+    def __init__(self) -> None:
+        self._idle: deque[tuple[float, memoryview]] = deque()  # the latest last
+        self._sweeper: threading.Thread | None = None
+
+    def take(self, size: int) -> memoryview:
+        """Holds anything at first. It comes back by itself, when no view of it is left."""
+        if size < GRAIN:
+            return np.empty(size, np.uint8).data
+        block = self._reuse(size) or np.empty(-(-size // GRAIN) * GRAIN, np.uint8).data
+        lease = np.frombuffer(block, np.uint8, size)
+        weakref.finalize(lease, self._give_back, block)
+        if not (self._sweeper and self._sweeper.is_alive()):
+            self._sweeper = threading.Thread(target=self._sweep, name="buffers", daemon=True)
+            self._sweeper.start()
+        return lease.data
+
+    def _reuse(self, size: int) -> memoryview | None:
+        unfit = []
+        try:
+            while not size <= len((found := self._idle.pop())[1]) <= 2 * size:
+                unfit.append(found)
+            return found[1]
+        except IndexError:
+            return None
+        finally:
+            self._idle.extend(reversed(unfit))
+
+    def _give_back(self, block: memoryview) -> None:
+        self._idle.append((time.monotonic(), block))
+        self._trim()
+
+    def _trim(self) -> None:
+        with contextlib.suppress(IndexError):
+            while (
+                self._idle[0][0] < time.monotonic() - KEPT_FOR
+                or sum(len(block) for _, block in self._idle.copy()) > MOST_IDLE_BYTES
+            ):
+                self._idle.popleft()
+
+    def _sweep(self) -> None:
+        while True:
+            time.sleep(KEPT_FOR)
+            self._trim()
+
+
+take = Recycler().take

@@ -1,0 +1,40 @@
+import numpy as np
+import pytest
+
+from cubelake import buffers
+from cubelake.buffers import GRAIN, Recycler
+
+
+def address(view):
+    return np.frombuffer(view, np.uint8).ctypes.data
+
+
+@pytest.mark.parametrize(
+    "derive",
+    [
+        lambda view: view[:9].toreadonly(),
+        lambda view: np.frombuffer(view, np.uint8)[:9],
+        lambda view: view.obj[:9],
+    ],
+)
+def test_a_buffer_is_used_again_only_once_its_last_view_is_gone(derive):
+    recycler = Recycler()
+    first = recycler.take(GRAIN + 1)
+    first[:9] = b"precious!"
+    place, kept = address(first), derive(first)
+    del first
+    second = recycler.take(GRAIN + 1)
+    second[:9] = bytes(9)
+    assert bytes(kept) == b"precious!"
+    del kept
+    third = recycler.take(GRAIN + 2)
+    assert (address(third), len(third)) == (place, GRAIN + 2)
+
+
+def test_only_so_much_is_kept(monkeypatch):
+    monkeypatch.setattr(buffers, "MOST_IDLE_BYTES", 3 * GRAIN)
+    monkeypatch.setattr(buffers, "KEPT_FOR", 1000)
+    recycler = Recycler()
+    taken = [recycler.take(GRAIN) for _ in range(8)]
+    taken.clear()
+    assert len(recycler._idle) == 3
