@@ -15,6 +15,7 @@ STRIP_CELLS = 16
 RUN_STEPS = 256
 PIECE_CELLS = 256  # the usual spacing of a byte index
 BAND_VALUES = 1 << 22  # rearranged at a time, which bounds the memory
+BAND_CELLS = 1 << 14  # so that the ends of its strips stay in the processor's cache
 SCALING = np.dtype("V16")
 RUN_ENTRY = np.dtype([("offset", "<u8"), ("length", "<u4"), ("checksum", "<u4")])
 
@@ -29,6 +30,7 @@ class Band(NamedTuple):
     entries: NDArray[np.void]  # the next part of the directory
     runs: memoryview  # valid until the next band is made
     status: NDArray[np.uint8]  # a field that is not OK was stored as all missing
+    stop: int  # one past its last cell
 
 
 class Stored(NamedTuple):
@@ -73,14 +75,14 @@ def count_runs(steps: int, cells: int) -> int:
 def bands(fields: StoredFields, cells: int, seed: int, offset: int) -> Iterator[Band]:
     """Rearrange a field a step into runs, which are to lie end to end from `offset` on."""
     steps = len(fields.fds)
-    width = min(cells, BAND_VALUES // steps // PIECE_CELLS * PIECE_CELLS)
+    width = min(cells, BAND_CELLS, BAND_VALUES // steps // PIECE_CELLS * PIECE_CELLS)
     room = np.empty(_native.band_capacity(steps, width), np.uint8)
     for start in range(0, cells, width):
         stop = min(cells, start + width)
         entries = np.empty(count_runs(steps, stop - start), RUN_ENTRY)
         status = np.empty(steps, np.uint8)
         length = _native.write_band(*fields, status, start, stop, seed, offset, room, entries)
-        yield Band(entries, room[:length].data, status)
+        yield Band(entries, room[:length].data, status, stop)
         offset += length
 
 

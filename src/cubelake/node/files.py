@@ -6,6 +6,7 @@ from pathlib import Path
 
 from cubelake.model.answer import Buffer
 
+PAGE = 4096
 _libc = ctypes.CDLL(None, use_errno=True)
 _PUNCH_HOLE_KEEP_SIZE = 0x03
 

@@ -9,11 +9,12 @@ from pathlib import Path
 
 import numpy as np
 
+from cubelake import buffers
 from cubelake.errors import Unavailable
 from cubelake.kernel import StoredFields
 from cubelake.model.arrays import Ints
 from cubelake.node import table
-from cubelake.node.files import punch_hole, read_into, sync_folder, write_at
+from cubelake.node.files import PAGE, punch_hole, read_into, sync_folder, write_at
 from cubelake.node.table import (
     AT_COLUMN,
     AT_POSITION,
@@ -24,8 +25,7 @@ from cubelake.node.table import (
     SEAL,
     Table,
 )
-
-PAGE = 4096
+from cubelake.node.uncached import DirectWriter, are_large, whole_pages
 
 
 def volume_files(folder: Path, number: int) -> tuple[Path, Path]:
@@ -98,14 +98,20 @@ class Volume:
         for entry, start, size in zip(entries, starts, sizes, strict=True):
             if not table.is_intact(entry, records[start : start + size]):
                 raise Unavailable("a field was damaged on its way to the node")
+        large = are_large(entries[:, LENGTH])
+        rounded = whole_pages if large else int  # A direct write shares no page with another.
         with self._lock:
-            offset = self._data_end
-            self._data_end = self._being_written[offset] = offset + len(records)
+            offset = rounded(self._data_end)
+            self._data_end = self._being_written[offset] = rounded(offset + len(records))
         try:
             placed = entries.copy()
             placed[:, OFFSET] = offset + starts
             with _synced(self._data):  # First, since repair takes a row for a good copy.
-                write_at(self.fd, records, offset)
+                if large:
+                    with DirectWriter(self.fd, offset) as writer:
+                        writer.write(records)
+                else:
+                    write_at(self.fd, records, offset)
             self._save_rows(placed)
             if not self._name_is_synced:
                 sync_folder(self._folder)
@@ -118,8 +124,10 @@ class Volume:
 
     def read_record(self, entry: Ints) -> memoryview | None:
         """The message and its index, or None if they are damaged."""
-        record = np.empty(int(table.sizes(entry[None])[0]), np.uint8).data
+        record = buffers.take(int(table.sizes(entry[None])[0]))
         intact = read_into(self.fd, record, int(entry[OFFSET])) and table.is_intact(entry, record)
+        if are_large(entry[LENGTH, None]):
+            os.posix_fadvise(self.fd, int(entry[OFFSET]), len(record), os.POSIX_FADV_DONTNEED)
         return record if intact else None
 
     def release(self, entries: Ints) -> None:

@@ -1,7 +1,7 @@
 #include "record.h"
 
-VECTORISED uint8_t *write_record(const uint32_t *integers, CellSet present, unsigned cells,
-                                 uint8_t *to) {
+INLINE uint8_t *encode_record(const uint32_t *integers, CellSet present, unsigned cells,
+                              uint8_t *to) {
     if (!present) {
         *to = ALL_MISSING;
         return to + 1;
@@ -27,6 +27,13 @@ VECTORISED uint8_t *write_record(const uint32_t *integers, CellSet present, unsi
     to[5] = present >> 8, to[6] = present;
     to += form == MASKED ? RECORD_FRAME : 2 + form;
     return pack_bits(integers, count, stored << dropped, width, to);
+}
+
+VECTORISED uint8_t *write_record(const uint32_t *integers, CellSet present, unsigned cells,
+                                 uint8_t *to) {
+    /* The usual case, compiled apart so that its loops have a known length. */
+    if (present == UINT16_MAX) return encode_record(integers, UINT16_MAX, STRIP_CELLS, to);
+    return encode_record(integers, present, cells, to);
 }
 
 uint8_t *write_some_cells(const Record *record, CellSet wanted, uint8_t *to) {

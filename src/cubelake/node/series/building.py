@@ -15,6 +15,7 @@ from cubelake.node.files import write_at
 from cubelake.node.series.restating import readable_fields
 from cubelake.node.series.segment import STEP, Slot, encode_header, header_bytes
 from cubelake.node.table import DIGEST, LENGTH
+from cubelake.node.uncached import DirectWriter, Sweep, are_large, whole_pages
 from cubelake.node.volume import Volume, address_keys
 
 FEWEST_STEPS = 16  # fewer are read as fast through their byte indexes
@@ -33,7 +34,9 @@ def is_outdated(disk: Disk, volume: Volume, slot: Slot) -> bool:
     lacking = held & ~usable & ~segment.built_from(entries, kernel.OPAQUE)
     lacking &= ~np.isin(address_keys(entries), list(disk.damage.get(volume.number, ())))
     built = (segment.steps["status"] == kernel.OK).sum()
-    return bool(lacking.any() or 2 * usable.sum() <= built)
+    # Expiry would have large fields built twice over, on their way out.
+    shrinkage = 8 if are_large(entries[:, LENGTH]) else 2
+    return bool(lacking.any() or shrinkage * usable.sum() <= built)
 
 
 def build(disk: Disk, volume: Volume, slot: Slot) -> int:
@@ -92,15 +95,22 @@ def _write(
     """Marks the steps that turn out damaged. False if the draft was given up."""
     seed, directory = secrets.randbits(32), header_bytes(len(steps))
     end = directory + segments.count_runs(len(steps), cells) * segments.RUN_ENTRY.itemsize
+    large = are_large(fields.message_lengths)
+    end = whole_pages(end) if large else end
     disk.series.grow_draft(slot, end)
-    for band in segments.bands(fields, cells, seed, end):
-        kept = disk.series.grow_draft(slot, len(band.runs))
-        if not (kept and disk.holds(slot.volume)) or disk.spare() < disk.headroom:
-            return False
-        write_at(fd, band.entries.tobytes(), directory)
-        write_at(fd, band.runs, end)
-        directory, end = directory + band.entries.nbytes, end + len(band.runs)
-        steps["status"][band.status == kernel.DAMAGED] = kernel.DAMAGED
+    with DirectWriter(fd, end, direct=large) as runs:
+        sweep = Sweep(fields)
+        for band in segments.bands(fields, cells, seed, end):
+            kept = disk.series.grow_draft(slot, len(band.runs))
+            if not (kept and disk.holds(slot.volume)) or disk.spare() < disk.headroom:
+                return False
+            write_at(fd, band.entries.tobytes(), directory)
+            runs.write(band.runs)
+            directory, end = directory + band.entries.nbytes, end + len(band.runs)
+            steps["status"][band.status == kernel.DAMAGED] = kernel.DAMAGED
+            if large:
+                sweep.reach(band.stop / cells)
+    os.ftruncate(fd, end)
     write_at(fd, encode_header(slot, seed, skipped, cells, steps), 0)
     os.fdatasync(fd)
     return True

@@ -17,7 +17,8 @@ from cubelake.node.disk import Disk
 from cubelake.node.series.building import build, is_outdated
 from cubelake.node.series.schedule import Schedule
 from cubelake.node.series.segment import SEGMENT_STEPS, DamagedSegment, Slot
-from cubelake.node.table import AT_COLUMN, AT_POSITION
+from cubelake.node.table import AT_COLUMN, AT_POSITION, LENGTH
+from cubelake.node.uncached import are_large
 
 log = logging.getLogger(__name__)
 
@@ -119,11 +120,12 @@ class Keeper:
         numbers, offsets = divmod(entries[:, AT_POSITION], SEGMENT_STEPS)
         places = list(zip(columns, numbers.tolist(), strict=True))
         ended = {places[at] for at in (offsets == SEGMENT_STEPS - 1).nonzero()[0]}
-        now = time.monotonic()
+        now, large = time.monotonic(), are_large(entries[:, LENGTH])
         with self._lock:
             for place, steps in Counter(places).items():
                 if not place[0] & PLAIN_COLUMN:
-                    self._schedule.grew(Slot(number, *place), steps, now, to_its_end=place in ended)
+                    slot = Slot(number, *place)
+                    self._schedule.grew(slot, steps, now, to_its_end=place in ended, large=large)
 
     def _lost(self, slot: Slot) -> None:
         with self._lock:
