@@ -37,7 +37,7 @@ class Ingest:
     async def save(self, chunks: AsyncIterator[bytes], terms: Terms) -> Receipt:
         self._check(terms)
         site, receipt = self._site, None
-        upload = Upload(site, self.volumes, terms)
+        upload = Upload(site, self.volumes, terms, self._uploads)
         self._uploads.add(upload)
         try:
             fields = await upload.receive(chunks)

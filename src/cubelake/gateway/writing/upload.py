@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict, deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Collection
 from dataclasses import dataclass
 
 import numpy as np
@@ -25,7 +25,7 @@ from cubelake.node.calls import Append
 BATCH_BYTES = 2 << 20
 SLICE_BYTES = 128 << 10  # of the first batch, so that new variables are named in parallel
 MANY_PARTS = 128  # One copy of so many small buffers is cheaper than sending each to every node.
-BYTES_IN_FLIGHT = 512 << 20
+BYTES_IN_FLIGHT = 512 << 20  # of all uploads; beyond it, each has one batch at a time
 MOST_FIELDS = 200_000
 APPEND_WAIT = 20.0  # plus a second for each 5 MB
 
@@ -64,11 +64,14 @@ def prepare(messages: list[Buffer], overrides: dict[str, str]) -> list[Prepared]
 class Upload:
     """Nothing that it writes is visible until a commit names it."""
 
-    def __init__(self, site: Site, volumes: Volumes, terms: Terms) -> None:
+    def __init__(
+        self, site: Site, volumes: Volumes, terms: Terms, uploads: Collection["Upload"]
+    ) -> None:
         self.began = time.monotonic()
         self._site = site
         self._volumes = volumes
         self._terms = terms
+        self._uploads = uploads  # all that run at this gateway
         self._received: list[Received] = []
         self._used: set[OpenVolume] = set()
         self._unprepared: list[Buffer] = []
@@ -81,16 +84,10 @@ class Upload:
         """Returns once every field is synced on its nodes."""
         splitter = grib.Splitter()
         async for chunk in chunks:
-            for message in splitter.feed(chunk):
-                self._unprepared.append(message)
-                self._batch_bytes += len(message)
-                if self._batch_bytes >= BATCH_BYTES:
-                    await self._start_batch()
-                elif not self._last_placed and sum(map(len, self._unprepared)) >= SLICE_BYTES:
-                    self._start_preparing()
+            await self._take(splitter.feed(chunk))
         splitter.finish()
         if self._batch_bytes:
-            await self._start_batch()
+            self._start_batch()
         await asyncio.gather(*[task for task, _ in self._batches])
         return await self._numbered()
 
@@ -102,20 +99,36 @@ class Upload:
             volume.used = time.monotonic()
             volume.retired |= not committed
 
+    def bytes_in_flight(self) -> int:
+        return sum(size for task, size in self._batches if not task.done())
+
+    async def _take(self, messages: list[Buffer]) -> None:
+        for message in messages:
+            self._unprepared.append(message)
+            self._batch_bytes += len(message)
+            if self._batch_bytes >= BATCH_BYTES:
+                self._start_batch()
+                await self._await_room()
+            elif not self._last_placed and sum(map(len, self._unprepared)) >= SLICE_BYTES:
+                self._start_preparing()
+
+    async def _await_room(self) -> None:
+        """Waits only for its own batches, so that no stalled upload holds up another."""
+        while self._batches and (
+            self._batches[0][0].done()
+            or len(self._batches) > 2 * self._site.settings.threads
+            or sum(upload.bytes_in_flight() for upload in self._uploads) > BYTES_IN_FLIGHT
+        ):
+            await self._batches[0][0]
+            self._batches.popleft()
+
     def _start_preparing(self) -> None:
         if messages := self._unprepared:
             self._unprepared = []
             work = self._site.upload_threads.submit(prepare, messages, self._terms.overrides)
             self._preparing.append(asyncio.wrap_future(work))
 
-    async def _start_batch(self) -> None:
-        while self._batches and (
-            self._batches[0][0].done()
-            or len(self._batches) > 2 * self._site.settings.threads
-            or self._batch_bytes + sum(held for _, held in self._batches) > BYTES_IN_FLIGHT
-        ):
-            await self._batches[0][0]
-            self._batches.popleft()
+    def _start_batch(self) -> None:
         self._start_preparing()
         turn, self._last_placed = self._last_placed, asyncio.Event()
         saving = asyncio.create_task(self._save(self._preparing, turn, self._last_placed))
