@@ -6,7 +6,7 @@ Times are `time.monotonic()` on the machine that runs the workload and the sweep
 import struct
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Container, Iterator, Sequence
 from datetime import date, timedelta
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
@@ -29,6 +29,14 @@ class Key(NamedTuple):
     realization: int
     param: int
     day: int
+    version: int = 0  # 1 for a second field with the same MARS keys, on another grid or site
+
+    def rival(self) -> "Key":
+        return self._replace(version=1 - self.version)
+
+    def is_within(self, axes: Sequence[Container[int] | None]) -> bool:
+        """One axis for each MARS key, in order. None is any value."""
+        return all(a is None or value in a for a, value in zip(axes, self[:4], strict=True))
 
 
 class Entry(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
@@ -53,13 +61,18 @@ class Stream(Entry):
     realization: int
     params: list[int]
     first_day: int
+    version: int = 0
+    gridspec: str | None = None  # of all its fields, if it is one of a pair of versions
 
     def day(self, sequence: int) -> int:
         return self.first_day + sequence - 1
 
     def keys(self, sequence: int) -> list[Key]:
         day = self.day(sequence)
-        return [Key(self.generation, self.realization, param, day) for param in self.params]
+        return [
+            Key(self.generation, self.realization, param, day, self.version)
+            for param in self.params
+        ]
 
 
 class Message(Entry):
@@ -115,6 +128,10 @@ class Selection(msgspec.Struct, omit_defaults=True):
     params: list[int] | None
     days: list[int] | None
     site: str | None = None
+    gridspec: str | None = None
+
+    def axes(self) -> list[list[int] | None]:
+        return [[self.generation], self.realizations, self.params, self.days]
 
 
 class Read(Call, kw_only=True):
@@ -123,10 +140,12 @@ class Read(Call, kw_only=True):
     selection: Selection
     request: dict[str, Any]
     allow_partial: bool
+    spells_every_key: bool = False
     first_values: float | None = None  # when they reached a slow reader
     marked_partial: bool = False
     missing: list[Missing] = []
     fields: list[tuple[Key, int]] = []  # with the digest of its values or its message
+    gridspecs: list[str] = []  # with which an extraction labels them
 
 
 class Heard(msgspec.Struct, array_like=True):

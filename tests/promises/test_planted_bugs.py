@@ -61,6 +61,11 @@ def test_never_silently_incomplete(check_with):
     assert (Promise.NEVER_SILENT, "a key is neither delivered nor listed") in found
 
 
+def test_two_grids_are_never_chosen_between(check_with):
+    rule = "one of two fields that fit is chosen without a word"
+    assert (Promise.NEVER_SILENT, rule) in check_with("prefer_the_first_grid")
+
+
 def test_space_comes_back(check_with):
     found = check_with("keep_remains_of_deleted_files", census=True, settings={"abandon_after": 3})
     assert (Promise.EXPIRY, "space does not come back") in found

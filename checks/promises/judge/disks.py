@@ -24,7 +24,7 @@ BYTES_PER_STEP = 1024
 BYTES_PER_NODE = 1 << 20
 OF_A_VOLUME = re.compile(r"(?:.*/)?v\d+/(?:volumes|series)/(\d+)[.-].*")
 PAGE = 4096
-PINNED_PAGES = 3  # by a small field that was damaged past recognition when its neighbours went
+PINNED_PAGES = 3  # a file's last, and those of a small field that was damaged past recognition
 
 
 def judge_disks(history: History, censuses: list[Census]) -> Iterator[Finding]:

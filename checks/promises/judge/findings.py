@@ -14,6 +14,9 @@ class Promise(StrEnum):
     PROGRESS = "progress"  # no hang, crash or unexplained error, and work gets done
 
 
+Breach = tuple[Promise, str, object]  # the promise, its rule, and what broke it
+
+
 class Finding(NamedTuple):
     promise: Promise
     rule: str  # the same for every finding of its sort

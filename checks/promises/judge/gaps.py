@@ -21,9 +21,7 @@ class Gap:
         return cls(missing.reason, (missing.site or "").split("/"), missing.count is not None, axes)
 
     def covers(self, key: Key) -> bool:
-        return all(
-            axis is None or value in axis for axis, value in zip(self.axes, key, strict=True)
-        )
+        return key.is_within(self.axes)
 
 
 def _values(text: str | None, number: Callable[[str], int]) -> frozenset[int] | None:

@@ -7,10 +7,12 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 from checks.promises import record
+from checks.promises.judge.oracle import Oracle
 from checks.promises.record import Key, Stream, digest
 
 E = TypeVar("E", bound=record.Entry)
 CLOCK_TOLERANCE = 1.0  # between the workload's clock and a site's right ones
+AFTERSHOCK = 20.0  # seconds after a fault in which a request may still have to start over
 
 
 @dataclass(eq=False)
@@ -40,7 +42,9 @@ class History:
             if issubclass(kind, record.Call):  # so the order of the record decides nothing
                 some.sort(key=lambda call: (call.end, call.start))
         (self.run,) = self.all(record.Run)
+        self.oracle = Oracle()
         self.streams = {stream.id: stream for stream in self.all(Stream)}
+        self._generations_of_pairs = {s.generation for s in self.all(Stream) if s.gridspec}
         self.messages = {digest(message.grib): message for message in self.all(record.Message)}
         self.genuine = {m.key: m for m in self.messages.values() if not m.decoy}
         self.steps: dict[tuple[int, int], Step] = {}  # by stream and sequence
@@ -77,10 +81,33 @@ class History:
         return self.steps[stream, sequence]
 
     def delivered(self, read: record.Read) -> list[tuple[Key, int]]:
-        """A downloaded message has the key under which its very bytes were sent, if they were."""
-        if read.verb != "download":
+        """A downloaded message has the key under which its very bytes were sent, if they were.
+
+        Where a key has two versions, the values tell which was extracted.
+        """
+        if read.verb == "download":
+            return [(m.key if (m := self.messages.get(d)) else key, d) for key, d in read.fields]
+        if not self.has_rivals(read.selection):
             return read.fields
-        return [(m.key if (m := self.messages.get(d)) else key, d) for key, d in read.fields]
+        return [(self._version_cut(read, key, found), found) for key, found in read.fields]
+
+    def asked(self, selection: record.Selection) -> dict[Key, Step]:
+        """Every field that was ever made and fits."""
+        axes = selection.axes()
+        return {
+            key: step
+            for key in self.generations[selection.generation]
+            if key.is_within(axes)
+            and selection.site in (None, (step := self.step_of[key]).stream.site)
+            and selection.gridspec in (None, step.stream.gridspec)
+        }
+
+    def has_rivals(self, selection: record.Selection) -> bool:
+        return selection.generation in self._generations_of_pairs
+
+    def right_digests(self, read: record.Read, keys: list[Key]) -> list[int]:
+        messages = [self.genuine[key].grib for key in keys]
+        return self.oracle.digests(messages, read.request["feature"], read.request.get("reduce"))
 
     def from_wall(self, seconds_since_1970: float) -> float:
         return seconds_since_1970 - self.run.wall_offset
@@ -90,6 +117,11 @@ class History:
             fault.start < call.end and call.start < fault.end + after_fault
             for fault in self.all(record.Fault)
         )
+
+    def _version_cut(self, read: record.Read, key: Key, found: int) -> Key:
+        rival = key.rival()
+        is_rival = rival in self.genuine and self.right_digests(read, [rival]) == [found]
+        return rival if is_rival else key
 
     def _note_send(self, write: record.Write) -> None:
         for sequence in write.sequences:

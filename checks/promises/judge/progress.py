@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import History
+from checks.promises.judge.rivals import REFUSALS
 from checks.promises.record import Call, Fault, Healed, Read, Trouble, Write
 
 LONGEST_WAIT = 120.0  # for one call, and for a step that is sent again and again
@@ -19,7 +20,7 @@ def judge_progress(history: History) -> Iterator[Finding]:
 
     outcomes: dict[str, list[bool]] = defaultdict(list)
     for call in history.calls():
-        outcomes[_sort(history, call)].append(_is_served(call))
+        outcomes[_sort(history, call)].append(_is_served(history, call))
         if call.error and not _is_excused(history, call):
             rule = f"an unexpected {call.error} error"
             yield Finding(Promise.PROGRESS, rule, str(call), call.start)
@@ -41,10 +42,14 @@ def judge_progress(history: History) -> Iterator[Finding]:
 def _sort(history: History, call: Call) -> str:
     if isinstance(call, Write):
         return f"Write {history.streams[call.stream].site}"
+    if isinstance(call, Read) and history.has_rivals(call.selection):
+        return "read of rivals"
     return call.verb if isinstance(call, Read) else type(call).__name__
 
 
-def _is_served(call: Call) -> bool:
+def _is_served(history: History, call: Call) -> bool:
+    if _is_choice(history, call):
+        return True
     if isinstance(call, Read) and not call.fields:
         return call.error in (None, "incomplete") and all(
             missing.reason != "unreachable" for missing in call.missing
@@ -52,8 +57,12 @@ def _is_served(call: Call) -> bool:
     return call.error in (None, "conflict")
 
 
+def _is_choice(history: History, call: Call) -> bool:
+    return isinstance(call, Read) and call.error in REFUSALS and history.has_rivals(call.selection)
+
+
 def _is_excused(history: History, call: Call) -> bool:
-    if call.error in ("conflict", "incomplete"):  # judged by their promises
+    if call.error in ("conflict", "incomplete") or _is_choice(history, call):  # judged elsewhere
         return True
     if call.error == "storage_full":
         return any(

@@ -4,28 +4,28 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import product
 
-from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.findings import Breach, Finding, Promise
 from checks.promises.judge.gaps import Gap
-from checks.promises.judge.history import History, Step
-from checks.promises.judge.oracle import Oracle
+from checks.promises.judge.history import AFTERSHOCK, History, Step
+from checks.promises.judge.rivals import REFUSALS, judge_choice, judge_refusal
 from checks.promises.record import Key, Read
-
-Breach = tuple[Promise, str, object]  # the promise, its rule, and what broke it
-AFTERSHOCK = 20.0  # seconds after a fault in which a request may still have to start over
 
 
 def judge_reads(history: History) -> Iterator[Finding]:
-    oracle = Oracle()
     # In the order of their ends, so that what was seen to expire is known to later reads.
     for read in history.all(Read):
-        if read.error in (None, "incomplete"):
-            breaches = {rule: (p, what) for p, rule, what in _Answer(history, read).judge(oracle)}
-            for rule, (promise, what) in breaches.items():
-                detail = (
-                    f"{what}, in {read.verb} by {read.entry} of {read.request} taking "
-                    f"{read.end - read.start:.1f} s; missing: {list(map(str, read.missing))}"
-                )
-                yield Finding(promise, rule, detail, read.start)
+        if read.error in REFUSALS:
+            breaches = judge_refusal(history, read)
+        elif read.error in (None, "incomplete"):
+            breaches = _Answer(history, read).judge()
+        else:
+            continue
+        for rule, (promise, what) in {rule: (p, what) for p, rule, what in breaches}.items():
+            detail = (
+                f"{what}, in {read.verb} by {read.entry} of {read.request} taking "
+                f"{read.end - read.start:.1f} s; missing: {list(map(str, read.missing))}"
+            )
+            yield Finding(promise, rule, detail, read.start)
 
 
 class _Answer:
@@ -35,33 +35,46 @@ class _Answer:
         self.fields = history.delivered(read)
         self.keys = {key for key, _ in self.fields}
         self.gaps = [Gap.of(missing) for missing in read.missing]
-        asked = read.selection
-        self.axes = [[asked.generation], asked.realizations, asked.params, asked.days]
+        self.axes = read.selection.axes()
         self.spelled_out = read.verb != "keys" and all(self.axes)
-        self.sent = {
-            key: step
-            for key in history.generations[asked.generation]
-            if all(
-                axis is None or value in axis for axis, value in zip(self.axes, key, strict=True)
-            )
-            and asked.site in (None, (step := history.step_of[key]).stream.site)
-        }
+        self.sent = history.asked(read.selection)
         # A request that nothing disturbs keeps the snapshot in which its first values were sent.
         self.snapshot_by = read.end
         if read.first_values and history.is_undisturbed(read, AFTERSHOCK):
             self.snapshot_by = read.first_values
 
-    def judge(self, oracle: Oracle) -> Iterator[Breach]:
+    def judge(self) -> Iterator[Breach]:
         yield from self._marks()
-        yield from self._delivered(oracle)
+        yield from self._delivered()
+        if self.history.has_rivals(self.read.selection):
+            yield from self._rivals()
         yield from self._whole_steps()
-        spelled = map(Key._make, product(*(axis or [] for axis in self.axes)))
-        for key in spelled if self.spelled_out else self.sent:
+        for key in [*self.sent, *self._never_sent()]:
             gaps = [gap for gap in self.gaps if gap.covers(key)]
             if key not in self.keys:
                 yield from self._undelivered(key, gaps)
             elif any(gap.counted for gap in gaps):
                 yield Promise.NEVER_SILENT, "a key is both delivered and listed as missing", key
+
+    def _never_sent(self) -> list[Key]:
+        spelled = product(*(axis or [] for axis in self.axes)) if self.spelled_out else []
+        keys = (Key(*values) for values in spelled)
+        return [key for key in keys if key not in self.sent and key.rival() not in self.sent]
+
+    def _rivals(self) -> Iterator[Breach]:
+        """Leaves in `sent` only the versions that the answer must account for."""
+        history, read = self.history, self.read
+        grids = {self.sent[key].stream.gridspec for key in self.keys if key in self.sent}
+        if read.verb == "extract" and grids != set(read.gridspecs):
+            yield Promise.EXACT, "a field is labelled with another grid", read.gridspecs
+        for key in [key for key in self.sent if key.rival() in self.sent]:
+            if key.rival() in self.keys:
+                if key in self.keys:
+                    yield Promise.NEVER_SILENT, "two fields are delivered for one key", key
+                else:
+                    yield from judge_choice(history, read, key.rival(), self.sent.pop(key))
+            elif key.version and key not in self.keys and self.sent[key].visible > read.start:
+                del self.sent[key]  # what is said of the key may be said of the first version
 
     def _marks(self) -> Iterator[Breach]:
         read = self.read
@@ -73,7 +86,7 @@ class _Answer:
         elif not read.missing and not self.fields and read.verb != "keys":
             yield Promise.NEVER_SILENT, "an answer without fields is called complete", "nothing"
 
-    def _delivered(self, oracle: Oracle) -> Iterator[Breach]:
+    def _delivered(self) -> Iterator[Breach]:
         history, read = self.history, self.read
         if len(self.keys) < len(self.fields):
             twice = Counter(key for key, _ in self.fields).most_common(1)
@@ -90,8 +103,7 @@ class _Answer:
             else:
                 known.append((key, found))
         if read.verb == "extract":
-            messages = [history.genuine[key].grib for key, _ in known]
-            right = oracle.digests(messages, read.request["feature"], read.request.get("reduce"))
+            right = history.right_digests(read, [key for key, _ in known])
             for (key, found), wanted in zip(known, right, strict=True):
                 if found != wanted:
                     yield Promise.EXACT, "values differ from ecCodes", key

@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from checks.promises.record import Recorder, Run
-from checks.promises.workload import readers, simulations, subscribers
+from checks.promises.workload import readers, rivals, simulations, subscribers
 from checks.promises.workload.clients import Clients, Target
 
 HUNG_AFTER = 180.0
@@ -33,12 +33,13 @@ def run_workload(target: Target, folder: Path, seed: int, seconds: float, analys
     )
     clients.recorder.add(run)
 
-    writing: dict[str, Role] = {"bulky": simulations.simulate_bulky}
+    writing: dict[str, Role] = {"bulky": simulations.simulate_bulky, "twice": rivals.write_twice}
     for site in run.sites:
         writing[f"{site}-whole"] = partial(simulations.simulate, site=site, parts=1)
         writing[f"{site}-parts"] = partial(simulations.simulate, site=site, parts=3)
         writing[f"{site}-files"] = partial(simulations.ingest_files, site=site)
     reading: dict[str, Role] = {"slow": readers.read_slowly, "reducer": readers.reduce_areas}
+    reading["rivals"] = rivals.read_rivals
     for number in range(analysts):
         reading[f"analyst-{number}"] = readers.analyse
     for number in range(analysts // 2):

@@ -7,6 +7,9 @@ import time
 import traceback
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
 
 import cubelake
 from checks.promises.record import Call, Read, Recorder, Stream
@@ -58,7 +61,7 @@ class Clients:
         try:
             yield
         except cubelake.CubelakeError as error:
-            call.error, call.message = error.code, str(error)[:300]
+            call.error, call.message = error.code, str(error)[:1000]
             if isinstance(call, Read):
                 call.missing = error.missing
         except Exception as error:
@@ -73,9 +76,9 @@ class Clients:
         *,
         named: bool = True,
         simulation: Stream | None = None,
-        first_day: int = 0,
+        **plan: Any,
     ) -> Progress:
-        """A stream of a new simulation, or another one of `simulation`."""
+        """A stream of a new simulation, or another one of `simulation`. `plan` overrides either."""
         with self.lock:
             number = len(self.streams)
             generation, realization = divmod(number, STREAMS_IN_GENERATION)
@@ -85,19 +88,20 @@ class Clients:
                 generation=simulation.generation if simulation else generation + 1,
                 realization=simulation.realization if simulation else realization + 1,
                 params=params,
-                first_day=first_day,
+                first_day=0,
             )
+            stream = msgspec.structs.replace(stream, **plan)
             self.recorder.add(stream)
-            self.streams.append(Progress(stream, f"{self.expver}-{number}" if named else None))
+            name = f"{self.expver}-{number}" if named else None
+            self.streams.append(Progress(stream, name, continued=bool(stream.gridspec)))
             return self.streams[-1]
 
     def pick_stream(self, dice: random.Random) -> Progress:
-        """Mostly one that is being written."""
+        """Mostly one that is being written, and never one of a pair of versions."""
         with self.lock:
-            running = [each for each in self.streams if not each.finished]
-            return dice.choice(
-                dice.choice([running or self.streams] * 2 + [self.streams[-30:], self.streams])
-            )
+            streams = [each for each in self.streams if not each.stream.gridspec]
+            running = [each for each in streams if not each.finished]
+            return dice.choice(dice.choice([running or streams] * 2 + [streams[-30:], streams]))
 
     def pick_entry(self, dice: random.Random) -> str:
         return dice.choice(list(self.lakes))

@@ -10,6 +10,7 @@ from checks.promises.record import Key, date_text
 
 PARAMS = (167, 151, 165)
 EXTRA_PARAM = 166
+PAIRS_GENERATION = 0  # holds the keys that are written twice, and no others
 SHARED_KEYS = {
     "class": "d1",
     "dataset": "climate-dt",
@@ -23,6 +24,7 @@ SHARED_KEYS = {
     "time": "0000",
 }
 SMALL_GRIDS = ("nested", "ring", "regular")
+GRIDSPECS = {"h8-nested": "nested", "h8-ring": "ring"}  # as many cells, so easy to mistake
 BULKY_GRID = "bulky"  # enough to fill socket buffers, so that a slow reader holds the lake up
 PACKINGS = (
     *["grid_ccsds"] * 4,

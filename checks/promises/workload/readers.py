@@ -7,7 +7,7 @@ from typing import Any, Literal
 
 from checks.promises.record import Key, Read, Selection, date_text, day_of, digest, digest_values
 from checks.promises.workload.clients import Clients, Progress
-from checks.promises.workload.fields import SHARED_KEYS
+from checks.promises.workload.fields import PAIRS_GENERATION, SHARED_KEYS
 from checks.promises.workload.writers import LONGEST_BRIEF
 
 Verb = Literal["extract", "download", "keys"]
@@ -45,7 +45,10 @@ def read_slowly(clients: Clients, dice: random.Random, pace: float) -> None:
 def whole_stream(progress: Progress, sequences: range) -> Selection:
     stream = progress.stream
     days = [stream.day(sequence) for sequence in sequences]
-    return Selection(stream.generation, [stream.realization], stream.params, days)
+    selection = Selection(stream.generation, [stream.realization], stream.params, days)
+    if stream.gridspec:
+        selection.site, selection.gridspec = stream.site, stream.gridspec
+    return selection
 
 
 def read(
@@ -63,12 +66,15 @@ def read(
     if "reduce" in asked:
         asked["feature"] = _box(dice, dice.uniform(15, 80), dice.uniform(25, 200))
     elif verb == "extract":
-        asked["feature"] = _box(dice, 80, 340) if stall else _any_feature(dice)
+        # A few missing cells would not tell two versions apart.
+        wide = stall or selection.generation == PAIRS_GENERATION
+        asked["feature"] = _box(dice, 80, 340) if wide else _any_feature(dice)
     entry = clients.pick_entry(dice)
     lake = clients.lakes[entry]
     call = Read(
         verb=verb, entry=entry, selection=selection, request=asked, allow_partial=allow_partial
     )
+    call.spells_every_key = all(selection.axes()) and asked.keys() >= SHARED_KEYS.keys()
 
     def linger(done: int, _: int) -> None:
         if stall and done and call.first_values is None:
@@ -80,6 +86,7 @@ def read(
         if verb == "extract":
             answer = lake.extract(asked, allow_partial, progress=linger)
             call.fields = [(_key(f.key), digest_values(f.values)) for f in answer.fields()]
+            call.gridspecs = sorted({field.key["gridspec"] for field in answer.fields()})
         elif verb == "download":
             answer = lake.download(asked, partial=allow_partial, progress=linger)
             call.fields = [(NO_KEY, digest(message)) for message in answer.messages()]
@@ -133,6 +140,8 @@ def _spell(selection: Selection, expver: str, dice: random.Random) -> dict[str, 
         request["date"] = dice.choice([dates, span, f"{span}/by/1"])
     if selection.site:
         request["site"] = selection.site
+    if selection.gridspec:
+        request["gridspec"] = selection.gridspec
     return request
 
 

@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import msgspec
+
 from checks.promises import record
 from checks.promises.health import RECOVERY, await_no_complaint, site_complaint, site_status
 from checks.promises.workload.clients import Clients, Progress, Target
@@ -42,6 +44,9 @@ def sweep(target: Target, folder: Path) -> None:
         selection = whole_stream(progress, range(1, progress.saved + 2))
         read(clients, dice, "download", selection)
         read(clients, dice, "extract", selection)
+        if progress.stream.gridspec:
+            either = msgspec.structs.replace(selection, site=None, gridspec=None)
+            read(clients, dice, "extract", either)
         if progress.name:
             for cursor in [None, *cursors.get(progress.stream.id, ())]:
                 poll(clients, dice, progress, 0, cursor)

@@ -36,7 +36,7 @@ class Writer:
         self.lake = clients.lakes[self.stream.site]
         self._noise = np.random.default_rng(dice.getrandbits(64))
         self._made: dict[int, list[bytes]] = {}
-        self._grids: dict[Key, str] = {}  # part of a field's key, so its decoys share it
+        self._grids: dict[Key, str] = {}
         self._forms = {param: self._any_form() for param in self.stream.params}
 
     def messages(self, sequence: int) -> list[bytes]:
@@ -80,8 +80,11 @@ class Writer:
         """A saved step with one field changed: in its own stream or, if it is kept, in another."""
         messages = list(self.messages(sequence))
         changed = self.dice.randrange(len(messages))
-        messages[changed] = self._make(self.stream.keys(sequence)[changed], decoy=True)
+        key = self.stream.keys(sequence)[changed]
         rival = self.lifetime == KEPT and self.dice.random() < 0.5
+        # On another grid it is a new field, which only its own stream must refuse: see rivals.py.
+        grid = self._grids[key] if rival else self.dice.choice(fields.SMALL_GRIDS)
+        messages[changed] = self._make(key, decoy=True, grid=grid)
         name = f"{self.progress.name}-rival" if rival else self.progress.name
         self._send_step(self._write("conflict", [sequence]), messages, name)
 
@@ -145,12 +148,14 @@ class Writer:
     def _any_form(self) -> tuple[str, str]:
         if self.progress.bulky:
             return fields.BULKY_GRID, "grid_ccsds"
-        return self.dice.choice(fields.SMALL_GRIDS), self.dice.choice(fields.PACKINGS)
+        grid = fields.GRIDSPECS.get(self.stream.gridspec or "")
+        return grid or self.dice.choice(fields.SMALL_GRIDS), self.dice.choice(fields.PACKINGS)
 
-    def _make(self, key: Key, decoy: bool = False) -> bytes:
-        grid, packing = self._forms[key.param]
-        grid = self._grids.setdefault(key, grid)
-        grib = fields.make_field(self.clients.expver, key, grid, packing, self._noise)
+    def _make(self, key: Key, decoy: bool = False, grid: str | None = None) -> bytes:
+        usual, packing = self._forms[key.param]
+        if not decoy:
+            self._grids[key] = usual
+        grib = fields.make_field(self.clients.expver, key, grid or usual, packing, self._noise)
         self.clients.recorder.add(Message(stream=self.stream.id, key=key, decoy=decoy, grib=grib))
         return grib
 

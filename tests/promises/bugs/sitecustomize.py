@@ -67,23 +67,25 @@ def keep_quiet_about_lost_sites():
     query.judge = judge_leniently
 
 
+def prefer_the_first_grid():
+    from cubelake.query import verdict
+
+    verdict.settle_soft_keys = lambda holdings, *_: holdings[:1]
+
+
 def keep_remains_of_deleted_files():
-    """Half a megabyte for each deleted volume, and every series file. None holds any GRIB."""
+    """A megabyte of noise for each deleted volume, and each series file, emptied."""
     from pathlib import Path
 
-    unlink, truncate = os.unlink, os.truncate
-
-    def is_series(path):
-        return Path(path).parent.name == "series"
+    unlink = os.unlink
 
     def unlink_badly(path, **options):
         if str(path).endswith(".data") and os.path.exists(path):
-            Path(path).parents[1].joinpath(Path(path).name).write_bytes(os.urandom(1 << 19))
-        if not is_series(path):
+            Path(path).parents[1].joinpath(Path(path).name).write_bytes(os.urandom(1 << 20))
+        if Path(path).parent.name != "series":
             unlink(path, **options)
 
     os.unlink = unlink_badly
-    os.truncate = lambda path, length: is_series(path) or truncate(path, length)
 
 
 if "serve" in sys.orig_argv:

@@ -1,0 +1,124 @@
+"""The judge on hand-made records of one key that was saved twice."""
+
+import numpy as np
+import pytest
+
+from checks.promises import record as r
+from checks.promises.judge import History, Promise, judge
+from checks.promises.judge.oracle import Oracle
+from checks.promises.workload.fields import GRIDSPECS, make_field
+from cubelake.errors import Missing
+
+BOX = {"type": "boundingbox", "points": [[-40, 10], [40, 200]]}
+CHOSEN = {"one of two fields that fit is chosen without a word"}
+UNFOUNDED = {"a request that has one meaning is refused"}
+GRIDS = {"error": "bad_request", "message": "ambiguous, for gridspec: h8-nested, h8-ring"}
+SITES = {"error": "conflict", "message": "orca and lynx differ: add `site`"}
+FAULT = r.Fault(kind="cut-link", targets=[], start=0, end=99)
+
+
+class Pair:
+    """The first version is saved at 11 and kept. The second is saved at 21, and expires at 120."""
+
+    def __init__(self, site, gridspec):
+        self.entries, self.messages, self.grids = [], [], ["h8-nested", gridspec]
+        for version, (place, lifetime) in enumerate([("orca", 7200), (site, 100)]):
+            grid, at = self.grids[version], 10 + 10 * version
+            stream = r.Stream(version, place, 0, 1, [167], 0, version, grid)
+            (key,), noise = stream.keys(1), np.random.default_rng(version)
+            grib = make_field("test", key, GRIDSPECS[grid], "grid_simple", noise)
+            receipt = [r.Saved("run", 0, "saved", 1, at + lifetime)]
+            call = {"intent": "save", "sequences": [1], "lifetime": lifetime, "receipt": receipt}
+            self.messages.append(grib)
+            self.entries += [
+                stream,
+                r.Message(stream=version, key=key, decoy=False, grib=grib),
+                r.Write(start=at, end=at + 1, stream=version, **call),
+            ]
+
+    def read(self, at, *versions, site=None, gridspec=None, **more):
+        cuts = Oracle().digests([self.messages[version] for version in versions], BOX)
+        more.setdefault("gridspecs", [self.grids[version] for version in versions])
+        return r.Read(
+            start=at,
+            end=at + 0.5,
+            verb="extract",
+            entry="orca",
+            selection=r.Selection(0, [1], [167], [0], site, gridspec),
+            request={"feature": BOX},
+            allow_partial=True,
+            marked_partial="missing" in more,
+            fields=[(r.Key(0, 1, 167, 0), cut) for cut in cuts],
+            **more,
+        )
+
+    def rules(self, *entries):
+        run = r.Run(seed=0, expver="test", sites=["orca"], start=0, seconds=60, wall_offset=0)
+        verdict = judge(History([run, *self.entries, *entries]))
+        return {f.rule for f in verdict.findings if f.promise != Promise.PROGRESS}
+
+
+@pytest.fixture(scope="module")
+def grids():
+    return Pair("orca", "h8-ring")
+
+
+@pytest.fixture(scope="module")
+def sites():
+    return Pair("lynx", "h8-nested")
+
+
+def test_right_answers_pass(grids, sites):
+    assert not grids.rules(
+        grids.read(15, 0),
+        grids.read(20.2, 0),
+        grids.read(20.2, **GRIDS),
+        grids.read(30, **GRIDS),
+        grids.read(30, 0, gridspec="h8-nested"),
+        grids.read(30, 1, gridspec="h8-ring"),
+        grids.read(130, 0),
+    )
+    assert not sites.rules(
+        sites.read(30, **SITES), sites.read(30, 0, site="orca"), sites.read(30, 1, site="lynx")
+    )
+
+
+@pytest.mark.parametrize("version", [0, 1])
+def test_no_fault_excuses_a_choice_of_grid_at_one_site(grids, version):
+    assert grids.rules(FAULT, grids.read(30, version, spells_every_key=True)) == CHOSEN
+
+
+def test_both_grids_are_no_answer_either(grids):
+    assert grids.rules(grids.read(30, 0, 1)) == {"two fields are delivered for one key"}
+
+
+def test_another_site_counts_unless_it_may_have_been_silent(sites):
+    silent = [Missing({"date": "20000101"}, "unreachable", None, "lynx")]
+    assert sites.rules(sites.read(30, 0, spells_every_key=True)) == CHOSEN
+    assert sites.rules(FAULT, sites.read(30, 0)) == CHOSEN
+    assert not sites.rules(FAULT, sites.read(30, 0, spells_every_key=True))
+    assert not sites.rules(sites.read(30, 0, missing=silent))
+
+
+def test_each_version_is_exact_and_stays_readable(grids):
+    other = "a field is delivered that was not sent or not asked for"
+    assert other in grids.rules(grids.read(30, 1, gridspec="h8-nested"))
+    mislabelled = grids.read(30, 1, gridspec="h8-ring", gridspecs=["h8-nested"])
+    assert grids.rules(mislabelled) == {"a field is labelled with another grid"}
+    absent = [Missing({"date": "20000101"}, "absent", 1)]
+    assert grids.rules(grids.read(30, gridspec="h8-nested", missing=absent, final=True)) == {
+        "an acknowledged step is lost"
+    }
+    expired = [Missing({"date": "20000101"}, "expired", 1)]
+    assert grids.rules(grids.read(130, missing=expired)) == {"a step expires early"}
+
+
+def test_a_refusal_needs_two_fields_and_names_them(grids, sites):
+    expired = [Missing({"date": "20000101"}, "expired", 1)]
+    gone = grids.read(125, gridspec="h8-ring", missing=expired)
+    assert grids.rules(grids.read(15, **GRIDS)) == UNFOUNDED
+    assert grids.rules(grids.read(30, gridspec="h8-ring", **GRIDS)) == UNFOUNDED
+    assert grids.rules(gone, grids.read(130, **GRIDS)) == UNFOUNDED
+    assert sites.rules(sites.read(30, site="orca", **SITES)) == UNFOUNDED
+    vague = grids.read(30, error="bad_request", message="ambiguous: gridspec h8-ring")
+    assert grids.rules(vague) == {"a refusal does not list the choices"}
