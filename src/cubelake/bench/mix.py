@@ -51,13 +51,13 @@ def run_mix(
     tokens = _issue_tokens(target, entries[0], sorted({arrival.identity for arrival in arrivals}))
     hands = _deal(arrivals, traffic.seconds, processes)
     jobs: list[Job] = [Analysts(target, entries, oracles, hand, tokens) for hand in hands]
-    calls = CallMeter(target)
+    calls, meter = CallMeter(target), machine.Meter(target.cluster())  # slow, so before the start
     with Crew(jobs + _side_jobs(target, oracles[0], traffic, side)) as crew:
         start = start_at or time.time() + 0.2
         if start < time.time():
             raise BadRequest(f"the generator was ready {time.time() - start:.0f} s after its start")
         sleep_until(start - 0.1)
-        with machine.Meter(target.cluster()) as meter:
+        with meter:
             records, client_seconds = crew.run(start, start + traffic.seconds, patience)
     usage, fan_out = meter.usage(client_seconds), calls.lap()
     return Run(traffic.rate, start, traffic.seconds, traffic.seed, fields, records, usage, fan_out)
