@@ -65,6 +65,17 @@ def test_unknown_keys_and_near_misses(models):
     assert [m.key for m in error.missing] == [{"model": "ifs-nemmo", "date": "20200101"}]
 
 
+@pytest.mark.parametrize("typed", ["ifs-nemmo", "xfs-nemo", "ifs_nemo"])
+def test_a_near_miss_is_found_among_many_values(typed):
+    lake = Lake()
+    for model in [*(f"{letter}{n}" for letter in "ahjxz" for n in range(40)), "ifs-nemo"]:
+        lake.add(variable(model=model), every("2020-01-01", 1))
+        lake.ask({"model": "unknown"})  # What is added later is found too.
+    assert lake.ask({"model": typed})[1].hints == [
+        f"Nothing has model={typed}; did you mean ifs-nemo?"
+    ]
+
+
 def test_an_empty_answer_is_never_complete():
     assert reasons(Lake().ask("param=2t, date=all")[1]) == [("absent", 0)]
     assert reasons(Lake().ask({})[1]) == [("absent", 0)]

@@ -1,22 +1,30 @@
 """Which variables a request asks for, found without looking at the others."""
 
+from bisect import bisect
 from collections import defaultdict
-from difflib import get_close_matches
-from functools import lru_cache
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
+from typing import TypeVar
 
 from cubelake.model.field import GRID_FILE_KEY, Variable
 from cubelake.query.request import Request
 from cubelake.query.spelling import FROM_START, canonical_key, fold
 
+T = TypeVar("T")
 KEY_NAMES = "*"  # in alternatives: the keys that the site does have
+_ADDED_AT_ONCE = 1024  # so that they stay in the processor's cache
 _MOST_ALTERNATIVES = 40
 _MOST_NEAR_MISSES = 8  # asked values to look for near misses of
+_NEIGHBOURS = 3  # on each side of one
 
 
-@lru_cache(maxsize=1 << 14)
-def _folded(name: str, value: str) -> tuple[str, str]:
-    return canonical_key(name), fold(canonical_key(name), value)
+def _grouped(ids: list[int], values: Sequence[T]) -> Iterable[tuple[T, list[int]]]:
+    if values and values.count(values[0]) == len(values):
+        return [(values[0], ids)]
+    groups = defaultdict(list)
+    for id, value in zip(ids, values, strict=True):
+        groups[value].append(id)
+    return groups.items()
 
 
 class VariableIndex:
@@ -24,17 +32,17 @@ class VariableIndex:
         self._postings: dict[str, dict[str, set[int]]] = {}  # by key, then folded value
         self._by_axes: dict[tuple[str, ...], set[int]] = defaultdict(set)
         self._without_levels: dict[str, set[int]] = defaultdict(set)  # by levtype
+        self._alphabets: dict[str, tuple[list[str], list[str]]] = {}  # by key; made when needed
 
     def add(self, id: int, variable: Variable) -> None:
-        key = dict(map(_folded, variable.key, variable.key.values()))
-        entries = list(key.items())
-        if variable.short_name:
-            entries.append(("param", variable.short_name.lower()))
-        for name, value in entries:
-            self._postings.setdefault(name, {}).setdefault(value, set()).add(id)
-        self._by_axes[variable.axes].add(id)
-        if "levelist" not in key:
-            self._without_levels[key.get("levtype", "")].add(id)
+        self.add_all({id: variable})
+
+    def add_all(self, variables: Mapping[int, Variable]) -> None:
+        """Key by key, which for many is far quicker than one variable at a time."""
+        for names, ids in _grouped(list(variables), [tuple(v.key) for v in variables.values()]):
+            for at in range(0, len(ids), _ADDED_AT_ONCE):
+                some = ids[at : at + _ADDED_AT_ONCE]
+                self._add_alike(names, some, [variables[id] for id in some])
 
     def match(self, request: Request) -> list[int]:
         """Ascending."""
@@ -48,6 +56,24 @@ class VariableIndex:
         if GRID_FILE_KEY not in request.keys:
             found.difference_update(*self._postings.get(GRID_FILE_KEY, {}).values())
         return sorted(found)
+
+    def _add_alike(self, names: tuple[str, ...], ids: list[int], alike: list[Variable]) -> None:
+        columns = zip(*(variable.key.values() for variable in alike), strict=True)
+        stored = dict(zip(map(canonical_key, names), columns, strict=True))
+        for name, column in stored.items():
+            for value, some in _grouped(ids, column):
+                self._post(name, fold(name, value), some)
+        for name, some in _grouped(ids, [variable.short_name for variable in alike]):
+            if name:
+                self._post("param", name.lower(), some)
+        for axes, some in _grouped(ids, [variable.axes for variable in alike]):
+            self._by_axes[axes].update(some)
+        if "levelist" not in stored:
+            for levtype, some in _grouped(ids, stored.get("levtype", [""] * len(ids))):
+                self._without_levels[fold("levtype", levtype)].update(some)
+
+    def _post(self, name: str, value: str, ids: list[int]) -> None:
+        self._postings.setdefault(name, {}).setdefault(value, set()).update(ids)
 
     def _clause(self, request: Request, name: str) -> list[set[int]]:
         stored, asked = self._postings.get(name, {}), request.keys[name]
@@ -74,6 +100,23 @@ class VariableIndex:
                 values = [value for value in asked.listed if value in stored]
                 if len(stored) > _MOST_ALTERNATIVES:
                     for value in unmet[:_MOST_NEAR_MISSES]:
-                        values += get_close_matches(value[:80], stored)
+                        values += self._neighbours(name, value)
                 found[name] = list(dict.fromkeys([*values, *islice(stored, _MOST_ALTERNATIVES)]))
         return found
+
+    def _neighbours(self, name: str, value: str) -> list[str]:
+        """The stored values that start or end most like `value`. One slip spares one of its ends.
+
+        This must be cheap: a site also lacks what a good request finds at another.
+        """
+        stored = self._postings[name]
+        forward, backward = self._alphabets.get(name, ([], []))
+        if len(forward) != len(stored):
+            forward, backward = sorted(stored), sorted(own[::-1] for own in stored)
+            self._alphabets[name] = forward, backward
+        return _around(forward, value) + [own[::-1] for own in _around(backward, value[::-1])]
+
+
+def _around(ordered: list[str], value: str) -> list[str]:
+    at = bisect(ordered, value)
+    return ordered[max(at - _NEIGHBOURS, 0) : at + _NEIGHBOURS]
