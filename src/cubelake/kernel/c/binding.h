@@ -18,6 +18,19 @@ static inline PyObject *fail_extraction(ExtractResult result) {
                                        : fail("a range lies outside a field's cells");
 }
 
+static inline void release_each(Py_buffer **buffers) {
+    while (*buffers) PyBuffer_Release(*buffers++);
+}
+
+#define RELEASE(...) release_each((Py_buffer *[]){__VA_ARGS__, NULL})
+
+/* Bytes that the kernel is yet to fill, through `*room`. */
+static inline PyObject *new_bytes(size_t length, uint8_t **room) {
+    PyObject *bytes = PyBytes_FromStringAndSize(NULL, length);
+    if (bytes) *room = (uint8_t *)PyBytes_AS_STRING(bytes);
+    return bytes;
+}
+
 /* The first arguments of a call on stored fields: five arrays that describe them, and statuses. */
 typedef struct {
     Py_buffer buffers[6];

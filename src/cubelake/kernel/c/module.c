@@ -20,9 +20,9 @@ static PyObject *index_of(Layout *layout, const Py_buffer *message) {
     PyThreadState *state = release_gil_if(message->len > QUICK_CHECKSUM);
     plan_index(layout, message->buf, message->len);
     regain_gil(state);
-    PyObject *index = PyBytes_FromStringAndSize(NULL, layout->length);
+    uint8_t *bytes;
+    PyObject *index = new_bytes(layout->length, &bytes);
     if (!index) return NULL;
-    uint8_t *bytes = (uint8_t *)PyBytes_AS_STRING(index);
     state = release_gil_if(message->len > SMALL_MESSAGE || layout->header.cells > SMALL_MESSAGE);
     BuildResult result = build_index(layout, message->buf, bytes);
     regain_gil(state);
@@ -64,9 +64,8 @@ static PyObject *py_seal(PyObject *module, PyObject *args) {
 }
 
 static PyObject *run_batch(Batch *batch) {
-    PyObject *tile = PyBytes_FromStringAndSize(NULL, tile_capacity(batch->fields, batch->cells));
+    PyObject *tile = new_bytes(tile_capacity(batch->fields, batch->cells), &batch->tile);
     if (!tile) return NULL;
-    batch->tile = (uint8_t *)PyBytes_AS_STRING(tile);
     ExtractResult result;
     Py_BEGIN_ALLOW_THREADS
     result = extract_batch(batch);
@@ -104,9 +103,7 @@ static PyObject *py_decode_tile(PyObject *module, PyObject *args) {
     Py_BEGIN_ALLOW_THREADS
     result = tile_decode(tile.buf, tile.len, &matrix, spans.buf, spans.len / sizeof(Span));
     Py_END_ALLOW_THREADS
-    PyBuffer_Release(&tile);
-    PyBuffer_Release(&out);
-    PyBuffer_Release(&spans);
+    RELEASE(&tile, &out, &spans);
     switch (result) {
     case DECODED: Py_RETURN_NONE;
     case DECODE_NO_MEMORY: return PyErr_NoMemory();
@@ -123,8 +120,7 @@ static PyObject *py_weighted_sums(PyObject *module, PyObject *args) {
     weighted_sums(values.buf, values.len / weights.len, weights.buf, weights.len / sizeof(double),
                   scratch.buf, out.buf);
     Py_END_ALLOW_THREADS
-    Py_buffer *held[] = {&values, &weights, &scratch, &out};
-    for (size_t i = 0; i < sizeof held / sizeof *held; i++) PyBuffer_Release(held[i]);
+    RELEASE(&values, &weights, &scratch, &out);
     Py_RETURN_NONE;
 }
 

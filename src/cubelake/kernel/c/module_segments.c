@@ -12,8 +12,7 @@ static PyObject *py_survey(PyObject *module, PyObject *args) {
     survey_fields(&batch, scalings.buf, cells.buf);
     Py_END_ALLOW_THREADS
     release_batch(&held);
-    PyBuffer_Release(&scalings);
-    PyBuffer_Release(&cells);
+    RELEASE(&scalings, &cells);
     Py_RETURN_NONE;
 }
 
@@ -40,8 +39,7 @@ static PyObject *py_write_band(PyObject *module, PyObject *args) {
     result = write_band(&batch, &band);
     Py_END_ALLOW_THREADS
     release_batch(&held);
-    PyBuffer_Release(&bytes);
-    PyBuffer_Release(&entries);
+    RELEASE(&bytes, &entries);
     return result == EXTRACTED ? PyLong_FromSize_t(band.length) : fail_extraction(result);
 }
 
@@ -63,9 +61,8 @@ static bool parse_slice(PyObject *item, Slice *slice) {
 }
 
 static PyObject *run_gather(Gather *gather) {
-    PyObject *tile = PyBytes_FromStringAndSize(NULL, gather_capacity(gather));
+    PyObject *tile = new_bytes(gather_capacity(gather), &gather->tile);
     if (!tile) return NULL;
-    gather->tile = (uint8_t *)PyBytes_AS_STRING(tile);
     bool done;
     Py_BEGIN_ALLOW_THREADS
     done = gather_slices(gather);
@@ -92,8 +89,7 @@ static PyObject *py_gather(PyObject *module, PyObject *args) {
         answer = run_gather(
             &(Gather){slices, count, strips.buf, strips.len / sizeof(Strip), cells, statuses.buf});
     PyMem_Free(slices);
-    PyBuffer_Release(&strips);
-    PyBuffer_Release(&statuses);
+    RELEASE(&strips, &statuses);
     return answer;
 }
 
@@ -107,8 +103,7 @@ static PyObject *py_runs_are_intact(PyObject *module, PyObject *args) {
     intact = runs_are_intact(seed, place, entries.buf, entries.len / sizeof(RunEntry), bytes.buf,
                              bytes.len);
     Py_END_ALLOW_THREADS
-    PyBuffer_Release(&entries);
-    PyBuffer_Release(&bytes);
+    RELEASE(&entries, &bytes);
     return PyBool_FromLong(intact);
 }
 
