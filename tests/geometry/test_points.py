@@ -2,7 +2,8 @@ import numpy as np
 import pytest
 
 from cubelake.errors import BadRequest
-from tests.geometry.grids import GLOBAL, REGIONAL, case, placed
+from cubelake.model.field import GridSpec
+from tests.geometry.grids import GLOBAL, REGIONAL, WORLD, Case, case, placed
 
 
 def position(*points, **fields):
@@ -81,3 +82,16 @@ def test_swapped_coordinates_are_named_when_that_would_fit():
         case("over-greenwich").select(position([2.35, 48.86]))
     with pytest.raises(BadRequest, match=r"^(?!.*swapped)"):
         case("over-greenwich").select(position([0, 0]))
+
+
+@pytest.mark.filterwarnings("error")
+def test_cells_off_the_earth_are_never_taken():
+    plane = {"proj": "laea", "lat_0": 90.0, "lon_0": 0.0, "R": 6_371_229.0}
+    layout = {"ni": 21, "nj": 21, "dx": 1e6, "dy": 1e6, "scan": 64, "origin": [-1e7, -1e7]}
+    spec = GridSpec(
+        "hemisphere", "lambert_azimuthal_equal_area", 441, layout | {"projection": plane}
+    )
+    grid = Case(spec, None, None)
+    on_earth = np.hypot(*np.mgrid[-10:11, -10:11]).ravel() < 2 * 6.371229
+    assert grid.select(WORLD).index.tolist() == np.flatnonzero(on_earth).tolist()
+    assert on_earth[grid.select({"type": "position", "points": [[-80, 45]]}).index].all()

@@ -85,3 +85,8 @@ def test_an_order_that_would_be_a_guess_is_refused(grid, keys, words):
     assert describe(odd).grid.name != describe(usual).grid.name
     with pytest.raises(BadRequest, match=words):
         cells_of(odd)
+
+
+def test_a_grib1_header_that_describes_too_few_cells_is_refused():
+    with pytest.raises(BadGrib, match="packs 684 values for its 570 cells"):
+        describe(gribs.changed(gribs.message(edition=1, grid="global_ll"), {"Ni": 30}))

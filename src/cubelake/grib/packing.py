@@ -11,6 +11,7 @@ from cubelake.model.field import Packing
 
 _SIMPLE, _CCSDS = 0, 42
 _WIDEST = 32  # bits a value that the kernel reads
+_PADDED = 11 + 128  # GRIB1's data section beyond its values: a header, and rounding to 120 bytes
 _COUNT_AND_TEMPLATE = Struct(">5xIH")
 _CCSDS_OPTIONS = Struct(">21xBBH")
 
@@ -76,6 +77,10 @@ def _grib1(field: Sections, cells: int) -> Packing:
         raise BadGrib(f"the field uses its centre's bitmap {number} without holding it")
     if not cells or section[3] & GRIB1_NOT_SIMPLE or section[10] > _WIDEST:
         return Packing("other", cells)
+    # GRIB1 states no count, so only this shows a header that describes too small a grid.
+    if section[10] and not field.bitmap and len(section) - cells * section[10] // 8 > _PADDED:
+        held = 8 * (len(section) - 11) // section[10]
+        raise BadGrib(f"the field packs {held} values for its {cells} cells")
     reference, binary_scale, decimal_scale = read_scaling(field)
     return Packing(
         kind="simple",

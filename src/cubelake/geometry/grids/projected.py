@@ -39,7 +39,9 @@ class ProjectedGrid(ScatteredGrid):
 
     def _cells(self, row: Ints, column: Ints) -> Found:
         x, y = self._left + column * self._dx, self._bottom + row * self._dy
-        longitude, latitude = self._map(x, y, inverse=True)
+        # A hemisphere's corners can lie off the earth. As NaN, they are in no area.
+        places = np.array(self._map(x, y, inverse=True))
+        longitude, latitude = np.where(np.isfinite(places), places, np.nan)
         return Found(self._storage(row, column), tidy(latitude), fold(longitude))
 
     def everything(self) -> Found:
@@ -59,6 +61,7 @@ class ProjectedGrid(ScatteredGrid):
         columns = (np.floor(column)[:, None] + _CORNERS[1]).clip(0, self._columns - 1)
         around = self._cells(rows.astype(np.int64).ravel(), columns.astype(np.int64).ravel())
         apart = separation(latitude.repeat(4), longitude.repeat(4), *around[1:])
+        apart[np.isnan(apart)] = np.inf
         return around.take(np.arange(0, len(apart), 4) + apart.reshape(-1, 4).argmin(1)), outside
 
     def areas(self, cells: Found) -> Floats:
