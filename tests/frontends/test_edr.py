@@ -2,6 +2,7 @@
 
 import io
 import json
+import urllib.request
 from datetime import UTC
 
 import numpy as np
@@ -206,6 +207,14 @@ def test_a_step_lost_from_the_middle_of_a_day_is_missing(http, cluster):
 def test_bad_queries_name_their_cause(http, kind, query, words):
     got = http.get(f"/edr/collections/{DAILY}/{kind}", params=query)
     assert got.status_code == 400 and words in got.json()["description"]
+
+
+def test_a_client_that_waits_to_be_asked_for_its_password_gets_in(cluster):
+    passwords = urllib.request.HTTPPasswordMgrWithDefaultRealm()
+    passwords.add_password(None, cluster.url(), "ana", cluster.token)
+    opener = urllib.request.build_opener(urllib.request.HTTPBasicAuthHandler(passwords))
+    with opener.open(f"{cluster.url()}/edr/collections/{DAILY}") as got:
+        assert json.load(got)["id"] == DAILY
 
 
 def test_data_and_collections_need_a_token(http):

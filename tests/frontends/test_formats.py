@@ -9,7 +9,7 @@ import pytest
 import xarray
 from covjson_pydantic.coverage import CoverageCollection
 
-from cubelake.frontends.covjson.writing import Joined, write_json
+from cubelake.client.export.lazy_json import Joined, write_json
 from tests.frontends.holdings import CLIMATE, DAYS, PARIS, assert_exact, climate, values_at
 
 POINT = {"type": "timeseries", "points": [PARIS]}

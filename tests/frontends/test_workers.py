@@ -76,10 +76,23 @@ def test_workers_start_when_needed_are_replaced_and_end_with_the_gateway(start):
 
 
 def test_a_large_answer_starts_again_in_the_large_lane(start):
-    _, http = start()
+    cluster, http = start()
     world = {"type": "position", "points": [PARIS] * 100_000}
     got = http.post("/v1/extract?format=json", json={"request": FIELDS | {"feature": world}})
     assert [len(row) for row in got.json()["series"][0]["values"]] == [100_000] * 12
+    small, large = sorted(workers(cluster), key=psutil.Process.create_time)
+    assert small.nice() < large.nice()
+    assert http.post("/v1/extract?format=json", json=POINT).ok
+    assert set(workers(cluster)) == {small, large}
+
+
+def test_a_netcdf_that_overflows_leaves_no_file_open(start):
+    cluster, http = start(spool_bytes=160_000)
+    stations = {"type": "position", "points": [PARIS] * 150, "names": ["x" * 300] * 150}
+    got = http.post("/v1/extract?format=netcdf", json={"request": FIELDS | {"feature": stations}})
+    assert got.status_code == 413 and "in this format" in got.json()["message"]
+    eventually(lambda: not workers(cluster) and not spooled(cluster))
+    assert http.post("/v1/extract?format=netcdf", json=POINT).ok
 
 
 def test_the_spool_bounds_one_answer_and_all_that_are_kept(start):

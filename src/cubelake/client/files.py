@@ -12,7 +12,6 @@ from cubelake.errors import BadRequest
 @contextlib.contextmanager
 def drafting(path: Path) -> Iterator[Path]:
     """Yields a path to write, which replaces `path` on a clean exit."""
-    path = path.expanduser()
     if path.exists() and not (path.is_file() or (path / "zarr.json").is_file()):
         raise BadRequest(f"cannot write {path}: it exists, and is neither a file nor a Zarr store")
     try:

@@ -149,7 +149,7 @@ class Lake:
         with reporting(progress, "downloading") as report:
             if path is None:
                 return self._ask("/v1/download", query, lambda got: download_bytes(got, report))
-            file = Path(path)
+            file = Path(path).expanduser()
             with drafting(file) as draft:
                 return self._ask(
                     "/v1/download", query, lambda got: download_file(got, file, draft, report)

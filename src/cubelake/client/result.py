@@ -96,13 +96,13 @@ class Result:
         from cubelake.client.export import save
 
         with reporting(progress, "saving") as report:
-            return save(self, Path(path), report)
+            return save(self, Path(path).expanduser(), report)
 
     def plot(self, path: str | os.PathLike[str]) -> Path:
         """Draw series, profiles or maps into a .png, .svg or .pdf file."""
         from cubelake.client.export.plot import plot
 
-        return plot(self, Path(path))
+        return plot(self, Path(path).expanduser())
 
     @cached_property
     def _series(self) -> list[Series]:

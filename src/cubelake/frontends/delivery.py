@@ -10,30 +10,31 @@ from aiohttp import BasicAuth, web
 from cubelake.errors import NotFound, Unauthorized
 from cubelake.frontends.conversion.converter import CONVERTER
 from cubelake.frontends.conversion.orders import MEDIA, Format, Order, Product
-from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, note, read_bytes
+from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, identify, read_bytes
 from cubelake.gateway.http.reads import body_turn
 
-CHUNK = 256 << 10
+CHUNK = 1 << 20
 MOST_HEADER_BYTES = 4000
 
 
 def caller(request: web.Request) -> tuple[str, str]:
-    """The subject and token. Each client has its own way to send one, and any role may read."""
-    for credential in request.headers.get("Authorization", "").split(","):
-        scheme, _, token = credential.strip().partition(" ")
+    """The subject and token. Any role may read."""
+    token = _token_in(request.headers.get("Authorization", ""))
+    return identify(request, token).subject, token or ""
+
+
+def _token_in(header: str) -> str | None:
+    """Each client has its own way to send one."""
+    for credential in map(str.strip, header.split(",")):
+        scheme, _, token = credential.partition(" ")
         match scheme.lower():
             case "bearer":
-                pass
+                return token.strip()
             case "emailkey":
-                token = token.rpartition(":")[2]
+                return token.rpartition(":")[2].strip()
             case "basic":
-                token = _password(credential.strip())
-            case _:
-                continue
-        identity = request.app[GATEWAY].access.identify(token.strip())
-        note(subject=identity.subject, token_id=identity.id)
-        return identity.subject, token.strip()
-    raise Unauthorized("send a token, as `Authorization: Bearer TOKEN`")
+                return _password(credential).strip()
+    return None
 
 
 def _password(credential: str) -> str:

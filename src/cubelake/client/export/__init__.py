@@ -28,7 +28,7 @@ def save(result: Result, path: Path, progress: Progress | None) -> Path:
         case ".parquet":
             from cubelake.client.export.table import write_parquet as write
         case _:
-            from cubelake.client.export.document import write_json as write
+            from cubelake.client.export.document import write_document as write
     with drafting(path) as draft:
         write(result, draft, progress)
     return path

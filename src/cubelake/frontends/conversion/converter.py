@@ -18,6 +18,7 @@ from cubelake.gateway.site import Site
 from cubelake.process import request_id
 
 SMALL_BYTES = 16 << 20  # A job whose answer passes this starts again as a large one.
+SMALL_NICENESS, LARGE_NICENESS = 2, 19
 MOST_ORDERS, MOST_ORDERS_EACH = 2048, 128  # waiting or running
 MOST_BODY_BYTES, MOST_BODY_BYTES_EACH = 512 << 20, 128 << 20  # of those orders
 
@@ -30,7 +31,9 @@ class Converter:
         self._deadline = settings.request_deadline
         self._folder = Path(site.config.locate(site.gateway)[2].data, "spool").absolute()
         shutil.rmtree(self._folder, ignore_errors=True)  # what an earlier run left
-        self._workers = Workers(site)
+        # Apart, since a process cannot take back its priority, and so that small jobs keep theirs.
+        self._small_workers = Workers(site, SMALL_NICENESS)
+        self._large_workers = Workers(site, LARGE_NICENESS)
         self._turns: Turns[asyncio.Event] = Turns(settings.format_workers)
         self._room = settings.spool_bytes // 2
         self._large_bytes = self._room // max(1, settings.format_workers // 2)
@@ -66,10 +69,9 @@ class Converter:
                 with contextlib.suppress(TooLarge):
                     async with self._turn(subject, large=False):
                         started()
-                        return await self._run(subject, order, min(SMALL_BYTES, self._large_bytes))
+                        return await self._run(subject, order, large=False)
                 async with self._turn(subject, large=True):
-                    await self._workers.warm_up()
-                    return await self._run(subject, order, self._large_bytes)
+                    return await self._run(subject, order, large=True)
         except TimeoutError:
             raise Unavailable("the request passed its deadline") from None
 
@@ -79,7 +81,8 @@ class Converter:
         self._remove(Path(product.path).parent)
 
     def close(self) -> None:
-        self._workers.close()
+        self._small_workers.close()
+        self._large_workers.close()
         shutil.rmtree(self._folder, ignore_errors=True)
 
     @contextlib.asynccontextmanager
@@ -97,7 +100,9 @@ class Converter:
         for turn in self._turns.start():
             turn.waiter.set()
 
-    async def _run(self, subject: str, order: Order, most_bytes: int) -> Product:
+    async def _run(self, subject: str, order: Order, large: bool) -> Product:
+        workers = self._large_workers if large else self._small_workers
+        most_bytes = self._large_bytes if large else min(SMALL_BYTES, self._large_bytes)
         folder = self._folder / secrets.token_hex(8)
         try:
             folder.mkdir(mode=0o700, parents=True)
@@ -105,7 +110,7 @@ class Converter:
             raise StorageFull(f"the gateway cannot write answers: {error.strerror}") from error
         try:
             assignment = Assignment(order, str(folder), most_bytes, request_id.get())
-            product = await self._workers.run(assignment)
+            product = await workers.run(assignment)
             self._make_room(product.size)
         except BaseException:
             self._remove(folder)

@@ -59,6 +59,7 @@ class Product(msgspec.Struct, tag="product"):
 
 class Refusal(msgspec.Struct, tag="refusal"):
     problem: Problem
+    spent: bool = False  # the worker must not be used again
 
 
 def framed(message: msgspec.Struct) -> bytes:

@@ -6,13 +6,13 @@ from pathlib import Path
 import msgspec
 
 from cubelake.client.download import Download
+from cubelake.client.export.lazy_json import write_json
 from cubelake.client.lake import Lake
 from cubelake.client.result import Result
 from cubelake.errors import BadRequest, StorageFull
 from cubelake.frontends.conversion.cropping import check_times, crop_times
 from cubelake.frontends.conversion.orders import MEDIA, Assignment, Format, Order, Product
 from cubelake.frontends.covjson import polytope, standard
-from cubelake.frontends.covjson.writing import write_json
 from cubelake.frontends.polytope.requests import read_submission
 from cubelake.model.api import Query
 from cubelake.query import jsonable

@@ -1,4 +1,4 @@
-"""A worker process: python -m cubelake.frontends.conversion.worker NAME SITE URL [CA].
+"""A worker process: python -m cubelake.frontends.conversion.worker NAME NICENESS SITE URL [CA].
 
 It is an ordinary client of its own gateway, with each caller's token, so a front end
 has the same rights, limits and promises as the native API.
@@ -19,19 +19,18 @@ import msgspec
 from cubelake.client.connection import Timeouts
 from cubelake.client.gateways import Gateways
 from cubelake.client.lake import Lake
-from cubelake.errors import CubelakeError, TooLarge
+from cubelake.errors import CubelakeError, StorageFull, TooLarge
 from cubelake.frontends.conversion.orders import LENGTH, Assignment, Product, Refusal, framed
 from cubelake.frontends.conversion.production import produce
 from cubelake.process import log_as, request_id
 
 log = logging.getLogger(__name__)
-NICENESS = 10
 MEMORY_LIMIT = 1 << 30  # of values; the rest is backed by a file in the spool
 
 
-def main(name: str, site: str, url: str, authority: str | None = None) -> None:
+def main(name: str, niceness: str, site: str, url: str, authority: str | None = None) -> None:
     log_as(name)
-    os.nice(NICENESS)
+    os.nice(int(niceness))
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is the gateway's to act on.
     replies = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)  # What a library prints must not land among the replies.
@@ -41,9 +40,10 @@ def main(name: str, site: str, url: str, authority: str | None = None) -> None:
     lake = Lake(gateways, MEMORY_LIMIT)
     assignments: queue.SimpleQueue[Assignment] = queue.SimpleQueue()
     threading.Thread(target=_listen, args=[assignments], daemon=True).start()
+    replies.write(LENGTH.pack(0))  # says that it is ready
     while True:
-        replies.write(framed(_carry_out(lake, assignments.get())))
         replies.flush()
+        replies.write(framed(_carry_out(lake, assignments.get())))
 
 
 def _listen(assignments: queue.SimpleQueue[Assignment]) -> None:
@@ -71,7 +71,10 @@ def _carry_out(lake: Lake, assignment: Assignment) -> Product | Refusal:
         finally:
             resource.setrlimit(resource.RLIMIT_FSIZE, usual)
     except Exception as error:
-        return Refusal(_explain(error, most if overflows else None).to_problem())
+        refusal = _explain(error, most if overflows else None)
+        # After a failed write HDF5 never closes the file, whose disk space then stays taken.
+        broke_off = refusal is not error or isinstance(error, StorageFull)
+        return Refusal(refusal.to_problem(), broke_off and assignment.order.format == "netcdf")
 
 
 def _explain(error: Exception, overflowed: int | None) -> CubelakeError:

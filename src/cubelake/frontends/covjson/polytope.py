@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 
 from cubelake.client.export.labels import partial_mark
+from cubelake.client.export.lazy_json import encoded
 from cubelake.client.result import Result
 from cubelake.client.series import Series, natural
 from cubelake.errors import Incomplete
@@ -17,7 +18,6 @@ from cubelake.frontends.covjson.layout import (
     describe_tuples,
 )
 from cubelake.frontends.covjson.twins import AreaLayout, PointLayout
-from cubelake.frontends.covjson.writing import encoded
 from cubelake.geometry import Trajectory, is_points, on_path
 from cubelake.query import incomplete
 

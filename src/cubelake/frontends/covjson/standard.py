@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from cubelake.client.export.labels import shared_keys
+from cubelake.client.export.lazy_json import Joined, encoded
 from cubelake.client.result import Result
 from cubelake.frontends.conversion.orders import Crop
 from cubelake.frontends.covjson.layout import (
@@ -16,7 +17,6 @@ from cubelake.frontends.covjson.layout import (
     describe_range,
     describe_tuples,
 )
-from cubelake.frontends.covjson.writing import Joined, encoded
 from cubelake.geometry import is_points
 from cubelake.model.field import Variable
 
@@ -183,7 +183,7 @@ class _Coverages:
 
     def _joined(self, name: str, number: str, layers: list[Layer], run: slice) -> Joined:
         stretches = self.layout.stretches(layers, run)
-        return Joined(self.layout.across(name, number, layers, when) for when in stretches)
+        return Joined(self.layout.across(name, number, layers, when).ravel() for when in stretches)
 
     def _about(self, number: str, layers: list[Layer], when: slice) -> Json:
         layout = self.layout

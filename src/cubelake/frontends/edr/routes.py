@@ -6,7 +6,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from cubelake.errors import CubelakeError
+from cubelake.errors import CubelakeError, Unauthorized
 from cubelake.frontends.delivery import caller, convert_and_send
 from cubelake.frontends.edr import documents, times
 from cubelake.frontends.edr.collections import Collections
@@ -26,6 +26,8 @@ async def refuse_as_ogc(request: web.Request, handler: Handler) -> web.StreamRes
             raise
         response = refusal(error)
         body = {"code": error.code, "description": str(error), "missing": error.missing}
+        if isinstance(error, Unauthorized):  # Some clients send a password only once asked to.
+            response.headers["WWW-Authenticate"] = 'Basic realm="cubelake"'
         response.body = msgspec.json.encode(body)
         return response
 

@@ -5,10 +5,10 @@ import contextlib
 import functools
 import hmac
 import re
-from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
 
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from cubelake.errors import BadRequest, CubelakeError, Incomplete, NotFound
 from cubelake.frontends.conversion.orders import MEDIA, Product
@@ -16,7 +16,6 @@ from cubelake.frontends.delivery import caller, read_order, send
 from cubelake.frontends.polytope.jobs import Job, Jobs
 from cubelake.gateway.http.common import GATEWAY, note_failure, reply
 
-Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 JOBS = web.AppKey("polytope_jobs", Jobs)
 COLLECTIONS = ["cubelake", "destination-earth", "ecmwf-mars"]  # Any name reaches the whole lake.
 POLL_HOLD = 5.0

@@ -32,14 +32,18 @@ def note_failure(error: CubelakeError) -> None:
     note(outcome=error.code, error=str(error)[:LOGGED_CHARACTERS])
 
 
-def authorize(request: web.Request, role: Role) -> Identity:
-    gateway = request.app[GATEWAY]
-    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-    if scheme.lower() != "bearer":
+def identify(request: web.Request, token: str | None) -> Identity:
+    if token is None:
         raise Unauthorized("send a token, as `Authorization: Bearer TOKEN`")
-    identity = gateway.access.identify(token.strip())
+    identity = request.app[GATEWAY].access.identify(token)
     note(subject=identity.subject, token_id=identity.id)
-    tokens.require(identity, role, gateway.site.name)
+    return identity
+
+
+def authorize(request: web.Request, role: Role) -> Identity:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    identity = identify(request, token.strip() if scheme.lower() == "bearer" else None)
+    tokens.require(identity, role, request.app[GATEWAY].site.name)
     return identity
 
 
@@ -88,6 +92,8 @@ def reply(value: object, status: int = 200) -> web.Response:
 def refusal(error: CubelakeError) -> web.Response:
     note_failure(error)
     response = reply(error.to_problem(), error.status)
+    if isinstance(error, Unauthorized):
+        response.headers["WWW-Authenticate"] = "Bearer"
     if error.retry_after is not None:
         response.headers["Retry-After"] = str(max(1, round(error.retry_after)))
     return response

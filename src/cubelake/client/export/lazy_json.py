@@ -15,7 +15,7 @@ Write = Callable[[bytes], object]
 
 @dataclass(frozen=True)
 class Joined:
-    """One flat list, from arrays that are made as they are needed."""
+    """The items of many arrays as one list. Each array is made as it is needed."""
 
     arrays: Iterable[np.ndarray]
 
@@ -29,6 +29,7 @@ def write_json(document: dict[str, Any], path: Path) -> None:
     """Iterators are written as lists."""
     with path.open("wb", buffering=1 << 20) as file:
         _write_members(document, file.write)
+        file.write(b"\n")
 
 
 def _dumps(value: Any) -> bytes:
@@ -43,7 +44,7 @@ def _contiguous(value: Any) -> np.ndarray:
 
 def _write(value: Any, write: Write) -> None:
     if isinstance(value, Joined):
-        lists = (_dumps(array.ravel())[1:-1] for array in value.arrays if array.size)
+        lists = (_dumps(array)[1:-1] for array in value.arrays if len(array))
         _write_items(lists, write, write)
     elif isinstance(value, Iterator):
         _write_items(value, lambda item: _write(item, write), write)
