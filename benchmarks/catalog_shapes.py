@@ -12,7 +12,7 @@ import numpy as np
 from cubelake.catalog import records, rules
 from cubelake.catalog.state import State
 from cubelake.config import Settings
-from cubelake.gateway.writing.volumes import MOST_LANES
+from cubelake.gateway.writing.lanes import MOST_LANES
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moments, time_key
 

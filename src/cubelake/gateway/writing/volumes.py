@@ -1,44 +1,20 @@
-"""The volumes that this gateway is appending to, and the choice of nodes for new ones."""
+"""The volumes that this gateway is appending to."""
 
 import asyncio
-import random
 import time
-from collections import defaultdict
 from dataclasses import dataclass, field
 
 from cubelake.catalog.records import Close, Open
-from cubelake.errors import StorageFull, Unavailable
 from cubelake.gateway.site import Site
+from cubelake.gateway.writing.lanes import Lane, Lanes, past_of
+from cubelake.gateway.writing.placement import Predecessor, choose_nodes
 from cubelake.membership.nodes import NodeLink
 from cubelake.model.field import Identity
 from cubelake.model.pieces import PLAIN_COLUMN, Address
 
 VOLUME_STEPS = 4096
-MOST_LANES = 32
 
 Source = tuple[str, int | None]  # stream and part
-
-
-def roomiest_first(site: Site, size: int) -> list[NodeLink]:
-    """Nodes that can take `size` bytes, in a random order weighted by room. Doubtful ones last."""
-    draining = site.state.tables.draining
-    roomy = [node for node in site.nodes.up() if node.free > size]
-    return sorted(roomy, key=lambda n: (n.name in draining, n.lagging, random.expovariate(n.free)))
-
-
-def choose_nodes(site: Site, size: int) -> list[NodeLink]:
-    nodes = site.nodes
-    up, roomy = nodes.up(), roomiest_first(site, size)
-    if len(up) < nodes.least_copies:
-        raise Unavailable(f"{len(up)} nodes of {site.name} answer, too few to save a step")
-    if len(roomy) < min(nodes.copies, len(up)):
-        raise StorageFull(f"{site.name} is full: only {len(roomy)} of its nodes have disk space")
-    kept = [node for node in roomy if node.name not in site.state.tables.draining]
-    for candidates in (kept, roomy):
-        chosen = nodes.spread([node for node in candidates if node.writable], beside=[])
-        if len(chosen) == nodes.copies:
-            return chosen
-    return chosen if len(chosen) >= nodes.least_copies else nodes.spread(roomy, beside=[])
 
 
 @dataclass(eq=False)
@@ -50,6 +26,7 @@ class OpenVolume:
     depth: int = 0  # of its longest column
     uploads: int = 0
     retired: bool = False  # takes no more fields, and closes after its last upload
+    judged_by: "Standard | None" = None
     used: float = field(default_factory=time.monotonic)
     incarnations: dict[NodeLink, int] = field(default_factory=dict)
 
@@ -73,59 +50,77 @@ class OpenVolume:
 
 
 @dataclass
-class Lanes:
-    """A source's variables, each tied to one lane so that it stays in one column."""
+class Writing:
+    """Of one source."""
 
-    of: dict[Identity, int] = field(default_factory=dict)
-    step_bytes: int = 0
-    volumes: dict[int, OpenVolume] = field(default_factory=dict)
+    lanes: Lanes
+    volumes: dict[Lane, OpenVolume] = field(default_factory=dict)
     opening: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+
+class Standard:
+    """The nodes that a new volume could get now, which an open one must be as good as."""
+
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        copies, draining = site.nodes.copies, site.state.tables.draining
+        writable = [node for node in site.nodes.up() if node.writable]
+        self._copies = min(copies, len(writable))
+        self._allowed = {node for node in writable if node.free}
+        kept = {node for node in self._allowed if node.name not in draining}
+        prompt = {node for node in kept if not node.lagging}
+        if len({node.domain for node in prompt}) >= copies:
+            self._allowed = prompt
+        elif len(writable) - len(draining) >= copies:
+            self._allowed = kept
+
+    def judge(self, volume: OpenVolume) -> None:
+        if volume.judged_by is not self:
+            volume.judged_by = self
+            volume.retired |= (
+                volume.number not in self._site.state.open_volumes
+                or volume.has_restarted_node()
+                or len(volume.nodes) < self._copies
+                or not self._allowed.issuperset(volume.nodes)
+            )
 
 
 class Volumes:
     def __init__(self, site: Site) -> None:
         self._site = site
-        self._lanes: defaultdict[Source, Lanes] = defaultdict(Lanes)
+        self._sources: dict[Source, Writing] = {}
         self._open: set[OpenVolume] = set()
+        self._standard = Standard(site)
 
     async def volume_for(self, source: Source, variable: Identity, size: int) -> OpenVolume:
-        lanes, settings = self._lanes[source], self._site.settings
-        if variable not in lanes.of:
-            most = min(MOST_LANES, len(self._site.nodes.all))
-            lanes.of[variable] = lanes.step_bytes // settings.lane_step_bytes % most
-            lanes.step_bytes += min(size, settings.lane_step_bytes)
-        lane = lanes.of[variable]
-        async with lanes.opening:
-            volume = lanes.volumes.get(lane)
-            if volume is None or not volume.has_room(variable, settings.volume_bytes):
+        site = self._site
+        if source not in self._sources:
+            self._sources[source] = Writing(Lanes(site.settings.lane_step_bytes))
+        writing = self._sources[source]
+        if variable not in writing.lanes.of:
+            writing.lanes.add(variable, size, past_of(site.state, source[0], variable))
+        lane = writing.lanes.of[variable]
+        async with writing.opening:
+            if volume := writing.volumes.get(lane):
+                self._standard.judge(volume)
+            if volume is None or not volume.has_room(variable, site.settings.volume_bytes):
                 if volume:
                     volume.retired = True
                 columns = volume.columns if volume else {}  # kept, whatever order fields come in
-                volume = lanes.volumes[lane] = await self._open_volume(size)
+                volume = await self._open_volume(size, self._predecessor(lane, volume))
                 volume.columns = {name: [number, 0] for name, (number, _) in columns.items()}
+                writing.volumes[lane] = volume
         return volume
 
     async def review(self) -> None:
-        """Retire volumes whose nodes are no longer the ones that a new volume would get."""
-        site = self._site
-        await site.nodes.recheck()
-        draining, writable = site.state.tables.draining, sum(n.writable for n in site.nodes.up())
-        prompt = [n for n in site.nodes.up() if n.writable and n.free and not n.lagging]
-        preferred = {node for node in prompt if node.name not in draining}
-        can_choose = len({node.domain for node in preferred}) >= site.nodes.copies
-        can_drain = writable - len(draining) >= site.nodes.copies
-        for volume in self._open:
-            volume.retired |= (
-                volume.number not in site.state.open_volumes
-                or volume.has_restarted_node()
-                or len(volume.nodes) < min(site.nodes.copies, writable)
-                or not all(node.writable and node.free for node in volume.nodes)
-                or (can_choose and not preferred.issuperset(volume.nodes))
-                or (can_drain and any(node.name in draining for node in volume.nodes))
-            )
+        """From now on, retire volumes whose nodes are not ones that a new volume would get."""
+        await self._site.nodes.recheck()
+        self._standard = Standard(self._site)
 
     async def close_unused(self) -> None:
         await self.review()
+        for volume in self._open:
+            self._standard.judge(volume)
         idle_since = time.monotonic() - self._site.settings.abandon_after
         done = {v for v in self._open if not v.uploads and (v.retired or v.used < idle_since)}
         for volume in done:
@@ -133,22 +128,29 @@ class Volumes:
         if numbers := [*(volume.number for volume in done), *self._unheard()]:
             await self._site.catalog.propose(Close(numbers))
             self._open -= done
-            for source, lanes in list(self._lanes.items()):
-                if not lanes.opening.locked() and self._open.isdisjoint(lanes.volumes.values()):
-                    del self._lanes[source]
+            for source, writing in list(self._sources.items()):
+                if not writing.opening.locked() and self._open.isdisjoint(writing.volumes.values()):
+                    del self._sources[source]
 
     def _unheard(self) -> set[int]:
         """Volumes whose Open took effect after its proposer had given up."""
-        if any(lanes.opening.locked() for lanes in self._lanes.values()):
+        if any(writing.opening.locked() for writing in self._sources.values()):
             return set()
         own = self._site.state.opened_by.get((self._site.gateway, self._site.incarnation), set())
         return own - {volume.number for volume in self._open}
 
-    async def _open_volume(self, size: int) -> OpenVolume:
+    def _predecessor(self, lane: Lane, last: OpenVolume | None) -> Predecessor | None:
+        if last:
+            return Predecessor(last.number, [node.name for node in last.nodes], last.bytes)
+        saved = self._site.state.tables.volumes.get(lane.continues)
+        return Predecessor(lane.continues, saved.nodes, saved.bytes) if saved else None
+
+    async def _open_volume(self, size: int, after: Predecessor | None) -> OpenVolume:
         site = self._site
-        nodes = choose_nodes(site, size)
+        nodes = choose_nodes(site, size, after, [v.number for v in self._open if v.retired])
         record = Open([node.name for node in nodes], site.gateway, site.incarnation)
         incarnations = {node: node.vitals.incarnation for node in nodes if node.vitals}
         volume = OpenVolume(await site.catalog.propose(record), nodes, incarnations=incarnations)
+        volume.judged_by = self._standard  # Its nodes were chosen on later news than that.
         self._open.add(volume)
         return volume
