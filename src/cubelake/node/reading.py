@@ -12,16 +12,18 @@ from cubelake.model.pieces import VOLUME, expand, gather, spans_of, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.disk import Disk
 from cubelake.node.series.reading import SeriesReading
-from cubelake.node.table import DIGEST, LENGTH
+from cubelake.node.table import DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL, Table
 from cubelake.node.volume import Volume
 from cubelake.transport import Reply
+
+VOLUMES_AT_ONCE = 64  # that one read holds open
 
 
 @dataclass(slots=True)
 class Found:
-    """Fields of one volume: `fields` as from pieces.expand, and a table entry for each."""
+    """`fields` as from pieces.expand, and a table entry for each."""
 
-    volume: Volume
+    volumes: dict[int, Volume]  # in ascending order
     fields: Ints
     entries: Ints
 
@@ -31,7 +33,12 @@ class Found:
         return self.fields[3]
 
     def where(self, which: Flags) -> "Found":
-        return Found(self.volume, self.fields[:, which], self.entries[which])
+        return Found(self.volumes, self.fields[:, which], self.entries[which])
+
+    def stored(self) -> kernel.StoredFields:
+        fds = np.array([volume.fd for volume in self.volumes.values()])
+        fds = fds[np.searchsorted(list(self.volumes), self.fields[0])]
+        return kernel.StoredFields.of(fds, *self.entries.T[[OFFSET, LENGTH, INDEX_LENGTH, SEAL]])
 
 
 class Reading:
@@ -47,24 +54,38 @@ class Reading:
     def run(self) -> Reply[Tiles]:
         read = {"values": self._values, "messages": self._messages, "digests": self._digests}
         pieces = table_of(self._call.pieces)
+        self._disk.announce(set(pieces[:, VOLUME].tolist()))
         if self._call.want == "values" and self._disk.series.bytes:
             pieces = self._from_series_copy(pieces)
-        for number in sorted(set(pieces[:, VOLUME].tolist())):
-            own = pieces[pieces[:, VOLUME] == number]
-            volume = self._disk.volume(number)
-            if volume is None:
-                self._lacking.append(own)
-                continue
-            found = Found(volume, expand(own), volume.look_up(own))
-            held = found.entries[:, LENGTH] > 0
-            if not held.all():
-                self._lacking.append(gather(found.fields[:, ~held]))
-                found = found.where(held)
-            if len(found.entries):
-                read[self._call.want](found)
+        for found in self._find(pieces):
+            read[self._call.want](found)
         self._answer.lacking = b"".join(pieces.tobytes() for pieces in self._lacking)
         self._disk.counters["read_bytes"] += self._answer.read_bytes
         return Reply(self._answer, self._buffers)
+
+    def _find(self, pieces: Ints) -> Iterator[Found]:
+        """Those that are held here, of many volumes at a time."""
+        if not len(pieces):
+            return
+        pieces = pieces[pieces[:, VOLUME].argsort(kind="stable")]
+        starts = np.flatnonzero(np.diff(pieces[:, VOLUME], prepend=-1))
+        numbers, bounds = pieces[starts, VOLUME].tolist(), [*starts.tolist(), len(pieces)]
+        for first in range(0, len(numbers), VOLUMES_AT_ONCE):
+            volumes, entries = {}, []
+            last = min(first + VOLUMES_AT_ONCE, len(numbers))
+            for at in range(first, last):
+                own = pieces[bounds[at] : bounds[at + 1]]
+                if volume := self._disk.volume(numbers[at]):
+                    volumes[volume.number] = volume
+                entries.append((volume or Table()).look_up(own))
+            fields = expand(pieces[bounds[first] : bounds[last]])
+            found = Found(volumes, fields, np.concatenate(entries))
+            held = found.entries[:, LENGTH] > 0
+            if not held.all():
+                self._lacking.append(gather(fields[:, ~held]))
+                found = found.where(held)
+            if len(found.entries):
+                yield found
 
     def _from_series_copy(self, pieces: Ints) -> Ints:
         """Returns the pieces that are left."""
@@ -77,7 +98,7 @@ class Reading:
 
     def _values(self, found: Found) -> None:
         entries, ranges = found.entries, table_of(self._call.ranges, 2)
-        result = kernel.extract(*found.volume.stored_fields(entries), ranges)
+        result = kernel.extract(*found.stored(), ranges)
         self._disk.counters["indexed_fields"] += len(entries)
         self._answer.read_bytes += result.read_bytes
         done = result.status == kernel.OK
@@ -108,7 +129,7 @@ class Reading:
     def _whole(self, found: Found) -> Iterator[tuple[int, memoryview]]:
         damaged = np.zeros(len(found.entries), bool)
         for at, entry in enumerate(found.entries):
-            record = found.volume.read_record(entry)
+            record = found.volumes[found.fields[0, at]].read_record(entry)
             damaged[at] = record is None
             if record is not None:
                 self._answer.read_bytes += len(record)
@@ -117,7 +138,9 @@ class Reading:
 
     def _damaged(self, found: Found) -> None:
         if len(found.entries):
-            self._disk.report_damage(found.volume, found.entries)
+            for number in set(found.fields[0].tolist()):
+                entries = found.entries[found.fields[0] == number]
+                self._disk.report_damage(found.volumes[number], entries)
             self._lacking.append(gather(found.fields))
 
     def _add(self, rows: Ints, buffers: list[Buffer], lengths: bytes = b"") -> None:

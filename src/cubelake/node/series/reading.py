@@ -1,6 +1,7 @@
 """Serves pieces from the series copy, where it has them and is the cheaper way."""
 
 import itertools
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -49,8 +50,15 @@ class SeriesReading:
     def run(self, pieces: Ints) -> Served:
         least = self._cost(1, 1, 1)
         worthwhile = pieces[:, COUNT] * self._field_cost > least
-        for piece in pieces[worthwhile].tolist():
-            self._divide(*piece)
+        parts = [part for piece in pieces[worthwhile].tolist() for part in _divide(*piece)]
+        self._disk.series.announce(slot for slot, _ in parts)
+        for slot, part in parts:
+            segment = self._disk.series.segment(slot)
+            volume = self._disk.volume(slot.volume) if segment else None
+            if volume and segment and 0 < self._strips.stop <= segment.cells:
+                self._take_usable(volume, segment, part)
+            else:
+                self._left.append(part)
         tile: Buffer = b""
         spans, read_bytes = [], 0
         if self._slices:
@@ -68,22 +76,6 @@ class SeriesReading:
     def _cost(self, stored: int, count: int, runs: int) -> float:
         records = min(stored, runs * RUN_STEPS) * STORED_RECORD + count * TAKEN_RECORD
         return SLICE + len(self._strips.table) * (STRIP + records)
-
-    def _divide(
-        self, number: int, column: int, position: int, count: int, stride: int, row: int
-    ) -> None:
-        """Into the parts that lie in one slot each."""
-        volume = self._disk.volume(number)
-        while count:
-            at, first = divmod(position, SEGMENT_STEPS)
-            now = min(count, (SEGMENT_STEPS - 1 - first) // stride + 1)
-            part = (number, column, position, now, stride, row)
-            segment = self._disk.series.segment(Slot(number, column, at))
-            if volume and segment and 0 < self._strips.stop <= segment.cells:
-                self._take_usable(volume, segment, part)
-            else:
-                self._left.append(part)
-            position, count, row = position + now * stride, count - now, row + now
 
     def _take_usable(self, volume: Volume, segment: Segment, piece: Piece) -> None:
         number, column, position, count, stride, row = piece
@@ -114,3 +106,14 @@ class SeriesReading:
         first = position % SEGMENT_STEPS - segment.skipped
         self._taken.append((segment, piece))
         self._slices.append((segment.stored, first, count, stride))
+
+
+def _divide(
+    number: int, column: int, position: int, count: int, stride: int, row: int
+) -> Iterator[tuple[Slot, Piece]]:
+    """Into the parts that lie in one slot each."""
+    while count:
+        at, first = divmod(position, SEGMENT_STEPS)
+        now = min(count, (SEGMENT_STEPS - 1 - first) // stride + 1)
+        yield Slot(number, column, at), (number, column, position, now, stride, row)
+        position, count, row = position + now * stride, count - now, row + now

@@ -81,7 +81,7 @@ class Segment:
             raise DamagedSegment
         self.skipped: int = skipped
         self.cells: int = cells
-        self.steps = np.frombuffer(header, STEP, steps, FACTS.size)
+        self.steps = np.frombuffer(header[FACTS.size : end], STEP)
         self.stored = segments.Stored(fd, seed, end + CHECK_BYTES, self.steps["scaling"].tobytes())
         self._cover: Cover | None = None
 

@@ -1,4 +1,4 @@
-"""The folder of segments: which exist, how large they are, and the few that are open."""
+"""The folder of segments: which exist, how large they are, and those that are open."""
 
 import contextlib
 import logging
@@ -6,16 +6,16 @@ import os
 import re
 import tempfile
 import threading
-from collections import Counter, OrderedDict
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import BinaryIO
 
-from cubelake.node.series.segment import DamagedSegment, Segment, Slot
+from cubelake.node.recent import Recent, announce
+from cubelake.node.series.segment import SEGMENT_STEPS, DamagedSegment, Segment, Slot, header_bytes
 
 log = logging.getLogger(__name__)
 
-OPEN_SEGMENTS = 256
 DRAFT = ".draft"
 
 
@@ -29,7 +29,7 @@ class Shelf:
         self._counters = counters
         self._sizes: dict[int, dict[Slot, int]] = {}  # by volume
         self._drafts: dict[Slot, int] = {}
-        self._open: OrderedDict[Slot, Segment] = OrderedDict()
+        self._open: Recent[Slot, Segment] = Recent()
         self._lock = threading.Lock()
         for path in folder.glob("*"):
             if re.fullmatch(r"\d+-\d+-\d+", path.name):
@@ -47,22 +47,25 @@ class Shelf:
 
     def segment(self, slot: Slot, *, reopen: bool = False) -> Segment | None:
         """`reopen` notices a file that was removed or changed while it was open."""
-        segment = None if reopen else self._open.get(slot)
-        if segment is None:
+        with self._lock:
             if slot not in self._sizes.get(slot.volume, ()):
                 return None
-            try:
-                segment = Segment(self._path(slot), slot)
-            except (OSError, DamagedSegment):
-                self.report_damage(slot)
-                return None
+            if not reopen and (segment := self._open.use(slot)):
+                return segment
+        try:
+            segment = Segment(self._path(slot), slot)
+        except (OSError, DamagedSegment):
+            self.report_damage(slot)
+            return None
         with self._lock:
             if slot in self._sizes.get(slot.volume, ()):
-                self._open[slot] = segment
-                self._open.move_to_end(slot)
-                if len(self._open) > OPEN_SEGMENTS:
-                    self._open.popitem(last=False)
+                self._open.put(slot, segment, segment.steps.nbytes + len(segment.stored.scalings))
         return segment
+
+    def announce(self, slots: Iterable[Slot]) -> None:
+        """That these segments will be opened next, where they exist."""
+        closed = [s for s in slots if s not in self._open and s in self._sizes.get(s.volume, ())]
+        announce([self._path(slot) for slot in closed], header_bytes(SEGMENT_STEPS))
 
     def report_damage(self, slot: Slot, segment: Segment | None = None) -> None:
         """A segment that was replaced or given up while it was being read is no damage."""
@@ -109,7 +112,7 @@ class Shelf:
             self.bytes -= sizes.pop(slot)
             if not sizes:
                 del self._sizes[slot.volume]
-            self._open.pop(slot, None)
+            self._open.pop(slot)
         _erase(self._path(slot))
         return True
 
@@ -129,7 +132,8 @@ class Shelf:
                 self._counters["series_given_up"] += self.remove(slot)
 
     def _is_current(self, segment: Segment) -> bool:
-        return self._open.get(segment.slot, segment).stored.seed == segment.stored.seed
+        with self._lock:
+            return (self._open.use(segment.slot) or segment).stored.seed == segment.stored.seed
 
     def _path(self, slot: Slot, suffix: str = "") -> Path:
         return self._folder / ("-".join(map(str, slot)) + suffix)
