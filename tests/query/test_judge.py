@@ -76,6 +76,11 @@ def test_a_near_miss_is_found_among_many_values(typed):
     ]
 
 
+def test_a_lone_to_is_a_value():
+    lake = Lake().add(variable(**{"class": "to"}), every("2020-01-01", 1))
+    assert len(whole(lake, "class=to")) == 1
+
+
 def test_an_empty_answer_is_never_complete():
     assert reasons(Lake().ask("param=2t, date=all")[1]) == [("absent", 0)]
     assert reasons(Lake().ask({})[1]) == [("absent", 0)]

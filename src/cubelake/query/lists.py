@@ -76,7 +76,7 @@ def read_terms(key: str, value: Any) -> list[Term]:
     terms: list[Term] = []
     at = 0
     while at < len(items):
-        if words[at] not in ("to", "by"):
+        if words[at] not in ("to", "by") or len(items) == 1:  # MARS has a class `to`
             terms.append(Term(items[at]))
             at += 1
             continue
