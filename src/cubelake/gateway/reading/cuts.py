@@ -1,0 +1,157 @@
+"""What a request takes from a track: which of its steps, and the pieces that hold them.
+
+Streams that were written alike share the pieces, and variables with the same steps share the
+work on their moments, however their volumes divide them.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from cubelake.catalog.runs import FIRST, IN_VOLUME, LENGTH, SPACING, around
+from cubelake.catalog.stream import EXPIRED, STRETCH, Stream
+from cubelake.errors import TooLarge
+from cubelake.model.arrays import Ints, ramps
+from cubelake.model.moments import Moments
+from cubelake.model.pieces import POSITION, ROW, VOLUME, gather, table_of
+from cubelake.query import Request
+
+MANY_STREAMS, SHORT_STREAM = 4, 512
+Axes = tuple[str, ...]
+
+
+class Cut(NamedTuple):
+    pieces: bytes  # with a run's number for the volume, and positions and rows from its start
+    rows: int
+    timeline: int
+    expired: int
+
+
+class Clipped(NamedTuple):
+    """A pattern of runs, within a window of steps."""
+
+    pieces: bytes  # as in a Cut
+    rows: int
+    steps: bytes  # int64 rows of first, count and spacing; one row if they are evenly spaced
+
+
+class Choice(NamedTuple):
+    """Of some steps, those that are asked for and live."""
+
+    taken: Ints | None  # None for all
+    timeline: int
+    expired: int
+
+
+def check_size(fields: int, most: int) -> None:
+    if fields > most:
+        raise TooLarge(f"the request covers more than {most:,} fields at one site")
+
+
+class Cutter:
+    def __init__(self, request: Request, most_fields: int) -> None:
+        self.timelines: dict[bytes, int] = {b"": 0}
+        self._request = request
+        self._most_fields = most_fields
+        self._bounds = request.base_bounds()
+        self._windows: dict[str, tuple[int, int]] = {}
+        self._tracks: dict[tuple[str, int, Axes], tuple[bytes, Cut]] = {}
+        self._cuts: dict[tuple[str, bytes, Axes], Cut] = {}
+        self._clipped: dict[tuple[bytes, int, int], Clipped] = {}
+        self._choices: dict[tuple[str, bytes, Axes], Choice] = {}
+        self._surveyed: set[tuple[int, Axes]] = set()
+        self._whole: dict[tuple[str, Axes], bytes] = {}  # timelines
+
+    def survey(self, streams: list[Stream], axes: Axes) -> None:
+        """Finds all at once the short, regular streams of which every step is taken."""
+        if len(streams) < MANY_STREAMS or (id(streams), axes) in self._surveyed:
+            return
+        self._surveyed.add((id(streams), axes))
+        short = [s for s in streams if s.last <= SHORT_STREAM and s.first_kept == 1]
+        if not (short := [s for s in short if len(s.stretches) == STRETCH.size]):
+            return
+        stretches = table_of(b"".join(stream.stretches for stream in short), 5)
+        counts = np.array([stream.last for stream in short])
+        timelines = np.column_stack([counts, stretches[:, [1, 3, 2, 4]]])
+        taken = np.frombuffer(b"".join(stream.expiries for stream in short), "<f8") != EXPIRED
+        if (asked := self._request.mask(axes, Moments.unpack(timelines.tobytes()))) is not None:
+            taken &= asked
+        for at in np.flatnonzero(np.logical_and.reduceat(taken, counts.cumsum() - counts)).tolist():
+            self._whole[short[at].name, axes] = timelines[at].tobytes()
+            self._windows[short[at].name] = 1, short[at].last + 1
+
+    def cut(self, stream: Stream, track: int, axes: Axes) -> tuple[bytes, Cut]:
+        """With the runs that its pieces number."""
+        if found := self._tracks.get((stream.name, track, axes)):
+            return found
+        start, stop = self._window(stream)
+        runs = around(stream.tracks[track], start, stop - 1) if start < stop else b""
+        pattern = table_of(runs)[:, :IN_VOLUME].tobytes()
+        if (stream.name, pattern, axes) not in self._cuts:
+            if (pattern, start, stop) not in self._clipped:
+                self._clipped[pattern, start, stop] = _clip(pattern, start, stop)
+            clipped = self._clipped[pattern, start, stop]
+            self._cuts[stream.name, pattern, axes] = self._take(stream, clipped, axes)
+        found = self._tracks[stream.name, track, axes] = (
+            runs,
+            self._cuts[stream.name, pattern, axes],
+        )
+        return found
+
+    def _window(self, stream: Stream) -> tuple[int, int]:
+        if stream.name not in self._windows:
+            low, high = self._bounds
+            window = stream.first_from((low, -math.inf)), stream.first_from((high, math.inf))
+            self._windows[stream.name] = window
+        return self._windows[stream.name]
+
+    def _take(self, stream: Stream, clipped: Clipped, axes: Axes) -> Cut:
+        if not clipped.rows:
+            return Cut(b"", 0, 0, 0)
+        if clipped.rows == stream.last and (whole := self._whole.get((stream.name, axes))):
+            return Cut(clipped.pieces, clipped.rows, self._timeline(whole), 0)
+        if (stream.name, clipped.steps, axes) not in self._choices:
+            check_size(clipped.rows, self._most_fields)
+            self._choices[stream.name, clipped.steps, axes] = self._choose(stream, clipped, axes)
+        taken, *timelines = self._choices[stream.name, clipped.steps, axes]
+        if taken is None:
+            return Cut(clipped.pieces, clipped.rows, *timelines)
+        if not len(taken):
+            return Cut(b"", 0, *timelines)
+        pieces = table_of(clipped.pieces)
+        held = pieces[pieces[:, ROW].searchsorted(taken, "right") - 1]
+        run, offset = held[:, VOLUME], held[:, POSITION] + taken - held[:, ROW]
+        pieces = gather(np.stack([run, run, offset, np.arange(len(taken))]))
+        return Cut(pieces.tobytes(), len(taken), *timelines)
+
+    def _choose(self, stream: Stream, clipped: Clipped, axes: Axes) -> Choice:
+        first, counts, spacing = table_of(clipped.steps, 3).T
+        sequences = first.repeat(counts) + ramps(counts) * spacing.repeat(counts)
+        moments = stream.moments(sequences)
+        asked, live = self._request.mask(axes, moments), stream.are_live(sequences)
+        if asked is None and live.all():
+            return Choice(None, self._timeline(moments.pack()), 0)
+        taken = np.flatnonzero(live if asked is None else live & asked)
+        expired = moments[~live if asked is None else asked & ~live]
+        return Choice(taken, self._timeline(moments[taken].pack()), self._timeline(expired.pack()))
+
+    def _timeline(self, packed: bytes) -> int:
+        return self.timelines.setdefault(packed, len(self.timelines))
+
+
+def _clip(pattern: bytes, start: int, stop: int) -> Clipped:
+    runs = table_of(pattern, IN_VOLUME)
+    first, length, spacing = runs[:, FIRST], runs[:, LENGTH], runs[:, SPACING]
+    skipped, end = np.minimum(np.maximum(-((first - [[start], [stop]]) // spacing), 0), length)
+    number = np.flatnonzero(end > skipped)
+    if not len(number):
+        return Clipped(b"", 0, b"")
+    skipped, counts, spacing = skipped[number], (end - skipped)[number], spacing[number]
+    first, rows, ones = first[number] + skipped * spacing, counts.cumsum(), np.ones_like(number)
+    pieces = np.array([number, ones, skipped, counts, ones, rows - counts]).T
+    # A run of one step has no spacing of its own.
+    gap = spacing[0] if counts[0] > 1 or len(number) == 1 else first[1] - first[0]
+    even = (first == first[0] + (rows - counts) * gap) & ((spacing == gap) | (counts == 1))
+    steps = np.array([first[0], rows[-1], gap] if even.all() else [first, counts, spacing]).T
+    return Clipped(pieces.tobytes(), int(rows[-1]), steps.tobytes())
