@@ -2,6 +2,7 @@
 
 import itertools
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -125,6 +126,14 @@ def test_receipts(rules):
     assert rules(write(20, "replayed", expires=9999)) == {
         "the stated expiry is later than ever asked"
     }
+
+
+def test_a_replay_states_the_expiry_in_force(rules):
+    def replay(expires):
+        return msgspec.structs.replace(write(20, "replayed", expires=expires), lifetime=5)
+
+    assert not rules(replay(110))
+    assert rules(replay(25)) == {"the stated expiry is earlier than one stated before"}
 
 
 def test_cursors(rules):

@@ -25,9 +25,14 @@ class Step:
     kept_until: float = -math.inf  # the latest expiry that was promised
     longest_lifetime: float = 0.0  # that was ever asked for, whether or not it was granted
     seen_expired: float = math.inf
+    promises: list[tuple[float, float]] = field(default_factory=list)  # when, and which expiry
 
     def may_have_expired(self, at: float) -> bool:
         return self.sent < at and self.kept_until < at + CLOCK_TOLERANCE
+
+    def promise(self, at: float, expiry: float) -> None:
+        self.kept_until = max(self.kept_until, expiry)
+        self.promises.append((at, expiry))
 
     def __str__(self) -> str:
         return f"step {self.sequence} of stream {self.stream.id} at {self.stream.site}"
@@ -142,7 +147,7 @@ class History:
             if saved.status == "expired":
                 step.seen_expired = min(step.seen_expired, write.end)
             elif saved.status != "pending" and saved.expires is not None:
-                step.kept_until = max(step.kept_until, self.from_wall(saved.expires))
+                step.promise(write.end, self.from_wall(saved.expires))
 
     def _note_extension(self, extension: record.Extend) -> None:
         for sequence in extension.sequences:
@@ -150,7 +155,7 @@ class History:
             step.longest_lifetime = max(step.longest_lifetime, extension.lifetime)
             was_alive = not extension.expired or not step.may_have_expired(extension.end)
             if not extension.error and was_alive:
-                step.kept_until = max(step.kept_until, extension.start + extension.lifetime)
+                step.promise(extension.end, extension.start + extension.lifetime)
 
     def _note_sighting(self, step: Step | None, at: float) -> None:
         if step and step.sent < at:

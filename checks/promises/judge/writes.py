@@ -68,6 +68,8 @@ def _expiry_breaches(
     asked_at = write.start if write.parts == 1 else min(step.parts_sent.values())
     if stated < asked_at + write.lifetime - CLOCK_TOLERANCE:
         yield Promise.SAVED, "the stated expiry is earlier than asked"
+    if any(at < write.start and stated < expiry - CLOCK_TOLERANCE for at, expiry in step.promises):
+        yield Promise.SAVED, "the stated expiry is earlier than one stated before"
     if stated > write.end + step.longest_lifetime + CLOCK_TOLERANCE:
         yield Promise.EXPIRY, "the stated expiry is later than ever asked"
 
