@@ -25,6 +25,14 @@ log = logging.getLogger(__name__)
 LONGEST_URL = 256 << 10  # EDR puts polygons in it
 
 
+async def _load_undisturbed(catalog: Replica) -> None:
+    """Beside the handshakes with a hundred nodes, and the collector, it takes twice as long."""
+    gc.disable()
+    await catalog.preload()
+    gc.freeze()
+    gc.enable()
+
+
 async def _freeze_each_catalog(catalog: Replica) -> None:
     """Hides it from the collector, which takes 0.3 s to walk a full one. It has no cycles."""
     frozen = None
@@ -46,6 +54,7 @@ async def serve(
     section = config.locate(name)[2]
     assert isinstance(section, GatewayConfig)
     address = tls.listen_address(config, section)
+    await _load_undisturbed(gateway.site.catalog)
     gateway.start()
     handlers = gateway.site.handlers
     logged = {OpenShare: traced(handlers[OpenShare], attrgetter("request_id"))}
@@ -58,7 +67,7 @@ async def serve(
         access_log=None,
         handler_cancellation=True,
         shutdown_timeout=1.0,
-        read_bufsize=2 << 20,
+        read_bufsize=256 << 10,  # An upload may decrypt twice this in one turn of the loop.
         auto_decompress=False,
         max_line_size=LONGEST_URL,
     )
