@@ -173,9 +173,12 @@ class Ack(Call, kw_only=True):
 
 class Fault(Entry):
     kind: str
-    targets: list[str]
+    targets: list[str]  # a site, then its victims. Empty if they are unknown.
     start: float
     end: float
+
+    def may_be_inside(self, site: str) -> bool:
+        return "link" not in self.kind.split("-") and self.targets[:1] in ([], [site])
 
 
 class Healed(Entry):

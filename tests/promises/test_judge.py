@@ -16,6 +16,7 @@ from cubelake.errors import Missing
 STREAM = r.Stream(id=0, site="orca", generation=1, realization=1, params=[167, 151], first_day=0)
 KEYS = STREAM.keys(1)
 ONE_DAY = r.Selection(1, [1], [167, 151], [0])
+UNKNOWN_FAULTS = r.Fault(kind="outside", targets=[], start=-1, end=999)
 
 
 def message(key, decoy=False):
@@ -208,8 +209,25 @@ def test_dead_fields_beside_live_ones_become_holes(disk_rules):
 def test_a_lake_that_refuses_everything_fails():
     run = r.Run(seed=0, expver="test", sites=["orca"], start=0, seconds=60, wall_offset=0)
     refusal = r.Write(stream=0, intent="save", sequences=[1], lifetime=9, error="unavailable")
-    verdict = judge(History([run, STREAM, refusal, r.Healed(at=60)]))
+    verdict = judge(History([run, STREAM, refusal, UNKNOWN_FAULTS, r.Healed(at=60)]))
     assert {finding.rule for finding in verdict.findings} == {"too few calls are served"}
+
+
+@pytest.mark.parametrize(
+    ("kind", "targets", "excused"),
+    [
+        ("cut-link", ["orca", "lynx"], False),
+        ("kill", ["lynx", "lynx-node-1"], False),
+        ("kill", ["orca", "orca-node-1"], True),
+        ("outside", [], True),
+    ],
+)
+def test_a_site_needs_no_other(kind, targets, excused):
+    fault = r.Fault(kind=kind, targets=targets, start=0, end=50)
+    (found, *_) = findings_in_each_order(fault, part(0, 10, 11))
+    assert found == (
+        set() if excused else {"a site with no fault of its own does not serve its own clients"}
+    )
 
 
 def test_missing_ranges_are_expanded():
@@ -253,7 +271,7 @@ def test_the_part_that_commits_may_be_answered_before_the_others():
 def test_a_stall_counts_from_the_first_send_of_the_last_part(saved_at, stalled):
     parts = [part(0, 8, 9, "pending"), part(1, 9, 10, "pending"), part(2, 10, 11)]
     parts.append(part(2, 125, saved_at or 126, saved_at and "saved"))
-    for found in findings_in_each_order(*parts):
+    for found in findings_in_each_order(UNKNOWN_FAULTS, *parts):
         assert found == ({"a step cannot be saved"} if stalled else set())
 
 

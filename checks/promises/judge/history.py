@@ -117,10 +117,14 @@ class History:
     def from_wall(self, seconds_since_1970: float) -> float:
         return seconds_since_1970 - self.run.wall_offset
 
-    def is_undisturbed(self, call: record.Call, after_fault: float) -> bool:
+    def is_undisturbed(
+        self, call: record.Call, after_fault: float, site: str | None = None
+    ) -> bool:
+        """By any fault or, with `site`, by one inside that site."""
         return not any(
             fault.start < call.end and call.start < fault.end + after_fault
             for fault in self.all(record.Fault)
+            if site is None or fault.may_be_inside(site)
         )
 
     def _version_cut(self, read: record.Read, key: Key, found: int) -> Key:

@@ -4,9 +4,9 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from checks.promises.judge.findings import Finding, Promise
-from checks.promises.judge.history import History
+from checks.promises.judge.history import AFTERSHOCK, History
 from checks.promises.judge.rivals import REFUSALS
-from checks.promises.record import Call, Fault, Healed, Read, Trouble, Write
+from checks.promises.record import Call, Extend, Fault, Healed, Read, Trouble, Write
 
 LONGEST_WAIT = 120.0  # for one call, and for a step that is sent again and again
 LEAST_SHARE = 0.5  # of each sort of call, that must be served in spite of the faults
@@ -23,6 +23,9 @@ def judge_progress(history: History) -> Iterator[Finding]:
         outcomes[_sort(history, call)].append(_is_served(history, call))
         if call.error and not _is_excused(history, call):
             rule = f"an unexpected {call.error} error"
+            yield Finding(Promise.PROGRESS, rule, str(call), call.start)
+        if not _is_served(history, call) and _needs_only_a_sound_site(history, call):
+            rule = "a site with no fault of its own does not serve its own clients"
             yield Finding(Promise.PROGRESS, rule, str(call), call.start)
         if call.end - call.start > LONGEST_WAIT:
             yield Finding(Promise.PROGRESS, "a call takes too long", str(call), call.start)
@@ -55,6 +58,17 @@ def _is_served(history: History, call: Call) -> bool:
             missing.reason != "unreachable" for missing in call.missing
         )
     return call.error in (None, "conflict")
+
+
+def _needs_only_a_sound_site(history: History, call: Call) -> bool:
+    """Sites are autonomous, so faults of links and of other sites excuse nothing."""
+    if isinstance(call, Write | Extend):
+        site = history.streams[call.stream].site
+    elif isinstance(call, Read) and call.selection.site == call.entry:
+        site = call.entry
+    else:
+        return False
+    return history.is_undisturbed(call, AFTERSHOCK, site)
 
 
 def _is_choice(history: History, call: Call) -> bool:
