@@ -140,6 +140,7 @@ class Read(Call, kw_only=True):
     selection: Selection
     request: dict[str, Any]
     allow_partial: bool
+    as_json: bool = False
     spells_every_key: bool = False
     first_values: float | None = None  # when they reached a slow reader
     marked_partial: bool = False
@@ -162,6 +163,7 @@ class Listen(Call, kw_only=True):
     entry: str
     after: int | None = None
     cursor: str | None = None
+    server_sent: bool = False
     events: list[Heard] = []
 
 

@@ -22,7 +22,7 @@ Role = Callable[[Clients, random.Random, float], None]
 
 def run_workload(target: Target, folder: Path, seed: int, seconds: float, analysts: int) -> None:
     """Runs that share a lake need different seeds, since the seed becomes their `expver`."""
-    clients = Clients(target.connect(), Recorder(folder, "workload"), f"p{seed % 4096:03x}")
+    clients = Clients(target, Recorder(folder, "workload"), f"p{seed % 4096:03x}")
     run = Run(
         seed=seed,
         expver=clients.expver,
@@ -40,6 +40,8 @@ def run_workload(target: Target, folder: Path, seed: int, seconds: float, analys
         writing[f"{site}-files"] = partial(simulations.ingest_files, site=site)
     reading: dict[str, Role] = {"slow": readers.read_slowly, "reducer": readers.reduce_areas}
     reading["rivals"] = rivals.read_rivals
+    reading["json"] = readers.read_json
+    reading["event-source"] = subscribers.follow_event_streams
     for number in range(analysts):
         reading[f"analyst-{number}"] = readers.analyse
     for number in range(analysts // 2):

@@ -2,18 +2,23 @@
 
 import contextlib
 import random
+import ssl
 import threading
 import time
 import traceback
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 import msgspec
 
 import cubelake
 from checks.promises.record import Call, Read, Recorder, Stream
 from cubelake.client import Lake
+from cubelake.errors import Problem
 
 STREAMS_IN_GENERATION = 12  # `realization=all` covers this many simulations
 
@@ -31,6 +36,33 @@ class Target:
         sites = cubelake.connect(self.lake, token=self.token, ca=self.ca).sites
         return {site: cubelake.connect(self.lake, site, self.token, self.ca) for site in sites}
 
+    @contextlib.contextmanager
+    def get(
+        self, url: str, path: str, headers: dict[str, str], wait: float
+    ) -> Iterator[HTTPResponse]:
+        """One bare call to one gateway, which is never tried again."""
+        folder, address = Path(self.lake), urlsplit(url)
+        token = self.token or (folder / "token").read_text().strip()
+        connection = HTTPConnection(address.netloc, timeout=wait)
+        if address.scheme == "https":
+            authority = self.ca or (None if "://" in self.lake else folder / "tls" / "ca.pem")
+            trust = ssl.create_default_context(cafile=authority)
+            connection = HTTPSConnection(address.netloc, timeout=wait, context=trust)
+        try:
+            connection.request("GET", path, headers=headers | {"Authorization": f"Bearer {token}"})
+            with connection.getresponse() as response:
+                if response.status != 200:
+                    raise error_of(response.read())
+                yield response
+        except (OSError, HTTPException) as error:
+            raise cubelake.Unavailable(repr(error)) from error
+        finally:
+            connection.close()
+
+
+def error_of(problem: bytes) -> cubelake.CubelakeError:
+    return cubelake.CubelakeError.from_problem(msgspec.json.decode(problem, type=Problem))
+
 
 @dataclass
 class Progress:
@@ -46,13 +78,17 @@ class Progress:
 
 @dataclass
 class Clients:
-    lakes: dict[str, Lake]
+    target: Target
+    lakes: dict[str, Lake] = field(init=False)
     recorder: Recorder
     expver: str
     final: bool = False
     streams: list[Progress] = field(default_factory=list)
     stopping: threading.Event = field(default_factory=threading.Event)
     lock: threading.RLock = field(default_factory=threading.RLock)
+
+    def __post_init__(self) -> None:
+        self.lakes = self.target.connect()
 
     @contextlib.contextmanager
     def calling(self, call: Call) -> Iterator[None]:

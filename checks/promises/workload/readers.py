@@ -5,10 +5,14 @@ import time
 from collections.abc import Mapping
 from typing import Any, Literal
 
+import msgspec
+import numpy as np
+
 from checks.promises.record import Key, Read, Selection, date_text, day_of, digest, digest_values
 from checks.promises.workload.clients import Clients, Progress
 from checks.promises.workload.fields import PAIRS_GENERATION, SHARED_KEYS
 from checks.promises.workload.writers import LONGEST_BRIEF
+from cubelake.errors import Missing
 
 Verb = Literal["extract", "download", "keys"]
 VERBS: list[Verb] = ["extract", "extract", "extract", "extract", "download", "download", "keys"]
@@ -19,6 +23,13 @@ def analyse(clients: Clients, dice: random.Random, pace: float) -> None:
     while clients.rest(dice, pace):
         selection = _any_selection(clients, dice)
         read(clients, dice, dice.choice(VERBS), selection, allow_partial=dice.random() < 0.7)
+
+
+def read_json(clients: Clients, dice: random.Random, pace: float) -> None:
+    """Through a gateway's worker process, as for every format but frames."""
+    while clients.rest(dice, 3 * pace):
+        selection, allow_partial = _any_selection(clients, dice), dice.random() < 0.7
+        read(clients, dice, "extract", selection, allow_partial=allow_partial, as_json=True)
 
 
 def reduce_areas(clients: Clients, dice: random.Random, pace: float) -> None:
@@ -60,6 +71,7 @@ def read(
     allow_partial: bool = True,
     request: Mapping[str, Any] | None = None,
     stall: float = 0.0,
+    as_json: bool = False,
 ) -> None:
     """`request` is another spelling of `selection`."""
     asked = dict(request or _spell(selection, clients.expver, dice))
@@ -74,6 +86,7 @@ def read(
     call = Read(
         verb=verb, entry=entry, selection=selection, request=asked, allow_partial=allow_partial
     )
+    call.as_json = as_json
     call.spells_every_key = all(selection.axes()) and asked.keys() >= SHARED_KEYS.keys()
 
     def linger(done: int, _: int) -> None:
@@ -82,6 +95,10 @@ def read(
             time.sleep(stall)
 
     with clients.calling(call):
+        if as_json:
+            body = {"request": asked, "partial": allow_partial}
+            _note_json(call, lake.call("POST", "/v1/extract?format=json", body))
+            return
         answer: Any
         if verb == "extract":
             answer = lake.extract(asked, allow_partial, progress=linger)
@@ -94,6 +111,16 @@ def read(
             answer = lake.keys(asked, allow_partial)
             call.fields = [(_key(key), 0) for key in answer]
         call.marked_partial, call.missing = answer.partial, answer.missing
+
+
+def _note_json(call: Read, answer: dict[str, Any]) -> None:
+    call.marked_partial = answer["partial"]
+    call.missing = msgspec.convert(answer["missing"], list[Missing])
+    call.fields = [
+        (_key(series["key"] | {"date": when[:10]}), digest_values(np.array(values, float)))
+        for series in answer["series"]
+        for when, values in zip(series["times"], series["values"], strict=True)
+    ]
 
 
 def _key(key: Mapping[str, str]) -> Key:

@@ -1,13 +1,18 @@
 """Consumers that follow a stream through any site, crash, and resume."""
 
+import contextlib
 import itertools
+import json
 import random
 import time
+from collections.abc import Iterable, Iterator
+from typing import Any
 from urllib.parse import urlencode
 
 from checks.promises.record import Ack, Heard, Listen, day_of
-from checks.promises.workload.clients import Clients, Progress
+from checks.promises.workload.clients import Clients, Progress, error_of
 from checks.promises.workload.readers import read, whole_stream
+from cubelake import Timeouts, Unavailable
 from cubelake.client.subscription import StepEvent
 
 QUIET = 1.5  # seconds without a step, after which a subscriber gives up
@@ -41,13 +46,63 @@ def poll(
             query | {"wait": 0 if clients.final else dice.choice([0, QUIET])}
         )
         events = clients.lakes[call.entry].call("GET", path)["events"]
-        call.events = [
-            Heard(
-                time.monotonic(), e["sequence"], day_of(e["key"]["date"]), e.get("expired", False)
-            )
-            for e in events
-        ]
+        call.events = list(map(_heard, events))
     return call
+
+
+def follow_event_streams(clients: Clients, dice: random.Random, pace: float) -> None:
+    """As a browser does: each new connection, to any gateway, gives the last id that it heard."""
+    while clients.rest(dice, pace):
+        progress, last_id = clients.pick_stream(dice), 0
+        for _ in range(dice.randint(1, 4) if progress.name else 0):
+            call = _listen(clients, dice, progress, last_id, None)
+            call.server_sent = True
+            with clients.calling(call), _event_stream(clients, dice, progress, call) as lines:
+                for event_id, event in _server_sent(lines):
+                    last_id = event_id
+                    call.events.append(_heard(event))
+                    if dice.random() < 0.15 or clients.stopping.is_set():
+                        break
+
+
+@contextlib.contextmanager
+def _event_stream(
+    clients: Clients, dice: random.Random, progress: Progress, call: Listen
+) -> Iterator[Iterable[bytes]]:
+    """Tries the entry site's gateways for as long as the Python client would."""
+    path = "/v1/events?" + urlencode({"site": progress.stream.site, "stream": progress.name})
+    headers = {"Accept": "text/event-stream", "Last-Event-ID": str(call.after)}
+    with contextlib.ExitStack() as stack:
+        while True:
+            url = dice.choice(clients.lakes[call.entry].sites[call.entry])
+            try:
+                lines = stack.enter_context(clients.target.get(url, path, headers, QUIET))
+                break
+            except Unavailable:
+                if time.monotonic() > call.start + Timeouts().retry or not clients.rest(dice, 0.3):
+                    raise
+        yield lines
+
+
+def _server_sent(lines: Iterable[bytes]) -> Iterator[tuple[int, dict[str, Any]]]:
+    """Each whole event with its id, until the stream ends or is quiet."""
+    event: dict[bytes, bytes] = {}
+    with contextlib.suppress(TimeoutError):
+        for line in lines:
+            name, _, value = line.rstrip(b"\n").partition(b": ")
+            event[name] = value
+            if line != b"\n":
+                continue
+            if event.get(b"event") == b"error":
+                raise error_of(event[b"data"])
+            if b"data" in event:
+                yield int(event[b"id"]), json.loads(event[b"data"])
+            event = {}
+
+
+def _heard(event: dict[str, Any]) -> Heard:
+    day = day_of(event["key"]["date"])
+    return Heard(time.monotonic(), event["sequence"], day, event.get("expired", False))
 
 
 def _live_once(

@@ -26,7 +26,7 @@ EXPIRY_LAG = 4.0  # how long a healthy site may take to see that a step has expi
 def sweep(target: Target, folder: Path) -> None:
     entries = [entry for entry in record.load(folder) if not isinstance(entry, record.Message)]
     (run,) = (entry for entry in entries if isinstance(entry, record.Run))
-    clients = Clients(target.connect(), record.Recorder(folder, "sweep"), run.expver, final=True)
+    clients = Clients(target, record.Recorder(folder, "sweep"), run.expver, final=True)
     cursors = _recall(clients, entries)
     clients.recorder.add(record.Healed(at=time.monotonic()))
     expired = time.monotonic() + LONGEST_BRIEF + EXPIRY_LAG
