@@ -149,6 +149,20 @@ class Read(Call, kw_only=True):
     gridspecs: list[str] = []  # with which an extraction labels them
 
 
+class Period(NamedTuple):
+    param: int
+    first_day: int
+    steps: int
+    whole: bool
+    digest: int
+
+
+class Summary(Read, kw_only=True):
+    """A reduction over time, of steps that were all saved before it began and are kept."""
+
+    periods: list[Period] = []
+
+
 class Heard(msgspec.Struct, array_like=True):
     at: float
     sequence: int
@@ -233,6 +247,7 @@ AnyEntry = (
     | Write
     | Extend
     | Read
+    | Summary
     | Listen
     | Ack
     | Fault

@@ -10,6 +10,7 @@ from checks.promises import record as r
 from checks.promises.census import take_census
 from checks.promises.judge import History, Promise, judge
 from checks.promises.judge.gaps import Gap
+from checks.promises.judge.oracle import Oracle
 from checks.promises.workload.fields import make_field
 from cubelake.errors import Missing
 
@@ -135,6 +136,40 @@ def test_a_replay_states_the_expiry_in_force(rules):
 
     assert not rules(replay(110))
     assert rules(replay(25)) == {"the stated expiry is earlier than one stated before"}
+
+
+def test_a_month_that_lacks_steps_is_marked(rules, sent):
+    point = {"type": "timeseries", "points": [[10, 20]]}
+    cuts = Oracle().digests([m.grib for m in sent[:2]], point)
+    right = [r.Period(key.param, 0, 1, False, cut) for key, cut in zip(KEYS, cuts, strict=True)]
+    short = [Missing({"date": "20000101/to/20000131"}, "incomplete")]
+
+    def summary(periods, missing=short, reduce="monthly-mean", allow_partial=True, **more):
+        return r.Summary(
+            start=20,
+            end=21,
+            verb="extract",
+            entry="orca",
+            selection=ONE_DAY,
+            request={"feature": point, "reduce": reduce},
+            allow_partial=allow_partial,
+            marked_partial=bool(missing),
+            missing=missing,
+            periods=periods,
+            **more,
+        )
+
+    wrong = {"a period's values, steps or wholeness are wrong"}
+    refusal = {"allow_partial": False, "error": "incomplete"}
+    assert not rules(summary(right), summary([], **refusal))
+    assert rules(summary(right[:1])) == wrong
+    assert rules(summary([period._replace(whole=True) for period in right])) == wrong
+    assert rules(summary([period._replace(digest=0) for period in right])) == wrong
+    assert rules(summary(right, missing=[])) == {"a reduction's partial mark is wrong"}
+    assert rules(summary(right, allow_partial=False)) == {"a reduction's partial mark is wrong"}
+    assert rules(summary([], reduce="daily-max", **refusal)) == {
+        "a reduction is refused without ground"
+    }
 
 
 def test_cursors(rules):

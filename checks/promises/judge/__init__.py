@@ -8,6 +8,7 @@ from checks.promises.judge.disks import judge_disks
 from checks.promises.judge.expiry import judge_expiry
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import History
+from checks.promises.judge.periods import judge_periods
 from checks.promises.judge.progress import judge_progress
 from checks.promises.judge.reads import judge_reads
 from checks.promises.judge.subscriptions import judge_subscriptions
@@ -75,6 +76,7 @@ class Verdict:
 def judge(history: History) -> Verdict:
     findings = [
         *judge_reads(history),  # first, because it notes when steps were seen to expire
+        *judge_periods(history),
         *judge_writes(history),
         *judge_subscriptions(history),
         *judge_expiry(history),

@@ -77,7 +77,7 @@ class History:
         return self._entries[kind]
 
     def calls(self) -> list[record.Call]:
-        kinds = (record.Write, record.Extend, record.Read, record.Listen, record.Ack)
+        kinds = [kind for kind in self._entries if issubclass(kind, record.Call)]
         return [call for kind in kinds for call in self._entries[kind]]
 
     def step(self, stream: int, sequence: int) -> Step:

@@ -24,12 +24,18 @@ class Oracle:
     def digests(
         self, messages: list[bytes], feature: dict[str, Any], reduce: str | None = None
     ) -> list[int]:
+        return [digest_values(cut) for _, cut in self.cuts(messages, feature, reduce)]
+
+    def cuts(
+        self, messages: list[bytes], feature: dict[str, Any], reduce: str | None = None
+    ) -> list[tuple[str, Floats]]:
+        """Each message's grid, and its values at the feature or their reduction."""
         fields = [self._decoded(message) for message in messages]
         cells = {grid: _select(*self._grids[grid], feature) for grid in {g for g, _ in fields}}
         cuts = [(grid, values[cells[grid]]) for grid, values in fields]
         if reduce:
             cuts = [(g, _reduce(cut, self._areas[g][cells[g]], reduce)) for g, cut in cuts]
-        return [digest_values(cut) for _, cut in cuts]
+        return cuts
 
     def _decode(self, message: bytes) -> tuple[str, Floats]:
         handle = eccodes.codes_new_from_message(message)

@@ -6,7 +6,17 @@ from collections.abc import Iterator
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import AFTERSHOCK, History
 from checks.promises.judge.rivals import REFUSALS
-from checks.promises.record import Call, Extend, Fault, Healed, Listen, Read, Trouble, Write
+from checks.promises.record import (
+    Call,
+    Extend,
+    Fault,
+    Healed,
+    Listen,
+    Read,
+    Summary,
+    Trouble,
+    Write,
+)
 
 LONGEST_WAIT = 120.0  # for one call, and for a step that is sent again and again
 LEAST_SHARE = 0.5  # of each sort of call, that must be served in spite of the faults
@@ -47,6 +57,8 @@ def _sort(history: History, call: Call) -> str:
         return f"Write {history.streams[call.stream].site}"
     if isinstance(call, Read) and history.has_rivals(call.selection):
         return "read of rivals"
+    if isinstance(call, Summary):
+        return "reduction over time"
     if isinstance(call, Read) and call.as_json:
         return "extract as JSON"
     if isinstance(call, Listen) and call.server_sent:
@@ -56,6 +68,8 @@ def _sort(history: History, call: Call) -> str:
 
 def _is_served(history: History, call: Call) -> bool:
     if _is_choice(history, call) or (isinstance(call, Listen) and call.server_sent and call.events):
+        return True
+    if isinstance(call, Summary) and call.periods:
         return True
     if isinstance(call, Read) and not call.fields:
         return call.error in (None, "incomplete") and all(

@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from checks.promises.record import Recorder, Run
-from checks.promises.workload import readers, rivals, simulations, subscribers
+from checks.promises.workload import periods, readers, rivals, simulations, subscribers
 from checks.promises.workload.clients import Clients, Target
 
 HUNG_AFTER = 180.0
@@ -40,6 +40,7 @@ def run_workload(target: Target, folder: Path, seed: int, seconds: float, analys
         writing[f"{site}-files"] = partial(simulations.ingest_files, site=site)
     reading: dict[str, Role] = {"slow": readers.read_slowly, "reducer": readers.reduce_areas}
     reading["rivals"] = rivals.read_rivals
+    reading["periods"] = periods.reduce_periods
     reading["json"] = readers.read_json
     reading["event-source"] = subscribers.follow_event_streams
     for number in range(analysts):

@@ -36,7 +36,7 @@ def reduce_areas(clients: Clients, dice: random.Random, pace: float) -> None:
     """Asks the nodes for one number a field."""
     while clients.rest(dice, pace):
         selection = _any_selection(clients, dice)
-        request = _spell(selection, clients.expver, dice)
+        request = spell(selection, clients.expver, dice)
         request["reduce"] = dice.choice(["area-mean", "area-sum", "area-min", "area-max"])
         read(
             clients, dice, "extract", selection, allow_partial=dice.random() < 0.7, request=request
@@ -74,13 +74,13 @@ def read(
     as_json: bool = False,
 ) -> None:
     """`request` is another spelling of `selection`."""
-    asked = dict(request or _spell(selection, clients.expver, dice))
+    asked = dict(request or spell(selection, clients.expver, dice))
     if "reduce" in asked:
-        asked["feature"] = _box(dice, dice.uniform(15, 80), dice.uniform(25, 200))
+        asked["feature"] = box(dice, dice.uniform(15, 80), dice.uniform(25, 200))
     elif verb == "extract":
         # A few missing cells would not tell two versions apart.
         wide = stall or selection.generation == PAIRS_GENERATION
-        asked["feature"] = _box(dice, 80, 340) if wide else _any_feature(dice)
+        asked["feature"] = box(dice, 80, 340) if wide else any_feature(dice)
     entry = clients.pick_entry(dice)
     lake = clients.lakes[entry]
     call = Read(
@@ -151,7 +151,7 @@ def _any_selection(clients: Clients, dice: random.Random) -> Selection:
     return selection
 
 
-def _spell(selection: Selection, expver: str, dice: random.Random) -> dict[str, Any]:
+def spell(selection: Selection, expver: str, dice: random.Random) -> dict[str, Any]:
     """With every key, a request may be complete though a site is silent. So try both."""
     request: dict[str, Any] = dict(SHARED_KEYS) if dice.random() < 0.7 else {}
     request |= {
@@ -172,10 +172,10 @@ def _spell(selection: Selection, expver: str, dice: random.Random) -> dict[str, 
     return request
 
 
-def _any_feature(dice: random.Random) -> dict[str, Any]:
+def any_feature(dice: random.Random) -> dict[str, Any]:
     kind = dice.random()
     if kind < 0.2:
-        return _box(dice, dice.uniform(15, 40), dice.uniform(25, 90))
+        return box(dice, dice.uniform(15, 40), dice.uniform(25, 90))
     if kind < 0.35:
         south, west = dice.uniform(-60, 20), dice.uniform(0, 280)
         corners = [[south, west], [south + dice.uniform(0, 5), west + 70], [south + 40, west + 30]]
@@ -184,6 +184,6 @@ def _any_feature(dice: random.Random) -> dict[str, Any]:
     return {"type": "timeseries", "points": dice.choices(points, k=len(points))}
 
 
-def _box(dice: random.Random, height: float, width: float) -> dict[str, Any]:
+def box(dice: random.Random, height: float, width: float) -> dict[str, Any]:
     south, west = dice.uniform(-60, 60 - height), dice.uniform(0, 360 - width)
     return {"type": "boundingbox", "points": [[south, west], [south + height, west + width]]}

@@ -32,7 +32,7 @@ class Writer:
         self, clients: Clients, progress: Progress, dice: random.Random, lifetime: int
     ) -> None:
         self.clients, self.progress, self.dice, self.lifetime = clients, progress, dice, lifetime
-        self.stream = progress.stream
+        self.stream, progress.kept = progress.stream, lifetime == KEPT
         self.lake = clients.lakes[self.stream.site]
         self._noise = np.random.default_rng(dice.getrandbits(64))
         self._made: dict[int, list[bytes]] = {}

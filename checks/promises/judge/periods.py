@@ -1,0 +1,82 @@
+"""Judges reductions over time, by the definition in docs/reductions.md."""
+
+import calendar
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from datetime import timedelta
+
+import numpy as np
+
+from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.history import History
+from checks.promises.judge.oracle import Floats
+from checks.promises.record import FIRST_DATE, Period, Summary, digest_values
+
+
+def judge_periods(history: History) -> Iterator[Finding]:
+    for summary in history.all(Summary):
+        if summary.error in (None, "incomplete", "conflict"):
+            for promise, rule in _breaches(history, summary):
+                detail = (
+                    f"{summary.request}; {summary.error}; missing: "
+                    f"{list(map(str, summary.missing))}; got: {summary.periods}"
+                )
+                yield Finding(promise, rule, detail, summary.start)
+
+
+def _breaches(history: History, summary: Summary) -> Iterator[tuple[Promise, str]]:
+    silent = {
+        site
+        for missing in summary.missing
+        if missing.reason == "unreachable"
+        for site in str(missing.site).split("/")
+    }
+    right = _right_periods(history, summary, silent)
+    short = bool(silent) or not all(period.whole for period in right)
+    if summary.error:
+        if summary.allow_partial or not (short and summary.missing):
+            yield Promise.NEVER_SILENT, "a reduction is refused without ground"
+        return
+    if sorted(summary.periods) != sorted(right):
+        yield Promise.EXACT, "a period's values, steps or wholeness are wrong"
+    if (
+        not summary.marked_partial == bool(summary.missing) == short
+        or short > summary.allow_partial
+    ):
+        yield Promise.NEVER_SILENT, "a reduction's partial mark is wrong"
+
+
+def _right_periods(history: History, summary: Summary, silent: set[str]) -> list[Period]:
+    *area, over_time = summary.request["reduce"].split("/")
+    every, statistic = over_time.split("-")
+    asked = history.asked(summary.selection)
+    keys = [key for key, step in asked.items() if step.stream.site not in silent]
+    messages = [history.genuine[key].grib for key in keys]
+    rows: dict[tuple[int, str, int, int], list[Floats]] = defaultdict(list)
+    cuts = history.oracle.cuts(messages, summary.request["feature"], *area)
+    for key, (grid, values) in zip(keys, cuts, strict=True):
+        rows[key.param, grid, *_period_of(key.day, every)].append(values)
+    return [
+        Period(param, first, len(some), len(some) == days, digest_values(_over(some, statistic)))
+        for (param, _, first, days), some in rows.items()
+    ]
+
+
+def _period_of(day: int, every: str) -> tuple[int, int]:
+    """Its first day, and its length."""
+    if every == "daily":
+        return day, 1
+    date = FIRST_DATE + timedelta(day)
+    return day - date.day + 1, calendar.monthrange(date.year, date.month)[1]
+
+
+def _over(rows: list[Floats], statistic: str) -> Floats:
+    totals = np.array([math.fsum(cell) for cell in np.transpose(rows)])
+    results = {
+        "mean": totals / len(rows),
+        "sum": totals,
+        "min": np.min(rows, axis=0),
+        "max": np.max(rows, axis=0),
+    }
+    return results[statistic]

@@ -1,0 +1,61 @@
+"""An analyst who asks for statistics of days and months."""
+
+import random
+
+from checks.promises.record import Period, Selection, Summary, day_of, digest_values
+from checks.promises.workload.clients import Clients, Progress
+from checks.promises.workload.readers import any_feature, box, spell
+
+STATISTICS = ["mean", "sum", "min", "max"]
+
+
+def reduce_periods(clients: Clients, dice: random.Random, pace: float) -> None:
+    while clients.rest(dice, 2 * pace):
+        # One step shows no cadence, so nothing could be said of a period's wholeness.
+        kept = [p for p in clients.streams if p.kept and p.saved > 1 and not p.stream.gridspec]
+        if kept:
+            longest = max(dice.choices(kept, k=4), key=lambda p: p.stream.day(p.saved))
+            _reduce(clients, dice, _saved_days(longest, kept, dice))
+
+
+def _saved_days(progress: Progress, kept: list[Progress], dice: random.Random) -> Selection:
+    """With those of the streams that it continues, as far back as they are kept."""
+    stream = progress.stream
+    first, last = stream.first_day, stream.day(progress.saved)
+    simulation = (stream.generation, stream.realization, stream.params)
+    for other in reversed(kept):
+        earlier = other.stream
+        same = (earlier.generation, earlier.realization, earlier.params) == simulation
+        if same and earlier.day(other.saved + 1) == first:
+            first = earlier.first_day
+    if first == 0 and dice.random() < 0.5:
+        last = min(last, 30)  # January, if it is all there
+    days = list(range(first, last + 1))
+    return Selection(stream.generation, [stream.realization], stream.params, days)
+
+
+def _reduce(clients: Clients, dice: random.Random, selection: Selection) -> None:
+    request = spell(selection, clients.expver, dice)
+    request["feature"] = any_feature(dice)
+    request["reduce"] = f"{dice.choice(['daily', 'monthly', 'monthly'])}-{dice.choice(STATISTICS)}"
+    if dice.random() < 0.3:
+        request["feature"] = box(dice, 40, 90)
+        request["reduce"] = f"area-{dice.choice(STATISTICS)}/{request['reduce']}"
+    call = Summary(
+        verb="extract",
+        entry=clients.pick_entry(dice),
+        selection=selection,
+        request=request,
+        allow_partial=dice.random() < 0.7,
+    )
+    with clients.calling(call):
+        answer = clients.lakes[call.entry].extract(request, call.allow_partial)
+        call.marked_partial, call.missing = answer.partial, answer.missing
+        for series in answer.series():
+            assert series.steps is not None and series.whole is not None
+            param, starts = int(series.key["param"]), series.times.astype("datetime64[D]")
+            rows = zip(starts, series.steps, series.whole, series.values, strict=True)
+            call.periods += [
+                Period(param, day_of(str(start)), int(steps), bool(whole), digest_values(values))
+                for start, steps, whole, values in rows
+            ]
