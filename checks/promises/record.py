@@ -187,6 +187,24 @@ class Ack(Call, kw_only=True):
     sequence: int
 
 
+class Grant(Call, kw_only=True):
+    """A reader's token is issued."""
+
+    subject: str
+
+
+class Revoke(Call, kw_only=True):
+    subject: str
+    token: str = ""  # kept only once it is revoked, for the sweep to try
+
+
+class Knock(Call, kw_only=True):
+    """The subject's token is shown to one gateway."""
+
+    subject: str
+    gateway: str
+
+
 class Fault(Entry):
     kind: str
     targets: list[str]  # a site, then its victims. Empty if they are unknown.
@@ -250,6 +268,9 @@ AnyEntry = (
     | Summary
     | Listen
     | Ack
+    | Grant
+    | Revoke
+    | Knock
     | Fault
     | Healed
     | Counters

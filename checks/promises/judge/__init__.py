@@ -12,6 +12,7 @@ from checks.promises.judge.periods import judge_periods
 from checks.promises.judge.progress import judge_progress
 from checks.promises.judge.reads import judge_reads
 from checks.promises.judge.subscriptions import judge_subscriptions
+from checks.promises.judge.tokens import judge_tokens
 from checks.promises.judge.writes import judge_writes
 from checks.promises.record import Census, Counters, Fault, Listen, Read
 
@@ -79,6 +80,7 @@ def judge(history: History) -> Verdict:
         *judge_periods(history),
         *judge_writes(history),
         *judge_subscriptions(history),
+        *judge_tokens(history),
         *judge_expiry(history),
         *judge_disks(history, history.all(Census)),
         *judge_progress(history),

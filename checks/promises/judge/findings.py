@@ -11,6 +11,7 @@ class Promise(StrEnum):
     EXACTLY_ONCE = "exactly once"
     NEVER_SILENT = "never silently incomplete"
     EXPIRY = "expiry"  # steps do expire, for good, and their space comes back
+    ACCESS = "access"  # a token works at every site until it is revoked, and then never again
     PROGRESS = "progress"  # no hang, crash or unexplained error, and work gets done
 
 
