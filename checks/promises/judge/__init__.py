@@ -9,7 +9,7 @@ from checks.promises.judge.expiry import judge_expiry
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import History
 from checks.promises.judge.periods import judge_periods
-from checks.promises.judge.progress import judge_progress
+from checks.promises.judge.progress import judge_progress, sort_of
 from checks.promises.judge.reads import judge_reads
 from checks.promises.judge.subscriptions import judge_subscriptions
 from checks.promises.judge.tokens import judge_tokens
@@ -36,7 +36,7 @@ class Verdict:
         reads, calls = history.all(Read), history.calls()
         tallies = {
             "faults": Counter(fault.kind for fault in history.all(Fault)),
-            "requests": Counter(getattr(c, "verb", type(c).__name__.lower()) for c in calls),
+            "requests": Counter(sort_of(history, call) for call in calls),
             "errors": Counter(call.error for call in calls if call.error),
             "gaps": Counter(r for read in reads for r in {m.reason for m in read.missing}),
         }

@@ -30,7 +30,7 @@ def judge_progress(history: History) -> Iterator[Finding]:
 
     outcomes: dict[str, list[bool]] = defaultdict(list)
     for call in history.calls():
-        outcomes[_sort(history, call)].append(_is_served(history, call))
+        outcomes[sort_of(history, call)].append(_is_served(history, call))
         if call.error and not _is_excused(history, call):
             rule = f"an unexpected {call.error} error"
             yield Finding(Promise.PROGRESS, rule, str(call), call.start)
@@ -52,7 +52,7 @@ def judge_progress(history: History) -> Iterator[Finding]:
             yield Finding(Promise.PROGRESS, "a step cannot be saved", str(step), step.sent)
 
 
-def _sort(history: History, call: Call) -> str:
+def sort_of(history: History, call: Call) -> str:
     if isinstance(call, Write):
         return f"Write {history.streams[call.stream].site}"
     if isinstance(call, Read) and history.has_rivals(call.selection):
