@@ -172,6 +172,19 @@ def test_a_month_that_lacks_steps_is_marked(rules, sent):
     }
 
 
+def test_a_token_works_until_it_is_revoked(rules):
+    def knock(at, **outcome):
+        return r.Knock(start=at, end=at + 1, subject="ana", gateway="", **outcome)
+
+    revoke = r.Revoke(start=20, end=21, subject="ana")
+    cut = r.Fault(kind="cut-link", targets=[], start=0, end=50)
+    assert not rules(knock(10), revoke, knock(22), knock(22, error="unauthorized"))
+    assert rules(knock(10, error="unauthorized"), revoke) == {"a good token is refused"}
+    assert rules(revoke, knock(30)) == {"a revoked token works"}
+    assert not rules(cut, revoke, knock(30))
+    assert rules(cut, revoke, knock(60, final=True)) == {"a revoked token works"}
+
+
 def test_cursors(rules):
     def listen(*sequences, **more):
         events = [r.Heard(30.5, sequence, sequence - 1, False) for sequence in sequences]

@@ -11,6 +11,7 @@ from checks.promises.record import (
     Extend,
     Fault,
     Healed,
+    Knock,
     Listen,
     Read,
     Summary,
@@ -67,7 +68,9 @@ def sort_of(history: History, call: Call) -> str:
 
 
 def _is_served(history: History, call: Call) -> bool:
-    if _is_choice(history, call) or (isinstance(call, Listen) and call.server_sent and call.events):
+    if _is_judged_refusal(history, call) or (
+        isinstance(call, Listen) and call.server_sent and call.events
+    ):
         return True
     if isinstance(call, Summary) and call.periods:
         return True
@@ -89,12 +92,15 @@ def _needs_only_a_sound_site(history: History, call: Call) -> bool:
     return history.is_undisturbed(call, AFTERSHOCK, site)
 
 
-def _is_choice(history: History, call: Call) -> bool:
+def _is_judged_refusal(history: History, call: Call) -> bool:
+    """Other rules say whether it was right."""
+    if isinstance(call, Knock):
+        return call.error == "unauthorized"
     return isinstance(call, Read) and call.error in REFUSALS and history.has_rivals(call.selection)
 
 
 def _is_excused(history: History, call: Call) -> bool:
-    if call.error in ("conflict", "incomplete") or _is_choice(history, call):  # judged elsewhere
+    if call.error in ("conflict", "incomplete") or _is_judged_refusal(history, call):
         return True
     if call.error == "storage_full":
         return any(

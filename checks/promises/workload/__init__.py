@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from checks.promises.record import Recorder, Run
-from checks.promises.workload import periods, readers, rivals, simulations, subscribers
+from checks.promises.workload import periods, readers, rivals, simulations, subscribers, tokens
 from checks.promises.workload.clients import Clients, Target
 
 HUNG_AFTER = 180.0
@@ -41,6 +41,7 @@ def run_workload(target: Target, folder: Path, seed: int, seconds: float, analys
     reading: dict[str, Role] = {"slow": readers.read_slowly, "reducer": readers.reduce_areas}
     reading["rivals"] = rivals.read_rivals
     reading["periods"] = periods.reduce_periods
+    reading["tokens"] = tokens.issue_and_revoke
     reading["json"] = readers.read_json
     reading["event-source"] = subscribers.follow_event_streams
     for number in range(analysts):

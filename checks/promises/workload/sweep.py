@@ -17,6 +17,7 @@ from checks.promises.workload.clients import Clients, Progress, Target
 from checks.promises.workload.fields import PARAMS
 from checks.promises.workload.readers import read, whole_stream
 from checks.promises.workload.subscribers import poll
+from checks.promises.workload.tokens import gateways, knock
 from checks.promises.workload.writers import KEPT, LONGEST_BRIEF, Writer
 from cubelake import CubelakeError
 
@@ -53,6 +54,10 @@ def sweep(target: Target, folder: Path) -> None:
 
     with ThreadPoolExecutor(4) as threads:
         list(threads.map(read_back, clients.streams))
+    for entry in entries:
+        if isinstance(entry, record.Revoke) and entry.token:
+            for url in gateways(clients):
+                knock(clients, entry.subject, entry.token, url)
     for lake in clients.lakes.values():
         with contextlib.suppress(CubelakeError):  # which the reads have already recorded
             counters = (Counter(node.counters) for node in site_status(lake).nodes)

@@ -1,0 +1,43 @@
+"""An admin who issues readers' tokens and revokes them, and the readers who show them."""
+
+import itertools
+import random
+
+from checks.promises.record import Grant, Knock, Revoke
+from checks.promises.workload.clients import Clients, Target
+
+LIFETIME = "2h"  # outlasts the run, but not a clock that is hours fast
+PATIENCE = 10.0
+
+
+def issue_and_revoke(clients: Clients, dice: random.Random, pace: float) -> None:
+    revoked: list[Revoke] = []
+    for number in itertools.count():
+        if not clients.rest(dice, 20 * pace):
+            return
+        subject, issued = f"check-{clients.expver}-{number}", None
+        with clients.calling(Grant(subject=subject)):
+            admin = clients.lakes[clients.pick_entry(dice)]
+            issued = admin.issue_token(subject, "read", lifetime=LIFETIME)
+        if not issued:
+            continue
+        for url in dice.choices(gateways(clients), k=3):
+            knock(clients, subject, issued["token"], url)
+        with clients.calling(revoke := Revoke(subject=subject)):
+            which = dice.choice([{"id": issued["id"]}, {"subject": subject}])
+            clients.lakes[clients.pick_entry(dice)].revoke(**which)
+            revoke.token = issued["token"]
+            revoked.append(revoke)
+        for earlier in dice.choices(revoked, k=2) if revoked else []:
+            knock(clients, earlier.subject, earlier.token, dice.choice(gateways(clients)))
+
+
+def gateways(clients: Clients) -> list[str]:
+    return [url for site, lake in clients.lakes.items() for url in lake.sites[site]]
+
+
+def knock(clients: Clients, subject: str, token: str, url: str) -> None:
+    reader = Target(clients.target.lake, token, clients.target.ca)
+    call = Knock(subject=subject, gateway=url)
+    with clients.calling(call), reader.get(url, "/v1/sites", {}, PATIENCE) as response:
+        response.read()
