@@ -83,6 +83,21 @@ def test_a_store_copied_just_before_its_last_entry_was_shown_hides_nothing(tmp_p
     asyncio.run(main())
 
 
+def test_a_preloaded_catalog_is_not_ready_until_it_has_caught_up(tmp_path):
+    async def main():
+        path, witnesses = tmp_path / "catalog", Witnesses()
+        async with gateway(path, witnesses) as first:
+            await first.propose(Drain("a", True))
+            await first.checkpoint()
+            await first.propose(Drain("b", True))
+        async with gateway(path, witnesses) as replica:
+            await replica.preload()
+            assert replica.state.tables.draining == {"a"} and not replica.ready
+            assert (await replica.sync()).tables.draining == {"a", "b"}
+
+    asyncio.run(main())
+
+
 def test_a_lagging_gateway_leaves_nothing_out_of_its_checkpoint(tmp_path):
     async def main():
         path, witnesses = tmp_path / "catalog", Witnesses()

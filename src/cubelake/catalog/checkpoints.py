@@ -6,12 +6,12 @@ from collections.abc import Iterable, Iterator
 from typing import Any, TypeVar
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from cubelake.catalog.records import compress, decompress
 from cubelake.catalog.roster import Roster
 from cubelake.catalog.stream import Stream
-from cubelake.catalog.tables import Known, Tables, Volume
+from cubelake.catalog.tables import Known, Span, Tables, Volume
 
 T = TypeVar("T")
 
@@ -54,10 +54,11 @@ def unpack(packed: bytes) -> Tables:
     tables.streams = {stream.name: stream for stream in streams}
     for known in _join(sections.variables, list[Known]):
         tables.variables.append(replace(known, variable=known.variable.with_shared_texts()))
-    intern = sys.intern
+    spans: dict[tuple[Span, ...], tuple[Span, ...]] = {}  # A step's volumes have the same.
     for number, volume in _join(sections.volumes, list[tuple[int, Volume]]):
-        spans = tuple([(intern(name), first, last) for name, first, last in volume.spans])
-        tables.volumes[number] = replace(volume, nodes=(*map(intern, volume.nodes),), spans=spans)
+        force_setattr(volume, "nodes", (*map(sys.intern, volume.nodes),))
+        force_setattr(volume, "spans", spans.setdefault(volume.spans, volume.spans))
+        tables.volumes[number] = volume
     return tables
 
 

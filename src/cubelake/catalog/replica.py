@@ -27,6 +27,7 @@ from cubelake.transport import Reply
 log = logging.getLogger(__name__)
 
 RETRY_PAUSE = 0.05
+PRELOAD_WAIT = 0.5
 PROPOSAL_WAIT = 20.0
 BATCH_RECORDS = 64
 Proposal = tuple[Record, asyncio.Future[int]]
@@ -52,6 +53,14 @@ class Replica:
         self._outcomes: dict[bytes, list[int] | None] = {}  # of this gateway's entries in flight
         self._loading = asyncio.Lock()
         self._pins: Counter[int] = Counter()
+
+    async def preload(self) -> None:
+        """The store's checkpoint, if it is at hand. Like any other, it is trusted only later."""
+        with contextlib.suppress(Exception):  # The first sync meets the same trouble, and says so.
+            async with asyncio.timeout(PRELOAD_WAIT):
+                page = await self._store.read(0)
+            if page.generation:
+                await self._load(self.state)
 
     def start(self, background: Background) -> None:
         background.repeat(self._serve_readers, 0)

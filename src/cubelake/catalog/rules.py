@@ -232,10 +232,10 @@ def _introduce(state: State, stream: Stream, newcomers: list[int]) -> None:
     knowns = [state.tables.variables[number] for number in newcomers]
     if len(newcomers) == len(stream.roster.variables):
         stream.key, stream.axes = knowns[0].variable.key, knowns[0].variable.axes
-    for number, known in zip(newcomers, knowns, strict=True):
+    pairs = zip(newcomers, knowns, strict=True)
+    state.searchable.add_all({n: known.variable for n, known in pairs if known.latest is None})
+    for known in knowns:
         key, axes = known.variable.key, known.variable.axes
-        if known.latest is None:
-            state.searchable.add(number, known.variable)
         if not stream.key.items() <= key.items():
             stream.key = {
                 name: value for name, value in stream.key.items() if key.get(name) == value

@@ -50,10 +50,9 @@ class State:
         self.streams_of: list[Streams] = []  # by variable; equal ones are mostly one object
         self._key_pairs: dict[tuple[str, str], tuple[str, str]] = {}
         self._steps_at: dict[tuple[int, Moment], list[tuple[Stream, int]]] = {}
-        for number, known in enumerate(tables.variables):
+        for known in tables.variables:
             self.index_variable(known.variable)
-            if known.latest:
-                self.searchable.add(number, known.variable)
+        self.searchable.add_all({n: k.variable for n, k in enumerate(tables.variables) if k.latest})
         alike: defaultdict[Roster, list[Stream]] = defaultdict(list)
         for stream in streams:
             alike[stream.roster].append(stream)
@@ -64,8 +63,7 @@ class State:
         self.volumes_on: defaultdict[str, set[int]] = defaultdict(set)
         self.by_holders: defaultdict[int, set[int]] = defaultdict(set)  # volumes with so many
         self._holdings: dict[str, int] = {}
-        for number, volume in tables.volumes.items():
-            self._index_volume(number, volume)
+        self._index_volumes(tables.volumes)
 
     def pack(self) -> bytes:
         return checkpoints.pack(self.tables)
@@ -109,7 +107,7 @@ class State:
             self._holdings[node] ^= digest_volumes([number])
         if volume:
             self.tables.volumes[number] = volume
-            self._index_volume(number, volume)
+            self._index_volumes({number: volume})
         else:
             del self.tables.volumes[number]
 
@@ -191,13 +189,17 @@ class State:
         for streams in by_variables.values():
             self.enrol(tuple(streams), streams[0].roster.variables.tolist())
 
-    def _index_volume(self, number: int, volume: Volume) -> None:
-        for node in volume.nodes:
-            self.volumes_on[node].add(number)
-        self.by_holders[len(volume.nodes)].add(number)
-        if volume.writer:
-            self.open_volumes.add(number)
-            self.opened_by[volume.writer].add(number)
+    def _index_volumes(self, volumes: dict[int, Volume]) -> None:
+        on: defaultdict[str, list[int]] = defaultdict(list)  # Sets are slow to fill in turns.
+        for number, volume in volumes.items():
+            for node in volume.nodes:
+                on[node].append(number)
+            self.by_holders[len(volume.nodes)].add(number)
+            if volume.writer:
+                self.open_volumes.add(number)
+                self.opened_by[volume.writer].add(number)
+        for node, numbers in on.items():
+            self.volumes_on[node].update(numbers)
 
 
 def _holders(volume: Volume | None) -> set[str]:

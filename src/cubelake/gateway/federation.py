@@ -188,6 +188,5 @@ def _search_index(pages: list[bytes]) -> tuple[VariableIndex, list[Sighting]]:
         for page in pages
         for sighting in _decode_page(zlib.decompress(page)).values()
     ]
-    for number, sighting in enumerate(sightings):
-        index.add(number, sighting.variable)
+    index.add_all({number: sighting.variable for number, sighting in enumerate(sightings)})
     return index, sightings

@@ -153,7 +153,9 @@ class Janitor:
         else:
             self.repairer.worklist.add(absent, urgent=True)
             self.repairer.worklist.add(unsettled)  # the newest first, which an old disk would lack
-            self.reclaimer.worklist.add([*absent, *unsettled])
+            volumes = self._site.state.tables.volumes
+            never_written = [n for n in absent if n in volumes and not volumes[n].fields]
+            self.reclaimer.worklist.add([*never_written, *unsettled])
         finally:
             self._asking.remove(node.name)
 
