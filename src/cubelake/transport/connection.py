@@ -17,7 +17,7 @@ Outcome = tuple[int, memoryview, memoryview] | None  # kind, head and body; None
 CONNECT_WAIT = 3.0
 STAGING_BYTES = 1 << 16
 WRITE_BUFFER_BYTES = 4 << 20
-SLICE_BYTES = 512 << 10  # of a large message, encrypted in one turn of the event loop
+SLICE_BYTES = 512 << 10  # of a large message, sent or received in one turn of the event loop
 
 
 class Kind(IntEnum):
@@ -41,6 +41,7 @@ class Connection(asyncio.BufferedProtocol):
         self._large: memoryview | None = None
         self._large_filled = 0
         self._large_prefix = (0, 0, 0)
+        self._received_in_turn = 0
         self._unsent: deque[Buffer] = deque()
         self._slicer: asyncio.Task[None] | None = None
         self._writable = asyncio.Event()
@@ -114,10 +115,25 @@ class Connection(asyncio.BufferedProtocol):
             self._cut_staged()
             return
         self._large_filled += nbytes
-        if self._large_filled == len(self._large):
+        if self._large_filled < len(self._large):
+            if len(self._large) > WRITE_BUFFER_BYTES:
+                self._give_way(nbytes)
+        else:
             message, self._large = self._large, None
             kind, call_id, head = self._large_prefix
             self.on_message(kind, call_id, message[:head], message[head:])
+
+    def _give_way(self, received: int) -> None:
+        """Left alone, the event loop reads 8 MB from each socket before it does anything else."""
+        self._received_in_turn += received
+        if self._received_in_turn >= SLICE_BYTES and self.transport:
+            self._received_in_turn = 0
+            self.transport.pause_reading()
+            asyncio.get_running_loop().call_soon(self._read_on)
+
+    def _read_on(self) -> None:
+        if self.transport and not self.transport.is_closing():
+            self.transport.resume_reading()
 
     def _cut_staged(self) -> None:
         at = 0
