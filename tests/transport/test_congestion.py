@@ -2,8 +2,11 @@ import contextlib
 import socket
 
 import pytest
+import uvloop
 
-from cubelake.transport.congestion import LongLink
+from cubelake.local.ports import reserve_port
+from cubelake.transport import Call, Credentials, Peer, Reply, Server
+from cubelake.transport.congestion import FILLER_BYTES, LongLink
 
 
 class Watched(socket.socket):
@@ -28,7 +31,6 @@ def sender():
 def test_only_a_burst_restarts_bbr(sender):
     link = LongLink(sender)
     link.before_sending(100)
-    link.before_sending(2 << 20)
     assert sender.granted == [b"bbr"]
     link.before_sending(234_000)
     assert sender.granted == [b"bbr", b"reno", b"bbr"]
@@ -55,3 +57,27 @@ def test_a_closed_socket_is_left_alone(sender):
     sender.close()
     link.before_sending(234_000)
     assert sender.granted == [b"bbr"]
+
+
+class Fetch(Call[int]):
+    pass
+
+
+@pytest.mark.parametrize(("distant", "fillers"), [(True, 1), (False, 0)])
+def test_filler_crosses_only_a_long_link_and_is_no_reply(monkeypatch, distant, fillers):
+    monkeypatch.setattr("cubelake.transport.server.LOOPBACK", "none")
+    credentials, body = Credentials(b"secret"), b"values" * 5000
+
+    async def fetch(call, _):
+        return Reply(7, [body])
+
+    async def scenario():
+        with contextlib.closing(Server("a", credentials, {Fetch: fetch})) as server:
+            await server.start("127.0.0.1", port := reserve_port(), distant=distant)
+            peer = Peer("a", "127.0.0.1", port, credentials, widen=True)
+            for _ in range(3):
+                reply = await peer.call(Fetch())
+                assert (reply.value, reply.body) == (7, body)
+            assert peer.received // FILLER_BYTES == fillers
+
+    uvloop.run(scenario())

@@ -1,6 +1,7 @@
 """The other gateways: all of this site's, and a few partners at each other site."""
 
 import asyncio
+import functools
 from collections.abc import Callable
 
 import msgspec
@@ -52,13 +53,11 @@ class GatewayLink(Link):
     ) -> None:
         host, _, port = (route or f"{section.host}:{section.peer_port}").rpartition(":")
 
-        def peer(lines: int) -> Peer:
-            return Peer(
-                section.name, host, int(port), credentials, lines=lines, certified_as=section.host
-            )
-
-        self.small, self.bulk = peer(lines), peer(lines)
-        super().__init__(peer(1), [self.small, self.bulk], settings)
+        peer = functools.partial(
+            Peer, section.name, host, int(port), credentials, certified_as=section.host
+        )
+        self.small, self.bulk = peer(lines=lines, widen=True), peer(lines=lines)
+        super().__init__(peer(), [self.small, self.bulk], settings)
         self.address = (section, route)
         self.presence: Presence | None = None
         self.horizon = 0  # none of its requests reads a catalog state older than this

@@ -5,8 +5,8 @@ import fcntl
 import socket
 import termios
 
-# Smaller replies fit a first window, and larger ones last long enough to be measured.
-BURST_BYTES = range(14_000, 1 << 20)
+FIRST_WINDOW_BYTES = 14_000  # which no pacing holds back
+FILLER_BYTES = 256 << 10  # about a site's share of a 30-year point request
 
 
 class LongLink:
@@ -21,7 +21,7 @@ class LongLink:
 
         From bursts alone BBR concludes that the link carries one a round trip, and paces to that.
         """
-        if self._has_bbr and size in BURST_BYTES and self._is_idle():
+        if self._has_bbr and size > FIRST_WINDOW_BYTES and self._is_idle():
             self._control_by(b"reno")  # Naming the algorithm in use would do nothing.
             self._control_by(b"bbr")
 

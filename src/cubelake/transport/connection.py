@@ -26,6 +26,7 @@ class Kind(IntEnum):
     REPLY = 2
     PROBLEM = 3
     CANCEL = 4
+    FILLER = 5  # asks for, or is, bytes that only open the connection's window
 
 
 class Connection(asyncio.BufferedProtocol):

@@ -23,7 +23,7 @@ class Asking(Connection):
 
     def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
         future = self.waiting.get(call_id)
-        if future and not future.done():
+        if future and not future.done() and kind != Kind.FILLER:
             future.set_result((kind, head, body))
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -43,7 +43,10 @@ class Line:
 
 
 class Peer:
-    """Each call takes the least busy of `lines` connections. Any failure is Unavailable."""
+    """Each call takes the least busy of `lines` connections. Any failure is Unavailable.
+
+    With `widen`, a line across a long link gets through slow start before its first reply.
+    """
 
     def __init__(
         self,
@@ -54,10 +57,12 @@ class Peer:
         *,
         lines: int = 1,
         certified_as: str | None = None,
+        widen: bool = False,
     ) -> None:
         self.name, self.host, self.port = name, host, port
         self._credentials = credentials
         self._certified_as = certified_as or host
+        self._widen = widen
         self._lines = [Line() for _ in range(lines)]
         self._freight = Freight(Destination(name, host, port, credentials, self._certified_as))
         self._ids = itertools.count()
@@ -145,5 +150,7 @@ class Peer:
             return None
         self.refused = False
         connection.send(Kind.GREETING, 0, self._credentials.greeting(self.name))
+        if self._widen:
+            connection.send(Kind.FILLER, 0, b"")
         line.connection = connection
         return connection

@@ -12,7 +12,7 @@ import msgspec
 
 from cubelake.errors import CubelakeError, Problem
 from cubelake.transport.call import Credentials, Reply
-from cubelake.transport.congestion import LongLink
+from cubelake.transport.congestion import FILLER_BYTES, LongLink
 from cubelake.transport.connection import Connection, Kind
 
 log = logging.getLogger(__name__)
@@ -21,6 +21,7 @@ log = logging.getLogger(__name__)
 Handler = Callable[[Any, memoryview], Awaitable[Any]]
 GREETING_BYTES = 64
 GREETING_WAIT = 30.0
+LOOPBACK = "127."
 
 
 class Server:
@@ -60,7 +61,7 @@ class Answering(Connection):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self._server.connections.add(self)
-        if self._distant and not transport.get_extra_info("peername")[0].startswith("127."):
+        if self._distant and not transport.get_extra_info("peername")[0].startswith(LOOPBACK):
             self._long_link = LongLink(transport.get_extra_info("socket"))
         self._eviction = asyncio.get_running_loop().call_later(GREETING_WAIT, self.abort)
 
@@ -79,6 +80,8 @@ class Answering(Connection):
             task.add_done_callback(lambda _: self._running.pop(call_id, None))
         elif kind == Kind.CANCEL and call_id in self._running:
             self._running[call_id].cancel()
+        elif kind == Kind.FILLER and self._long_link:
+            self.send(Kind.FILLER, 0, b"", [bytes(FILLER_BYTES)])
 
     def _admit(self, kind: int, greeting: memoryview) -> None:
         if kind == Kind.GREETING and hmac.compare_digest(bytes(greeting), self._server.greeting):
