@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 from collections import OrderedDict
 
 from cubelake.catalog.records import Close, Place
@@ -83,6 +84,7 @@ class Repairer:
 
     async def _fill(self, node: NodeLink, call: Fill, holders: list[NodeLink]) -> bool:
         others = [other.section for other in holders if other is not node]
+        random.shuffle(others)  # Volumes that share a home would else all come from one node.
         call.sources = [Source(other.name, other.host, other.port) for other in others]
         try:
             return await node.control.ask(call) == 0
