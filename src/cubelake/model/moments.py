@@ -4,6 +4,7 @@ A moment is (base, lead). `base` is `date` and `time`, or the start of `year` an
 `month`, in seconds since 1970. `lead` is `step` in seconds, or 0.
 """
 
+import struct
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 
@@ -14,6 +15,7 @@ from cubelake.model.arrays import Flags, Ints, ramps, run_starts
 Moment = tuple[int, int]  # base and lead
 TIME_AXES = ("date", "time", "step", "year", "month")
 EPOCH = datetime(1970, 1, 1)
+ROW = struct.Struct("<5q")  # of a packed timeline
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -40,13 +42,21 @@ class Moments:
 
     @classmethod
     def unpack(cls, packed: bytes) -> "Moments":
+        if len(packed) == ROW.size:  # An answer may have thousands of these.
+            count, first, gap, first_lead, lead_gap = ROW.unpack(packed)
+            return cls(_ramp(count, first, gap), _ramp(count, first_lead, lead_gap))
         rows = np.frombuffer(packed, "<i8").reshape(-1, 5)
-        if len(rows) == 1:
-            ramp = np.arange(rows[0, 0])
-            return cls(rows[0, 1] + ramp * rows[0, 2], rows[0, 3] + ramp * rows[0, 4])
         ramp = ramps(rows[:, 0])
         _, base, base_stride, lead, lead_stride = np.repeat(rows.T, rows[:, 0], axis=1)
         return cls(base + ramp * base_stride, lead + ramp * lead_stride)
+
+
+def _ramp(count: int, start: int, stride: int) -> Ints:
+    if stride and count > 1:
+        return np.arange(count) * stride + start
+    column = np.empty(count, np.int64)
+    column.fill(start)
+    return column
 
 
 def duration_text(seconds: int) -> str:
