@@ -1,0 +1,57 @@
+"""A site without processes: the real catalog state and node links, with made-up heartbeats."""
+
+from types import SimpleNamespace
+
+import numpy as np
+
+from cubelake.catalog import records, rules
+from cubelake.catalog.state import State
+from cubelake.config import NodeConfig, Settings
+from cubelake.gateway.reading.routing import route
+from cubelake.membership.nodes import NodeLink, Nodes
+from cubelake.transport import Credentials
+
+VOLUME = Settings().volume_bytes
+VOLUME_STEPS, A_POINT = 340, 5e-6
+
+
+class PaperSite:
+    name = "kestrel"
+
+    def __init__(self, nodes, capacity=1000 * VOLUME, domains=None):
+        self.settings, self.state = Settings(), State()
+        self.nodes = Nodes(None, self.settings, None)
+        self.nodes.copies, self.nodes.least_copies = 3, 2
+        for number in range(nodes):
+            self.add_node(f"n{number}", capacity, domains and f"rack{number % domains}")
+
+    def add_node(self, name, capacity, domain=None):
+        section = NodeConfig(name=name, host="127.0.0.1", port=0, data="", domain=domain)
+        node = NodeLink(section, Credentials(b"secret"), self.settings)
+        node.up, node.vitals = True, SimpleNamespace(free=capacity, used=0, incarnation=1)
+        self.nodes.all[name] = node
+
+    def open(self, names):
+        """A volume that takes all its space at once."""
+        self.take_space(names, VOLUME)
+        return rules.apply(self.state, records.Open(names, "gateway", 1))
+
+    def close(self, number):
+        rules.apply(self.state, records.Close([number]))
+
+    def drop(self, number):
+        self.take_space(self.holders(number), -VOLUME)
+        self.state.put_volume(number, None)
+
+    def take_space(self, names, size):
+        for node in self.nodes.named(names):
+            node.vitals.free -= size
+            node.vitals.used += size
+
+    def holders(self, number):
+        return self.state.tables.volumes[number].nodes
+
+    def route(self, numbers, cost=A_POINT, tried=frozenset(), cells=b""):
+        """Of all the steps in these volumes."""
+        rows = [(n, 0, 0, VOLUME_STEPS, 1, at * VOLUME_STEPS) for at, n in enumerate(numbers)]
+        return route(self, np.array(rows), cost, tried, cells)
