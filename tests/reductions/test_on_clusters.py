@@ -139,6 +139,25 @@ def test_a_gap_is_found_though_all_was_asked_for(lake):
     assert (series.steps.tolist(), series.whole.tolist()) == ([4, 3, 4], [True, False, True])
 
 
+def test_a_series_keeps_its_cadence_as_it_changes_grid(lake):
+    def marks(name, hours_by_grid, **request):
+        for grid, hours in hours_by_grid.items():
+            days = [{"dataDate": 20200101 + n // 24, "dataTime": n % 24 * 100} for n in hours]
+            fields = [gribs.message(keys, grid=f"healpix_{grid}") for keys in days]
+            lake.ingest(fields, stream=f"{name}-{grid}", set={"case": name})
+        request |= {"case": name, "date": "all", "time": "all", "feature": BOX}
+        found = lake.extract(request, partial=True).series()
+        return {series.key["gridspec"]: series.whole.tolist() for series in found}
+
+    ends = {"nested": [0, 30 * 24], "ring": range(24, 30 * 24, 24)}
+    assert marks("ends", ends, reduce="monthly-mean") == {"h8-nested": [0], "h8-ring": [0]}
+    once = {"nested": [0, 24], "ring": [48]}
+    assert marks("once", once, reduce="daily-max") == {"h8-nested": [1, 1], "h8-ring": [1]}
+    both = {"nested": [0, 24], "ring": [0, 12, 24]}
+    found = marks("both", both, reduce="daily-max", gridspec="all")
+    assert found == {"h8-nested": [1, 1], "h8-ring": [1, 0]}
+
+
 def test_accumulations_count_where_they_fell(lake):
     def load_ranges(name, ranges):
         keys = [{"stepType": "accum", "stepRange": span} for span in ranges]

@@ -10,6 +10,7 @@ from functools import reduce
 from math import gcd
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.errors import BadRequest, Missing
 from cubelake.model.answer import Omission, Share, ShortPeriods
@@ -50,6 +51,7 @@ def short_periods(
             timeline_of(series.variable).cadences.add(share.cadences[series.cadence])
     for seen in silent:
         timeline_of(seen.variable).cadences.add(seen.cadence)
+    _share_cadences(timelines.values())
     found = ((own.variable, _short(own, period)) for own in timelines.values() if own.parts)
     return [ShortPeriods(variable, starts.tobytes()) for variable, starts in found if len(starts)]
 
@@ -63,6 +65,24 @@ def as_missing(short: list[ShortPeriods], period: Period) -> list[Missing]:
         ranges = ["/to/".join(dict.fromkeys(map(_date, pair))) for pair in edges.tolist()]
         missing += [Missing(variable.key | {"date": days}, INCOMPLETE) for days in ranges]
     return missing
+
+
+def _share_cadences(timelines: Iterable[_Timeline]) -> None:
+    """A series keeps its cadence as it changes grid. Grids written side by side have their own."""
+    families: dict[Identity, list[_Timeline]] = {}
+    for own in timelines:
+        without_grid = replace(own.variable, key=own.variable.key | {"gridspec": ""})
+        families.setdefault(without_grid.identity, []).append(own)
+    for family in families.values():
+        if len(family) > 1 and not _side_by_side(family):
+            cadences = set().union(*(own.cadences for own in family))
+            for own in family:
+                own.cadences = cadences
+
+
+def _side_by_side(family: list[_Timeline]) -> bool:
+    valid = [part.moments.base + part.moments.lead for own in family for part in own.parts]
+    return bool(valid) and len(np.unique(np.concatenate(valid))) < sum(map(len, valid))
 
 
 def _short(timeline: _Timeline, period: Period) -> Ints:
