@@ -40,6 +40,8 @@ def stations(tmp_path, text):
         'name, lat, lng,\rZürich, "47,5", "8,25",\r# checked\rLima, -1.2E+01, -77.50,\r',
         "name;lat;lon\nZürich;47°30'N;8°15\u20320\u2033E\nname;lat;lon\nLima;12 S;77.5°W\n",
         "name,lat,lon\n,[deg],°E\nZürich,47.5,8.25\nLima,-12,-77.5\nTotal,35.5,-69.25\n",
+        "name,Station's latitude,Station's longitude\nZürich,47.5,8.25\nLima,-12,-77.5\n",
+        "Name(s),Latitude(s),Longitude(s)\nZürich,47.5,8.25\nLima,-12,-77.5\n",
         "X,Y,city\n8.25,47.5,Zürich\n-77.5,-12,Lima\n",
         "name,decimalLatitude,Longitude (deg W)\nZürich,47.5,-8.25\nLima,-12,77.5\n",
     ],

@@ -93,6 +93,7 @@ def _is_comment(cells: list[str]) -> bool:
 
 
 def _words(title: str) -> list[str]:
+    title = re.sub(r"(?<=[a-z])(['\u2019]s\b|\(s\))", "", title)  # an s that does not mean south
     spaced = re.sub(r"(?<=[a-z])(?=[A-Z])", " ", title)
     plain = unicodedata.normalize("NFKD", spaced).encode("ascii", "ignore").decode()
     return re.findall("[a-z]+", plain.lower())
