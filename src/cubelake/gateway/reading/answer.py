@@ -2,6 +2,7 @@
 
 import logging
 from dataclasses import replace
+from functools import partial
 
 from msgspec.structs import astuple
 
@@ -22,6 +23,7 @@ from cubelake.reductions.wholeness import as_missing, short_periods
 
 log = logging.getLogger(__name__)
 CELLS_A_LARGE_ANSWER = 100_000  # whose coordinates take as much memory as a batch
+SERIES_JUDGED_ON_THE_LOOP = 500  # more could hold up other requests for over 10 ms
 RESTARTS = 2  # of one site's share
 
 
@@ -137,7 +139,12 @@ class Answer:
             silent = [name for name in self._names if name not in feeds]
             request, shares = self._order.request, [feed.share for feed in feeds.values()]
             sighted = {name: await self._federation.sightings(name, request) for name in silent}
-            verdict = query.judge(request, shares, sighted, listing=self._order.want == "keys")
+            judge = partial(query.judge, listing=self._order.want == "keys")
+            count = sum(len(share.series) for share in shares) + sum(map(len, sighted.values()))
+            if count > SERIES_JUDGED_ON_THE_LOOP:
+                verdict = await self._site.compute(judge, request, shares, sighted)
+            else:
+                verdict = judge(request, shares, sighted)
             short = []
             if request.period and self._order.want != "keys":
                 seen = [each for own in sighted.values() for each in own]
