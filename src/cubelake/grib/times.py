@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 from cubelake.errors import BadGrib
 from cubelake.grib.codes import Handle
-from cubelake.model.moments import EPOCH, TIME_AXES
-from cubelake.query.spelling import DAY, FROM_START, timespan_text
+from cubelake.model.moments import TIME_AXES
+from cubelake.query.spelling import DAY, EPOCH_DAY, FROM_START, timespan_text
 
 _YEAR = 365 * DAY
 _COMMON_UNITS = {0: 60, 1: 3600, 2: DAY, 3: 30 * DAY, 10: 3 * 3600, 11: 6 * 3600, 12: 12 * 3600}
@@ -16,7 +16,6 @@ _UNITS = {
     2: _COMMON_UNITS | {13: 1, 14: 900, 15: 1800},
 }
 _LONGEST_STEP = 2000 * _YEAR
-_EPOCH_DAY = EPOCH.toordinal()
 _SUCCESSIVE_RUNS = 1  # typeOfTimeIncrement: the reference time advances and the step does not
 _WITHIN_ONE_RUN = 2
 
@@ -55,7 +54,7 @@ def _timestamp(
     year: int, month: int, day: int, hour: int = 0, minute: int = 0, second: int = 0
 ) -> int:
     try:
-        days = date(year, month, day).toordinal() - _EPOCH_DAY
+        days = date(year, month, day).toordinal() - EPOCH_DAY
     except ValueError as error:
         raise BadGrib(f"the date {year:04}-{month:02}-{day:02} is impossible: {error}") from None
     if (hour, minute, second) > (24, 0, 0) or minute > 59 or second > 59:

@@ -7,6 +7,7 @@ from typing import Any
 
 from cubelake.errors import BadRequest
 from cubelake.geometry import Feature, parse_feature
+from cubelake.geometry.parsing.geojson import as_mapping
 from cubelake.model.moments import TIME_AXES
 from cubelake.query import limits
 from cubelake.query.limits import check_limit
@@ -111,7 +112,7 @@ def _take_feature(given: dict[str, Any]) -> Feature | None:
         return None
     if isinstance(raw, str):
         raw = read_structure("feature", raw)
-    raw = getattr(raw, "__geo_interface__", raw)
+    raw = as_mapping(raw)
     if not isinstance(raw, Mapping):
         raise bad_value("feature", raw, "expected a mapping with a `type`")
     feature, implied = parse_feature(
