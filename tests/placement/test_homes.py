@@ -54,6 +54,18 @@ def test_a_long_series_moves_on_and_disks_fill_by_their_size():
     assert all(len({name for n in own for name in site.holders(n)}) > 15 for own in written)
 
 
+def test_a_series_moves_to_added_nodes_before_its_small_ones_are_full():
+    site = PaperSite(3, capacity=20 * VOLUME)
+    site.add_node("added1", 100 * VOLUME)
+    site.add_node("added2", 100 * VOLUME)
+    own = [site.open(["n0", "n1", "n2"])]
+    for _ in range(39):
+        site.close(own[-1])
+        nodes = choose_nodes(site, VOLUME, Predecessor(own[-1], site.holders(own[-1]), VOLUME))
+        own.append(site.open([node.name for node in nodes]))
+    assert {len(site.holders(number)) for number in own} == {3}
+
+
 def test_the_lanes_of_one_stream_get_nodes_of_their_own():
     site = PaperSite(100)
     assert len({name for [n] in write(site, 32, 1) for name in site.holders(n)}) >= 90

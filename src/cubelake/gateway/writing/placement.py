@@ -19,6 +19,7 @@ from cubelake.gateway.site import Site
 from cubelake.membership.nodes import NodeLink
 
 STAY_VOLUMES = 64  # full ones for which a node stays in a home, on average
+MOST_OF_FREE = 0.25  # It stays for less where that would take more of a node's free space.
 LEAST_ROOM = 0.8  # of the median node's share of free space
 MOST_CROWDING = 2  # times a node's fair share of the open volumes
 STEPS_MOVED_TOGETHER = 2048
@@ -82,7 +83,8 @@ def _home(
     site: Site, after: Predecessor, roomy: list[NodeLink], writing: Counter[str]
 ) -> list[NodeLink]:
     """The predecessor's nodes, less any that has had its turn or is fuller or busier than most."""
-    stay_bytes = STAY_VOLUMES * site.settings.volume_bytes
+    usual_free = statistics.median(node.free for node in roomy)
+    stay_bytes = min(STAY_VOLUMES * site.settings.volume_bytes, MOST_OF_FREE * usual_free)
     moves_on = _dice(after.number) < site.nodes.copies * after.bytes / stay_bytes
     least_room = LEAST_ROOM * statistics.median(node.room for node in roomy)
     writes_a_byte = writing.total() / sum(node.free for node in roomy)
