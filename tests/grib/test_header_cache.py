@@ -80,10 +80,12 @@ def days(param, count):
 )
 def test_eccodes_sees_only_the_first_field_of_a_variable(series, monkeypatch):
     cache, (first, *rest) = headers.HeaderCache(), series()
+    assert cache.recognize(first) is None
     known = cache.describe(first)
     monkeypatch.setattr(headers, "_reader", None)
     for message in rest:
         header = cache.describe(message)
+        assert cache.recognize(message) == header
         assert header.variable is known.variable and header.grid is known.grid
 
 

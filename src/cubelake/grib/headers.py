@@ -37,6 +37,17 @@ class _Series(NamedTuple):
     own_axes: tuple[str, ...]  # before the overrides
     follows_clock: bool  # False if only ecCodes can tell the key at another time
 
+    def at(self, base: int, lead: int) -> "_Named":
+        if self.overrides.times:
+            base, lead = self.overrides.moment(base, lead)
+        stream = self.simulation
+        if self.named_by_run:
+            stream += "_" + "-".join(time_key(("date", "time"), base, 0).values())
+        return self, stream, base, lead
+
+
+_Named = tuple[_Series, str, int, int]  # with a field's stream, base and lead
+
 
 class _Ensemble(NamedTuple):
     """Fields whose headers differ only in the member's number."""
@@ -70,18 +81,27 @@ class HeaderCache:
     def describe(self, message: Buffer, overrides: Mapping[str, Any] = {}) -> FieldHeader:
         """The key, grid and packing of a message that holds one field."""
         field = only_field(message)
-        series, stream, base, lead = self._identify(field, overrides)
-        packing = read_packing(field, series.grid.size)
-        return FieldHeader(series.variable, base, lead, stream, series.grid, packing)
+        return _header(field, self._identify(field, _pairs(overrides)))
+
+    def recognize(self, message: Buffer, overrides: Mapping[str, Any] = {}) -> FieldHeader | None:
+        """As `describe`, but None where that would wait for ecCodes."""
+        field = only_field(message)
+        _, named = self._recall(field, _pairs(overrides))
+        return _header(field, named) if named else None
 
     def peek(self, message: Buffer, overrides: Mapping[str, Any] = {}) -> tuple[str, int, int]:
         """Only the default stream, base and lead: enough to sort fields into steps."""
-        return self._identify(only_field(message), overrides)[1:]
+        return self._identify(only_field(message), _pairs(overrides))[1:]
 
-    def _identify(
-        self, field: Sections, overrides: Mapping[str, Any]
-    ) -> tuple[_Series, str, int, int]:
-        pairs = tuple((key, str(value)) for key, value in overrides.items())
+    def _identify(self, field: Sections, pairs: Pairs) -> _Named:
+        series, named = self._recall(field, pairs)
+        if named:
+            return named
+        reading, follows_clock = _reader.call(_study, without_values(field), series is None)
+        series = self._learn(field, reading, pairs, follows_clock)
+        return series.at(reading.timing.base, reading.timing.lead)
+
+    def _recall(self, field: Sections, pairs: Pairs) -> tuple[_Series | None, _Named | None]:
         series = None
         if layout := self._layouts.get(_shape(field)):
             clock = layout.read(field)
@@ -89,19 +109,10 @@ class HeaderCache:
             series = self._series.get(name)
             if series is None and (series := self._from_other_members(field, layout, pairs)):
                 self._keep(self._series, name, series)
-        if series and series.follows_clock:
-            base = base_of(series.own_axes, clock.when)
-            lead = 0 if series.lead_after_start is None else clock.start + series.lead_after_start
-        else:
-            reading, follows_clock = _reader.call(_study, without_values(field), series is None)
-            base, lead = reading.timing.base, reading.timing.lead
-            series = self._learn(field, reading, pairs, follows_clock)
-        if series.overrides.times:
-            base, lead = series.overrides.moment(base, lead)
-        stream = series.simulation
-        if series.named_by_run:
-            stream += "_" + "-".join(time_key(("date", "time"), base, 0).values())
-        return series, stream, base, lead
+        if not (series and series.follows_clock):
+            return series, None
+        lead = 0 if series.lead_after_start is None else clock.start + series.lead_after_start
+        return series, series.at(base_of(series.own_axes, clock.when), lead)
 
     def _learn(
         self, field: Sections, reading: Reading, pairs: Pairs, follows_clock: bool
@@ -166,6 +177,16 @@ class HeaderCache:
             return kept
 
 
+def _pairs(overrides: Mapping[str, Any]) -> Pairs:
+    return tuple((key, str(value)) for key, value in overrides.items())
+
+
+def _header(field: Sections, named: _Named) -> FieldHeader:
+    series, stream, base, lead = named
+    packing = read_packing(field, series.grid.size)
+    return FieldHeader(series.variable, base, lead, stream, series.grid, packing)
+
+
 def _shape(field: Sections) -> Hashable:
     product = field.product
     return (product[7], product[8], len(product)) if field.edition == 2 else None
@@ -200,3 +221,4 @@ def _follows_clock(field: Sections, reading: Reading) -> bool:
 _shared = HeaderCache()
 describe = _shared.describe
 peek = _shared.peek
+recognize = _shared.recognize

@@ -14,7 +14,8 @@ from cubelake.errors import StorageFull, TooLarge, Unavailable
 from cubelake.gateway.racing import abandon, all_of
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.commit import Field, Terms, already_saved
-from cubelake.gateway.writing.volumes import OpenVolume, Volumes, choose_nodes
+from cubelake.gateway.writing.placement import choose_nodes
+from cubelake.gateway.writing.volumes import OpenVolume, Volumes
 from cubelake.membership.nodes import NodeLink
 from cubelake.model.answer import Buffer
 from cubelake.model.field import FieldHeader, Identity, Variable
@@ -24,6 +25,8 @@ from cubelake.node.calls import Append
 
 BATCH_BYTES = 2 << 20
 SLICE_BYTES = 128 << 10  # of the first batch, so that new variables are named in parallel
+# An upload's first fields are indexed on the event loop, up to about 2 ms of work in all.
+QUICK_FIELDS, QUICK_BYTES, QUICK_CELLS = 16, 1 << 20, 1 << 19
 MANY_PARTS = 128  # One copy of so many small buffers is cheaper than sending each to every node.
 BYTES_IN_FLIGHT = 512 << 20  # of all uploads; beyond it, each has one batch at a time
 MOST_FIELDS = 200_000
@@ -50,15 +53,15 @@ class Received:
     address: Address | None  # None where the key was saved before
 
 
+def prepare_one(message: Buffer, header: FieldHeader) -> Prepared:
+    if header.packing.kind == "other":
+        grib.validate(message)
+    index = kernel.build_index(message, header.packing)
+    return Prepared(header, message, index, table.digest(message))
+
+
 def prepare(messages: list[Buffer], overrides: dict[str, str]) -> list[Prepared]:
-    prepared = []
-    for message in messages:
-        header = grib.describe(message, overrides)
-        if header.packing.kind == "other":
-            grib.validate(message)
-        index = kernel.build_index(message, header.packing)
-        prepared.append(Prepared(header, message, index, table.digest(message)))
-    return prepared
+    return [prepare_one(message, grib.describe(message, overrides)) for message in messages]
 
 
 class Upload:
@@ -74,6 +77,7 @@ class Upload:
         self._uploads = uploads  # all that run at this gateway
         self._received: list[Received] = []
         self._used: set[OpenVolume] = set()
+        self._prepared: list[Prepared] = []
         self._unprepared: list[Buffer] = []
         self._preparing: list[Preparing] = []
         self._batch_bytes = 0
@@ -104,13 +108,28 @@ class Upload:
 
     async def _take(self, messages: list[Buffer]) -> None:
         for message in messages:
-            self._unprepared.append(message)
             self._batch_bytes += len(message)
+            if self._prepare_at_once(message):
+                continue
+            self._unprepared.append(message)
             if self._batch_bytes >= BATCH_BYTES:
                 self._start_batch()
                 await self._await_room()
             elif not self._last_placed and sum(map(len, self._unprepared)) >= SLICE_BYTES:
                 self._start_preparing()
+
+    def _prepare_at_once(self, message: Buffer) -> bool:
+        """For a small step, the hand-over to a thread and back takes longer than the work."""
+        follows_others = self._unprepared or self._preparing or self._last_placed
+        if follows_others or len(self._prepared) >= QUICK_FIELDS or self._batch_bytes > QUICK_BYTES:
+            return False
+        header = grib.recognize(message, self._terms.overrides)
+        if header is None or header.packing.kind == "other":
+            return False
+        if header.grid.size + sum(one.header.grid.size for one in self._prepared) > QUICK_CELLS:
+            return False
+        self._prepared.append(prepare_one(message, header))
+        return True
 
     async def _await_room(self) -> None:
         """Waits only for its own batches, so that no stalled upload holds up another."""
@@ -131,14 +150,18 @@ class Upload:
     def _start_batch(self) -> None:
         self._start_preparing()
         turn, self._last_placed = self._last_placed, asyncio.Event()
-        saving = asyncio.create_task(self._save(self._preparing, turn, self._last_placed))
-        self._batches.append((saving, self._batch_bytes))
-        self._preparing, self._batch_bytes = [], 0
+        saving = self._save(self._prepared, self._preparing, turn, self._last_placed)
+        self._batches.append((asyncio.create_task(saving), self._batch_bytes))
+        self._prepared, self._preparing, self._batch_bytes = [], [], 0
 
     async def _save(
-        self, slices: list[Preparing], turn: asyncio.Event | None, placed: asyncio.Event
+        self,
+        prepared: list[Prepared],
+        slices: list[Preparing],
+        turn: asyncio.Event | None,
+        placed: asyncio.Event,
     ) -> None:
-        prepared = [one for part in await asyncio.gather(*slices) for one in part]
+        prepared += [one for part in await asyncio.gather(*slices) for one in part]
         if turn:  # Positions follow the order of arrival, which keeps the catalog's runs long.
             await turn.wait()
         await self._volumes.review()
