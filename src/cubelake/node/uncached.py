@@ -16,7 +16,7 @@ from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Ints
 from cubelake.node.files import PAGE, write_at
 
-LARGE_BYTES = 16 << 20  # of a field
+LARGE_BYTES = 8 << 20  # of a field
 WRITE_BYTES = 4 << 20
 DROP_BYTES = 64 << 20  # at a time, of all the fields of a sweep together
 
