@@ -68,6 +68,23 @@ def test_a_strained_gateway_refuses_the_greedy_first():
     asyncio.run(scenario())
 
 
+def test_a_surge_is_refused_from_its_first_late_turn():
+    async def scenario():
+        admission = Admission()
+        for _ in range(9):
+            admission.note_lateness(0.001)
+        async with contextlib.AsyncExitStack() as running:
+            for number in range(40):  # as while a site is slow to answer
+                await running.enter_async_context(admission.opening(f"analyst-{number}"))
+            admission.note_lateness(0.1)
+            with pytest.raises(Overloaded):
+                admission.refuse_if_strained("late")
+            admission.note_lateness(0.001)
+            admission.refuse_if_strained("later")
+
+    asyncio.run(scenario())
+
+
 def test_a_late_loop_accepts_a_crowd_of_connections_in_a_few_turns():
     accepted = []
 

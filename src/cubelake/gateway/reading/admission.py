@@ -16,6 +16,8 @@ OPENING_EACH = 4
 STRAINED = 0.025
 OPENING_UNDER_STRAIN = 16
 LARGE_UNDER_STRAIN = 8
+# Strain takes five late turns to show, in which a surge would bring in seconds of work.
+ANALYSTS_AFTER_A_STALL = 32
 BUSY = 0.002  # Past this lateness, reading ahead only makes each turn of the loop longer.
 
 
@@ -115,10 +117,12 @@ class Admission:
         self.read_ahead.scale = BUSY / max(self._lateness, BUSY)
 
     def refuse_if_strained(self, analyst: str, *, large: bool = False) -> None:
-        if self._lateness > STRAINED and (
+        surging = self._latenesses[-1] > STRAINED and len(self._desks) >= ANALYSTS_AFTER_A_STALL
+        strained = self._lateness > STRAINED and (
             self.requests.is_crowded(analyst, OPENING_UNDER_STRAIN)
             or (large and self.large_answers.is_crowded(analyst, LARGE_UNDER_STRAIN))
-        ):
+        )
+        if surging or strained:
             raise Overloaded("the gateway is too busy", retry_after=2.0)
 
     @contextlib.asynccontextmanager
