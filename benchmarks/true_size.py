@@ -33,6 +33,7 @@ from cubelake.files import write_whole
 from cubelake.grib import decode, describe
 from cubelake.grib.sections import only_field
 from cubelake.grib.synthetic import climate_field
+from cubelake.node.series.building import FEWEST_STEPS
 
 FIRST_DAY = datetime(2020, 1, 1)
 PLACES = [[48.86, 2.35], [-33.9, 151.2], [64.1, -21.9], [1.3, 103.8], [-54.8, -68.3], [30.0, 31.2]]
@@ -132,6 +133,7 @@ class Observer:
         self.answers: list[Answer] = []
         self.failures: Counter[str] = Counter()
         self._trial = trial
+        self._first: Counter[str] = Counter()
         self._lake = cubelake.connect(**trial.access)
 
     def follow(self, events: "multiprocessing.Queue[Saved | str]", writers: list[Any]) -> None:
@@ -173,25 +175,43 @@ class Observer:
         click.echo("      | MB/s         | the site's nodes")
         click.echo("    s | here    site | fullest  fields GB  copy GB  backlog  builds  from copy")
         sleep_until(self._trial.start)
-        first = before = self._totals()
+        self._first = before = self._totals()
         for tick in itertools.count(1):
             if (now := self._trial.start + tick * every) > self._trial.end:
                 return
             sleep_until(now)
             totals = self._totals()
-            new, so_far = totals - before, totals - first
+            new = totals - before
             own = sum(step.size for step in self.saved if now - every < step.acknowledged <= now)
             read = new["series_fields"] + new["indexed_fields"]
-            written = so_far["written_bytes"] / self._trial.files[0].stat().st_size
             click.echo(
                 f"{tick * every:5.0f} | {own / every / 1e6:4.0f}"
                 f" {new['written_bytes'] / totals['copies'] / every / 1e6:7.0f} |"
                 f" {totals['fullest']:6}% {(totals['used'] - totals['series_bytes']) / 1e9:10.1f}"
                 f" {totals['series_bytes'] / 1e9:8.1f} {totals['series_backlog']:8}"
-                f" {so_far['series_built_fields'] / max(written, 1):7.2f}"
+                f" {self._builds(totals):7.2f}"
                 f" {new['series_fields'] / max(read, 1):10.0%}"
             )
             before = totals
+
+    def await_series_copy(self) -> None:
+        deadline = time.time() + self._trial.window
+        while (totals := self._totals())["series_backlog"] and time.time() < deadline:
+            time.sleep(0.5)
+        runs = Counter(step.expver for step in self.saved)
+        short = sum(steps for steps in runs.values() if steps < FEWEST_STEPS)
+        click.echo(
+            f"Series copy: a backlog of {totals['series_backlog']},"
+            f" {time.time() - self._trial.end:.0f} s after the end;"
+            f" {self._builds(totals):.2f} builds for each field written, and"
+            f" {(totals - self._first)['series_given_up']} segments given up for room."
+            f" {short / max(len(self.saved), 1):.0%} of the steps here were in too short a run."
+        )
+
+    def _builds(self, totals: Counter[str]) -> float:
+        new = totals - self._first
+        written = new["written_bytes"] / self._trial.files[0].stat().st_size
+        return new["series_built_fields"] / max(written, 1)
 
     def _totals(self) -> Counter[str]:
         status = self._lake.status()
@@ -282,6 +302,7 @@ def main(address: str, token: str, ca: str, **options: Any) -> None:
     observer.follow(events, writers)
     for thread in threads:
         thread.join()
+    observer.await_series_copy()
 
     saved, answers = observer.saved, observer.answers
     for name, since in (("whole trial", 0), ("second half", seconds / 2)):
