@@ -51,8 +51,17 @@ class Access:
         revoked = self._site.state.tables.revoked
         return len(revoked), math.fsum(revoked.values())
 
-    async def revoke(self, name: str, when: float) -> list[str]:
+    async def time_of_issue(self, subject: str, site: str | None) -> float:
+        """By the site's clocks, as last heard and so never ahead of them."""
+        names = [revocation_name(scope, None, subject) for scope in (None, site)]
+        return await self._after_revocations(names, self._site.nodes.now())
+
+    async def revoke(self, name: str) -> list[str]:
         """Returns the sites that could not be told yet. They are told when they return."""
+        nodes = self._site.nodes
+        # Never behind the site's clocks, each of which was read at most a round trip earlier.
+        latest = nodes.now() + max((node.round_trip for node in nodes.up()), default=0.0)
+        when = await self._after_revocations([name], latest)
         await self._site.catalog.propose(Revoke({name: when}))
         sites = list(self._site.config.sites)
         told = await asyncio.gather(*[self._tell(site, {name: when}) for site in sites])
@@ -64,6 +73,11 @@ class Access:
             theirs = [link.presence for link in self._site.gateways.partners(name)]
             if any(p and p.revocations != self.fingerprint() for p in theirs):
                 await self._tell(name, revoked)
+
+    async def _after_revocations(self, names: list[str], when: float) -> float:
+        """So that revoking, issuing and revoking again keep their order, however quick."""
+        revoked = (await self._site.catalog.sync()).tables.revoked
+        return max(when, *(math.nextafter(revoked.get(name, 0.0), math.inf) for name in names))
 
     async def _tell(self, name: str, revoked: dict[str, float]) -> bool:
         with contextlib.suppress(Unavailable):

@@ -33,7 +33,13 @@ def new_secret() -> bytes:
 
 
 def issue(
-    secret: bytes, subject: str, role: str, *, site: str | None = None, lifetime: float
+    secret: bytes,
+    subject: str,
+    role: str,
+    *,
+    site: str | None = None,
+    lifetime: float,
+    now: float | None = None,
 ) -> str:
     """A token that every site accepts for `lifetime` seconds."""
     if role not in ROLES:
@@ -44,7 +50,7 @@ def issue(
         raise BadRequest("a write token needs the site that it may write to")
     if not 0 < lifetime < math.inf:
         raise BadRequest("a token's lifetime must be positive and finite")
-    now = time.time()
+    now = time.time() if now is None else now
     identity = Identity(subject, role, site, secrets.token_hex(8), now + lifetime, now)
     return jwt.encode(msgspec.to_builtins(identity), _signing_key(secret), ALGORITHM)
 

@@ -1,6 +1,5 @@
 """Routes for finding gateways, and for operators."""
 
-import time
 from typing import Annotated
 
 import msgspec
@@ -96,10 +95,12 @@ async def issue_token(request: web.Request) -> web.Response:
         site.check_site(order.site)
     if admin.site is not None and order.role != "read" and order.site != admin.site:
         raise Forbidden(f"{admin.subject!r} may give rights over {admin.site!r} only")
-    now, secret = time.time(), site.credentials.secret
-    lifetime = parse_expiry(order.lifetime, now) - now
     confined = admin.site or order.site  # so that a site's admin can revoke what it issues
-    token = tokens.issue(secret, order.subject, order.role, site=confined, lifetime=lifetime)
+    now = await request.app[GATEWAY].access.time_of_issue(order.subject, confined)
+    lifetime, secret = parse_expiry(order.lifetime, now) - now, site.credentials.secret
+    token = tokens.issue(
+        secret, order.subject, order.role, site=confined, lifetime=lifetime, now=now
+    )
     identity = tokens.verify(secret, token, 0.0)
     note(issued=identity.id, to=identity.subject, role=identity.role, site=identity.site)
     return reply({"token": token, "id": identity.id, "expires": identity.expires})
@@ -113,4 +114,4 @@ async def revoke(request: web.Request) -> web.Response:
         raise BadRequest("give either a token's `id` or a `subject`")
     name = revocation_name(admin.site, order.id, order.subject)
     note(revoked=name)
-    return reply({"unreached": await request.app[GATEWAY].access.revoke(name, time.time())})
+    return reply({"unreached": await request.app[GATEWAY].access.revoke(name)})
