@@ -90,11 +90,9 @@ class Janitor:
 
     async def take_stock(self) -> None:
         """A deletion can be lost, or undone by a late copy, with no change that is noticed."""
-        pacer = Pacer()
         for node in self._site.nodes.up() if self._state else []:
             with contextlib.suppress(Unavailable):
                 await self.reclaimer.take_stock(node)
-            await pacer.rest()
 
     def _take_over(self, state: State) -> None:
         """The catalog shows some of what the last janitor left undone, and nodes know the rest."""

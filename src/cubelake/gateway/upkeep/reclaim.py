@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Sequence
 
 from cubelake.catalog.records import Drop
+from cubelake.catalog.state import State
 from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep.worklist import Worklist
 from cubelake.membership.nodes import NodeLink
@@ -33,11 +34,11 @@ class Reclaimer:
 
         Returns the volumes that the node should hold and does not.
         """
-        if node.vitals and node.vitals.holdings == self._site.state.holdings(node.name):
+        state = await self._sync_in_turn()
+        if node.vitals and node.vitals.holdings == state.holdings(node.name):
             return set()
         held = await node.control.ask(Inventory(), CALL_WAIT)
-        async with self._stocktaking:  # One at a time, or one read would wake them all at once.
-            state = await self._site.catalog.sync()
+        state = await self._sync_in_turn()
         placed = state.volumes_on[node.name]
         if strays := [n for n in held if n < state.tables.next_volume and n not in placed]:
             self.evict([node.name], strays)
@@ -45,6 +46,10 @@ class Reclaimer:
 
     async def unsettled(self, node: NodeLink) -> list[int]:
         return await node.control.ask(Inventory(unsettled=True), CALL_WAIT)
+
+    async def _sync_in_turn(self) -> State:
+        async with self._stocktaking:  # One at a time, or one read would wake them all at once.
+            return await self._site.catalog.sync()
 
     async def _reclaim(self, number: int) -> bool:
         site = self._site
