@@ -3,7 +3,8 @@
 The code's parts were written side by side. So a separate reading followed a request and a step
 through it, drew the graph of imports, and searched for twins and dead code: with a detector of
 repeated lines, vulture, a list of defaulted parameters that no call passes, and by reading.
-`geometry`, `grib`, `query`, `frontends`, the tools and the C were searched but not read through.
+`frontends` and the tools were searched but not read through. `geometry`, `grib`, `query`,
+`reductions` and the C had [a reading of their own](#reading-the-parts-that-compute) later.
 
 A step passes through each folder once. A request visits `query` three times (parsing, matching and
 judging) and `gateway/reading` twice (at the entry and at each site), as the design requires.
@@ -41,3 +42,59 @@ Repeated lines and dead code were rare. The twins were short, and differed in sp
 - `catalog/supervisor/raft_log.py` decodes protocol buffers in 20 lines. A library would bring
   etcd's schemas and generated code for a handful of fields.
 - `client/files.py` and the series copy keep their own drafts. They stream large files or folders.
+
+## Reading the parts that compute
+
+Each suspicion was tried on generated input, with ecCodes or brute force as the referee. The real
+samples showed none of these faults, and all 63 kept their keys, coordinates and weights.
+
+| Fault | How it showed | Now |
+| --- | --- | --- |
+| GRIB1 states no size for a reduced Gaussian sub-area, and ecCodes takes it from the data. We gave ecCodes a header without data, so areas cut by older software got another size, and **values slid to other cells**. | 206 of 300 random sub-areas | The header that ecCodes sees, and the cache's signature, carry the count. |
+| Whole Gaussian circles began at the header's longitude. They keep a cell on Greenwich, so rows of odd length were off by half a cell from -180°. | Up to 1.1° on N32 | All of 200 agree with ecCodes. |
+| Rows that count only a sub-area's cells were spread around the globe. | 60 of 60; ecCodes misplaces them too | Spread between the header's longitudes. |
+| Latitudes that contradict the scanning mode turned the map upside down. An unknown HEALPix order passed for ring. | ecCodes refuses both | Stored under their own `gridspec`; extraction is refused. |
+| An area missed the repeated columns of a grid wider than 360°. | 20 of 60 grids, against distances | Found. |
+| A GRIB1 header with too short a row scrambled its values. A point could take a cell off the earth. | Mutated headers | Refused; skipped. |
+| A mean over successive runs (`typeOfTimeIncrement` 1) was taken to end at its step, so **January counted as December**. | Reading `times.py` beside `periods.py` | Marked in `step_type`. A new key would have split stored series in two. |
+| Each grid of a series had its own cadence, so two days passed for a whole month. | The promise check | Shared, unless grids hold the same time. |
+| `class=to`, a real MARS class, was not a valid request. | Asking for each mutated header's own key | A lone `to` is a value. |
+
+Nothing was found in these:
+
+- The C under AddressSanitizer and UBSan: 126,000 mutated messages, 210,000 indexes (some with a
+  matching seal), 52,500 segments and 680,000 tiles. It trusts what passes a checksum.
+- The header cache against no cache: 18,200 fields of random class, stream, type and time.
+- 2,200 mutated headers of real files, for the kernel's values against ecCodes'. The only differences
+  were in length, where GRIB1's padding is misstated, or where ecCodes decodes nothing.
+- Regular, rotated and projected grids in random places, and the exact sums (read only).
+
+About 1 in 100 older sub-areas still differs from ecCodes, which puts those that start at the second
+row one row north, or is refused because no rule gives its count.
+
+### Speed
+
+Judging ran Python for each variable. `query/plain.py` now passes an ordinary whole answer on columns
+of key values. It can only say yes, so explanations have one source, and a test holds it to the full
+hearing. The gateway judges over 500 series on a thread. Ranges of three alternating runs on a busy
+machine:
+
+| | Before | After |
+| --- | --- | --- |
+| Parse and judge a point; a profile of 10 levels | 0.25-0.27; 0.34-0.35 ms | 0.12-0.19; 0.14-0.22 ms |
+| Judge 8,000 series, whole | 105-129 ms | 20-31 ms |
+| The same with a gap | 190-300 ms | 200-350 ms |
+| Longest wait for a health check during 5,000 series: whole; with a gap | 100-123; 146-183 ms | 14-16; 17-18 ms |
+| A site lacks one asked parameter of its 3,000; eight (one run) | 12; 150 ms | 0.02; 0.04 ms |
+
+The last row was paid by good requests too, whenever another site had the value: each site compared
+it with every stored value, to suggest a spelling. It now sends the neighbours in two sorted lists.
+
+A wrong guess: that a small request's fixed cost lay here. Parsing, geometry and judging were about
+17% of the gateway's samples for a point, and are 13%. Finding the cell takes 0.04 ms, and was left.
+
+### Left
+
+- A seasonal mean's `fcmonth` does not move its time bounds, which start at the forecast's date.
+- `expver` is stored in lower case from GRIB, but is case-sensitive in requests.
+- Listing 8,000 series, or judging them with gaps, still runs Python for each, off the event loop.
