@@ -83,9 +83,11 @@ def _risks(findings: Findings) -> list[str]:
     elif findings.known > state.index:
         lines.append(f"Entries up to {findings.known:,} existed, and ARE lost.")
     lines += [
-        f"The nodes hold {counted(len(sizes), 'field')} ({size_text(sum(sizes))}) that it does not"
-        " name, of lost steps or unfinished uploads. They will be saved in FOLDER as GRIB, and then"
-        " deleted from the nodes.",
+        f"The nodes hold {counted(len(sizes), 'field')} ({size_text(sum(sizes))}) that the catalog"
+        " does not name, of lost steps or unfinished uploads. They will be saved in FOLDER as GRIB,"
+        " and then deleted from the nodes."
+        if sizes
+        else "The nodes that answer hold no field of a later step.",
         "The streams above will be sealed, so that no sequence number is used twice: writers need"
         " new stream names. A stream that is not listed would count from 1 again.",
     ]
