@@ -1,7 +1,7 @@
 """Time the main point series through each front end, and beside large CoverageJSON.
 
 cubelake up DIR --copies 1 --detach && cubelake bench load DIR
-python benchmarks/front_ends.py DIR
+python benchmarks/front_ends.py DIR [NSIDE]
 """
 
 import functools
@@ -28,9 +28,8 @@ from cubelake.demo.archive import Archive
 from cubelake.local import LocalCluster
 
 RUNS, ROUNDS = 9, 3
-BYSTANDER_RUNS = {"Python client, to arrays": 200, "polytope-client, parsed": 40}
+BYSTANDER_RUNS = {"Python client, to arrays": 200, "polytope-client, parsed": 100}
 ARCHIVE = Archive()
-BASIN = {"type": "boundingbox", "points": [[-15, -75], [14, -46]]}
 random = np.random.default_rng(0)
 
 
@@ -41,6 +40,13 @@ def point():
 
 def request(at):
     return ARCHIVE.request() | {"feature": {"type": "timeseries", "points": [at]}}
+
+
+def basin(nside):
+    """Of about 1,000 cells."""
+    side = 29 * 64 / nside
+    box = {"type": "boundingbox", "points": [[-15, -75], [side - 15, side - 75]]}
+    return ARCHIVE.request() | {"feature": box}
 
 
 def polytope_settings(cluster, token):
@@ -111,11 +117,11 @@ def timed(ask, runs):
     return seconds
 
 
-def build_large(url, token, stop, built):
+def build_large(url, token, large, stop, built):
     """Asks for Polytope's CoverageJSON of a basin, and fetches it, again and again."""
     session = requests.Session()
     session.headers["Authorization"] = f"Bearer {token}"
-    body = {"verb": "retrieve", "request": json.dumps(ARCHIVE.request() | {"feature": BASIN})}
+    body = {"verb": "retrieve", "request": json.dumps(large)}
     while not stop.is_set():
         began = time.perf_counter()
         poll = session.post(f"{url}/api/v1/requests/cubelake", json=body).headers["Location"]
@@ -127,15 +133,15 @@ def build_large(url, token, stop, built):
         session.delete(poll)
 
 
-def extract_large(url, token, stop, built):
+def extract_large(url, token, large, stop, built):
     """The control: the same basin through the Python client, with nothing to encode."""
     lake = cubelake.connect(url, token=token)
     while not stop.is_set():
-        result = lake.extract(ARCHIVE.request() | {"feature": BASIN})
+        result = lake.extract(large)
         built.put((result.seconds, result.bytes_moved))
 
 
-def beside(cluster, asks):
+def beside(cluster, asks, large):
     """The loads take turns, so that the machine's own drift falls on all of them."""
     spawn = multiprocessing.get_context("spawn")
     tokens = [cluster.connect().issue_token(f"heavy-{n}", "read")["token"] for n in range(2)]
@@ -145,7 +151,7 @@ def beside(cluster, asks):
     for load in [*loads] * ROUNDS:
         stop, done = spawn.Event(), built[load].qsize()
         heavy = [
-            spawn.Process(target=loads[load], args=(cluster.url(), token, stop, built[load]))
+            spawn.Process(target=loads[load], args=(cluster.url(), token, large, stop, built[load]))
             for token in (tokens if loads[load] else [])
         ]
         for process in heavy:
@@ -165,7 +171,7 @@ def beside(cluster, asks):
         print(f"{load}: {len(ready)} of {sizes[0] / 1e6:,.0f} MB, {statistics.median(ready):.1f} s")
 
 
-def main(folder):
+def main(folder, nside=64):
     logging.disable(logging.INFO)
     earthkit.data.config.autosave = False
     earthkit.data.config.set("cache-policy", "off")
@@ -176,8 +182,8 @@ def main(folder):
             first, *rest = (1e3 * each for each in timed(ask, 1 + RUNS))
             spread = f"({min(rest):.0f} to {max(rest):.0f})"
             print(f"{name:28} {statistics.median(rest):5.0f} ms {spread}, first {first:.0f} ms")
-        beside(cluster, {name: asks[name] for name in BYSTANDER_RUNS})
+        beside(cluster, {name: asks[name] for name in BYSTANDER_RUNS}, basin(int(nside)))
 
 
 if __name__ == "__main__":
-    main(sys.argv[1])
+    main(*sys.argv[1:])

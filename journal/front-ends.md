@@ -31,6 +31,16 @@ on 32 cores, and need repeating on a quiet machine.
   inside the interval.
 - **covjsonkit overwrites.** It indexes coverages by place, level, member and date, so a second model would
   replace the first without a word. Such keys go into the variables' names.
+- **It overwrites by place too.** Two regular grids share cells, and a field without members is written as member 0. The
+  last coverage won, so the other's variables came out as nulls. Such twins now carry each other's values.
+- **EDR guessed how far a run reaches** from each stream's first and last step. With a run just begun, earlier runs
+  valid in the interval were left out silently. The cadences that gateways exchange have the steps, but are sent
+  only when a stream's length doubles, so the listing now has each stream's longest step.
+- **HDF5 never closes a file after a failed write.** Each NetCDF that hit the size bound stayed on disk, deleted, and
+  outside the spool's count. Its worker is now replaced.
+- **Left as it is:** covjsonkit gives every run the valid times of one. A shared time axis would cure that, but grows
+  with the square of the runs, and is not the document that Polytope's users have scripts for. In 30 random archives with
+  gaps, runs, members, levels and two grids, that was the only value mislabelled or lost in NetCDF, CSV or either CoverageJSON.
 - **`format=json` went through Python lists.** With orjson on the arrays it went from 379 ms to 254 ms,
   parsing included. It is still slower than CoverageJSON: it repeats the times and nests a list a step.
 - **Three runs disagreed about bystanders.** Beside two analysts building 1.8 GB documents, the Python

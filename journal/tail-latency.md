@@ -66,7 +66,5 @@ queue is long is the next thing to try.
 
 ## Left
 
-- The slowest refusals take seconds. The generator competes for the same cores then. Connections
-  waiting to be accepted by a late loop are another suspect, which was not tested.
 - Of a request's 60 ms of CPU at 500,000 an hour, 19 are the catalog's. A gateway's 22 have no one
   large part: in a sampled profile, socket writes took 19% and planning 9%.

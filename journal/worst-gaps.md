@@ -50,6 +50,26 @@ in `build_index`, waiting to get back the GIL that it had released twice for 10 
 the GIL for small messages. What is left is Python spread evenly over splitting, naming, placing and
 the receipt.
 
+## The fixed cost of a request: little of it is HTTP
+
+On three busy cores a request for one field took 7.2 to 8.4 ms, of which the gateway's own log gave 5.6 to 6.2.
+A bare call through the same client and middleware takes 0.3 to 0.6 ms. Three changes were built and dropped.
+The first two were drawn at random for each request against one gateway, in two runs:
+
+| Median, ms | One field | The point series |
+| --- | --- | --- |
+| As it is | 7.35, 7.82 | 14.5, 16.9 |
+| The client sends head and body in one write | 7.34, 7.79 | 14.5, 17.1 |
+| The gateway sends a small answer in one write, with a length | 7.57, 8.06 | 15.3, 18.3 |
+
+One write is slower, probably because the client otherwise parses the head and decodes while the gateway still
+writes. The third placed a frame's rows by series instead of row by row. A profile gave that a quarter of a basin's
+reading thread, yet it gained nothing: 29, 36 and 39 ms against 27, 29 and 27 for 119 cells.
+
+Replayed from memory, the client turns the point series into arrays in 0.6 to 1.0 ms, and 987 cells in 100 to 165 ms
+on three cores. Aligning the matrix to huge pages gains under 5%. Reusing a matrix gains a quarter, but the client
+would keep 700 MB that its user had let go.
+
 ## Wrong guesses
 
 - `to_xarray` first showed 7 s and `extract -o x.nc` 10 s. That environment had no cached bytecode, and

@@ -29,6 +29,11 @@ def partial():
     return result_of(held, missing=[GAP], feature=STATIONS)
 
 
+def test_the_path_returned_for_a_file_at_home_can_be_opened(partial, tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    assert json.loads(partial.save("~/a.json").read_text())["partial"]
+
+
 def test_dataset_has_cf_labels_stations_and_the_mark(partial):
     dataset = partial.to_xarray()
     assert dataset["2t"].dims == ("time", "point")
