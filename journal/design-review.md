@@ -92,6 +92,8 @@ it with every stored value, to suggest a spelling. It now sends the neighbours i
 
 A wrong guess: that a small request's fixed cost lay here. Parsing, geometry and judging were about
 17% of the gateway's samples for a point, and are 13%. Finding the cell takes 0.04 ms, and was left.
+From the client, in six alternating runs at a load near 50, a point showed no gain: 4.2-7.5 ms before,
+4.9-7.2 after. One over 5,000 variables went from 460-612 ms to 431-577 (medians 577 and 462).
 
 ### Left
 
