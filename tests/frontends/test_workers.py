@@ -1,12 +1,18 @@
 """The workers' bounds and lifetime, on clusters of their own."""
 
+import asyncio
+import contextlib
 import json
 import time
+from types import SimpleNamespace
 
 import psutil
 import pytest
+import uvloop
 
+from cubelake.frontends.conversion import processes
 from cubelake.frontends.conversion.converter import MOST_ORDERS_EACH
+from cubelake.frontends.conversion.orders import Assignment, Order
 from tests.frontends.conftest import Http
 from tests.frontends.holdings import DAYS, PARIS, climate
 
@@ -84,6 +90,31 @@ def test_a_large_answer_starts_again_in_the_large_lane(start):
     assert small.nice() < large.nice()
     assert http.post("/v1/extract?format=json", json=POINT).ok
     assert set(workers(cluster)) == {small, large}
+
+
+def test_a_job_that_is_given_up_leaves_its_worker_to_the_next(start, tmp_path, monkeypatch):
+    cluster, _ = start()
+    monkeypatch.setattr(processes, "GRACE", 60)
+    site = SimpleNamespace(config=cluster.config, name="kestrel", gateway=GATEWAY)
+    order = Order(cluster.token, "json", json.dumps(POINT).encode())
+    assignment = Assignment(order, str(tmp_path), 1 << 20, "test")
+
+    def own_workers():
+        return {c.pid for c in psutil.Process().children() if "conversion" in str(c.cmdline())}
+
+    async def scenario():
+        with contextlib.closing(processes.Workers(site, 0)) as pool:
+            await pool.run(assignment)
+            [worker] = own_workers()
+            given_up = asyncio.create_task(pool.run(assignment))
+            await asyncio.sleep(0)
+            given_up.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await given_up
+            assert (await pool.run(assignment)).fields == len(DAYS)
+            assert own_workers() == {worker}
+
+    uvloop.run(scenario())
 
 
 def test_a_netcdf_that_overflows_leaves_no_file_open(start):

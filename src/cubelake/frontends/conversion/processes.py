@@ -15,6 +15,7 @@ from cubelake.gateway.site import Site
 from cubelake.security.tls import Credentials
 
 IDLE_LIFE = 600.0
+GRACE = 0.5  # for a job that nobody wants any more: replacing its worker would take longer
 ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "no_proxy": "*"}
 Process = asyncio.subprocess.Process
 _decode = msgspec.msgpack.Decoder(Product | Refusal).decode
@@ -34,8 +35,25 @@ class Workers:
         self._waiting: list[asyncio.Future[None]] = []
 
     async def run(self, assignment: Assignment) -> Product:
-        """Cancelling this kills the worker, which ends its request too."""
+        """Cancelling this kills a worker that does not end soon, which ends its request too."""
         process = await self._take()
+        job = asyncio.create_task(self._carry_out(process, assignment))
+        try:
+            return await asyncio.shield(job)
+        except asyncio.CancelledError:
+            await asyncio.wait([job], timeout=GRACE)
+            raise
+        finally:
+            if not job.done():
+                _kill(process)  # now, as the caller is about to remove its folder
+            abandon([job])
+
+    def close(self) -> None:
+        abandon(self._starting)
+        for process in list(self._idle):
+            self._retire(process)
+
+    async def _carry_out(self, process: Process, assignment: Assignment) -> Product:
         assert process.stdin
         with _killed_on_failure(process):
             process.stdin.write(framed(assignment))
@@ -47,11 +65,6 @@ class Workers:
         if isinstance(outcome, Refusal):
             raise CubelakeError.from_problem(outcome.problem)
         return outcome
-
-    def close(self) -> None:
-        abandon(self._starting)
-        for process in list(self._idle):
-            self._retire(process)
 
     async def _take(self) -> Process:
         """The first that is free. A start takes a second, and most jobs end much sooner."""
