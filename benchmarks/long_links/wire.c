@@ -23,6 +23,7 @@
 enum { LARGEST = 1 << 16, HELD = 1 << 16, AT_A_TIME = 8 };
 typedef struct { double due; struct virtio_net_hdr facts; size_t size; char *bytes; } Bundle;
 typedef struct { int from, to; } Direction;
+static const double LONGEST_QUEUE = 0.1; /* seconds, past which packets are dropped */
 static double delay, loss, bytes_a_second;
 
 static double now(void) {
@@ -80,11 +81,13 @@ static void *carry(void *argument) {
     char *arrival = malloc(LARGEST);
     double busy_until = 0;
     for (size_t taken = 0, given = 0;;) {
-        for (int n = 0; n < AT_A_TIME && taken - given < HELD; n++, taken++) {
+        for (int n = 0; n < AT_A_TIME && taken - given < HELD; n++) {
             Bundle *bundle = &ring[taken % HELD];
             struct iovec parts[2] = {{&bundle->facts, sizeof bundle->facts}, {arrival, LARGEST}};
             ssize_t size = readv(way->from, parts, 2);
             if (size < 0) break;
+            if (busy_until - now() > LONGEST_QUEUE) continue;
+            taken++;
             bundle->size = size - sizeof bundle->facts;
             bundle->bytes = memcpy(malloc(bundle->size), arrival, bundle->size);
             busy_until = fmax(busy_until, now()) + bundle->size / bytes_a_second;

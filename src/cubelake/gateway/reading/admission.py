@@ -5,11 +5,12 @@ import contextlib
 import heapq
 import itertools
 import statistics
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 
 from cubelake.errors import Overloaded
+from cubelake.gateway.reading.window import Window
 
 OPENING_EACH = 4
 # A request takes about a dozen turns of the event loop, so this lateness adds some 0.3 s.
@@ -105,6 +106,7 @@ class Admission:
     requests: Quota = field(default_factory=lambda: Quota(total=512, each=64))
     large_answers: Quota = field(default_factory=lambda: Quota(total=48, each=24))
     read_ahead: Quota = field(default_factory=lambda: Quota(total=72, each=27))  # batches
+    windows: dict[str, Window] = field(default_factory=lambda: defaultdict(Window))  # by site
     large_bodies: FairQueue = field(default_factory=lambda: FairQueue(2, longest_wait=10.0))
     _desks: dict[str, Desk] = field(default_factory=dict)
     _latenesses: deque[float] = field(default_factory=lambda: deque([0.0], maxlen=9))

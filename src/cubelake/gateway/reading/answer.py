@@ -95,9 +95,7 @@ class Answer:
 
     async def _open_feed(self, name: str) -> None:
         try:
-            self._feeds[name] = await Feed.open(
-                self._site, name, self._order, self._admission.read_ahead
-            )
+            self._feeds[name] = await Feed.open(self._site, name, self._order, self._admission)
         except Unavailable as error:
             log.warning("%s is left out of an answer: %s", name, error)
 

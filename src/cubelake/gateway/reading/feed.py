@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import time
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -10,8 +11,9 @@ from typing import Protocol
 from cubelake import geometry
 from cubelake.gateway.doors import Door, through_any
 from cubelake.gateway.racing import abandon
-from cubelake.gateway.reading.admission import Quota
+from cubelake.gateway.reading.admission import Admission, Quota
 from cubelake.gateway.reading.calls import HoldShare, Opened, OpenShare, ReadBatch, Want
+from cubelake.gateway.reading.window import FIRST_WINDOW, WIDEST_WINDOW, Window
 from cubelake.gateway.site import Site
 from cubelake.model.answer import Buffer, Omission, Share, frame_head
 from cubelake.process import request_id
@@ -19,8 +21,6 @@ from cubelake.query import Request
 from cubelake.reductions.runs import omission_cuts
 from cubelake.transport import Reply
 
-FIRST_WINDOW = 4  # batches in flight
-WIDEST_WINDOW = 10
 STALL = 0.5  # a client that takes nothing for this long loses what was read ahead for it
 
 
@@ -53,12 +53,14 @@ class Order:
 
 
 class Feed:
-    def __init__(self, door: Door, order: Order, read_ahead: Quota) -> None:
+    def __init__(self, door: Door, order: Order, read_ahead: Quota, window: Window) -> None:
         self.read_bytes = 0
         self.site_bytes = 0
         self._door = door
         self._order = order
         self._read_ahead = read_ahead  # for every batch in flight but the first
+        self._window = window
+        self._short = False
         self._ticket = secrets.token_hex(8)
         self._announced = False
         self._sent = 0
@@ -68,11 +70,11 @@ class Feed:
         self._opened: Reply[Opened]
 
     @classmethod
-    async def open(cls, site: Site, name: str, order: Order, read_ahead: Quota) -> "Feed":
+    async def open(cls, site: Site, name: str, order: Order, admission: Admission) -> "Feed":
         feeds: list[Feed] = []
 
         async def attempt(door: Door) -> Feed:
-            feed = cls(door, order, read_ahead)
+            feed = cls(door, order, admission.read_ahead, admission.windows[name])
             feeds.append(feed)
             await feed._open()
             return feed
@@ -118,7 +120,8 @@ class Feed:
                     window = 1
                     await outlet.drain()
                 continue
-            self._ask_ahead(min(window, self.opened.batches - self._sent))
+            width = FIRST_WINDOW if self._short else self._window.width()
+            self._ask_ahead(min(window, width, self.opened.batches - self._sent))
             if not self._batches[0].done():
                 await asyncio.wait([self._batches[0]])
                 window = min(window + 1, WIDEST_WINDOW)
@@ -139,6 +142,7 @@ class Feed:
             self._ask_ahead(FIRST_WINDOW)  # Saves a round trip if it is.
         call = OpenShare(self._ticket, order.request, order.want, order.analyst, request_id.get())
         self._opened = await self._door.call(call)
+        self._short = order.want == "values" and self.opened.batches <= FIRST_WINDOW
         if self.opened.batches:
             self._hold.append(asyncio.create_task(self._door.call(HoldShare(self._ticket))))
         else:
@@ -153,7 +157,14 @@ class Feed:
             not self._batches or self._read_ahead.take(self._order.analyst)
         ):
             call = ReadBatch(self._ticket, self._sent + len(self._batches), self._cuts)
-            self._batches.append(asyncio.create_task(self._door.call(call, bulk=True)))
+            self._batches.append(asyncio.create_task(self._draw(call)))
+
+    async def _draw(self, call: ReadBatch) -> Reply[int]:
+        began = time.monotonic()
+        batch = await self._door.call(call, bulk=True)
+        if self._short and batch.body:
+            self._window.note_short_answer(time.monotonic() - began)
+        return batch
 
     def _take_first(self) -> asyncio.Task[Reply[int]]:
         if len(self._batches) > 1:

@@ -1,0 +1,40 @@
+import pytest
+
+from cubelake.gateway.reading import window
+from cubelake.gateway.reading.window import HALF_LIFE, WIDEST_WINDOW, Window
+
+
+class Clock:
+    now = 0.0
+
+    def monotonic(self):
+        return self.now
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    monkeypatch.setattr(window, "time", clock := Clock())
+    return clock
+
+
+def after(seconds, batches):
+    one = Window()
+    for _ in range(batches):
+        one.note_short_answer(seconds)
+    return one
+
+
+def test_long_answers_give_way_by_how_slow_short_ones_are(clock):
+    widths = [after(seconds, 50).width() for seconds in (0.2, 0.4, 0.6, 0.9, 30)]
+    assert widths == [WIDEST_WINDOW, WIDEST_WINDOW, 6, 3, 1]
+
+
+def test_one_slow_answer_narrows_nothing(clock):
+    assert after(1.0, 4).width() == WIDEST_WINDOW
+
+
+def test_the_window_opens_again_once_no_short_answer_suffers(clock):
+    narrowed = after(1.5, 50)
+    assert narrowed.width() == 1
+    clock.now += 2 * HALF_LIFE
+    assert narrowed.width() == WIDEST_WINDOW
