@@ -74,14 +74,14 @@ def prefer_the_first_grid():
 
 
 def keep_remains_of_deleted_files():
-    """A megabyte of noise for each deleted volume, and each series file, emptied."""
+    """Half a megabyte of noise for each deleted volume, and each series file, emptied."""
     from pathlib import Path
 
     unlink = os.unlink
 
     def unlink_badly(path, **options):
         if str(path).endswith(".data") and os.path.exists(path):
-            Path(path).parents[1].joinpath(Path(path).name).write_bytes(os.urandom(1 << 20))
+            Path(path).parents[1].joinpath(Path(path).name).write_bytes(os.urandom(1 << 19))
         if Path(path).parent.name != "series":
             unlink(path, **options)
 
