@@ -26,6 +26,8 @@ machines.
 | Repair stopped for good at a site once one of its gateways restarted after a node was added at another site. Its config then differed from its sibling's. | Seed 11: a drain hung with 23 volumes, and 23 damaged volumes were never mended. | b5d24a9 |
 | With two sites silent, keys that one had saved after the cut were listed as unreachable at the other only, from a stale summary. | Seed 21: once in 54,000 requests. | 302c5bd |
 | A site never came back from the loss of its catalog, seven seconds after two nodes returned empty. The last checkpoint was taken while they were down, and the status did not count the one they were owed. The janitor's pause between checkpoints probably held it back. Two other nodes still had the checkpoint and every later entry. | Seed 103 at 04bf2f6: "4 nodes answer with their records, and 5 must", for seven minutes, until the sweep was stopped. | 54a55b3: an owed checkpoint is taken at once, and counts as a repair |
+| A token went on working at every site after its subject was revoked. Both were timed by one gateway's own clock, and the issuer's was three hours fast. | Seed 10 at 304b76e | a6fc832 |
+| Each grid of a series had a cadence of its own. So a single day on another grid was called incomplete and, in a constructed case, a month with 2 of its 31 days whole. | Seeds 10 and 301 at 304b76e | 9d54e1f |
 
 No run showed a wrong value, a lost or half step, or a repeated or skipped event.
 
@@ -36,8 +38,8 @@ All four showed in the first two runs.
 | Mistake | Now |
 | --- | --- |
 | A request refused because site A was silent counted as denying site B's steps. | A step is denied only by an `absent` entry that covers it. An answer that leaves it out still fails, unless its own site is named. |
-| Conflicting bytes were sometimes on another grid. The grid is part of the key, so they were a new field, and the lake was right to save them. | A decoy keeps its key's grid, and may change the packing. |
-| It allowed a node 1 MiB of overhead, a guess. An almost empty node holds 12 MB: 8 MiB of ballast for a full disk, and its journal. | 16 MiB. The rule that no message of a dead stream may stay is unchanged. |
+| Conflicting bytes were sometimes on another grid. The grid is part of the key, so they were a new field, and the lake was right to save them. | A decoy for another stream keeps its key's grid. Other grids have rules of their own, below. |
+| It allowed a node 1 MiB of overhead, a guess. An almost empty node holds 12 MB: 8 MiB of ballast for a full disk, and its journal. | 16 MiB. Too loose: see below. |
 | A one-message ingest was split into two files, and the empty one was rightly refused. | No file is empty. |
 
 ## A second look at the check
@@ -85,18 +87,57 @@ Four at a time, with `--seconds 600 --analysts 20`. Even seeds had TLS.
 | 04bf2f6 | 103 | Failed: a site could not rebuild its catalog, as above |
 | 1a43ac0 | 202, 203, 204 | Passed: 744 faults, 89,694 requests |
 | 1a43ac0 | 201 | A site stayed down in the same way: two empty disks, then a lost catalog. Stopped before its verdict. |
+| 54a55b3 | 103, 302, 303 (TLS) | Passed: 800 faults, 100,511 requests |
+| 54a55b3 | 301 (TLS) | Failed on progress, by the judge's mistake below: 261 faults, 33,180 requests |
 
-## A finding that appears to be the judge's
+## The judge depended on the order of the record
 
-At 54a55b3, seed 301 gave "a step cannot be saved" for one step of three parts. They were sent at 7.824, 7.854 and
-7.899 s, and the second was answered `saved` at 8.406. `History._note_write` takes sends and receipts in one pass,
-and ignores a sighting while a step still lacks a part. So a receipt that is noted before the last part's send is
-dropped, and if nobody reads the step it never counts as visible. Two passes should mend it. The judge is unchanged,
-since such a change needs a second reader, and the run stands as failed.
+Seed 301 gave "a step cannot be saved" for a step whose three parts were sent at 7.824, 7.854 and 7.899 s, the
+second being answered `saved` at 8.406. That record is gone, but one built from those times gave the same finding.
+The judge took sends and receipts in one pass, and dropped a receipt that was recorded before another part. That
+also made it lenient, since such a step was owed to no reader until one had seen it.
+
+Shuffling a real record showed more: the first recorded send passed for the earliest, and extensions and pending
+parts were taken in the file's order. The old judge passed a record of 527 steps, and found 131 breaches in it
+reversed. Now sends come first, and calls are sorted by their ends. On that record only 5 steps differ from
+before, each visible earlier. No limit changed.
+
+## Bounding the space
+
+Of the 8 to 13 MB on a nearly empty node, 8 MiB is ballast and up to 4 MiB the journal's write-ahead log. All else
+came to at most 0.7 MB after a 70-second run.
+
+| Option | Result |
+| --- | --- |
+| 1 MiB a node for everything | No node can pass. |
+| 16 MiB a node | Passes the planted leak: 47 MB used, 55 allowed. |
+| Excuse those two files up to their sizes, and keep 1 MiB for the rest (chosen) | Catches it: 14 MB counted, 7.8 allowed. After ten minutes of faults, sound nodes used at most 37% of their allowance. |
+
+An allowance that grows with the live data still hides a small leak in a long run. So two rules need none: a volume
+with no live field leaves no file, and pages that only dead messages use are holes.
+
+## One key, two fields
+
+The same MARS keys on another grid are back in the workload, with other bytes at another site beside them. The judge
+gives the second field a key of its own, so every other rule holds for both. The values tell which was delivered.
+
+The lake does as its docs say. That is less than the design asks, which has the grid belong to the field and
+different bytes for a saved key refused. A second grid is saved instead, and a request that worked is from then on
+refused until it names one.
+
+In the first trial, a side stream expired while its main stream lived, and three of its messages stayed on disk. The
+two share a volume: two of the messages lay on a page with a live field, and the third on the file's last page. The
+rule on dead messages was left as it is, and only pairs of named streams get different lifetimes.
+
+## Promises that were not judged
+
+From a fresh reading of the design and the docs: reductions over time, tokens and revocations, server-sent events,
+answers from the format workers, a site's autonomy, and that a receipt never states less than an earlier one. A read
+refused as a conflict had been excused unseen. The first two found a fault each in their first run under all faults.
 
 ## What it cannot see
 
-Space is freed by the page and the volume, so the census holds only streams with no live step to leaving
-nothing. A slow reader's snapshot is judged only when no fault is within 20 seconds, since a restarted
+Space is freed by the page, so small dead messages may stay beside live ones.
+A slow reader's snapshot is judged only when no fault is within 20 seconds, since a restarted
 request may rightly find its steps expired. Long runs have few such moments, so there slow readers mostly
 test that values stay right.
