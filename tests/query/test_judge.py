@@ -76,6 +76,24 @@ def test_a_near_miss_is_found_among_many_values(typed):
     ]
 
 
+def test_an_expver_from_grib_is_found_in_any_case():
+    lake = Lake().add(variable(expver="hz9a"), JANUARY[:1]).add(variable(expver="0001"), JANUARY)
+    for typed in ("hz9a", "hZ9a", "HZ9A/hZ9a"):
+        assert [key["expver"] for key in whole(lake, f"expver={typed}, date=all")] == ["hz9a"]
+    assert len(whole(lake, "expver=HZ9A/1, date=20200101")) == 2
+    _, verdict = lake.ask("expver=HZ9A/HZ9B, date=20200101")
+    assert [entry.key["expver"] for entry in verdict.missing] == ["HZ9B"]
+    assert verdict.hints == ["Nothing has expver=HZ9B; stored: hz9a, 0001."]
+
+
+def test_expvers_that_were_set_apart_by_case_stay_apart():
+    lake = Lake().add(variable(expver="abcd"), JANUARY[:1])
+    lake.add(variable(expver="ABCD"), JANUARY[:1])
+    for typed in ("abcd", "ABCD", "ABCD/abcd"):
+        found = [key["expver"] for key in whole(lake, f"expver={typed}, date=20200101")]
+        assert sorted(found) == typed.split("/")
+
+
 def test_a_lone_to_is_a_value():
     lake = Lake().add(variable(**{"class": "to"}), every("2020-01-01", 1))
     assert len(whole(lake, "class=to")) == 1

@@ -52,7 +52,8 @@ def near_misses(request: Request, shares: list[Share]) -> list[str]:
         if not all(name in share.alternatives for share in shares):
             continue
         stored = dict.fromkeys(value for share in shares for value in share.alternatives[name])
-        unmet = [value for value in values.listed if value not in stored] if stored else []
+        listed = zip(values.listed, values.spelled_as_in(stored), strict=True)
+        unmet = [value for value, spelled in listed if stored and spelled not in stored]
         for value in unmet[:3]:
             near = get_close_matches(value[:80], stored, 1)
             advice = f"did you mean {near[0]}?" if near else f"stored: {_listing(list(stored))}."

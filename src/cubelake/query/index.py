@@ -80,7 +80,8 @@ class VariableIndex:
         wanted = [value for value in stored if asked.terms_met(value)] if asked.spans else []
         if name == "timespan":
             wanted.append(FROM_START)  # it has the asked length at one step; the judge picks that
-        clause = [stored[value] for value in (*asked.listed, *wanted) if value in stored]
+        wanted += asked.spelled_as_in(stored)
+        clause = [stored[value] for value in wanted if value in stored]
         if name == "levelist":
             clause += [self._without_levels.get(t, set()) for t in request.surface_level_types()]
         return clause
@@ -96,8 +97,10 @@ class VariableIndex:
             if stored is None:
                 found[name] = []
                 found[KEY_NAMES] = sorted(self._postings)
-            elif unmet := [value for value in asked.listed if value not in stored]:
-                values = [value for value in asked.listed if value in stored]
+                continue
+            listed = asked.spelled_as_in(stored)
+            if unmet := [value for value in listed if value not in stored]:
+                values = [value for value in listed if value in stored]
                 if len(stored) > _MOST_ALTERNATIVES:
                     for value in unmet[:_MOST_NEAR_MISSES]:
                         values += self._neighbours(name, value)

@@ -1,5 +1,6 @@
 """What a request asks of one key."""
 
+from collections.abc import Container
 from functools import cached_property
 
 import msgspec
@@ -28,13 +29,21 @@ class Values(msgspec.Struct, frozen=True, array_like=True, dict=True):
         return self.listed + tuple(f"{low}/to/{high}" for low, high in self.spans) or (ALL,)
 
     @cached_property
-    def _listed(self) -> frozenset[str]:
-        return frozenset(self.listed)
+    def _terms_of(self) -> dict[str, tuple[str, ...]]:
+        """Only `expver` keeps capitals when folded. GRIB's is stored without, and meets any."""
+        terms: dict[str, tuple[str, ...]] = {}
+        for term in self.listed:
+            terms[term.lower()] = (*terms.get(term.lower(), ()), term)
+        return terms | {term: (term,) for term in self.listed}
+
+    def spelled_as_in(self, stored: Container[str]) -> list[str]:
+        """The listed values, each in lower case unless it is stored as it was asked."""
+        return [term if term in stored else term.lower() for term in self.listed]
 
     def terms_met(self, folded: str) -> tuple[str, ...]:
         if self.every:
             return (ALL,)
-        met: tuple[str, ...] = (folded,) if folded in self._listed else ()
+        met = self._terms_of.get(folded, ())
         if self.spans and (number := parse_number(folded)) is not None:
             at = float(number)
             met += tuple(f"{a}/to/{b}" for a, b in self.spans if float(a) <= at <= float(b))
