@@ -191,6 +191,25 @@ def test_means_over_successive_runs_count_where_they_start(lake):
     assert january_means("months", [20200101], 31 * 24) == [1]
 
 
+@pytest.mark.parametrize(("day", "first"), [(1, "2019-11"), (15, "2019-12")])
+def test_a_seasonal_mean_covers_its_forecast_month(lake, day, first):
+    months = np.datetime64(first) + np.arange(4)
+    keys = {"localDefinitionNumber": 16, "stream": "msmm", "type": "fcmean"}
+    keys["dataDate"] = 20191100 + day
+    fields = [
+        gribs.message(keys | {"verifyingMonth": int(str(month).replace("-", ""))}, edition=1)
+        for month in months[:3]
+    ]
+    lake.ingest(fields, set={"case": f"season{day}"})
+    request = {"case": f"season{day}", "fcmonth": "1/to/3", "feature": BOX}
+    bounds = lake.extract(request).to_xarray()["2t_bounds"].values.reshape(3, 2)
+    assert (bounds == np.c_[months[:3], months[1:]]).all()
+    monthly = lake.extract(request | {"reduce": "monthly-max"}).series()
+    assert [(each.times[0], each.whole[0]) for each in monthly] == [(m, True) for m in months[:3]]
+    yearly = lake.extract(request | {"reduce": "yearly-max"}, partial=True).series()
+    assert [each.times[0] for each in yearly] == list(months[:3].astype("M8[Y]"))
+
+
 def test_monthly_means_make_years(lake):
     keys = {"stream": "clmn", "expver": "mnth"}
     months = [datetime(2001 + n // 12, n % 12 + 1, 1) for n in range(18)]

@@ -15,7 +15,8 @@ def period_cuts(share: Share, period: Period) -> dict[str, Ints]:
     known: dict[object, Ints] = {}
     for own in deliveries([share]):
         variable = own.series.variable
-        alike = own.series.timeline, variable.axes, variable.key.get("timespan"), variable.step_type
+        dating = variable.key.get("timespan"), variable.key.get("fcmonth"), variable.step_type
+        alike = own.series.timeline, variable.axes, dating
         if alike not in known:
             periods = period_of(variable, own.moments, period)
             known[alike] = np.flatnonzero(np.diff(periods, prepend=periods[0] - 1))
