@@ -69,8 +69,25 @@ Nothing was found in these:
   were in length, where GRIB1's padding is misstated, or where ecCodes decodes nothing.
 - Regular, rotated and projected grids in random places, and the exact sums (read only).
 
-About 1 in 100 older sub-areas still differs from ecCodes, which puts those that start at the second
-row one row north, or is refused because no rule gives its count.
+### Sub-areas, a second time
+
+That reading left 1 in 100 older sub-areas differing from ecCodes. A second generator also let areas
+cross Greenwich, and 216 of its 429 older ones differed. There ecCodes drops a cell from some rows and
+leaves the last at 0°, 0°. It also puts about 60% of those that start at the second row one row north,
+by how the header rounds a latitude. Neither reading can be proved, so both cases are refused.
+
+| Option | Outcome |
+| --- | --- |
+| Compare each new sub-area with ecCodes at ingest | Kept. Of 1,000 fresh areas, 700 agree, 300 are refused and none differs. All 379 cut by today's rule agree. It took 1.3 s and 670 MB for 6.4M cells, and 6.4 s and 2.5 GB for 25.6M, hence the limit. |
+| A rule for Greenwich, from the stored description | Kept too, as it reaches what is stored already. |
+| The verdict beside the name, so that replays stay replays | Failed in the upgrade trial: the catalog keeps a name's first description, so a disputed field passed under an older one. |
+| Compare every kind of grid | Not built. The others have one reading, in which the generator found nothing, and [ecCodes errs](../docs/features.md#grids) on several. |
+
+Twenty-one kinds of field were then stored by 304b76e and opened by the new code. All were listed and
+downloaded whole. Seven become twins when sent again, which the changelog had not said. An older GRIB1
+sub-area, a contradictory scanning mode and a wide sub-area's own rows were described exactly as sound
+grids are, so the stored ones cannot be told. Nor can a daily mean over runs be told from one that
+starts at step -24.
 
 ### Speed
 
@@ -97,6 +114,5 @@ From the client, in six alternating runs at a load near 50, a point showed no ga
 
 ### Left
 
-- A seasonal mean's `fcmonth` does not move its time bounds, which start at the forecast's date.
-- `expver` is stored in lower case from GRIB, but is case-sensitive in requests.
+- GRIB fields whose `expver` differs only in case share a key, since stored keys must not change.
 - Listing 8,000 series, or judging them with gaps, still runs Python for each, off the event loop.

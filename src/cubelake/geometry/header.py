@@ -128,7 +128,8 @@ def _regular_gaussian(keys: _Keys) -> Parameters:
 def _reduced_gaussian(keys: _Keys) -> Parameters:
     found = _gaussian_rows(keys) | _longitudes(keys)
     lengths = keys.row_lengths()
-    if sum(lengths) == keys.integer("numberOfDataPoints") and found["width"] >= _WHOLE_CIRCLE:
+    around = found["width"] >= _WHOLE_CIRCLE or not found["width"]  # or back at its first meridian
+    if around and sum(lengths) == keys.integer("numberOfDataPoints"):
         found["width"] = 360.0
     rows = found["top_row"] + np.arange(len(lengths))
     octahedral = (20 + 4 * np.minimum(rows, 2 * found["n"] - 1 - rows)).tolist()

@@ -8,6 +8,7 @@ import msgspec
 from cubelake.errors import BadGrib
 from cubelake.geometry.grids.parallels import parallels_grid
 from cubelake.grib.codes import Handle
+from cubelake.grib.disputes import dispute
 from cubelake.grib.sections import Sections, cells_told_by_data
 from cubelake.model.answer import Buffer
 from cubelake.model.field import GridSpec
@@ -30,6 +31,8 @@ def read_grid(handle: Handle, field: Sections) -> GridSpec:
     parameters = grid_parameters(kind, handle.raw)
     if parameters and cells_told_by_data(field):
         _check_enough_data(handle, parameters, size)
+    if cause := dispute(handle, GridSpec("", kind, size, parameters), _encoding(field)):
+        parameters["disputed"] = cause
     name = _whole_globe(kind, size, parameters)
     if name is None:
         content = msgspec.msgpack.encode([kind, size, parameters], order="sorted")

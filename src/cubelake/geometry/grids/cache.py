@@ -83,7 +83,7 @@ def _build(spec: GridSpec, coordinates: Coordinates | None) -> Grid:
             )
         return UnstructuredGrid(spec.size, *coordinates)
     try:
-        return _described(spec)
+        return described(spec)
     except ValueError as error:
         raise BadRequest(
             f"the cells of grid {spec.name} (type {spec.kind}) cannot be placed: {error}; "
@@ -91,7 +91,8 @@ def _build(spec: GridSpec, coordinates: Coordinates | None) -> Grid:
         ) from error
 
 
-def _described(spec: GridSpec) -> Grid:
+def described(spec: GridSpec) -> Grid:
+    """Raises ValueError, with the cause, if the description does not place the cells."""
     given = spec.parameters
     if not given:
         raise ValueError("there are no coordinates for this grid type")

@@ -11,14 +11,22 @@ from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.grids.scanning import NORTHWARD, Scan
 from cubelake.model.arrays import Floats, Ints
 
+DISPUTES = {  # by the stored parameter `disputed`
+    "places": "its header and ecCodes disagree on where they lie",
+    "size": "it is not cut exactly at its edges, and too large to check against ecCodes",
+}
+
 _HEADER_ROUNDING = 1.001e-3  # degrees, in GRIB1
 _MAX_GAUSSIAN_N = 16_000  # the latitudes cost N squared
+_SPARSEST_CIRCLE = 0.6  # of a row of square cells; an octahedral row has at least 2 / pi
 _LONE_STEP = 1.0  # degrees taken as the size of a grid's only cell
 
 
 def parallels_grid(parameters: Mapping[str, Any], size: int) -> RowGrid:
     if "contrary" in parameters:
         raise ValueError("its first and last latitudes contradict its scanning mode")
+    if "disputed" in parameters:
+        raise ValueError(DISPUTES[parameters["disputed"]])
     west, width = parameters["west"], parameters["width"]
     latitude, edges = _latitudes(parameters)
     rows = len(latitude)
@@ -33,6 +41,7 @@ def parallels_grid(parameters: Mapping[str, Any], size: int) -> RowGrid:
         first = np.full(rows, float(west))
         # A Gaussian row keeps to multiples of its step, wherever the header starts it.
         if count.sum() != size or ("n" in parameters and width == 360):
+            _check_circles(parameters, count, latitude)
             first, count = _cut_circles(count, west, width, size)
         elif width + 2 * step.min() < 360 + _HEADER_ROUNDING:  # each row spans the sub-area
             step = width / np.maximum(count - 1, 1)
@@ -44,6 +53,27 @@ def parallels_grid(parameters: Mapping[str, Any], size: int) -> RowGrid:
     extent = None if whole else Box(edges[0], edges[-1], west, west + width)
     weight = np.diff(np.sin(np.radians(edges))) * np.radians(step)
     return RowGrid(latitude, count, first, step, Scan(parameters["scan"], count), weight, extent)
+
+
+def spans_its_sub_area(parameters: Mapping[str, Any], size: int) -> bool:
+    """Whether a reduced Gaussian grid's rows count their own cells, and not whole circles."""
+    return bool(parameters["width"] != 360 and _row_lengths(parameters).sum() == size)
+
+
+def is_cut_exactly(parameters: Mapping[str, Any], size: int) -> bool:
+    """Whether a sub-area holds just the cells of its circles that lie between its edges."""
+    circle, west, width = _row_lengths(parameters), parameters["west"], parameters["width"]
+    _, count, _ = next(_cutting_rules(circle, 360 / np.maximum(circle, 1), west, width))
+    return bool(np.clip(count, 0, circle).sum() == size)
+
+
+def _check_circles(parameters: Mapping[str, Any], count: Ints, latitude: Floats) -> None:
+    """The first release described rows that count only a sub-area as going around the globe."""
+    n = parameters.get("n", 0)
+    if parameters["width"] == 360 and len(count) < 2 * n:
+        square_cells = 4 * n * np.cos(np.radians(latitude))
+        if (count < _SPARSEST_CIRCLE * square_cells).all():
+            raise ValueError("its rows have too few cells to go around the globe")
 
 
 def _latitudes(parameters: Mapping[str, Any]) -> tuple[Floats, Floats]:
@@ -91,26 +121,33 @@ def _row_lengths(parameters: Mapping[str, Any]) -> Ints:
 def _cut_circles(circle: Ints, west: float, width: float, size: int) -> tuple[Floats, Ints]:
     """Each row's first longitude and length, where the header counts whole circles."""
     step = 360 / np.maximum(circle, 1)
-    for first, count in _cutting_rules(circle, step, west, width):
+    for first, count, older in _cutting_rules(circle, step, west, width):
         kept = np.clip(count, 0, circle).astype(np.int64)
         if kept.sum() == size:
+            if older and west + width > 360:
+                raise ValueError(
+                    "older software cut it across Greenwich, where its header and ecCodes disagree"
+                )
             return first * step, kept
     raise ValueError(f"its rows do not add up to its {size:,} cells")
 
 
 def _cutting_rules(
     circle: Ints, step: Floats, west: float, width: float
-) -> Iterator[tuple[Floats, Floats]]:
-    """Producers disagree on the cells at a sub-area's edge. The cell count tells which rule."""
+) -> Iterator[tuple[Floats, Floats, bool]]:
+    """Producers disagree on the cells at a sub-area's edge. The cell count tells which rule.
 
-    def between_edges(slack: float) -> tuple[Floats, Floats]:
+    Each gives the rows' first cells and lengths, and whether it is older software's.
+    """
+
+    def between_edges(slack: float) -> tuple[Floats, Floats, bool]:
         first = np.ceil((west - slack) / step)
-        return first, np.floor((west + width + slack) / step) - first + 1
+        return first, np.floor((west + width + slack) / step) - first + 1, False
 
     yield (exact := between_edges(1e-9))
     # Older software counted the steps in the width, wherever the first cell fell. A whole number
     # of them could come out one short, by its arithmetic on the header's two longitudes.
     apart = (round((west + width) % 360, 9) - west) % 360
-    yield exact[0], np.floor(apart * circle / 360 + 1)
-    yield exact[0], np.floor((width + 1e-9) / step) + 1
+    yield exact[0], np.floor(apart * circle / 360 + 1), True
+    yield exact[0], np.floor((width + 1e-9) / step) + 1, True
     yield from map(between_edges, (1e-6, _HEADER_ROUNDING / 2, _HEADER_ROUNDING))
