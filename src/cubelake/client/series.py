@@ -107,8 +107,7 @@ class Series:
     @property
     def rank(self) -> tuple:
         """Key order. The parts of a series whose grid changes follow each other in time."""
-        firm = [(k, natural(v)) for k, v in sorted(self.key.items()) if k not in SOFT_KEYS]
-        return firm, _moment(self.pieces[0], 0), self.variable.identity
+        return _rank(self.variable.identity, self.pieces[0])
 
     @cached_property
     def moments(self) -> Moments:
@@ -264,10 +263,19 @@ def natural(value: str) -> tuple[int, float, str]:
     return (0, float(value), value) if digits.isdecimal() else (1, 0.0, value)
 
 
+@lru_cache(maxsize=4096)  # and equal ranks that are one object compare at once
+def _rank_of_pair(pair: tuple[str, str]) -> tuple | None:
+    return None if pair[0] in SOFT_KEYS else (pair[0], natural(pair[1]))
+
+
+def _rank(identity: Identity, first: Piece) -> tuple:
+    return (*filter(None, map(_rank_of_pair, identity[0])),), _moment(first, 0), identity
+
+
 def merge(pieces: Iterable[Piece], path: "Trajectory | None" = None) -> list[Series]:
     """One Series for each variable, in key order."""
     groups: dict[Identity, list[Piece]] = {}
     for piece in pieces:
         groups.setdefault(piece.variable.identity, []).append(piece)
-
-    return sorted((Series(own, path) for own in groups.values()), key=lambda series: series.rank)
+    series = {identity: Series(own, path) for identity, own in groups.items()}
+    return [series[key] for key in sorted(series, key=lambda i: _rank(i, series[i].pieces[0]))]
