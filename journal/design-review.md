@@ -114,5 +114,9 @@ From the client, in six alternating runs at a load near 50, a point showed no ga
 
 ### Left
 
+- A gateway's first ingest waits 1.2-1.3 s for its ecCodes process (three runs on a busy machine): 0.5 s
+  of imports, 0.3 s to load ecCodes and 0.4 s for its parameter tables. The process takes 130 MB. A writer
+  whose gateway dies moves to another, which cannot foresee that, so only a process kept ready at every
+  gateway would hide the wait. That cost was judged too high for gateways that never ingest.
 - GRIB fields whose `expver` differs only in case share a key, since stored keys must not change.
 - Listing 8,000 series, or judging them with gaps, still runs Python for each, off the event loop.
