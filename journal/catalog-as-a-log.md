@@ -53,3 +53,32 @@ next rebuild prefers it. So the store picks the winner first, generations are ra
 answers nothing until its checkpoint is on nodes and an Anchor entry says so. A rebuild takes the
 history that reaches furthest. It restarts two indexes on, so that it outranks an entry which was
 decided but reached only a node that was silent at the time. Nodes need no fencing at all.
+
+## A rule that raises
+
+An entry used to stay half applied, with its index counted. Three ways out were weighed.
+
+| Option | Why not |
+| --- | --- |
+| Undo it, and count the record as turned down | An error such as `MemoryError` strikes one gateway only, and the gateways would part ways. |
+| Load the checkpoint again | Running requests hold the old state, and the new one is behind what they have seen. |
+| End the process | Chosen. A kill is already a tested fault. An entry that always raises stops the site, until a rescue leaves it out. |
+
+## When the nodes cannot prove that they hold everything
+
+With two journals gone, the last entries may be gone too. The only way on was to take the nodes out
+of the config, which rebuilt silently: volume and sequence numbers could be given out again, and
+unrecorded fields were deleted as strays. `cubelake rescue` runs beside the gateways, since one without a
+catalog cannot check a token's revocation.
+
+| Danger | Choice | Not chosen |
+| --- | --- | --- |
+| A sequence number used twice | Seal every stream | Skipping numbers: subscribers check that there are no gaps. Sealing only streams with unrecorded fields: a step on two lost disks leaves no trace. |
+| A running writer on a sealed stream | Refuse it | A side stream: each part of a step would have been committed there alone. |
+| Unrecorded fields | Hand them over as GRIB | Keeping them on the nodes: they share volumes with recorded ones, so every clean-up would need an exception. |
+| A silent node that returns with later entries | Leap a billion indexes | Two, as in a rebuild: the old history would outrank the new. |
+
+Two ways came to light in which a site went on by itself when it should not have. In a test, the janitor gave
+emptied nodes a checkpoint from memory while the store was lost, which made them count as witnesses,
+though another gateway might have committed since. A checkpoint now begins with a sync. And
+two blank nodes of three passed for a new site. A new site now needs every node.

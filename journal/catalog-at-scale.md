@@ -45,13 +45,46 @@ A checkpoint is also due once the log would take a second to replay, since a cou
 little about a gateway's start. The loaded catalog is hidden from the collector with `gc.freeze`.
 The first code did that before the catalog had loaded, to no effect.
 
+## A gateway's start
+
+It took 8 s, and once 10.8, although loading the checkpoint took 3 s in a process of its own. A
+timeline showed why: 1.5 s of imports, 3.5 s mostly of TLS handshakes with 100 nodes, and then a load
+that took 6 s beside the heartbeats. These trials were on six busy cores, two or three times each.
+
+| Change | Ready after |
+| --- | --- |
+| None | 11.2 to 11.8 s |
+| The index built key by key, equal spans shared, and the checkpoint asked for without waiting for the nodes | 9.4 to 10.9 s |
+| Fetch first, then load while the nodes are dialled | 10.7 and 14.1 s |
+| Load first, with the collector off, and only then dial (chosen) | 6.7 to 8.3 s |
+| The same, dialling only each node's heartbeat connection | 4.3 to 5.8 s |
+
+Overlapping was the wrong guess: handshakes release the GIL, but each takes it back many times. The
+last row was not kept, since it only moves 400 handshakes into the first requests. A columnar
+checkpoint could save at most the 2 s that loading still takes, and was not worth a new format.
+
+On an idle VM, in three alternating runs of two starts each, the release took 6.7 to 10.5 s and 617 MB,
+and this 5.3 to 6.5 s and 562 MB.
+
 ## Upkeep
 
-The janitor looked at every open volume on each heartbeat, and at all of them in one go when it took
-over. It now follows what changed, and its work lists are paced. With the take-over's sweeps at 100
-volumes a second each, that gateway used 28% of a core against another's 10%, and would have for an
-hour, so they run at 20. The case that cannot wait, a node with an empty disk, shows in that node's
-list of volumes and goes first.
+The janitor first looked at every open volume on each heartbeat, and at all of them in one go when
+it took over. Pacing that sweep at 20 volumes a second made it cheap, and 4.4 hours long. It swept
+because what the last janitor had left undone was known to nobody.
+
+| Who could know | Verdict |
+| --- | --- |
+| The catalog, with a mark for each checked copy | A new format, an entry for each check, and a mark outlives a swapped disk. |
+| The other gateways, by following the janitor's progress | A gateway that has just started knows nothing, and it is often the one that takes over. |
+| The nodes, in memory (chosen) | A restart forgets, which is just when the disk may have changed. It costs one check of each volume as it closes. |
+
+Expired steps that still take space are found from the streams, where dropped volumes have merged
+into one run. With 1,000 real volumes, a take-over had nothing left to check after 50.1 to 50.2 s
+before, and 0.4 to 0.8 s after, in three alternating runs.
+
+Each node's list of volumes used to cross the network every minute. Node and gateway now each keep
+an exclusive or of the volumes' hashes, and the list is fetched only when they differ. Working out all
+100 digests in one turn stalled a new janitor for 260 to 320 ms, so they go one at a time: 55 ms.
 
 Sites used to tell each other the variables of each stream, which for the forecast is ten million.
 They now send pages of the site's variables, and each stream's numbers.
@@ -72,7 +105,6 @@ drop and retake the GIL before the loop's thread wakes.
 
 ## What is left
 
-- A gateway's start is close to its target, and passed it once.
-- Judging 8,000 series takes 25 to 60 ms of CPU in one go.
+- A node's restart has all its volumes checked, since its disk may be an old one.
 - A stream whose fields come in a new order after each change of gateway splits its tracks for good.
 - An expired stream keeps its entry, about 50 bytes for each track, and every variable is kept for ever.
