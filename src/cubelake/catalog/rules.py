@@ -77,9 +77,13 @@ def _define(state: State, record: r.Define) -> None:
     for grid in record.grids:
         state.tables.grids.setdefault(grid.name, grid)
     for variable in record.variables:
-        if variable.identity not in state.numbers:
+        number = state.numbers.get(variable.identity)
+        if number is None:
             state.tables.variables.append(Known(variable.with_shared_texts()))
             state.index_variable(variable)
+        elif variable.corrects((known := state.tables.variables[number]).variable):
+            corrected = replace(known.variable, step_type=variable.step_type)
+            state.tables.variables[number] = replace(known, variable=corrected)
 
 
 def _open(state: State, record: r.Open) -> int:

@@ -199,6 +199,11 @@ class Upload:
             return False
         return {variable.key["param"], variable.short_name}.isdisjoint(map(str, chosen))
 
+    def _is_news(self, header: FieldHeader, variable: Identity) -> bool:
+        state = self._site.state
+        number = state.numbers.get(variable)
+        return number is None or header.variable.corrects(state.tables.variables[number].variable)
+
     def _is_saved(self, header: FieldHeader, variable: Identity) -> bool:
         state = self._site.state
         number = state.numbers.get(variable)
@@ -227,7 +232,7 @@ class Upload:
     async def _numbered(self) -> list[Field]:
         site = self._site
         headers = {one.variable: one.header for one in self._received}
-        new = [header for identity, header in headers.items() if identity not in site.state.numbers]
+        new = [header for identity, header in headers.items() if self._is_news(header, identity)]
         if new:
             grids = {h.grid.name: h.grid for h in new if h.grid.name not in site.state.tables.grids}
             await site.catalog.propose(Define([h.variable for h in new], list(grids.values())))
