@@ -11,6 +11,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Wire tiles](wire-tiles.md) | Values travel as packed integers with their scaling |
 | [Volumes](volumes.md) | A field's address is a volume, a column and a position, and is written once |
 | [Ingest latency](ingest-latency.md) | What a small step waits for, and why twice FDB's rate is missed |
+| [True-size ingest](true-size-ingest.md) | Large fields go by threads, in recycled memory, and past the page cache |
 | [Catalog as a log](catalog-as-a-log.md) | One log a site, folded into every gateway's memory and synced on nodes |
 | [Catalog at scale](catalog-at-scale.md) | The layout that holds 100 million fields |
 | [Scaling out](scaling-out.md) | What power loss, long links and 300 nodes showed on separate machines |

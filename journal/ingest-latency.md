@@ -25,6 +25,10 @@ Nothing dominates. Each hand-over to a thread or a process costs 0.3 to 0.8 ms, 
 | --- | --- |
 | Index in slices of 128 kB on several threads, while the rest arrives | No gain. Four alternating pairs gave 492, 727, 704 and 536 fields a second with it, and 497, 833, 649 and 616 without. Two fields in a slice took 1.45 ms, nearly what all eight took on one thread. It stays, because it lets variables that are seen for the first time be named in parallel. |
 | Do not sync SQLite's mark of what is shown | 1.1 to 0.6 ms. Kept: a starting gateway shows any decided entry anyway. |
+| Index a small step's known fields on the event loop, as they arrive | Kept. Two clusters taking turns, ten steps at a time: 19.4 to 17.4 ms. On four threads, each index had waited for the GIL for longer than it took. In whole runs the gain is within the noise: 507, 490 and 583 fields a second, against 509, 495 and 486. |
+| Write a node's data and table, and then sync both | 2.18 to 1.85 ms for the system calls alone. Dropped: it is 2% of a step, and a power loss could leave rows without their data. |
+
+What is left is spread thinly over the gateway, the node and the store, and the target is still missed.
 
 ## Not tried
 

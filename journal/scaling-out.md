@@ -64,4 +64,4 @@ true-size fields do to the number of calls; that is the largest thing left unmea
 Six nodes, three gateways and three writers on 24 cores of one machine, with three copies in tmpfs and no reads, saved
 9.5 GB at 123 MB/s, or 105 with the series copy. That is far below the 290 of one writer without TLS. One cause: the
 event loop encrypted a whole 100 MB message in one call, which took 0.3 s. Between two processes, slices of 512 kB
-raised 100 MB calls from 240 to 520 MB/s, in one run each. The site has not been measured again since.
+raised 100 MB calls from 240 to 520 MB/s, in one run each. [True-size ingest](true-size-ingest.md) goes on from there.
