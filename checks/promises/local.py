@@ -27,7 +27,11 @@ SETTINGS = {
     "abandon_after": 15.0,
     "repair_after": 4.0,
     "scrub_pause": 2.0,
+    "scrub_rate": 200e6,
     "threads": 2,
+    # Streams of the larger fields then have several lanes, and several volumes in each.
+    "volume_bytes": 2 << 20,
+    "lane_step_bytes": 128 << 10,
 }
 SHAPE = {"catalog": "etcd", "gateways": 2, "nodes": 4}
 HEAD_START = 5.0  # of the workload, before the first fault

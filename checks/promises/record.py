@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from cubelake.errors import Missing
 
 FIRST_DATE = date(2000, 1, 1)
+LARGE_GENERATION = 254  # holds the fields of several megabytes, and no others
 _LENGTH = struct.Struct("<I")
 
 
@@ -63,6 +64,15 @@ class Stream(Entry):
     first_day: int
     version: int = 0
     gridspec: str | None = None  # of all its fields, if it is one of a pair of versions
+
+    @property
+    def is_large(self) -> bool:
+        return self.generation == LARGE_GENERATION
+
+    @property
+    def is_ordinary(self) -> bool:
+        """The others have readers of their own."""
+        return not self.gridspec and not self.is_large
 
     def day(self, sequence: int) -> int:
         return self.first_day + sequence - 1
@@ -213,6 +223,13 @@ class Fault(Entry):
 
     def may_be_inside(self, site: str) -> bool:
         return "link" not in self.kind.split("-") and self.targets[:1] in ([], [site])
+
+    def may_part(self, one: str, other: str) -> bool:
+        """By striking either site, or the link between them."""
+        if self.may_be_inside(one) or self.may_be_inside(other):
+            return True
+        links = [{self.targets[0], far} for far in self.targets[1:]]
+        return not self.targets or {one, other} in links
 
 
 class Healed(Entry):

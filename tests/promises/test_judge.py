@@ -167,9 +167,16 @@ def test_a_month_that_lacks_steps_is_marked(rules, sent):
     assert rules(summary([period._replace(digest=0) for period in right])) == wrong
     assert rules(summary(right, missing=[])) == {"a reduction's partial mark is wrong"}
     assert rules(summary(right, allow_partial=False)) == {"a reduction's partial mark is wrong"}
-    assert rules(summary([], reduce="daily-max", **refusal)) == {
-        "a reduction is refused without ground"
-    }
+
+    # One step shows no cadence: it may be the first hour of its day.
+    refused = summary([], reduce="daily-max", **refusal)
+    whole = summary([period._replace(whole=True) for period in right], [], "daily-max")
+    assert not rules(refused)
+    assert wrong <= rules(whole)
+    next_day = [*map(message, STREAM.keys(2)), write(12, "saved")]
+    next_day[-1].sequences, next_day[-1].receipt = [2], [r.Saved("run", 1, "saved", 2, 112)]
+    assert rules(*next_day, refused) == {"a reduction is refused without ground"}
+    assert not rules(*next_day, whole)
 
 
 def test_a_token_works_until_it_is_revoked(rules):

@@ -100,6 +100,40 @@ def test_another_site_counts_unless_it_may_have_been_silent(sites):
     assert not sites.rules(sites.read(30, 0, missing=silent))
 
 
+def test_only_a_fault_between_the_two_sites_silences_one(sites):
+    def after(kind, *targets, **more):
+        fault = r.Fault(kind=kind, targets=list(targets), start=0, end=99)
+        return sites.rules(fault, sites.read(30, 0, spells_every_key=True, **more))
+
+    assert not after("kill", "lynx", "lynx-gateway-1")
+    assert not after("cut-link", "lynx", "kestrel", "orca")
+    assert after("kill", "kestrel", "kestrel-gateway-1") == CHOSEN
+    assert after("cut-link", "kestrel", "lynx", "orca") == CHOSEN
+    assert after("outside", final=True) == CHOSEN
+
+
+def test_a_key_is_called_expired_only_if_the_site_that_keeps_it_is_named(sites):
+    expired = Missing({"date": "20000101"}, "expired", 1)
+    silent = Missing({"date": "20000101"}, "unreachable", None, "orca")
+    assert not sites.rules(sites.read(130, missing=[expired, silent]))
+    assert sites.rules(sites.read(130, missing=[expired])) == {"a step expires early"}
+    assert sites.rules(sites.read(30, missing=[expired, silent])) == {"a step expires early"}
+
+
+@pytest.mark.parametrize(
+    ("dead_at", "later", "stays"),
+    [(2000, True, True), (9000, False, True), (9000, True, False), (3000, True, False)],
+)
+def test_a_dead_side_stream_stays_only_on_a_shared_or_last_page(grids, dead_at, later, stays):
+    live, dead = map(r.digest, grids.messages)
+    found = [r.Found(live, 0, 1500), r.Found(dead, dead_at, dead_at + 1500)]
+    found += [r.Found(live, 20_000, 21_500)] * later
+    volume = r.StoredFile("v1/volumes/1.data", 8192, found)
+    disks = [r.Census(node=f"node-{n}", files=[volume]) for n in range(3)]
+    broken = grids.rules(grids.read(130, 0, final=True), *disks)
+    assert broken == (set() if stays else {"dead bytes stay on disk"})
+
+
 def test_each_version_is_exact_and_stays_readable(grids):
     other = "a field is delivered that was not sent or not asked for"
     assert other in grids.rules(grids.read(30, 1, gridspec="h8-nested"))

@@ -18,18 +18,19 @@ SECONDS = 15
 
 @pytest.fixture
 def check_with(make_cluster, tmp_path):
-    def check(bug, *, sites=("kestrel",), cut_after=None, census=False, **shape):
+    def check(bug, *, sites=("kestrel",), cut_after=None, census=False, large=False, **shape):
         cluster = make_cluster(sites=sites, start=False, **shape)
         paths = [str(Path(__file__).with_name("bugs")), os.environ.get("PYTHONPATH")]
         environment = {"PLANTED_BUG": bug, "PYTHONPATH": os.pathsep.join(filter(None, paths))}
         cluster.start(*cluster.names(), env=environment)
         if cut_after:
             (cut := threading.Timer(cut_after, cluster.links.cut, sites)).start()
-        run_workload(Target(str(cluster.folder)), tmp_path, seed=1, seconds=SECONDS, analysts=8)
+        target = Target(str(cluster.folder))
+        run_workload(target, tmp_path, seed=1, seconds=SECONDS, analysts=8, large_fields=large)
         if cut_after:
             cut.join()
         if census:
-            sweep(Target(str(cluster.folder)), tmp_path)
+            sweep(target, tmp_path)
             disks = {name: cluster.data(name) for name in cluster.names(role="node")}
             add_censuses(tmp_path, disks, patience=0)
         verdict = judge(History(record.load(tmp_path)))
@@ -45,6 +46,11 @@ def test_saved(check_with):
 
 def test_exact(check_with):
     assert (Promise.EXACT, "values differ from ecCodes") in check_with("misround_decoded_fields")
+
+
+def test_large_fields_are_exact(check_with):
+    found = check_with("spoil_large_fields", large=True)
+    assert (Promise.EXACT, "values differ from ecCodes") in found
 
 
 def test_snapshot(check_with):

@@ -1,6 +1,8 @@
 """Each kind of fault. A call causes it, holds it for a few seconds, and undoes it."""
 
 import random
+import subprocess
+import sys
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -54,6 +56,27 @@ def empty_disk(blow: Blow) -> None:
         disks.wipe(blow.rig.disk(name))
     blow.hold()
     blow.rig.start(*blow.victims)
+
+
+def rescue(blow: Blow) -> None:
+    """Too much is lost for a rebuild. But the gateways remember, so no step may be."""
+    empty_disk(blow)
+    cluster = blow.rig.cluster
+    gateway = blow.dice.choice(cluster.names(blow.site, "gateway"))
+
+    def run(*options: str) -> str:
+        command = [sys.executable, "-m", "cubelake", "rescue", str(cluster.config_path), gateway]
+        done = subprocess.run([*command, *options], capture_output=True, text=True)
+        return done.stdout + done.stderr
+
+    def complain() -> str | None:
+        said = run()
+        if "do not answer: none" in said and "No acknowledged change to it is lost" in said:
+            said = run("--accept-loss", str(cluster.folder / "backups" / "found"))
+        return None if "has a catalog" in said else said  # again, or by a rebuild after all
+
+    if complaint := await_no_complaint(complain):
+        raise NoRecovery(complaint)
 
 
 def old_disk(blow: Blow) -> None:
@@ -215,6 +238,7 @@ SITE_FAULTS = [
     Kind("empty-disk", empty_disk, [NODE, MEMBER, ONE_OF_EACH], destroys=True),
     Kind("empty-two-disks", empty_disk, [TWO_NODES], destroys=True),
     Kind("lose-catalog", empty_disk, [CATALOG, CATALOG | GATEWAYS], destroys=True),
+    Kind("rescue", rescue, [CATALOG | TWO_NODES], destroys=True),
     Kind("old-disk", old_disk, [NODE, MEMBER], destroys=True),
     Kind("flip-bytes", flip_bytes, [NODE, NODE, MEMBER], destroys=True),
     Kind("spoil-series", spoil_series, [NODES]),

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import History
-from checks.promises.record import Census, Found, Read, StoredFile
+from checks.promises.record import Census, Found, Read, StoredFile, Stream
 
 COPIES = 3
 # Files whose size does not follow the data. Each is excused up to its own size, and what it does
@@ -22,6 +22,7 @@ FIXED_FILES = {
 BYTES_PER_LIVE_BYTE = 4
 BYTES_PER_STEP = 1024
 BYTES_PER_NODE = 1 << 20
+BYTES_PER_LARGE_BYTE = 1.01  # too few steps for a series copy, and no room to hide a leak in
 OF_A_VOLUME = re.compile(r"(?:.*/)?v\d+/(?:volumes|series)/(\d+)[.-].*")
 PAGE = 4096
 PINNED_PAGES = 3  # a file's last, and those of a small field that was damaged past recognition
@@ -32,11 +33,10 @@ def judge_disks(history: History, censuses: list[Census]) -> Iterator[Finding]:
         return
     owed = _Owed(history)
     yield from _copies(history, owed, censuses)
-    held = COPIES * sum(owed.of_live_streams.values())
-    yield from _space(history, censuses, held)
+    yield from _space(history, censuses, COPIES * sum(owed.room.values()))
     for census in censuses:
-        held = sum(owed.of_live_streams.get(digest, 0) for digest in census.digests())
-        yield from _space(history, [census], held)
+        room = sum(owed.room.get(digest, 0) for digest in census.digests())
+        yield from _space(history, [census], room)
         yield from _volumes(owed, census)
 
 
@@ -50,12 +50,22 @@ class _Owed:
         sent = history.messages.items()
         self.live = {digest for digest, m in sent if m.key in keys and not m.decoy}
         self.dead = history.messages.keys() - self.live
-        self.of_live_streams = {digest: len(m.grib) for digest, m in sent if m.stream in streams}
+        self.room = {  # for one copy of each message of a stream that has a live step
+            digest: int(len(m.grib) * _bytes_per_byte(history.streams[m.stream]))
+            for digest, m in sent
+            if m.stream in streams
+        }
+
+
+def _bytes_per_byte(stream: Stream) -> float:
+    return BYTES_PER_LARGE_BYTE if stream.is_large else BYTES_PER_LIVE_BYTE
 
 
 def _copies(history: History, owed: _Owed, censuses: list[Census]) -> Iterator[Finding]:
     holders = defaultdict(list)
+    freeable: set[int] = set()
     for census in censuses:
+        freeable.update(digest for file in census.files for digest in _freeable(owed, file))
         for digest in census.digests():
             holders[digest].append(census.node)
     for digest, message in history.messages.items():
@@ -63,11 +73,20 @@ def _copies(history: History, owed: _Owed, censuses: list[Census]) -> Iterator[F
         where = f"{message.key} of stream {stream.id} at {stream.site} is on {nodes}"
         if digest in owed.live and len(nodes) < COPIES:
             yield Finding(Promise.SAVED, "copies are not restored", where)
-        if nodes and digest not in owed.of_live_streams:
+        # A side stream shares pages with its main stream, and only in a pair may it expire alone.
+        may_share = stream.gridspec and digest not in freeable
+        if nodes and digest not in owed.room and not may_share:
             yield Finding(Promise.EXPIRY, "dead bytes stay on disk", where)
 
 
-def _space(history: History, censuses: list[Census], held: int) -> Iterator[Finding]:
+def _freeable(owed: _Owed, file: StoredFile) -> Iterator[int]:
+    """Messages with a page that no live one uses, and that is not the file's last."""
+    if pinned := _pages(_with_index(m) for m in file.messages if m.digest not in owed.dead):
+        pinned.add(max(m.stop for m in file.messages) // PAGE)
+    return (m.digest for m in file.messages if _pages([(m.start, m.stop)]) - pinned)
+
+
+def _space(history: History, censuses: list[Census], room: int) -> Iterator[Finding]:
     used: Counter[str] = Counter()
     for census in censuses:
         for file in census.files:
@@ -75,11 +94,11 @@ def _space(history: History, censuses: list[Census], held: int) -> Iterator[Find
             used[f"{census.node}/{file.path}"] = max(0, file.disk_bytes - fixed)
     steps = sum(bool(step.parts_sent) for step in history.steps.values())
     overhead = BYTES_PER_NODE + BYTES_PER_STEP * steps // len(history.run.sites)
-    allowed = BYTES_PER_LIVE_BYTE * held + overhead * len(censuses)
+    allowed = room + overhead * len(censuses)
     if used.total() > allowed:
         detail = (
-            f"{used.total():,} bytes on {len(censuses)} disks, where {held:,} of live streams "
-            f"allow {allowed:,}. The largest: {used.most_common(3)}"
+            f"{used.total():,} bytes on {len(censuses)} disks, where {allowed:,} are allowed. "
+            f"The largest: {used.most_common(3)}"
         )
         yield Finding(Promise.EXPIRY, "space does not come back", detail)
 

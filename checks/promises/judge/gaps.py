@@ -20,6 +20,9 @@ class Gap:
         axes = (*numbers, _values(missing.key.get("date"), day_of))
         return cls(missing.reason, (missing.site or "").split("/"), missing.count is not None, axes)
 
+    def names_silent(self, site: str) -> bool:
+        return self.reason == "unreachable" and site in self.sites
+
     def covers(self, key: Key) -> bool:
         return key.is_within(self.axes)
 

@@ -121,11 +121,15 @@ class History:
         self, call: record.Call, after_fault: float, site: str | None = None
     ) -> bool:
         """By any fault or, with `site`, by one inside that site."""
-        return not any(
-            fault.start < call.end and call.start < fault.end + after_fault
+        faults = self.faults_near(call, after_fault)
+        return not any(site is None or fault.may_be_inside(site) for fault in faults)
+
+    def faults_near(self, call: record.Call, after_fault: float) -> list[record.Fault]:
+        return [
+            fault
             for fault in self.all(record.Fault)
-            if site is None or fault.may_be_inside(site)
-        )
+            if fault.start < call.end and call.start < fault.end + after_fault
+        ]
 
     def _version_cut(self, read: record.Read, key: Key, found: int) -> Key:
         rival = key.rival()

@@ -18,6 +18,7 @@ EARTH_RADIUS = 6_371_229.0
 class Oracle:
     def __init__(self) -> None:
         self._decoded = lru_cache(8192)(self._decode)
+        self._decoded_large = lru_cache(16)(self._decode)
         self._grids: dict[str, tuple[Floats, Floats]] = {}
         self._areas: dict[str, Floats] = {}
 
@@ -30,7 +31,7 @@ class Oracle:
         self, messages: list[bytes], feature: dict[str, Any], reduce: str | None = None
     ) -> list[tuple[str, Floats]]:
         """Each message's grid, and its values at the feature or their reduction."""
-        fields = [self._decoded(message) for message in messages]
+        fields = [(self._decoded_large if len(m) >> 20 else self._decoded)(m) for m in messages]
         cells = {grid: _select(*self._grids[grid], feature) for grid in {g for g, _ in fields}}
         cuts = [(grid, values[cells[grid]]) for grid, values in fields]
         if reduce:

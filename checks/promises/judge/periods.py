@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from datetime import timedelta
 
 import numpy as np
+from msgspec.structs import replace
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import History
@@ -17,7 +18,9 @@ from checks.promises.record import FIRST_DATE, Period, Summary, digest_values
 def judge_periods(history: History) -> Iterator[Finding]:
     for summary in history.all(Summary):
         if summary.error in (None, "incomplete", "conflict"):
-            for promise, rule in _breaches(history, summary):
+            readings = _cadence_is_known(history, summary)
+            breaches = ([*_breaches(history, summary, known)] for known in readings)
+            for promise, rule in min(breaches, key=len):
                 detail = (
                     f"{summary.request}; {summary.error}; missing: "
                     f"{list(map(str, summary.missing))}; got: {summary.periods}"
@@ -25,7 +28,21 @@ def judge_periods(history: History) -> Iterator[Finding]:
                 yield Finding(promise, rule, detail, summary.start)
 
 
-def _breaches(history: History, summary: Summary) -> Iterator[tuple[Promise, str]]:
+def _cadence_is_known(history: History, summary: Summary) -> list[bool]:
+    """One step alone shows none, so its day is not whole. A second may or may not have counted."""
+    if len(summary.selection.days or ()) != 1:
+        return [True]
+    series = history.asked(replace(summary.selection, days=None))
+    asked = {step.stream.id for step in history.asked(summary.selection).values()}
+    others = [step for key, step in series.items() if [key.day] != summary.selection.days]
+    if any(step.stream.id in asked and step.visible < summary.start for step in others):
+        return [True]
+    return [False, True] if any(step.sent < summary.end for step in others) else [False]
+
+
+def _breaches(
+    history: History, summary: Summary, has_cadence: bool
+) -> Iterator[tuple[Promise, str]]:
     silent = {
         site
         for missing in summary.missing
@@ -33,6 +50,7 @@ def _breaches(history: History, summary: Summary) -> Iterator[tuple[Promise, str
         for site in str(missing.site).split("/")
     }
     right = _right_periods(history, summary, silent)
+    right = [period._replace(whole=period.whole and has_cadence) for period in right]
     short = bool(silent) or not all(period.whole for period in right)
     if summary.error:
         if summary.allow_partial or not (short and summary.missing):

@@ -7,6 +7,7 @@ from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import AFTERSHOCK, History
 from checks.promises.judge.rivals import REFUSALS
 from checks.promises.record import (
+    LARGE_GENERATION,
     Call,
     Extend,
     Fault,
@@ -58,6 +59,8 @@ def sort_of(history: History, call: Call) -> str:
         return f"Write {history.streams[call.stream].site}"
     if isinstance(call, Read) and history.has_rivals(call.selection):
         return "read of rivals"
+    if isinstance(call, Read) and call.selection.generation == LARGE_GENERATION:
+        return "read of large fields"
     if isinstance(call, Summary):
         return "reduction over time"
     if isinstance(call, Read) and call.as_json:

@@ -75,6 +75,18 @@ class _Answer:
                     yield from judge_choice(history, read, key.rival(), self.sent.pop(key))
             elif key.version and key not in self.keys and self.sent[key].visible > read.start:
                 del self.sent[key]  # what is said of the key may be said of the first version
+            elif key not in self.keys and self._is_hidden_by_expired_rival(key):
+                del self.sent[key]
+
+    def _is_hidden_by_expired_rival(self, key: Key) -> bool:
+        """`expired` speaks for the sites that answered, so this one must be named as silent."""
+        site, rival = self.sent[key].stream.site, self.sent.get(key.rival())
+        return (
+            rival is not None
+            and rival.stream.site != site
+            and rival.may_have_expired(self.read.end)
+            and any(gap.covers(key) and gap.names_silent(site) for gap in self.gaps)
+        )
 
     def _marks(self) -> Iterator[Breach]:
         read = self.read
@@ -141,7 +153,7 @@ class _Answer:
                 step.seen_expired = min(step.seen_expired, read.end)
         if step is None or step.visible > read.start:
             return
-        cut_off = any(g.reason == "unreachable" and step.stream.site in g.sites for g in gaps)
+        cut_off = any(gap.names_silent(step.stream.site) for gap in gaps)
         denied = any(gap.reason == "absent" for gap in gaps) and not cut_off
         if "absent" in named or (denied and self._is_owed(step)):
             if read.final:

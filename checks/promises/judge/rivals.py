@@ -40,6 +40,11 @@ def judge_choice(history: History, read: Read, key: Key, rival: Step) -> Iterato
         if any(m.reason == "unreachable" and site in str(m.site).split("/") for m in read.missing):
             return
         # A request that spells out every key and got them all need not wait for a silent site.
-        if read.spells_every_key and not history.is_undisturbed(read, AFTERSHOCK):
+        if read.spells_every_key and _may_have_been_silent(history, read, site):
             return
     yield Promise.NEVER_SILENT, "one of two fields that fit is chosen without a word", key
+
+
+def _may_have_been_silent(history: History, read: Read, site: str) -> bool:
+    faults = [] if read.final else history.faults_near(read, AFTERSHOCK)
+    return any(fault.may_part(read.entry, site) for fault in faults)

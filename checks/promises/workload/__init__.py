@@ -10,7 +10,15 @@ from functools import partial
 from pathlib import Path
 
 from checks.promises.record import Recorder, Run
-from checks.promises.workload import periods, readers, rivals, simulations, subscribers, tokens
+from checks.promises.workload import (
+    large,
+    periods,
+    readers,
+    rivals,
+    simulations,
+    subscribers,
+    tokens,
+)
 from checks.promises.workload.clients import Clients, Target
 
 HUNG_AFTER = 180.0
@@ -20,7 +28,15 @@ READ_PACE = 0.1
 Role = Callable[[Clients, random.Random, float], None]
 
 
-def run_workload(target: Target, folder: Path, seed: int, seconds: float, analysts: int) -> None:
+def run_workload(
+    target: Target,
+    folder: Path,
+    seed: int,
+    seconds: float,
+    analysts: int,
+    *,
+    large_fields: bool = True,
+) -> None:
     """Runs that share a lake need different seeds, since the seed becomes their `expver`."""
     clients = Clients(target, Recorder(folder, "workload"), f"p{seed % 4096:03x}")
     run = Run(
@@ -44,6 +60,8 @@ def run_workload(target: Target, folder: Path, seed: int, seconds: float, analys
     reading["tokens"] = tokens.issue_and_revoke
     reading["json"] = readers.read_json
     reading["event-source"] = subscribers.follow_event_streams
+    if large_fields:
+        writing["large"], reading["large-reader"] = large.write_large, large.read_large
     for number in range(analysts):
         reading[f"analyst-{number}"] = readers.analyse
     for number in range(analysts // 2):
@@ -62,7 +80,8 @@ def run_workload(target: Target, folder: Path, seed: int, seconds: float, analys
 
 
 def _each_site_holds_a_step(clients: Clients) -> bool:
-    return {each.stream.site for each in clients.streams if each.saved} == set(clients.lakes)
+    begun = [each.stream for each in clients.streams if each.saved]
+    return {stream.site for stream in begun if stream.is_ordinary} == set(clients.lakes)
 
 
 def _start(clients: Clients, seed: int, name: str, role: Role, pace: float) -> threading.Thread:

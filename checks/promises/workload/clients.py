@@ -130,13 +130,13 @@ class Clients:
             stream = msgspec.structs.replace(stream, **plan)
             self.recorder.add(stream)
             name = f"{self.expver}-{number}" if named else None
-            self.streams.append(Progress(stream, name, continued=bool(stream.gridspec)))
+            self.streams.append(Progress(stream, name, continued=not stream.is_ordinary))
             return self.streams[-1]
 
     def pick_stream(self, dice: random.Random) -> Progress:
-        """Mostly one that is being written, and never one of a pair of versions."""
+        """An ordinary one, and mostly one that is being written."""
         with self.lock:
-            streams = [each for each in self.streams if not each.stream.gridspec]
+            streams = [each for each in self.streams if each.stream.is_ordinary]
             running = [each for each in streams if not each.finished]
             return dice.choice(dice.choice([running or streams] * 2 + [streams[-30:], streams]))
 

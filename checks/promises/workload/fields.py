@@ -26,6 +26,7 @@ SHARED_KEYS = {
 SMALL_GRIDS = ("nested", "ring", "regular")
 GRIDSPECS = {"h8-nested": "nested", "h8-ring": "ring"}  # as many cells, so easy to mistake
 BULKY_GRID = "bulky"  # enough to fill socket buffers, so that a slow reader holds the lake up
+LARGE_GRID = "large"  # over 8 MiB without a bitmap, from where the lake takes other paths
 PACKINGS = (
     *["grid_ccsds"] * 4,
     *["grid_simple"] * 3,
@@ -54,7 +55,8 @@ def make_field(
             eccodes.codes_set(handle, "realization", key.realization)
             eccodes.codes_set(handle, "dataDate", int(date_text(key.day)))
             if packing != "grid_ieee":
-                eccodes.codes_set(handle, "bitsPerValue", int(random.choice([11, 16, 16, 22])))
+                bits = 26 if grid == LARGE_GRID else int(random.choice([11, 16, 16, 22]))
+                eccodes.codes_set(handle, "bitsPerValue", bits)
             if random.random() < 0.3:
                 eccodes.codes_set(handle, "missingValue", MISSING)
                 eccodes.codes_set(handle, "bitmapPresent", 1)
@@ -109,7 +111,7 @@ def _layout(grid: str) -> tuple[dict[str, object], int]:
             "iDirectionIncrementInDegrees": 10,
             "jDirectionIncrementInDegrees": 10,
         }, 36 * 18
-    nside = 64 if grid == BULKY_GRID else 8
+    nside = {BULKY_GRID: 64, LARGE_GRID: 512}.get(grid, 8)
     return {
         "gridType": "healpix",
         "Nside": nside,

@@ -11,10 +11,10 @@ STATISTICS = ["mean", "sum", "min", "max"]
 
 def reduce_periods(clients: Clients, dice: random.Random, pace: float) -> None:
     while clients.rest(dice, 2 * pace):
-        # One step shows no cadence, so nothing could be said of a period's wholeness.
-        kept = [p for p in clients.streams if p.kept and p.saved > 1 and not p.stream.gridspec]
+        kept = [p for p in clients.streams if p.kept and p.saved and p.stream.is_ordinary]
         if kept:
-            longest = max(dice.choices(kept, k=4), key=lambda p: p.stream.day(p.saved))
+            some = dice.choices(kept, k=dice.choice([1, 4, 4, 4]))
+            longest = max(some, key=lambda p: p.stream.day(p.saved))
             _reduce(clients, dice, _saved_days(longest, kept, dice))
 
 

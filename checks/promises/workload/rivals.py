@@ -31,9 +31,9 @@ def _write_pair(clients: Clients, dice: random.Random, number: int, pace: float)
     grids = dice.sample(list(GRIDSPECS), 2)
     site, grid = sites[-1 if "site" in case else 0], grids["grid" in case]
     named = dice.random() < 0.6  # otherwise as files, which at one site open a side stream
-    # Only then does one expire. A side stream shares pages of the disk with its main stream, and
-    # a key that has expired at one site is called expired while the other is silent.
     lifetimes = [KEPT, LONGEST_BRIEF if named and site == sites[0] else KEPT]
+    if dice.random() < 0.4:
+        lifetimes = [KEPT, LONGEST_BRIEF]
     dice.shuffle(lifetimes)
     rounds, realization = divmod(number, REALIZATIONS)
     versions = [

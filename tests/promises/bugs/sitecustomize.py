@@ -23,6 +23,25 @@ def misround_decoded_fields():
     kernel.float_tile = lambda values: float_tile(np.nextafter(values, np.inf))
 
 
+def spoil_large_fields():
+    """One bit of the reference value, before any checksum, in a buffer of the recycled size."""
+    from cubelake.buffers import GRAIN
+    from cubelake.gateway.writing import upload
+
+    prepare = upload.prepare
+
+    def spoil(message):
+        if len(message) < GRAIN:
+            return message
+        spoilt, at = bytearray(message), 16
+        while spoilt[at + 4] != 5:
+            at += int.from_bytes(spoilt[at : at + 4])
+        spoilt[at + 14] ^= 1
+        return bytes(spoilt)
+
+    upload.prepare = lambda messages, overrides: prepare([*map(spoil, messages)], overrides)
+
+
 def read_a_stale_catalog():
     """A request trusts what its gateway last heard, and does not ask the catalog."""
     from cubelake.catalog.replica import Replica
