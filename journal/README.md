@@ -10,6 +10,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Series copy](series-copy.md) | Each node derives its own time-ordered copy, in strips of 16 cells |
 | [Wire tiles](wire-tiles.md) | Values travel as packed integers with their scaling |
 | [Volumes](volumes.md) | A field's address is a volume, a column and a position, and is written once |
+| [Placement](placement.md) | A series keeps a home of three nodes, which moves a node at a time |
 | [Ingest latency](ingest-latency.md) | What a small step waits for, and why twice FDB's rate is missed |
 | [True-size ingest](true-size-ingest.md) | Large fields go by threads, in recycled memory, and past the page cache |
 | [Catalog as a log](catalog-as-a-log.md) | One log a site, folded into every gateway's memory and synced on nodes |

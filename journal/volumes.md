@@ -40,6 +40,5 @@ one repeated step and no code.
 ## Left open
 
 Two gateways that alternate on one stream give runs with a spacing of 2, and random alternation gives
-short runs. The client therefore keeps to one gateway a stream. A new volume goes to random nodes,
-weighted by room, so a request touches as many nodes as it has volumes, whatever the cluster's size.
-With 100 MB fields that is one for each 320 fields.
+short runs. The client therefore keeps to one gateway a stream.
+Which nodes a volume goes to is [another decision](placement.md).

@@ -79,8 +79,8 @@ would keep 700 MB that its user had let go.
 
 ## Left
 
-- **Reversed dates, a call each.** 1,000 calls make 1,000 streams, and a series over them takes 217 ms.
-  Four fifths of the gateway's time is planning, once a stream. A cure needs streams that can grow backwards.
+- **Reversed dates, a call each.** 1,000 calls make 1,000 streams, and a series over them took 217 ms.
+  [Planning them together](placement.md#planning) left 54 ms. The rest needs streams that can grow backwards.
 - **New levels and params** cost the client 11 ms each, on one thread.
 - **A tiny request** takes 3 to 6 ms, so single points and profiles miss 20 times polytope-mars. Planning
   is a fifth of the gateway's part, and selecting, the catalog read, judging and logging about 6% each.
