@@ -8,6 +8,7 @@ import pytest
 import cubelake
 from cubelake.gateway.writing import upload
 from cubelake.gateway.writing.commit import Terms
+from cubelake.grib import describe
 from cubelake.node.uncached import LARGE_BYTES
 from tests.cluster.test_unlucky_timing import ONE, THREE, TWO, body, gateway_here, until
 from tests.lake import Simulation, eventually, stored_bytes
@@ -51,6 +52,7 @@ def test_past_the_gateways_limit_each_upload_reads_one_batch_at_a_time(make_clus
     monkeypatch.setattr(upload, "BATCH_BYTES", 1)
     monkeypatch.setattr(upload, "BYTES_IN_FLIGHT", 1)
     runs, taken = [Simulation("0001"), Simulation("0002")], []
+    describe(runs[0].field(0))  # A known variable is indexed at once, and a new one on a thread.
 
     async def fields(run):
         for day in range(5):

@@ -109,9 +109,8 @@ class Upload:
     async def _take(self, messages: list[Buffer]) -> None:
         for message in messages:
             self._batch_bytes += len(message)
-            if self._prepare_at_once(message):
-                continue
-            self._unprepared.append(message)
+            if not self._prepare_at_once(message):
+                self._unprepared.append(message)
             if self._batch_bytes >= BATCH_BYTES:
                 self._start_batch()
                 await self._await_room()
