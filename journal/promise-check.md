@@ -126,14 +126,34 @@ different bytes for a saved key refused. A second grid is saved instead, and a r
 refused until it names one.
 
 In the first trial, a side stream expired while its main stream lived, and three of its messages stayed on disk. The
-two share a volume: two of the messages lay on a page with a live field, and the third on the file's last page. The
-rule on dead messages was left as it is, and only pairs of named streams get different lifetimes.
+two share a volume: two of the messages lay on a page with a live field, and the third on the file's last page. At
+first the case was taken out. It is back: see the audit below.
 
 ## Promises that were not judged
 
 From a fresh reading of the design and the docs: reductions over time, tokens and revocations, server-sent events,
 answers from the format workers, a site's autonomy, and that a receipt never states less than an earlier one. A read
 refused as a conflict had been excused unseen. The first two found a fault each in their first run under all faults.
+
+## An audit of those changes
+
+| Change | As strict as before? |
+| --- | --- |
+| The order of the record | Yes. No limit changed, a stall still fails at 120.1 s and not at 119.9, and an early receipt binds the lake sooner. |
+| The bound on space | Stricter: at most 13 MiB a node in place of 16, and on each node as well as in total. |
+| Two fields for one key | Stricter, but its one excuse was too wide. Any fault anywhere let a fully spelled request choose a site, and a remote run's fault never ends, so its sweep was excused too. Now only a fault that can part the two sites counts, and none in the sweep. |
+| No side stream expires alone | A case was lost, but no leak was excused: `Volume.release` frees every whole page that no live field uses. The case is back. Its messages may stay only on a live field's page or the file's last, and the old rule holds for all other streams. |
+| No key expires at only one of two sites | A case was lost. It is back: the key may be called expired only if the site that keeps it is named as silent. |
+| No reduction of one step | A case was lost. The lake is right to call that day incomplete, since one field may be the first of 24. "A single date counts as daily" is about ranges. The judge now requires it. |
+| Other tests since 304b76e | None was loosened. Set-up moved into helpers with the same pauses and counts. |
+
+Three new paths were never under faults. No body passed 1 MiB, from where calls go on threads, nor any field 8 MiB,
+from where buffers are recycled and writes are direct. No volume closed by size, so few had a predecessor to follow.
+And nothing ran `cubelake rescue`.
+
+Large fields would have loosened the bound on space, since four times their size is more than all the rest. They use
+1.006 times their size, and are allowed 1.01. The scrub was made ten times as fast, so that it still finds flipped
+bytes in the time that the schedule waits.
 
 ## What it cannot see
 
