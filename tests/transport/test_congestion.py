@@ -31,6 +31,7 @@ def sender():
 def test_only_a_burst_restarts_bbr(sender):
     link = LongLink(sender)
     link.before_sending(100)
+    link.before_sending(2 << 20)
     assert sender.granted == [b"bbr"]
     link.before_sending(234_000)
     assert sender.granted == [b"bbr", b"reno", b"bbr"]
@@ -65,7 +66,7 @@ class Fetch(Call[int]):
 
 @pytest.mark.parametrize(("distant", "fillers"), [(True, 1), (False, 0)])
 def test_filler_crosses_only_a_long_link_and_is_no_reply(monkeypatch, distant, fillers):
-    monkeypatch.setattr("cubelake.transport.server.LOOPBACK", "none")
+    monkeypatch.setattr("cubelake.transport.congestion.LOOPBACK", "none")
     credentials, body = Credentials(b"secret"), b"values" * 5000
 
     async def fetch(call, _):

@@ -1,7 +1,8 @@
 """Calls between cubelake's own processes: multiplexed, cancellable, with bodies left uncopied."""
 
 from cubelake.transport.call import Call, Credentials, Reply
+from cubelake.transport.congestion import LongLink
 from cubelake.transport.peer import Peer
 from cubelake.transport.server import Server
 
-__all__ = ["Call", "Credentials", "Peer", "Reply", "Server"]
+__all__ = ["Call", "Credentials", "LongLink", "Peer", "Reply", "Server"]

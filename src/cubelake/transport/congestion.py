@@ -1,12 +1,15 @@
 """Congestion control for replies that cross a long, lossy link."""
 
+import asyncio
 import contextlib
 import fcntl
 import socket
 import termios
 
-FIRST_WINDOW_BYTES = 14_000  # which no pacing holds back
-FILLER_BYTES = 256 << 10  # about a site's share of a 30-year point request
+# Less fits a first window. More, unpaced on several connections, overflows a narrow path.
+BURST_BYTES = range(14_000, 1 << 20)
+FILLER_BYTES = 512 << 10  # twice a site's share of a 30-year point request
+LOOPBACK = ("127.", "::1")
 
 
 class LongLink:
@@ -16,12 +19,20 @@ class LongLink:
         self._socket = sock
         self._has_bbr = self._control_by(b"bbr")
 
+    @classmethod
+    def under(cls, transport: asyncio.BaseTransport | None) -> "LongLink | None":
+        """None if the peer is on this machine, or has gone."""
+        peer = transport.get_extra_info("peername") if transport else None
+        if not (transport and peer) or peer[0].startswith(LOOPBACK):
+            return None
+        return cls(transport.get_extra_info("socket"))
+
     def before_sending(self, size: int) -> None:
         """Starts BBR afresh for a burst on an idle connection, with the window that it had.
 
         From bursts alone BBR concludes that the link carries one a round trip, and paces to that.
         """
-        if self._has_bbr and size > FIRST_WINDOW_BYTES and self._is_idle():
+        if self._has_bbr and size in BURST_BYTES and self._is_idle():
             self._control_by(b"reno")  # Naming the algorithm in use would do nothing.
             self._control_by(b"bbr")
 

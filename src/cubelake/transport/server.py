@@ -21,7 +21,6 @@ log = logging.getLogger(__name__)
 Handler = Callable[[Any, memoryview], Awaitable[Any]]
 GREETING_BYTES = 64
 GREETING_WAIT = 30.0
-LOOPBACK = "127."
 
 
 class Server:
@@ -61,8 +60,8 @@ class Answering(Connection):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self._server.connections.add(self)
-        if self._distant and not transport.get_extra_info("peername")[0].startswith(LOOPBACK):
-            self._long_link = LongLink(transport.get_extra_info("socket"))
+        if self._distant:
+            self._long_link = LongLink.under(transport)
         self._eviction = asyncio.get_running_loop().call_later(GREETING_WAIT, self.abort)
 
     def connection_lost(self, exc: Exception | None) -> None:

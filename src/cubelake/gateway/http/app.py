@@ -11,6 +11,7 @@ from cubelake.gateway.http import events, operations, reads, writes
 from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, note, refusal, reply
 from cubelake.gateway.http.observing import observe
 from cubelake.process import request_id
+from cubelake.transport import LongLink
 
 log = logging.getLogger(__name__)
 
@@ -38,10 +39,15 @@ async def add_request_id(request: web.Request, response: web.StreamResponse) -> 
     response.headers["X-Request-Id"] = request_id.get()
 
 
+async def ask_for_bbr(request: web.Request, response: web.StreamResponse) -> None:
+    """An analyst may be as far away as another site."""
+    LongLink.under(request.transport)
+
+
 def make_app(gateway: Gateway) -> web.Application:
     app = web.Application(middlewares=[observe, answer_errors], client_max_size=MOST_JSON_BYTES)
     app[GATEWAY] = gateway
-    app.on_response_prepare.append(add_request_id)
+    app.on_response_prepare.extend([add_request_id, ask_for_bbr])
     for module in (reads, writes, events, operations):
         app.add_routes(module.routes)
     return app

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from aiohttp import web
 
 from cubelake.model.answer import Buffer
+from cubelake.transport import LongLink
 
 
 class ResponseOutlet:
@@ -15,6 +16,7 @@ class ResponseOutlet:
         self._request = request
         self._chunked = response.headers.get("Transfer-Encoding") == "chunked"
         self._draining: asyncio.Future[None] | None = None
+        self._long_link = LongLink.under(request.transport)
         self.written = 0
 
     @property
@@ -33,6 +35,8 @@ class ResponseOutlet:
         if transport is None or transport.is_closing():
             raise ConnectionResetError("the client left")
         if size:
+            if self._long_link:
+                self._long_link.before_sending(size)
             transport.writelines([b"%x\r\n" % size, *frames, b"\r\n"] if self._chunked else frames)
             self.written += size
             self._request.writer.output_size += size
