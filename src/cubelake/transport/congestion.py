@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import fcntl
 import socket
+import sys
 import termios
 
 # Less fits a first window. More, unpaced on several connections, overflows a narrow path.
@@ -31,14 +32,17 @@ class LongLink:
         """Starts BBR afresh for a burst on an idle connection, with the window that it had.
 
         From bursts alone BBR concludes that the link carries one a round trip, and paces to that.
+        It also drops to four packets every ten seconds, unless it is started anew.
         """
         if self._has_bbr and size in BURST_BYTES and self._is_idle():
             self._control_by(b"reno")  # Naming the algorithm in use would do nothing.
             self._control_by(b"bbr")
 
     def _is_idle(self) -> bool:
+        """But for a few bytes, such as the headers of this answer."""
         with contextlib.suppress(OSError, ValueError):  # The socket may have just closed.
-            return not any(fcntl.ioctl(self._socket.fileno(), termios.TIOCOUTQ, bytes(4)))
+            under_way = fcntl.ioctl(self._socket.fileno(), termios.TIOCOUTQ, bytes(4))
+            return int.from_bytes(under_way, sys.byteorder) < BURST_BYTES.start
         return False
 
     def _control_by(self, algorithm: bytes) -> bool:
