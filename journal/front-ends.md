@@ -19,8 +19,8 @@ trip between sites to every request. So each job starts as a small one, gives up
 its file pass 16 MiB, and queues again for the half of the workers that large jobs may use. The file's
 bound is `RLIMIT_FSIZE`, which holds for any library that writes.
 
-[docs/polytope.md](../docs/polytope.md#speed) has the figures. All were taken at a load average of 55 to 115
-on 32 cores, and need repeating on a quiet machine.
+[docs/polytope.md](../docs/polytope.md#speed) has the figures. All were taken on a busy machine, and need
+repeating on a quiet one.
 
 ## What went wrong
 
@@ -39,14 +39,34 @@ on 32 cores, and need repeating on a quiet machine.
 - **HDF5 never closes a file after a failed write.** Each NetCDF that hit the size bound stayed on disk, deleted, and
   outside the spool's count. Its worker is now replaced.
 - **Left as it is:** covjsonkit gives every run the valid times of one. A shared time axis would cure that, but grows
-  with the square of the runs, and is not the document that Polytope's users have scripts for. In 30 random archives with
+  with the square of the runs, and is not the document that Polytope's users have scripts for. In 70 random archives with
   gaps, runs, members, levels and two grids, that was the only value mislabelled or lost in NetCDF, CSV or either CoverageJSON.
 - **`format=json` went through Python lists.** With orjson on the arrays it went from 379 ms to 254 ms,
   parsing included. It is still slower than CoverageJSON: it repeats the times and nests a list a step.
 - **Three runs disagreed about bystanders.** Beside two analysts building 1.8 GB documents, the Python
   client's p99 was 97, 39 and 33 ms, against 34, 28 and 34 ms alone. Its median never moved by more than
   1 ms. The same basins as frames cost it more (p99 145 and 158 ms), since they come far more often.
-- **polytope-client's tail does suffer:** p99 356, 643 and 469 ms, against about 150 ms alone, from 120 to
-  300 requests a run. The guess was that small jobs waited for a worker to start, so a large job now starts
-  all of them. The last figure is after that change, so the guess was at best part of the cause. Small jobs
-  share the large ones' low priority, on a machine that had no idle core; that has not been tested.
+
+## polytope-client's tail beside a large document
+
+Its p99 was 356 to 643 ms, against about 150 ms alone. The first guess was that small jobs waited for a worker to
+start, so a large job started all of them, to little effect. Laying the gateway's log beside each slow request showed:
+
+1. **That cure was a cause.** The large job took the one warm worker, and those just launched counted as idle. The
+   next small job waited a second for imports.
+2. **Small jobs had the large ones' low priority.** Writing a point series took 100 to 150 ms instead of 20 while a
+   large job decoded its basin.
+3. **Reading the basin fills the cores** for up to a second. That remains, and the same basin as frames does more harm.
+
+Small and large jobs now have separate workers, at niceness 2 and 19, since a process cannot take its priority back.
+A worker says when it is ready, and a job takes the first that is free. Old and new alternated, for 30 s of requests each:
+
+| ms, to the downloaded file | Before | After |
+| --- | --- | --- |
+| Two large jobs, 8 cores: p99 | 392, 338, 246 | 212, 223, 182 |
+| The slowest | 1,053, 798, 508 | 418, 444, 256 |
+| One large job, 3 cores: p99 | 254, 331, 232 | 210, 223, **261** |
+| The slowest | 1,375, 739, 785 | 291, 284, 299 |
+
+Alone, p99 was 76 to 108 ms. Giving a request up also killed its worker, as the web page does at each new click, and the
+next answer took 0.5 to 1.1 s. The worker now gets half a second to finish, and that answer takes 0.06 to 0.16 s.
