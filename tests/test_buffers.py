@@ -1,3 +1,6 @@
+import subprocess
+import sys
+
 import numpy as np
 import pytest
 
@@ -38,3 +41,19 @@ def test_only_so_much_is_kept(monkeypatch):
     taken = [recycler.take(GRAIN) for _ in range(8)]
     taken.clear()
     assert len(recycler._idle) == 3
+
+
+def test_a_buffer_in_use_is_not_handed_out_again_while_the_program_exits():
+    program = """
+import atexit
+atexit.register(lambda: print(overwrite()))  # as a writer that saves its last step on exit
+from cubelake.buffers import GRAIN, take
+
+def overwrite():
+    take(GRAIN)[0] = 2
+    return held[0]
+
+held = take(GRAIN)
+held[0] = 1
+"""
+    assert subprocess.check_output([sys.executable, "-c", program]) == b"1\n"

@@ -26,7 +26,8 @@ class Recycler:
             return np.empty(size, np.uint8).data
         block = self._reuse(size) or np.empty(-(-size // GRAIN) * GRAIN, np.uint8).data
         lease = np.frombuffer(block, np.uint8, size)
-        weakref.finalize(lease, self._give_back, block)
+        # Otherwise it would come back at exit, when the program's own handlers may still use it.
+        weakref.finalize(lease, self._give_back, block).atexit = False
         if not (self._sweeper and self._sweeper.is_alive()):
             self._sweeper = threading.Thread(target=self._sweep, name="buffers", daemon=True)
             self._sweeper.start()
