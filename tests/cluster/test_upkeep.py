@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 
-from cubelake.catalog.records import Expire
+from cubelake.catalog.records import Abandon, Close, Expire
 from cubelake.gateway.writing.commit import Terms
 from cubelake.node.calls import Fill, Inventory, Release
 from cubelake.transport import Peer
@@ -85,3 +85,23 @@ def test_space_that_the_last_janitor_did_not_free_is_freed(make_cluster, monkeyp
     eventually(lambda: stored_bytes(cluster, ONE) < before / 4)
     eventually(lambda: len(volume_files(cluster, ONE)) == 1)
     RUN.check_readable(cluster.connect(), [4])
+
+
+def test_an_abandoned_part_that_the_last_janitor_did_not_free_is_freed(make_cluster, monkeypatch):
+    cluster = make_cluster(settings=QUICK | {"abandon_after": 600})
+
+    async def main():
+        async with gateway_here(cluster) as gateway:
+            catalog = gateway.site.catalog
+            await gateway.ingest.save(body(RUN.steps([0])), Terms(running=True, part=0, of=2))
+            await catalog.propose(Close(list(catalog.state.open_volumes)))
+            await mended(gateway)
+            monkeypatch.setattr(gateway._janitor.reclaimer, "add", lambda number: None)
+            ((step, staged),) = catalog.state.tables.staged.items()
+            await catalog.propose(Abandon(step, staged.begun))
+            await catalog.checkpoint()
+
+    asyncio.run(main())
+    assert volume_files(cluster, ONE)
+    cluster.start(GATEWAY)
+    eventually(lambda: not volume_files(cluster, ONE), 30)

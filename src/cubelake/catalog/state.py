@@ -165,11 +165,18 @@ class State:
             live = stream.are_live(sequences_of(runs))
             kept.append(places[:, live])
             expired.append(places[:, ~live])
-        for step in self.tables.staged.values() if staged else ():
-            for part in step.parts.values():
-                fields = table_of(part.fields, 5)
-                kept.append(fields[fields[:, 1] == number, 2:4].T)
+        if staged:
+            kept.append(self.staged_in(number).T)
         return _pieces(number, kept), _pieces(number, expired)
+
+    def staged_in(self, number: int) -> Ints:
+        """The column and position of each field that a volume holds of an unfinished step."""
+        fields = self.staged_fields()
+        return fields[fields[:, 1] == number, 2:4]
+
+    def staged_fields(self) -> Ints:
+        steps = self.tables.staged.values()
+        return table_of(b"".join(part.fields for step in steps for part in step.parts.values()), 5)
 
     def _steps(self, streams: Streams, moment: Moment) -> list[tuple[Stream, int]]:
         """Remembered, because a step's many variables ask the same of the same many streams."""

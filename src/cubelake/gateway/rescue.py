@@ -172,8 +172,7 @@ def _replay_what_applies(checkpoint: Checkpoint, entries: list[bytes]) -> tuple[
 async def _find_unrecorded(findings: Findings) -> None:
     """Only a volume that was open, or unknown, or held a part of a step, can have any."""
     state, tables = findings.state, findings.state.tables
-    parts = [part.fields for staged in tables.staged.values() for part in staged.parts.values()]
-    unsure = state.open_volumes.union(table_of(b"".join(parts), 5)[:, 1].tolist())
+    unsure = state.open_volumes.union(state.staged_fields()[:, 1].tolist())
     for node, numbers in findings.held.items():
         for number in [n for n in numbers if n in unsure or n >= tables.next_volume]:
             entries = table_of(await node.control.ask(Contents(number), CALL_WAIT), ENTRY_WIDTH)

@@ -84,7 +84,7 @@ class Fill(Call[int]):
     index: int  # of the catalog state that made this node a holder
     pieces: bytes
     sources: list[Source]
-    closed: bool = False  # so these pieces are all that the volume will ever need
+    closed: bool = False  # and with no unfinished step, so only expiry will change these pieces
 
 
 class Release(Call[None]):

@@ -58,7 +58,8 @@ class Repairer:
             self.repaired_while_open.add(number)
         pieces = site.state.contents(number)[0].tobytes()
         targets = [node for node in self.staying(volume) if node.up]
-        closed = volume.writer is None
+        # An abandoned part leaves no trace in the catalog, so its nodes must keep the volume due.
+        closed = volume.writer is None and not len(site.state.staged_in(number))
         fills = [self._fill(n, Fill(number, placed, pieces, [], closed), holders) for n in targets]
         filled = await asyncio.gather(*fills)
         complete = [node.name for node, done in zip(targets, filled, strict=True) if done]
