@@ -6,6 +6,7 @@ import shutil
 from cubelake.catalog.records import Abandon, Close, Expire
 from cubelake.gateway.writing.commit import Terms
 from cubelake.node.calls import Fill, Inventory, Release
+from cubelake.node.disk import Disk
 from cubelake.transport import Peer
 from tests.cluster.test_unlucky_timing import ONE, THREE, TWO, body, gateway_here, until
 from tests.lake import Simulation, eventually, is_mended, stored_bytes, volume_files
@@ -105,3 +106,16 @@ def test_an_abandoned_part_that_the_last_janitor_did_not_free_is_freed(make_clus
     assert volume_files(cluster, ONE)
     cluster.start(GATEWAY)
     eventually(lambda: not volume_files(cluster, ONE), 30)
+
+
+def test_files_that_vanish_under_a_running_node_are_reported_as_damage(make_cluster):
+    cluster = make_cluster(settings=QUICK)
+    lake = cluster.connect()
+    lake.ingest(RUN.steps([0]))
+    cluster.kill(ONE)
+    disk = Disk(cluster.data(ONE), None)  # as for a volume that a node no longer has open
+    (number,) = disk.numbers()
+    for path in disk.folder.iterdir():
+        path.unlink()
+    disk.volume(number)
+    assert number in disk.damage

@@ -161,8 +161,9 @@ class Disk:
             return volume
         volume = self._open.get(number)
         if volume is None:
+            vanished = number in self._sizes and not volume_files(self.folder, number)[1].exists()
             volume = self._open[number] = Volume(self.folder, number)
-            if not volume.table_is_whole:
+            if vanished or not volume.table_is_whole:
                 self.damage.setdefault(number, set())
         self._keep_open(volume)
         return volume
