@@ -120,3 +120,28 @@ From the client, in six alternating runs at a load near 50, a point showed no ga
   gateway would hide the wait. That cost was judged too high for gateways that never ingest.
 - GRIB fields whose `expver` differs only in case share a key, since stored keys must not change.
 - Listing 8,000 series, or judging them with gaps, still runs Python for each, off the event loop.
+
+## Reading the changes since the first release
+
+Large bodies on threads, recycled buffers, direct writes, upkeep by change and homes were written at
+once, and then read together. No lost or wrong field was found on a server.
+
+| Fault | How it showed | Now |
+| --- | --- | --- |
+| `weakref.finalize` also runs at exit, so buffers in use were recycled. A writer that saves from its own exit handler could have **one held field overwritten by the next**. | A program of ten lines | A buffer comes back only with its last view. |
+| A closed volume with a part of a step counted as settled. If the part was abandoned just before the janitor changed, nothing showed it: **the space stayed taken** until a node restarted. | A test that stops the janitor there | Such a volume stays unsettled on its nodes. |
+| Files that vanished under a running node came back as an empty volume, **a copy short with nothing to show it**. Only a restart, or the sweep that a new janitor used to make, found them. | A test that deletes them | Opening the volume, as each scrub does, reports it as damaged. |
+
+| Tried | Result |
+| --- | --- |
+| A rolling restart from the first release: two sites of two gateways, four nodes and etcd, under TLS. Once nodes first and once gateways first, with old and new clients writing fields of nside 32, 256 and 1024. | 980 steps, each read back with all before it, and again with two nodes of four killed. No failed call or wrong value. |
+| Six threads mixing direct and cached appends and punching holes in one volume, beside two that read ahead. | 1,708 appends on ext4 and 3,477 on tmpfs, all intact, and again on reopening. |
+| A node paused under large fields, three times; a gateway stopped while all nodes are paused. | Saved elsewhere 0.3-0.6 s after `silence`, with level threads and descriptors. The gateway left in 1.1 s. |
+| Planning 8,000 forecast series, which one benchmark had at 46 ms against 28. | Not reproduced. The two planners in turns in one process, with 1,000 runs: 51 ms old, 54 new. Whole releases, three times each, with 10 runs: 35-36 against 34-37. |
+
+Found by reading, and left. The first two cost only space, which the next expiry in that volume, or a
+restart of one of its nodes, frees:
+
+- An append that is still being written when its closed volume is trimmed stays on that node.
+- After a rescue, a node does not trim again a volume that a lost entry closed and that it had settled.
+- `VariableIndex.add` has callers only in tests and a benchmark.
