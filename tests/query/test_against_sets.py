@@ -127,6 +127,7 @@ def test_missing_keys_are_exactly_those_asked_and_not_delivered(seed):
             due |= {who + when for when in product(*axes)}
         unmet = due - set(map(cell, delivered))
         expected = {(key, "expired") for key in gone if cell(key) in unmet}
+        expected |= {(key, "unreachable") for key, _ in expected if down}
         lacking = unmet - set(map(cell, gone))
         expected |= {(key, "unreachable" if down else "absent") for key in lacking}
 

@@ -179,9 +179,9 @@ class _Hearing:
             key["timespan"] = self.part.timespan or ALL
         for box in coverage.expired:
             self.missing.append(Missing(key | box.key, "expired", box.moments))
-        # Any silent site may have continued the series since it was last heard.
+        # Any silent site may have continued the series, or still hold what expired at another.
         sites = list(dict.fromkeys([*self._sighted(candidate), *self.silent]))
-        for box in coverage.lacking:
+        for box in chain(coverage.lacking, coverage.expired if sites else ()):
             self._report_lacking(key | box.key, box.moments, sites)
         return True
 
