@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import socket
 
@@ -7,6 +8,7 @@ import uvloop
 from cubelake.local.ports import reserve_port
 from cubelake.transport import Call, Credentials, Peer, Reply, Server
 from cubelake.transport.congestion import FILLER_BYTES, LongLink
+from cubelake.transport.connection import TRAILER_DELAY
 
 
 class Watched(socket.socket):
@@ -65,17 +67,20 @@ class Fetch(Call[int]):
 
 
 @pytest.mark.parametrize(("distant", "fillers"), [(True, 1), (False, 0)])
-def test_filler_crosses_only_a_long_link_and_is_no_reply(monkeypatch, distant, fillers):
+def test_filler_crosses_only_a_long_link_and_neither_it_nor_a_trailer_is_a_reply(
+    monkeypatch, distant, fillers
+):
     monkeypatch.setattr("cubelake.transport.congestion.LOOPBACK", "none")
     credentials, body = Credentials(b"secret"), b"values" * 5000
 
     async def fetch(call, _):
+        await asyncio.sleep(2 * TRAILER_DELAY)
         return Reply(7, [body])
 
     async def scenario():
         with contextlib.closing(Server("a", credentials, {Fetch: fetch})) as server:
             await server.start("127.0.0.1", port := reserve_port(), distant=distant)
-            peer = Peer("a", "127.0.0.1", port, credentials, widen=True)
+            peer = Peer("a", "127.0.0.1", port, credentials, distant=True, widen=True)
             for _ in range(3):
                 reply = await peer.call(Fetch())
                 assert (reply.value, reply.body) == (7, body)

@@ -46,7 +46,7 @@ class GatewayLink(Link):
         self,
         section: GatewayConfig,
         route: str | None,
-        lines: int,
+        distant: bool,
         credentials: Credentials,
         settings: Settings,
         greeting: Callable[[], Greet],
@@ -56,7 +56,9 @@ class GatewayLink(Link):
         peer = functools.partial(
             Peer, section.name, host, int(port), credentials, certified_as=section.host
         )
-        self.small, self.bulk = peer(lines=lines, widen=True), peer(lines=lines)
+        lines = DISTANT_LINES if distant else 1
+        self.small = peer(lines=lines, distant=distant, widen=True)
+        self.bulk = peer(lines=lines, distant=distant)
         super().__init__(peer(), [self.small, self.bulk], settings)
         self.address = (section, route)
         self.presence: Presence | None = None
@@ -133,9 +135,8 @@ class Gateways:
         self, config: LakeConfig, site: str, section: GatewayConfig, route: str | None
     ) -> GatewayLink:
         distant = site != config.locate(self._name)[0]
-        lines = DISTANT_LINES if distant else 1
         link = GatewayLink(
-            section, route, lines, self._credentials, config.settings, self._greeting
+            section, route, distant, self._credentials, config.settings, self._greeting
         )
 
         async def check() -> None:

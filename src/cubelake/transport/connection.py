@@ -15,6 +15,8 @@ from cubelake.model.answer import Buffer
 PREFIX = struct.Struct("<BIIQ")  # kind, call id, bytes of head, bytes of body
 Outcome = tuple[int, memoryview, memoryview] | None  # kind, head and body; None if it was lost
 CONNECT_WAIT = 3.0
+NO_CALL = 0xFFFFFFFF
+TRAILER_DELAY = 0.015  # so that it leaves in a packet of its own
 STAGING_BYTES = 1 << 16
 WRITE_BUFFER_BYTES = 4 << 20
 SLICE_BYTES = 512 << 10  # of a large message, sent or received in one turn of the event loop
@@ -27,6 +29,7 @@ class Kind(IntEnum):
     PROBLEM = 3
     CANCEL = 4
     FILLER = 5  # asks for, or is, bytes that only open the connection's window
+    TRAILER = 6
 
 
 class Connection(asyncio.BufferedProtocol):
@@ -82,6 +85,10 @@ class Connection(asyncio.BufferedProtocol):
             self._slicer = self._slicer or asyncio.create_task(self._send_in_slices())
         else:
             self._write(parts)
+
+    def trail(self) -> None:
+        """TCP sees a loss by the packets after it. For the last one, it would wait for a timer."""
+        asyncio.get_running_loop().call_later(TRAILER_DELAY, self.send, Kind.TRAILER, NO_CALL, b"")
 
     def _is_encrypted(self) -> bool:
         return bool(self.transport and self.transport.get_extra_info("ssl_object"))

@@ -23,7 +23,7 @@ class Asking(Connection):
 
     def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
         future = self.waiting.get(call_id)
-        if future and not future.done() and kind != Kind.FILLER:
+        if future and not future.done() and kind in (Kind.REPLY, Kind.PROBLEM):
             future.set_result((kind, head, body))
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -45,7 +45,8 @@ class Line:
 class Peer:
     """Each call takes the least busy of `lines` connections. Any failure is Unavailable.
 
-    With `widen`, a line across a long link gets through slow start before its first reply.
+    `distant`: it is across a long link. With `widen`, each line there gets through slow start
+    before its first reply.
     """
 
     def __init__(
@@ -57,12 +58,13 @@ class Peer:
         *,
         lines: int = 1,
         certified_as: str | None = None,
+        distant: bool = False,
         widen: bool = False,
     ) -> None:
         self.name, self.host, self.port = name, host, port
         self._credentials = credentials
         self._certified_as = certified_as or host
-        self._widen = widen
+        self._distant, self._widen = distant, distant and widen
         self._lines = [Line() for _ in range(lines)]
         self._freight = Freight(Destination(name, host, port, credentials, self._certified_as))
         self._ids = itertools.count()
@@ -121,6 +123,8 @@ class Peer:
         call_id = next(self._ids) & 0xFFFFFFFF
         future = connection.waiting[call_id] = asyncio.get_running_loop().create_future()
         connection.send(Kind.CALL, call_id, head, body)
+        if self._distant:
+            connection.trail()
         try:
             return await future
         except asyncio.CancelledError:

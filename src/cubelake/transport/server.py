@@ -105,4 +105,5 @@ class Answering(Connection):
         await self.drain()
         if self._long_link and self.transport:
             self._long_link.before_sending(sum(map(len, reply.buffers)))
+            self.trail()
         self.send(kind, call_id, msgspec.msgpack.encode(reply.value), reply.buffers)
