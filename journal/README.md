@@ -16,6 +16,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Catalog as a log](catalog-as-a-log.md) | One log a site, folded into every gateway's memory and synced on nodes |
 | [Catalog at scale](catalog-at-scale.md) | The layout that holds 100 million fields |
 | [Scaling out](scaling-out.md) | What power loss, long links and 300 nodes showed on separate machines |
+| [Long links](long-links.md) | BBR starts afresh before each small answer, which saves a round trip |
 | [etcd reads](etcd-reads.md) | Reads go through the Raft log, so none is stale |
 | [etcd supervisor](etcd-supervisor.md) | Every member's directory is doubted at start |
 | [Key identity](key-identity.md) | MARS keys, and more only where they would not tell two fields apart |

@@ -31,8 +31,7 @@ And at 0.1% loss, 27% of requests lose a packet from one of their two distant sh
 busy connections were back at 25 to 29 Mbit/s within minutes. The median was 0.19 s with it and 0.18 s
 without, so it was dropped. The rows for 48 nodes, and for 12 at 50,000 and 75,000, were timed with it in.
 
-**Not tried:** fewer bytes for a point (it travels as 8 a value), or splitting a share over several CUBIC
-connections whose windows survive idleness. The 0.25 s target needs one of these, or something like them.
+[Long links](long-links.md) goes on from there.
 
 ## Gateways are the limit, not nodes
 

@@ -61,8 +61,19 @@ connections, so an answer's first four batches got eight connections of their ow
 | Their own | 1.21, 1.17, 1.32 | 4.5, 6.7, 7.9 | 14.6, 15.8, 20.5 |
 
 The tail did not move and full basins paid, so it was taken back. Other analysts alone fill an estimated two thirds
-of that link, and a site's fair queue shares its nodes, not the link. Holding batches back by analyst while a link's
-queue is long is the next thing to try.
+of that link, and a site's fair queue shares its nodes, not the link.
+
+What worked is to hold long answers back. A full link is shared by the batches on it, so a small basin with four in
+flight gets a small part beside nine full basins with ten each. Now the entry gateway times short answers' batches from
+each site, and past 0.45 s narrows the long answers' windows, down to one batch (`gateway/reading/window.py`). It goes by
+that harm and not by the link's delay, so a long answer that is alone on a slow path keeps its width.
+
+| Alternating, 25 s each, nside 32, a busy machine | Small basins' p99 | Full basins' p99 |
+| --- | --- | --- |
+| Before | 7.69, 6.81 | 13.8, 16.1 |
+| Long answers give way | 2.88, 2.66 | 18.1, 17.7 |
+
+Full basins pay, and stay just inside their 20 s. In one of the two trials after the change, 2 of 3,050 requests were refused as too busy.
 
 ## Left
 

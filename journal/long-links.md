@@ -1,0 +1,69 @@
+# Answers across a long link
+
+## The problem
+
+Over a proxy that models 60 ms and 0.1% loss, a point's p99 was 0.15 s. Between VMs with the same delay and loss it was
+0.40, against a target of 0.25, and the median was three round trips. The proxy ends TCP on both sides, so it hid what
+the kernel does. [Scaling out](scaling-out.md#a-point-takes-three-round-trips-not-one) has the first look.
+
+## A link to try things on
+
+VMs are too slow a loop, and the test machine's kernel has no `netem`. `benchmarks/long_links` joins network namespaces
+through a small program, so that real TCP runs from end to end.
+
+| Wire | Verdict |
+| --- | --- |
+| VDE's `wirefilter` | Unfaithful for bulk: 14% of packets were sent again at a set loss of 0.1% |
+| Our own, a packet at a time | Right, but tops out near 1 Gb/s |
+| The same, taking TCP's bundles as a network card does (kept) | Fast enough to set 10 Gb/s. Loss is still drawn for each packet |
+
+## One share, on a kept connection
+
+A site's share of a point request is 234 kB. Seconds from asking to the last byte:
+
+| Sender | p50 | p90 | p99 |
+| --- | --- | --- | --- |
+| BBR, as it was | 0.125 | 0.152 | 0.338 |
+| Split over eight BBR connections | 0.094 | 0.18 | 0.92 |
+| Split over eight CUBIC connections | 0.156 | 0.235 | 0.49 |
+| **BBR, started afresh before each answer** | 0.068 | 0.124 | 0.140 |
+
+BBR does two things to a connection that carries only bursts. It measures one answer a round trip, and paces to that.
+And every ten seconds it drops its window to four packets to measure the delay, which on a quiet connection lands on
+an answer. Setting another algorithm and then BBR again clears both, and keeps the window. So a new connection first
+fetches 512 kB of filler to open that window. Filler alone had been tried, and did nothing, since the estimate decayed.
+
+We expected striping to win, as it does for 20 MB. It makes the tail worse: eight short flows have eight last packets,
+and a lost last packet waits for a timer. The same reasoning gave the trailer, an empty message sent 15 ms after each
+call and reply, by which TCP notices such a loss.
+
+## Which answers get a fresh start
+
+On the wire, 6 MB took 0.133 s with it and 0.18 s without, so at first every answer got one. That was wrong for a narrow
+path: several unpaced connections overflow its queue, and between VMs the batches' connections lost up to 12%.
+
+| p99 at 50,000 an hour, seconds | Point | 125 cells | 1,000 cells |
+| --- | --- | --- | --- |
+| Wire at 0.4 Gb/s: before | 0.495 | 0.93 | 2.8 |
+| A fresh start for all | 0.433 | 1.28 | 2.3 |
+| Only from 14 kB to 1 MB | 0.399 | 1.67 | 2.4 |
+| VMs, 48 nodes: a fresh start for all | 0.313 | 1.09 | 2.73 |
+| Only from 14 kB to 1 MB (kept) | 0.325 | 0.99 | 2.77 |
+| And filler on the batches' connections too (dropped) | 0.313 | 1.20 | 3.2 |
+| Without that, and BBR towards clients | 0.291 | 0.97 | 2.74 |
+| And its fresh start although the headers are under way (c3b4686) | 0.254 | 1.32 | 3.30 |
+
+Each is one short run, so the basins' p99 is their slowest or nearly so, and their differences are mostly noise. The
+narrower rule was kept for the loss that it avoids, not for these columns.
+
+## The last leg was the client's
+
+With timers in the gateway, a run whose clients saw a p99 of 0.287 s had 0.21 at the gateway and 0.132 on the link,
+and a share took 19 ms to prepare at the median. The rest lay between the gateway and a client at its own site, which
+we had taken to be free. That connection ran the system's default algorithm, and also carries only bursts.
+
+## Left
+
+- A point travels as 8 bytes a value. Packed integers with a scale for each field would be no smaller.
+- 27% of requests lose a packet of one of their two distant shares, and pay a round trip. Only sending redundant
+  bytes would avoid that, against the limit on bytes between sites.
