@@ -8,11 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from cubelake import grib
 from cubelake.client.connection import Endpoint
 from cubelake.client.gateways import Gateways
 from cubelake.client.progress import Progress
-from cubelake.client.spool import Extent, Kept, Spool, chunks, size_of
+from cubelake.client.spool import Kept, Spool, chunks, size_of
+from cubelake.client.survey import survey
 from cubelake.errors import BadGrib, BadRequest
 from cubelake.model.answer import Buffer
 from cubelake.model.api import Receipt
@@ -37,10 +37,9 @@ def ingest(
     spool = Spool()
     try:
         streams: dict[str, Steps] = {}
-        for source in _flatten(sources):
-            for (name, base, lead), field in _fields(source, overrides, spool):
-                steps = streams.setdefault(stream or name, {})
-                steps.setdefault((base, lead), []).append(field)
+        for (name, base, lead), field in survey(_flatten(sources), overrides, spool):
+            steps = streams.setdefault(stream or name, {})
+            steps.setdefault((base, lead), []).append(field)
         if not streams:
             raise BadGrib("nothing to ingest: no file or message was given")
         return _Upload(gateways, site, target, streams, progress).run()
@@ -84,27 +83,6 @@ def _files_in(folder: Path) -> Iterator[Path]:
     for path in sorted(folder.iterdir()):
         if not path.name.startswith(".") and path.suffix not in SIDECARS:
             yield from _files_in(path) if path.is_dir() else [path]
-
-
-def _fields(
-    source: Path | Buffer, overrides: Mapping[str, str], spool: Spool
-) -> Iterator[tuple[tuple[str, int, int], Kept]]:
-    """Each field's step, and where to find its bytes again."""
-    try:
-        on_disk = isinstance(source, Path) and source.is_file()  # a pipe is not
-        for offset, length, fields in grib.locate(source):
-            for field in fields:
-                try:
-                    step = grib.peek(field, overrides)
-                except BadGrib as error:
-                    name = f"{source}: " if isinstance(source, Path) else ""
-                    raise BadGrib(f"{name}at byte {offset}: {error}") from error
-                if isinstance(source, Path) and on_disk and len(field) == length:
-                    yield step, Extent(source, offset, length)
-                else:
-                    yield step, spool.keep(field)
-    except OSError as error:
-        raise BadRequest(f"cannot read {error.filename}: {error.strerror}") from error
 
 
 def batches(steps: Steps) -> Iterator[list[Kept]]:

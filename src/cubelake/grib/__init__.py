@@ -1,7 +1,7 @@
 """Reading GRIB: cutting files into fields, naming each field, and decoding it whole."""
 
 from cubelake.grib.codes import decode
-from cubelake.grib.headers import describe, peek, recognize
+from cubelake.grib.headers import describe, glance, peek, recognize
 from cubelake.grib.sections import MAX_MESSAGE_BYTES
 from cubelake.grib.splitting import Splitter, locate, scan
 from cubelake.grib.validation import validate
@@ -13,6 +13,7 @@ __all__ = [
     "Splitter",
     "decode",
     "describe",
+    "glance",
     "locate",
     "peek",
     "recognize",

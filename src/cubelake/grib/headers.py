@@ -93,6 +93,13 @@ class HeaderCache:
         """Only the default stream, base and lead: enough to sort fields into steps."""
         return self._identify(only_field(message), _pairs(overrides))[1:]
 
+    def glance(
+        self, message: Buffer, overrides: Mapping[str, Any] = {}
+    ) -> tuple[str, int, int] | None:
+        """As `peek`, but None where that would wait for ecCodes."""
+        _, named = self._recall(only_field(message), _pairs(overrides))
+        return named[1:] if named else None
+
     def _identify(self, field: Sections, pairs: Pairs) -> _Named:
         series, named = self._recall(field, pairs)
         if named:
@@ -220,5 +227,6 @@ def _follows_clock(field: Sections, reading: Reading) -> bool:
 
 _shared = HeaderCache()
 describe = _shared.describe
+glance = _shared.glance
 peek = _shared.peek
 recognize = _shared.recognize

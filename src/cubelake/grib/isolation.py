@@ -9,7 +9,7 @@ import subprocess
 import sys
 from collections.abc import Callable
 from contextlib import suppress
-from threading import Event, Semaphore, Timer
+from threading import Event, Semaphore, Thread, Timer
 from typing import Any, TypeVar
 
 from cubelake.errors import BadGrib, Unavailable
@@ -20,7 +20,8 @@ Result = TypeVar("Result")
 class Children:
     """Up to `size` processes, started when needed. They end when this process does.
 
-    With `calls_each`, a further one is allowed only after each so many calls.
+    With `calls_each`, a further one is started only after each so many calls, and in the
+    background. It warms up by repeating that call, so calls must have no effects.
     """
 
     def __init__(self, size: int, patience: float, calls_each: int = 0) -> None:
@@ -33,15 +34,9 @@ class Children:
         """Blocks, and is thread-safe. A crash or a hang is the input's fault: BadGrib."""
         calls = next(self._calls)
         if calls < self._size * self._calls_each and not calls % self._calls_each:
-            self._turns.release()
+            Thread(target=self._grow, args=(function, arguments), daemon=True).start()
         with self._turns:
-            child = self._take()
-            try:
-                result, error = child.call(function, arguments, self._patience)
-            except BaseException:
-                child.close()
-                raise
-            self._idle.append(child)
+            result, error = self._ask(self._take(), function, arguments)
         if error:
             raise error
         return result
@@ -49,6 +44,20 @@ class Children:
     def close(self) -> None:
         while self._idle:
             self._idle.pop().close()
+
+    def _ask(self, child: "_Child", function: Callable[..., Any], arguments: tuple) -> Any:
+        try:
+            outcome = child.call(function, arguments, self._patience)
+        except BaseException:
+            child.close()
+            raise
+        self._idle.append(child)
+        return outcome
+
+    def _grow(self, function: Callable[..., Any], arguments: tuple) -> None:
+        with suppress(Exception):  # the caller meets the same failure, and reports it
+            self._ask(_Child(), function, arguments)
+        self._turns.release()
 
     def _take(self) -> "_Child":
         with suppress(IndexError):
