@@ -76,6 +76,11 @@ def test_a_near_miss_is_found_among_many_values(typed):
     ]
 
 
+@pytest.mark.parametrize(("typed", "name"), [("t2m", "2t"), ("U10", "10u")])
+def test_a_netcdf_name_is_told_its_short_name(models, typed, name):
+    assert models.ask(f"model=icon, param={typed}")[1].hints[0].endswith(f"ecCodes' is {name}.")
+
+
 def test_an_expver_from_grib_is_found_in_any_case():
     lake = Lake().add(variable(expver="hz9a"), JANUARY[:1]).add(variable(expver="0001"), JANUARY)
     for typed in ("hz9a", "hZ9a", "HZ9A/hZ9a"):

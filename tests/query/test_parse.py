@@ -218,8 +218,10 @@ def test_expiry():
     now = datetime(2020, 1, 1, tzinfo=UTC).timestamp()
     for text, seconds in [("28d", 28 * 86400), ("1h30m", 5400), ("2020-01-01T02:00+01:00", 3600)]:
         assert parse_expiry(text, now) == now + seconds
+    for words, short in [("90 days", "90d"), ("1 Week", "1w"), ("1 hour 30 min", "1h30m")]:
+        assert parse_expiry(words, now) == parse_expiry(short, now)
     assert parse_expiry("0.5s", now) == now + 0.5
     assert parse_expiry("2020-01-02T00:00:00Z", now) == parse_expiry("2020-01-02", now)
-    for text in ("28", "soon", "", "-1d", "0s", "2019-12-31", "99999999999w"):
+    for text in ("28", "soon", "", "-1d", "0s", "2019-12-31", "99999999999w", "3 months"):
         with pytest.raises(BadRequest, match="expires="):
             parse_expiry(text, now)

@@ -1,5 +1,6 @@
 """The words of a refusal: what was wrong, and what would work."""
 
+import re
 from collections.abc import Sequence
 from difflib import get_close_matches
 
@@ -18,6 +19,7 @@ _MARS_KEYS = NUMERIC_KEYS | {
 }
 _OTHER_KEYS = (*TIME_AXES, "feature", "area", "site", "source", "reduce", "format", *KEY_ALIASES)
 _MOST_SHOWN = 8
+_NETCDF_NAME = re.compile(r"(t|d|r|sh|u|v|si|fg)(2|10|100|200)m?")  # as cfgrib spells 2t and 10u
 
 
 def _listing(values: Sequence[str], most: int = 20) -> str:
@@ -57,6 +59,8 @@ def near_misses(request: Request, shares: list[Share]) -> list[str]:
         for value in unmet[:3]:
             near = get_close_matches(value[:80], stored, 1)
             advice = f"did you mean {near[0]}?" if near else f"stored: {_listing(list(stored))}."
+            if name == "param" and (parts := _NETCDF_NAME.fullmatch(value)):
+                advice = f"if that is a NetCDF name, ecCodes' is {parts[2]}{parts[1]}."
             hints.append(f"Nothing has {name}={shorten(value)}; {advice}")
     return hints
 

@@ -69,6 +69,7 @@ _MONTH_NUMBERS = {
 _UNITS = {"w": 7 * DAY, "d": DAY, "h": 3600, "m": 60, "s": 1}
 _AMOUNT = r"[0-9]{1,12}(?:\.[0-9]{1,9})?"
 _DURATION = re.compile("".join(f"(?:({_AMOUNT}){unit})?" for unit in _UNITS))
+_UNIT_WORD = re.compile(r" ?(week|day|hour|minute|min|second|sec)s? ?")
 _NUMBER = re.compile(r"[+-]?(?:[0-9]{1,18}(?:\.[0-9]{0,24})?|\.[0-9]{1,24})(?:e[+-]?[0-9]{1,2})?")
 _INTEGER = re.compile(r"[+-]?[0-9]{1,18}")
 
@@ -227,7 +228,8 @@ def fold(key: str, stored: str) -> str:
 def parse_expiry(text: str, now: float) -> float:
     """Seconds since 1970, from a lifetime (`28d`) or an ISO date-time, UTC unless it says so."""
     text = text.strip()
-    if (seconds := _seconds_with_units(text.lower())) is not None:
+    short = _UNIT_WORD.sub(lambda word: word[1][0], text.lower())
+    if (seconds := _seconds_with_units(short)) is not None:
         expiry = now + float(seconds)
     else:
         try:
