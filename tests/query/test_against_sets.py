@@ -145,7 +145,7 @@ def test_missing_keys_are_exactly_those_asked_and_not_delivered(seed):
         if down and "all" in asked.values():
             assert vague == set(product(asked["model"], asked["param"]))
             assert set(listed) <= expected
-            assert {pair for pair in expected if pair[1] == "expired"} <= set(listed)
+            assert {pair for pair in expected if pair[0] in gone} <= set(listed)
         else:
             assert listed == Counter(expected)
             assert down or vague == strangers

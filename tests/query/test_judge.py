@@ -111,6 +111,18 @@ def test_an_empty_answer_is_never_complete():
     assert reasons(gone.ask("param=all, date=all")[1]) == [("expired", 31)]
 
 
+@pytest.mark.parametrize("down", [[], ["orca"], ["orca", "lynx"]])
+def test_a_refusal_counts_an_expired_key_once_though_a_silent_site_may_hold_it(down):
+    lake = Lake().add(variable(), JANUARY[4:30], JANUARY[:4])
+    _, verdict = lake.ask(f"param=167, time=0, {MONTH}", down)
+    assert reasons(verdict) == (
+        [("expired", 4), ("unreachable", 1), ("unreachable", 4)]
+        if down
+        else [("absent", 1), ("expired", 4)]
+    )
+    assert str(incomplete(verdict.missing)).startswith("5 fields asked for")
+
+
 def test_all_means_what_is_stored():
     hours = every("2020-01-01", 60, hours=1)
     lake = Lake().add(variable(), hours[30:], hours[:30])

@@ -82,7 +82,9 @@ def ambiguity(variables: list[Variable], *, soft: bool = False) -> BadRequest:
 
 def incomplete(missing: list[Missing], hints: Sequence[str] = ()) -> Incomplete:
     """The refusal for an answer with missing keys. `hints` are the verdict's."""
-    known = sum(entry.count or 0 for entry in missing)
+    # While a site is silent, each expired key is listed as unreachable too.
+    repeated = "expired" if any(entry.reason == "unreachable" for entry in missing) else None
+    known = sum(entry.count or 0 for entry in missing if entry.reason != repeated)
     amount = f"{known:,} field{'s' * (known != 1)}" if known else "some fields"
     if known and any(entry.count is None for entry in missing):
         amount = f"at least {amount}"
