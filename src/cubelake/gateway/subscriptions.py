@@ -36,7 +36,12 @@ class Subscriptions:
     async def follow_catalog(self) -> None:
         """Keeps this gateway's catalog near the head, and nearer while subscribers wait."""
         await self._site.catalog.sync()
-        await asyncio.sleep(LOOK_EVERY if self._waiting else self._site.settings.heartbeat / 2)
+        # In short naps, since a subscriber that this sync has served is back within the first.
+        until = time.monotonic() + self._site.settings.heartbeat / 2
+        while (left := until - time.monotonic()) > 0:
+            await asyncio.sleep(min(left, LOOK_EVERY))
+            if self._waiting:
+                return
 
     async def _events(self, call: AwaitEvents, body: memoryview) -> Events:
         site, until = self._site, time.monotonic() + call.wait

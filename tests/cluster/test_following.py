@@ -1,0 +1,30 @@
+"""How a gateway keeps up with steps that its siblings commit."""
+
+import asyncio
+from types import SimpleNamespace
+
+from cubelake.catalog.state import State
+from cubelake.config import Settings
+from cubelake.gateway.subscriptions import AwaitEvents, Subscriptions
+
+
+def test_a_subscriber_that_comes_during_the_idle_pause_ends_it():
+    async def story():
+        state, synced = State(), asyncio.Event()
+
+        async def sync():
+            synced.set()
+            return state
+
+        catalog = SimpleNamespace(sync=sync, changed=asyncio.Event())
+        settings = Settings(heartbeat=3600)
+        site = SimpleNamespace(catalog=catalog, state=state, settings=settings, handlers={})
+        following = asyncio.create_task(Subscriptions(site).follow_catalog())
+        await synced.wait()
+        call = AwaitEvents("run", 0, None, 3600)
+        waiting = asyncio.create_task(site.handlers[AwaitEvents](call, memoryview(b"")))
+        await asyncio.wait_for(following, 30)
+        assert not waiting.done()
+        waiting.cancel()
+
+    asyncio.run(story())
