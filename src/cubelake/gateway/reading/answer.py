@@ -35,7 +35,10 @@ class Answer:
     ) -> None:
         request = order.request
         if order.want == "values" and request.feature is None:
-            raise BadRequest("the request has no feature; `download` gives whole fields")
+            raise BadRequest(
+                'the request has no feature. Add one, such as {"type": "timeseries", "points":'
+                " [[48.86, 2.35]]}, or area=north/west/south/east. `download` gives whole fields"
+            )
         if order.want == "messages" and request.feature is not None:
             raise BadRequest("a download gives whole fields; `extract` takes a feature")
         self._site = site
