@@ -37,7 +37,7 @@ class Scripted(BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(body)
 
-    do_GET = do_POST = answer
+    do_GET = do_POST = do_PUT = answer
 
     def log_message(self, *_):
         pass
@@ -113,6 +113,30 @@ def test_a_subscription_drops_repeats_and_refuses_gaps(servers):
     assert [next(events).sequence for _ in range(3)] == [1, 2, 3]
     with pytest.raises(cubelake.CubelakeError, match="skip a step after 3"):
         next(events)
+
+
+@pytest.mark.parametrize("cut_during", ["poll", "ack"])
+def test_a_subscription_across_a_cut_link_does_not_drive_reads_from_the_entry_site(
+    servers, lake, cut_during
+):
+    """Only the entry site's own gateways can still serve what it holds."""
+    step = {"sequence": 1, "stream": "s", "site": "lynx"}
+    events = 200, json.dumps({"after": 0, "events": [step | {"key": {}}]}).encode()
+    moved = 200, json.dumps(step | {"name": "c"}).encode()
+    subscription = lake.subscribe("s", site="lynx", cursor="c")
+    if cut_during == "ack":
+        servers[0].script = servers[1].script = [events]
+        next(subscription)
+    servers[0].script, servers[1].script = [(503, BUSY)], [(503, BUSY)]
+    if cut_during == "ack":
+        servers[2].script = [moved]
+        subscription.ack(1)
+    else:
+        servers[2].script = [events]
+        next(subscription)
+
+    lake.extract({})
+    assert [path for path, *_ in servers[2].calls if "extract" in path] == []
 
 
 def test_the_token_comes_from_the_environment_and_is_never_shown(servers, monkeypatch):

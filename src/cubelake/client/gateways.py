@@ -29,13 +29,47 @@ def target(path: str, **parameters: Any) -> str:
     return f"{path}?{query}" if query else path
 
 
+class Suspects:
+    """Gateways that failed a call. Each is tried last, until it passes a health check."""
+
+    def __init__(self, check_wait: float) -> None:
+        self._check_wait = check_wait
+        self._due: dict[Endpoint, float] = {}  # when each is next checked
+
+    def __contains__(self, endpoint: Endpoint) -> bool:
+        return endpoint in self._due
+
+    def add(self, endpoint: Endpoint) -> None:
+        self._due.setdefault(endpoint, time.monotonic() + RECHECK_EVERY)
+
+    def discard(self, endpoint: Endpoint) -> None:
+        self._due.pop(endpoint, None)
+
+    def put_last(self, order: list[Endpoint]) -> list[Endpoint]:
+        """Checks run in the background, so that no call waits on a gateway that is still paused."""
+        now = time.monotonic()
+        for endpoint, due in self._due.copy().items():
+            if due <= now:
+                self._due[endpoint] = now + RECHECK_EVERY + self._check_wait
+                threading.Thread(target=self._recheck, args=[endpoint], daemon=True).start()
+        return sorted(order, key=self.__contains__)
+
+    def _recheck(self, endpoint: Endpoint) -> None:
+        if endpoint.health() == 200:
+            self.discard(endpoint)
+        else:
+            self._due[endpoint] = time.monotonic() + RECHECK_EVERY
+
+
 class Gateways:
     def __init__(self, token: str, ca: Path | None, timeouts: Timeouts) -> None:
         self._authorization = {"Authorization": f"Bearer {token}"}
         self._tls = functools.cache(lambda: _trusting(ca))
         self._timeouts = timeouts
         self._endpoints: dict[str, Endpoint] = {}
-        self._suspects: dict[Endpoint, float] = {}  # when each is next checked
+        self._suspects = Suspects(timeouts.connect)
+        # Apart, since a gateway that cannot reach another site may be the only way to its own.
+        self._failed_relays = Suspects(timeouts.connect)
         self._turns = itertools.count(random.SystemRandom().randrange(1 << 20))
         self.sites: dict[str, list[Endpoint]] = {}
         self.entry = ""
@@ -60,7 +94,7 @@ class Gateways:
         if site is None:
             return self.entry
         if site not in self.sites:
-            self._relearn()
+            self._relearn(self._suspects)
         for name in (site, site.lower()):
             if name in self.sites:
                 return name
@@ -71,7 +105,14 @@ class Gateways:
         return Exchange(endpoint, method, path, self._authorization | {"Content-Type": kind}, body)
 
     def json(
-        self, kind: type[T], method: str, path: str, body: Any = None, site: str | None = None
+        self,
+        kind: type[T],
+        method: str,
+        path: str,
+        body: Any = None,
+        site: str | None = None,
+        *,
+        relayed: bool = False,
     ) -> T:
         encoded = b"" if body is None else msgspec.json.encode(body)
 
@@ -79,7 +120,7 @@ class Gateways:
             with self.open(endpoint, method, path, encoded) as exchange:
                 return exchange.read_json(kind)
 
-        return self.call(attempt, site=site)
+        return self.call(attempt, site=site, relayed=relayed)
 
     def call(
         self,
@@ -88,25 +129,28 @@ class Gateways:
         site: str | None = None,
         affinity: int | None = None,
         retry: float | None = None,
+        relayed: bool = False,
     ) -> T:
         """Try gateways until one is not Unavailable.
 
         With `site`, only that site's. Otherwise the entry site's, then all others.
         Calls with the same `affinity` go to the same gateway while it works.
+        `relayed`: the gateway may pass it on to another site, and fails if that one is silent.
         """
+        suspects = self._failed_relays if relayed else self._suspects
         turn = next(self._turns) if affinity is None else affinity
         deadline, pause = None, 0.05
         while True:
-            for endpoint in self._in_order(site, turn):
+            for endpoint in suspects.put_last(self._in_order(site, turn)):
                 try:
                     outcome = attempt(endpoint)
                 except Unavailable as error:
                     failure = error
-                    self.suspect(endpoint)
+                    suspects.add(endpoint)
                     patience = self._timeouts.retry if retry is None else retry
                     deadline = deadline or time.monotonic() + patience
                 else:
-                    self._suspects.pop(endpoint, None)
+                    suspects.discard(endpoint)
                     return outcome
             if deadline is None:
                 raise Unavailable(f"the site {site or self.entry} has no gateway")
@@ -114,12 +158,11 @@ class Gateways:
                 raise failure
             time.sleep(pause * random.uniform(0.5, 1))
             if pause < LONGEST_PAUSE <= 2 * pause:
-                self._relearn()
+                self._relearn(suspects)
             pause = min(2 * pause, LONGEST_PAUSE)
 
     def suspect(self, endpoint: Endpoint) -> None:
-        """Try this gateway last, until it passes a health check."""
-        self._suspects.setdefault(endpoint, time.monotonic() + RECHECK_EVERY)
+        self._suspects.add(endpoint)
 
     def close(self) -> None:
         for endpoint in list(self._endpoints.values()):
@@ -132,33 +175,17 @@ class Gateways:
         for own in (sites.get(name, []) for name in names):
             first = turn % len(own) if own else 0
             order += own[first:] + own[:first]
-        if self._suspects:
-            self._recheck_suspects()
-            order.sort(key=lambda endpoint: endpoint in self._suspects)
         return order
 
-    def _recheck_suspects(self) -> None:
-        """In the background, so that no call waits on a gateway that is still paused."""
-        now = time.monotonic()
-        for endpoint, due in self._suspects.copy().items():
-            if due <= now:
-                self._suspects[endpoint] = now + RECHECK_EVERY + self._timeouts.connect
-                threading.Thread(target=self._recheck, args=[endpoint], daemon=True).start()
-
-    def _recheck(self, endpoint: Endpoint) -> None:
-        if endpoint.health() == 200:
-            self._suspects.pop(endpoint, None)
-        else:
-            self._suspects[endpoint] = time.monotonic() + RECHECK_EVERY
-
-    def _relearn(self) -> None:
+    def _relearn(self, suspects: Suspects) -> None:
         """Add the sites and gateways that have joined, if a healthy gateway can tell."""
-        healthy = [each for each in self._in_order(None, 0) if each not in self._suspects]
+        known_gateways = suspects.put_last(self._in_order(None, 0))
+        healthy = [each for each in known_gateways if each not in suspects]
         for endpoint in healthy:
             try:
                 found = self._ask_for_sites(endpoint).sites
             except CubelakeError:
-                self.suspect(endpoint)
+                suspects.add(endpoint)
                 continue
             known = {site: [each.url for each in own] for site, own in self.sites.items()}
             for site, urls in found.items():

@@ -60,7 +60,7 @@ class Subscription(Iterator[StepEvent]):
         if self._cursor is None:
             raise BadRequest("ack() moves a named cursor: subscribe with cursor=NAME")
         moved = Cursor(self._site, self._stream, self._cursor, sequence)
-        self._gateways.json(Cursor, "PUT", "/v1/cursors", moved)
+        self._gateways.json(Cursor, "PUT", "/v1/cursors", moved, relayed=True)
 
     def _fetch(self, deadline: float) -> None:
         def poll(endpoint: Endpoint) -> Events:
@@ -71,7 +71,7 @@ class Subscription(Iterator[StepEvent]):
                 return exchange.read_json(Events)
 
         try:
-            batch = self._gateways.call(poll, retry=0)
+            batch = self._gateways.call(poll, retry=0, relayed=True)
         except (Unavailable, Overloaded) as error:
             # Ending quietly here would say that there is nothing new, which nobody knows.
             if time.monotonic() >= deadline:
