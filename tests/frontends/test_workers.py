@@ -10,6 +10,7 @@ import psutil
 import pytest
 import uvloop
 
+from checks.promises.faults.clocks import Clocks
 from cubelake.frontends.conversion import processes
 from cubelake.frontends.conversion.converter import MOST_ORDERS_EACH
 from cubelake.frontends.conversion.orders import Assignment, Order
@@ -60,6 +61,24 @@ def fetch(http, submitted):
     ).status_code == 202:
         pass
     return got
+
+
+def test_a_gateway_whose_clock_predates_its_certificate_does_not_blame_the_token(
+    make_cluster, tmp_path
+):
+    cluster, clocks = make_cluster(tls=True, start=False), Clocks(tmp_path / "clocks")
+    cluster.start(GATEWAY, env=clocks.environment(GATEWAY), wait=False)
+    cluster.start(*cluster.names())
+    cluster.connect().ingest(ICON)
+    http = Http(cluster)
+    http.verify = cluster.folder / "tls" / "ca.pem"
+
+    clocks.shift(GATEWAY, -30 * 3600)
+    refused = http.post("/v1/extract?format=json", json=POINT)
+    assert refused.status_code == 503  # so that a client tries another gateway
+    assert "not yet valid" in refused.json()["message"]
+    clocks.shift(GATEWAY, 0)
+    assert http.post("/v1/extract?format=json", json=POINT).status_code == 200
 
 
 def test_workers_start_when_needed_are_replaced_and_end_with_the_gateway(start):

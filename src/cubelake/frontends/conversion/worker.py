@@ -9,6 +9,7 @@ import os
 import queue
 import resource
 import signal
+import ssl
 import sys
 import tempfile
 import threading
@@ -19,7 +20,7 @@ import msgspec
 from cubelake.client.connection import Timeouts
 from cubelake.client.gateways import Gateways
 from cubelake.client.lake import Lake
-from cubelake.errors import CubelakeError, StorageFull, TooLarge
+from cubelake.errors import CubelakeError, StorageFull, TooLarge, Unavailable
 from cubelake.frontends.conversion.orders import LENGTH, Assignment, Product, Refusal, framed
 from cubelake.frontends.conversion.production import produce
 from cubelake.process import log_as, request_id
@@ -82,6 +83,12 @@ def _explain(error: Exception, overflowed: int | None) -> CubelakeError:
         return TooLarge(
             f"in this format the answer passes {overflowed:,} bytes: ask for less, "
             "or use the Python client, which has no such limit"
+        )
+    if isinstance(untrusted := error.__cause__, ssl.SSLCertVerificationError):
+        # No fault of the caller's, whom another gateway can serve.
+        return Unavailable(
+            f"this gateway does not trust its own certificate: {untrusted.verify_message};"
+            " check its clock"
         )
     if isinstance(error, CubelakeError):
         return error
