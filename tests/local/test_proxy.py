@@ -137,6 +137,16 @@ def test_a_restarted_proxy_keeps_its_ports_and_its_cut(link):
     assert hears_nothing(link.dial())
 
 
+def test_a_link_can_change_while_every_server_is_killed(make_cluster):
+    cluster = make_cluster(sites=["a", "b"], nodes=1, copies=1)
+    cluster.links.cut("a", "b")
+    cluster.kill(*cluster.names())
+    assert not cluster.links.heal("a", "b").cut_from
+    cluster.down()
+    with pytest.raises(Unavailable, match="not running"):
+        cluster.links.cut("a", "b")
+
+
 def test_bad_changes_are_refused_and_set_no_route(make_cluster):
     cluster = make_cluster(sites=["a", "b"], start=False)
     with pytest.raises(BadRequest, match="two of a, b"):

@@ -62,7 +62,7 @@ class Links:
 
     def _apply(self, spec: LinkSpec) -> LinkSpec:
         cluster = self._cluster
-        if not any(cluster.pid(name) for name in cluster.names()):
+        if not any(cluster.pid(name) for name in [spec.name, *cluster.names()]):
             raise Unavailable("the cluster is not running; `cubelake up` starts it")
         routes = cluster.config.routes
         self._run([spec])
