@@ -94,6 +94,25 @@ def test_blaming_the_wrong_site(rules):
     assert found == {"a stored step is left out without a word"}
 
 
+def test_the_list_of_missing_keys_claims_no_more_than_is_known(rules):
+    def listing(at, *missing):
+        return msgspec.structs.replace(download(at), marked_partial=True, missing=list(missing))
+
+    day = {"generation": "1", "realization": "1", "param": "151/167", "date": "20000101"}
+    expired, silent = Missing(day, "expired", 2), Missing(day, "unreachable", 2, "lynx")
+    silent_later = Missing(day | {"date": "20000102/to/20000106/by/2"}, "unreachable", 6, "lynx")
+    assert not rules(listing(120, expired, silent, silent_later))
+    assert rules(listing(120, Missing(day, "expired", 4))) == {
+        "an entry's count is not that of its keys"
+    }
+    assert rules(listing(120, expired, silent_later)) == {
+        "a key is only expired while a site is silent"
+    }
+    assert rules(listing(5, Missing(day, "absent", 2), silent_later)) == {
+        "absence is claimed while a site is silent"
+    }
+
+
 def test_a_lost_step(rules):
     assert rules(download(50, gap="absent", final=True)) == {"an acknowledged step is lost"}
 

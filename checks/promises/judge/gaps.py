@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from math import prod
 
 from checks.promises.record import Key, day_of
 from cubelake.errors import Missing
@@ -19,6 +20,11 @@ class Gap:
         numbers = (_values(missing.key.get(name), int) for name in Key._fields[:3])
         axes = (*numbers, _values(missing.key.get("date"), day_of))
         return cls(missing.reason, (missing.site or "").split("/"), missing.count is not None, axes)
+
+    @property
+    def size(self) -> int | None:
+        """How many keys it spells out, unless it leaves an axis open."""
+        return prod(len(axis or ()) for axis in self.axes) or None
 
     def names_silent(self, site: str) -> bool:
         return self.reason == "unreachable" and site in self.sites

@@ -35,6 +35,7 @@ class _Answer:
         self.fields = history.delivered(read)
         self.keys = {key for key, _ in self.fields}
         self.gaps = [Gap.of(missing) for missing in read.missing]
+        self.a_site_is_silent = any(gap.reason == "unreachable" for gap in self.gaps)
         self.axes = read.selection.axes()
         self.spelled_out = read.verb != "keys" and all(self.axes)
         self.sent = history.asked(read.selection)
@@ -45,6 +46,7 @@ class _Answer:
 
     def judge(self) -> Iterator[Breach]:
         yield from self._marks()
+        yield from self._entries()
         yield from self._delivered()
         if self.history.has_rivals(self.read.selection):
             yield from self._rivals()
@@ -98,6 +100,13 @@ class _Answer:
         elif not read.missing and not self.fields and read.verb != "keys":
             yield Promise.NEVER_SILENT, "an answer without fields is called complete", "nothing"
 
+    def _entries(self) -> Iterator[Breach]:
+        for missing, gap in zip(self.read.missing, self.gaps, strict=True):
+            if gap.counted and gap.size and missing.count != gap.size:
+                yield Promise.NEVER_SILENT, "an entry's count is not that of its keys", missing
+            if gap.reason == "absent" and self.a_site_is_silent:
+                yield Promise.NEVER_SILENT, "absence is claimed while a site is silent", missing
+
     def _delivered(self) -> Iterator[Breach]:
         history, read = self.history, self.read
         if len(self.keys) < len(self.fields):
@@ -144,6 +153,8 @@ class _Answer:
             return
         named = {gap.reason for gap in gaps if gap.counted}
         if "expired" in named:
+            if self.a_site_is_silent and all(gap.reason != "unreachable" for gap in gaps):
+                yield Promise.NEVER_SILENT, "a key is only expired while a site is silent", key
             if step is None or step.sent > read.end:
                 yield Promise.NEVER_SILENT, "a key that was never saved is called expired", key
             elif self._is_owed(step):
