@@ -70,8 +70,43 @@ Replayed from memory, the client turns the point series into arrays in 0.6 to 1.
 on three cores. Aligning the matrix to huge pages gains under 5%. Reusing a matrix gains a quarter, but the client
 would keep 700 MB that its user had let go.
 
+## A second look
+
+On 8 cores beside a load of 70 to 200, with the package installed by pip. Ranges are of six
+alternating runs, and of two for the subscriber.
+
+| Gap | Before | After |
+| --- | --- | --- |
+| From a step's start to its subscriber: median; slowest of 60 | 43-55; 197-213 ms | 9-12; 52-57 ms |
+| 1,000 new variables by the command, to a gateway that knows them | 7.1-12.3 s | 4.4-7.7 s |
+| The same, to a new gateway | 11.8-15.7 s | 9.2-15.1 s |
+| A GFS step of 344 variables, likewise | 3.5-5.8 s; 6.3-10.8 s | 3.5-4.6 s; 6.9-9.5 s |
+
+**Subscribers.** A gateway looks at the log every 50 ms while a subscriber waits, and else every 250. It chose
+right after a look, often the one that had just sent its subscriber away. It now naps for 50 ms at a time.
+
+**New variables.** The client now puts off those after the sixteenth, and names them in runs of 32 on four
+threads. Further ecCodes processes warm up in the background, so no call waits for one.
+
+| Option | Why not |
+| --- | --- |
+| A task for each field | An ensemble's members would all be asked before the first two had taught the cache. |
+| A further process after 30 misses, not 100 | Measured: 3.2 and 3.4 s against 3.3 and 3.3. Starting one takes as long as 100 misses. |
+| A lighter reading for the client, without names or grid | A profile suggests a third of the cost, but it needs a second cache, and a bad grid would be found only after earlier batches were saved. |
+
+**Two cases are slower than in the first release,** because a series' volumes now share three nodes, and a read goes
+to as few as will do. One site of four nodes, 100,800 fields:
+
+| | First release | Now |
+| --- | --- | --- |
+| Three uneven hours of each day: wait; CPU of each node | 27 ms; 12, 14, 15, 16 | 50 ms; 0, 0, 0, 41 |
+| A download of all: likewise | 1.8 s; 0.8, 1.0, 0.8, 0.8 | 2.6 s; 2.8, 0, 0, 2.9 |
+
+A node reads whole fields one by one in Python, so its threads probably contend for the GIL.
+
 ## Wrong guesses
 
+- "A command takes a second to start" was a checkout without cached bytecode. Installed, it takes 0.2 to 0.3 s.
 - `to_xarray` first showed 7 s and `extract -o x.nc` 10 s. That environment had no cached bytecode, and
   was overloaded. With the cache the command takes 1.6 s, nearly all of it imports; the call takes 23 ms.
 - Alternating gateways, half-missing requests and a daily series from hourly output were expected to
@@ -81,6 +116,7 @@ would keep 700 MB that its user had let go.
 
 - **Reversed dates, a call each.** 1,000 calls make 1,000 streams, and a series over them took 217 ms.
   [Planning them together](placement.md#planning) left 54 ms. The rest needs streams that can grow backwards.
-- **New levels and params** cost the client 11 ms each, on one thread.
+- **New levels and params** cost 3 to 11 ms each, in the client and again in the gateway.
+- **A table of 5,000 short series** takes 0.75 s, spread evenly over building an Arrow batch for each.
 - **A tiny request** takes 3 to 6 ms, so single points and profiles miss 20 times polytope-mars. Planning
   is a fifth of the gateway's part, and selecting, the catalog read, judging and logging about 6% each.
