@@ -1,5 +1,6 @@
 """`connect`, and the Lake that it returns."""
 
+import functools
 import os
 import random
 import time
@@ -11,6 +12,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from cubelake.client.affinity import Affinity
 from cubelake.client.assembly import assemble
 from cubelake.client.connection import Endpoint, Timeouts
 from cubelake.client.download import Download, GribBytes, download_bytes, download_file
@@ -30,6 +32,7 @@ from cubelake.model.api import Cost, Extended, Extension, Listing, Receipt
 T = TypeVar("T")
 Expiry = str | date | timedelta
 PathLike = str | os.PathLike[str]
+WRITERS_KEPT = 1024  # streams and parts whose gateway is remembered
 
 
 def connect(
@@ -72,7 +75,8 @@ class Lake:
 
     def __init__(self, gateways: Gateways, memory_limit: int | None = None) -> None:
         self._gateways, self._memory_limit = gateways, memory_limit
-        self._own_affinity = random.SystemRandom().getrandbits(32)
+        self._own_turn = random.SystemRandom().getrandbits(32)
+        self._affinity = functools.lru_cache(WRITERS_KEPT)(lambda site, turn: Affinity(turn))
 
     @property
     def site(self) -> str:
@@ -226,10 +230,10 @@ class Lake:
         site = self._gateways.site_named(site)
         path = _ingest_target(site, "step", stream, expires, _texts(set), part=part, of=of)
         if stream or part is not None:
-            affinity = zlib.crc32((stream or "").encode()) + (part or 0)
+            turn = zlib.crc32((stream or "").encode()) + (part or 0)
         else:  # only the gateway will know the stream's name
-            affinity = self._own_affinity
-        return Step(self._gateways, site, path, affinity)
+            turn = self._own_turn
+        return Step(self._gateways, site, path, self._affinity(site, turn))
 
     def extend(
         self,

@@ -3,6 +3,7 @@
 import threading
 from types import TracebackType
 
+from cubelake.client.affinity import Affinity
 from cubelake.client.connection import Endpoint
 from cubelake.client.exchange import Exchange
 from cubelake.client.gateways import Gateways
@@ -15,7 +16,7 @@ from cubelake.model.api import Receipt
 class Step:
     """One HTTP call, of which each `put` is a chunk. Only a clean exit ends its body."""
 
-    def __init__(self, gateways: Gateways, site: str, target: str, affinity: int) -> None:
+    def __init__(self, gateways: Gateways, site: str, target: str, affinity: Affinity) -> None:
         self._gateways, self._site, self._target, self._affinity = gateways, site, target, affinity
         self._spool = Spool()
         self._kept: list[Kept] = []
@@ -49,6 +50,8 @@ class Step:
         try:
             if kind is None:
                 self.receipt = self._commit()
+                urls = [endpoint.url for endpoint in self._gateways.sites[self._site]]
+                self._affinity.after_step(self.receipt.lighter_gateway, urls)
         finally:
             self._hang_up()
             self._spool.close()
@@ -61,7 +64,7 @@ class Step:
                 return self._call[1].send_chunk(message)
             except Unavailable:
                 self._hang_up(failed=True)
-        self._gateways.call(self._send_all, site=self._site, affinity=self._affinity)
+        self._gateways.call(self._send_all, site=self._site, affinity=self._affinity.turn)
 
     def _commit(self) -> Receipt:
         if self._failure:
@@ -74,7 +77,7 @@ class Step:
         return self._gateways.call(
             lambda endpoint: _finish(self._send_all(endpoint)),
             site=self._site,
-            affinity=self._affinity,
+            affinity=self._affinity.turn,
         )
 
     def _send_all(self, endpoint: Endpoint) -> Exchange:

@@ -73,4 +73,5 @@ class Gateway:
             repairs_waiting=self._janitor.repairs_waiting,
             repairs_sweeping=self._janitor.repairs_sweeping,
             config=self.site.config_fingerprint,
+            intake=self.ingest.intake.rate(),
         )

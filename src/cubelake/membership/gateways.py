@@ -24,6 +24,7 @@ class Presence(msgspec.Struct):
     repairs_waiting: int
     repairs_sweeping: int
     config: int  # its fingerprint
+    intake: float | None = None  # bytes a second, of uploads
 
 
 class Greet(Call[Presence]):

@@ -51,6 +51,7 @@ class Receipt(msgspec.Struct):
     side_streams: list[str] = []  # used for earlier dates or added variables
     fields: int = 0
     bytes: int = 0
+    lighter_gateway: str | None = None  # a URL for this writer's next steps
 
 
 class Extension(msgspec.Struct, forbid_unknown_fields=True):

@@ -8,6 +8,7 @@ import numpy as np
 from cubelake.catalog.records import Lengthen
 from cubelake.errors import BadRequest, NotFound
 from cubelake.gateway.site import Site
+from cubelake.gateway.writing.balance import Intake
 from cubelake.gateway.writing.commit import Field, Terms, commit, key_of
 from cubelake.gateway.writing.parts import commit_part
 from cubelake.gateway.writing.upload import Upload
@@ -28,6 +29,7 @@ def check_name(kind: str, name: str) -> str:
 class Ingest:
     def __init__(self, site: Site) -> None:
         self.volumes = Volumes(site)
+        self.intake = Intake()
         self._site = site
         self._uploads: set[Upload] = set()
 
@@ -39,14 +41,19 @@ class Ingest:
         site, receipt = self._site, None
         upload = Upload(site, self.volumes, terms, self._uploads)
         self._uploads.add(upload)
+        brought = self.intake.total
         try:
-            fields = await upload.receive(chunks)
+            fields = await upload.receive(self._counted(chunks))
             if terms.running:
                 self._check_one_step(fields)
             with site.catalog.pinned():
                 finish = commit if terms.part is None else commit_part
                 receipt = await finish(site, fields, terms, self._expiry(terms.expires))
             assert receipt
+            if terms.running:
+                receipt.lighter_gateway = self.intake.lighter(
+                    receipt.bytes, self.intake.total - brought, self._intakes_elsewhere()
+                )
             return receipt
         finally:
             self._uploads.remove(upload)
@@ -64,6 +71,18 @@ class Ingest:
         stream = site.state.tables.streams[stream.name]
         live = int(stream.are_live(np.arange(max(first, stream.first_kept), last + 1)).sum())
         return Extended(live, last - first + 1 - live, expires)
+
+    async def _counted(self, chunks: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+        async for chunk in chunks:
+            self.intake.count(len(chunk))
+            yield chunk
+
+    def _intakes_elsewhere(self) -> dict[str, float]:
+        return {
+            self._site.config.url(link.address[0]): link.presence.intake
+            for link in self._site.gateways.siblings
+            if link.serving and link.presence and link.presence.intake is not None
+        }
 
     def _expiry(self, text: str | None) -> float:
         now = self._site.nodes.now()

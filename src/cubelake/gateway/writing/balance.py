@@ -1,0 +1,44 @@
+"""Sends writers of large steps from a busy gateway to a lighter one."""
+
+import math
+import random
+import time
+from collections.abc import Mapping
+
+MEMORY = 15.0  # seconds over which the rate is averaged
+PAUSE = 10.0  # between two writers sent away, so that the first shows in the rates
+LARGE_STEP = 16 << 20
+MARGIN, MARGIN_RATE = 1.2, 10e6  # A move costs a volume, so it must gain this much.
+
+
+class Intake:
+    """The bytes that uploads bring to this gateway."""
+
+    def __init__(self) -> None:
+        self.total = 0
+        self._rate = 0.0
+        self._counted = time.monotonic()
+        self._advised = -math.inf
+
+    def rate(self) -> float:
+        return self._rate * math.exp((self._counted - time.monotonic()) / MEMORY)
+
+    def count(self, size: int) -> None:
+        self.total += size
+        self._rate, self._counted = self.rate() + size / MEMORY, time.monotonic()
+
+    def lighter(self, step: int, meanwhile: int, rates: Mapping[str, float]) -> str | None:
+        """A gateway with less to do than this would have without the step's writer.
+
+        `meanwhile` is what all uploads brought while the step's bytes came.
+        """
+        if step < LARGE_STEP or time.monotonic() - self._advised < PAUSE:
+            return None
+        others = max(0.0, 1 - step / meanwhile)
+        rest = self.rate() * others
+        choices = [url for url, rate in rates.items() if MARGIN * rate + MARGIN_RATE < rest]
+        if not choices:
+            return None
+        self._rate *= others
+        self._advised = time.monotonic()
+        return random.choice(choices)  # Busy gateways would all choose the lightest.
