@@ -73,9 +73,35 @@ that harm and not by the link's delay, so a long answer that is alone on a slow 
 | Before | 7.69, 6.81 | 13.8, 16.1 |
 | Long answers give way | 2.88, 2.66 | 18.1, 17.7 |
 
-Full basins pay, and stay just inside their 20 s. In one of the two trials after the change, 2 of 3,050 requests were refused as too busy.
+Full basins pay. In one of the two trials after the change, 2 of 3,050 requests were refused as too busy.
+
+Those short trials suggested that full basins stay inside their 20 s. Over a whole minute they do not always. Here the
+first release (304b76e) alternated with f076273 at nside 64, with data in tmpfs, the link 93 to 94% full and no refusals:
+
+| p99, seconds | Points | Small basins | Full basins | Sent late | Largest gateway, MB |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0.49, 0.50, 0.50 | **7.7**, **9.3**, **12.3** | **20.5**, 18.5, 19.4 | 0.14, 0.01, 0.55 | 366, 384, 392 |
+| Long answers give way | 0.43, 0.46, 0.42 | 2.6, 2.5, 2.2 | **24.0**, 19.9, 17.7 | 6.6, 2.8, 0.01 | 201, 196, 196 |
+
+The median full basin went from 4.9 to 7.7 s up to 7.2 to 10.9 s. A generator's process holds at most four of them at
+once, for its memory's sake, and the next then waits its turn. That is the likely cause of the lateness. It counts in
+the wait, but sending them on time would also have crowded the link, so the miss stands.
+
+## Trials that the manual once gave
+
+| Commit b44a3a0 and just before, p99 in seconds | Point | 125 cells | 1,000 cells | Largest gateway, MB |
+| --- | --- | --- | --- | --- |
+| 50,000 an hour | 0.15 | 0.26 | 0.65 | 174 |
+| 500,000 an hour | 0.21 | 0.35 | 0.90 | 313 |
+| With 24 readers that take 10 s over each full basin (20 s) | 0.69 | 0.97 | 2.54 | 371 |
+| 1,200,000 an hour on four gateways a site (25 s) | 0.37 | 0.50 | 1.66 | 311 |
+
+Short trials of slightly earlier commits, at times on a busier host, were worse. Points had a p99 of 0.24 and
+0.42 s at 50,000 an hour, 0.47 to 0.57 s at 500,000, and 1.03 s at 1,200,000.
 
 ## Left
 
+- On a full link, small basins have 1.4 s to spare and full ones none. A threshold above 0.45 s might suit both, and
+  was not tried.
 - Of a request's 60 ms of CPU at 500,000 an hour, 19 are the catalog's. A gateway's 22 have no one
   large part: in a sampled profile, socket writes took 19% and planning 9%.
