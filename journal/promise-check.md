@@ -28,6 +28,9 @@ machines.
 | A site never came back from the loss of its catalog, seven seconds after two nodes returned empty. The last checkpoint was taken while they were down, and the status did not count the one they were owed. The janitor's pause between checkpoints probably held it back. Two other nodes still had the checkpoint and every later entry. | Seed 103 at 04bf2f6: "4 nodes answer with their records, and 5 must", for seven minutes, until the sweep was stopped. | 54a55b3: an owed checkpoint is taken at once, and counts as a repair |
 | A token went on working at every site after its subject was revoked. Both were timed by one gateway's own clock, and the issuer's was three hours fast. | Seed 10 at 304b76e | a6fc832 |
 | Each grid of a series had a cadence of its own. So a single day on another grid was called incomplete and, in a constructed case, a month with 2 of its 31 days whole. | Seeds 10 and 301 at 304b76e | 9d54e1f |
+| A client was refused its own site's fields while that site was cut off. Its subscription to another site got 503 from both home gateways, so they were tried last, and its next read went to a gateway beyond the cut. | Seeds 409 and 416, with only the links' faults: once in each | 7e4973a: relayed calls keep their own list of failed gateways |
+| A gateway 30 hours slow answered a good token with 401. Its format worker found the gateway's own certificate not yet valid, and the client takes 401 as final. | Seed 412 at 99fad6e, under TLS: three times | 5b48ca7: 503 |
+| A local link could not be cut while all three sites were killed, which ended the check's faults of links. | The same run | d9a468e |
 
 No run showed a wrong value, a lost or half step, or a repeated or skipped event.
 
@@ -89,6 +92,14 @@ Four at a time, with `--seconds 600 --analysts 20`. Even seeds had TLS.
 | 1a43ac0 | 201 | A site stayed down in the same way: two empty disks, then a lost catalog. Stopped before its verdict. |
 | 54a55b3 | 103, 302, 303 (TLS) | Passed: 800 faults, 100,511 requests |
 | 54a55b3 | 301 (TLS) | Failed on progress, by the judge's mistake below: 261 faults, 33,180 requests |
+
+On five cores each:
+
+| Commit | Options | Faults | Requests | Verdict |
+| --- | --- | --- | --- | --- |
+| 304b76e | `--seed 301 --seconds 600 --analysts 20 --tls` | 210 | 27,305 | **Failed**: 5 of 428 reductions over time called a whole day incomplete, where the grid changed |
+| 304b76e | `--seed 10 --seconds 150 --analysts 10` | 59 | 5,319 | **Failed**: the same, and a token outlived its revocation |
+| f51782b | `--seed 10 --seconds 150 --analysts 10` | 62 | 6,052 | Passed |
 
 ## The judge depended on the order of the record
 
@@ -154,6 +165,56 @@ And nothing ran `cubelake rescue`.
 Large fields would have loosened the bound on space, since four times their size is more than all the rest. They use
 1.006 times their size, and are allowed 1.01. The scrub was made ten times as fast, so that it still finds flipped
 bytes in the time that the schedule waits.
+
+## Fewer kinds of fault find more
+
+A long run near 695cc91 had a finding, and its record was lost. Fifteen runs with all faults did not bring one back.
+Three of the first six with only a few kinds failed. Of their findings, the slow gateway's 401 can also happen with all
+faults and TLS. It may have been the lost one, but that is not known.
+
+With all faults, the rule on autonomy judged 0 to 35 of a run's 9,000 calls to a client's own site, and no slow reader's
+snapshot was judged. With only the links' faults it judged all 8,883 after the first fault.
+
+All with `--isolate --seconds 600 --analysts 20`, on two to five cores.
+
+| Commit | Seed | Kinds of fault | Faults | Requests | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 695cc91 | 401 (TLS) | All | 269 | 37,205 | Passed |
+| 695cc91 | 402 | All | 283 | 37,244 | Passed |
+| 695cc91 | 403 (TLS) | All | 257 | 34,119 | Passed |
+| 695cc91 | 404 | All | 272 | 36,041 | Passed |
+| d4c04d0 | 301 (TLS) | All | 269 | 39,313 | Passed |
+| d4c04d0 | 302 | All | 278 | 37,865 | Passed |
+| d4c04d0 | 303 (TLS) | All | 277 | 40,239 | Passed |
+| d4c04d0 | 304 | All | 278 | 38,250 | Passed |
+| 99fad6e | 405 (TLS) | All | 235 | 25,878 | Passed |
+| 99fad6e | 406 | All | 219 | 20,161 | Passed |
+| 99fad6e | 407 (TLS) | All | 170 | 15,091 | Passed |
+| 99fad6e | 408 | All | 206 | 18,763 | Passed |
+| 99fad6e | 409 (TLS) | The links' | 43 | 33,221 | **Failed** on autonomy, once |
+| 99fad6e | 410 (TLS) | `rescue`, `lose-catalog`, `empty-two-disks`, `old-disk`, `drain`, `full-disk`, `cut-link` | 189 | 20,192 | Passed |
+| 99fad6e | 411 | `rescue`, `lose-catalog`, `empty-two-disks`, `old-disk`, `drain`, `full-disk`, `cut-link` | 178 | 17,699 | Passed |
+| 99fad6e | 412 (TLS) | `kill-site`, `pause`, `clock-skew`, `partition`, `cut-link`, `cut-link-one-way` | 150 | 13,216 | **Failed**: three good tokens refused, and the faults of links ended early |
+| f076273 | 413 (TLS) | All | 231 | 23,869 | Passed |
+| f076273 | 414 | All | 245 | 26,789 | Passed |
+| f076273 | 415 (TLS) | All | 221 | 22,971 | Passed |
+| f076273 | 416 (TLS) | The links' | 41 | 28,323 | **Failed** on autonomy, once |
+| f076273 | 417 | The links' | 43 | 31,035 | Passed |
+| b2119de | 409 (TLS) | The links' | 44 | 47,080 | Passed |
+| b2119de | 412 (TLS) | `kill-site`, `pause`, `clock-skew`, `partition`, `cut-link`, `cut-link-one-way` | 152 | 11,701 | Passed |
+
+No later run had a worker connect under the slow clock, not even seed 412 again. Only its own test shows that mend.
+
+Commit db6d80e lists an expired key as unreachable too while a site is silent, as the design asks of a silent site's
+share. Its line in `test_against_sets.py` keeps the exact comparison. For requests with `all` it only allowed the new
+entry, which is now required. A refusal's total counted such a key twice, until 2b83a22.
+
+The judge has three more rules: an entry's count is that of its keys, and while a site is silent no key is absent, or
+only expired. They found nothing in the eight records of 99fad6e.
+
+One false alarm is possible, and has not been seen. A daily reduction may get one step from one site while the rest
+are at a silent site whose summary the gateway never heard. The lake then knows no cadence and calls that day not
+whole, but the judge expects it whole.
 
 ## What it cannot see
 
