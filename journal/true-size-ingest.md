@@ -70,6 +70,36 @@ Both built a copy of every run that reached 16 steps, and emptied the backlog wi
 said more about that trial than about a node. The gateway's total CPU has hardly fallen: it is spread over cores.
 And `benchmarks/series_copy.py`, in tmpfs, shows no gain in building: 350 MB a CPU second against 359, in one run each.
 
+## On separate machines: writers crowd one gateway
+
+The first runs on VMs saved half of what was offered, with no process busy. A writer sends a field, and waits while it
+is indexed and sent three times; through the tunnels that took 2 to 4 s. Twelve writers flat out saved 351 MB/s on ten
+nodes, and then all three gateways' tunnels were full, at 360 to 400 MB/s. Only 0.43 of those fields got a series copy: a run
+of 16 steps barely fitted the window, and one expired step leaves it too short.
+
+Below that ceiling there was a fault of design. A writer keeps to one gateway, so that its steps share volumes, and drew it at
+random. Ten writers on three gateways left one saturated and one nearly idle, and nothing would ever have changed that.
+With 40 gateways and about as many streams, some gateway would always have three or four.
+
+| Option | Verdict |
+| --- | --- |
+| Each step to the next gateway | Not built. Every gateway then has a volume of the stream, and a series is read from all of them |
+| The client asks for loads, and picks the least | Not built. Writers that start together all pick the same |
+| **A busy gateway names a lighter one in a receipt** | It sends away one writer in ten seconds, and only if it would still be the busier without it. The writer waits twice as long after each move |
+
+The gateway keeps nothing for each writer. The others' part of its rate is what else arrived while this step did.
+
+| Six nodes, 240 MB/s offered beside the mix, one run each | Before: ten writers | After: eight |
+| --- | --- | --- |
+| MB/s sent by each gateway | 93, 386, 242 | 250, 235, 226 |
+| MB/s saved | 209 | 210 |
+| Series copies built, for each field | 0.41 | 0.79 |
+| p99 of points in the large fields, s | 0.24 | 0.15 |
+| p99 of the mix's points, s | 0.31 | 0.27 |
+
+The rate did not rise, since eight writers that wait for each step can send no more. The runs also differ in their
+writers and drew their gateways afresh, so only the tests show that it was the advice that levelled them.
+
 ## Not done
 
 | Idea | Why not |
