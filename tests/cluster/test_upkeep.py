@@ -4,6 +4,7 @@ import asyncio
 import shutil
 
 from cubelake.catalog.records import Abandon, Close, Expire
+from cubelake.errors import Unavailable
 from cubelake.gateway.writing.commit import Terms
 from cubelake.node.calls import Fill, Inventory, Release
 from cubelake.node.disk import Disk
@@ -65,6 +66,51 @@ def test_a_disk_that_went_back_while_no_gateway_watched_is_filled(make_cluster, 
     eventually(lambda: stored_bytes(cluster, ONE) >= size and is_mended(lake))
     cluster.kill(TWO, THREE)
     RUN.check_readable(lake, [0, 1])
+
+
+def test_repair_goes_on_after_the_janitor_was_cut_off_from_nodes_and_catalog(
+    make_cluster, monkeypatch
+):
+    """It cannot look around meanwhile, so it finds each node just as it last saw it."""
+    cluster, ask, volumes = make_cluster(settings=QUICK), Peer.ask, 12
+
+    async def main():
+        async with gateway_here(cluster) as gateway:
+            site, sync = gateway.site, gateway.site.catalog.sync
+            cut, nodes_back, catalog_back = (asyncio.Event() for _ in range(3))
+
+            async def ask_until_the_first_fill(peer, call, timeout=None):
+                if isinstance(call, Fill) and not cut.is_set():
+                    await until(lambda: not gateway._janitor._asking)
+                    cut.set()
+                if not cut.is_set() or nodes_back.is_set():
+                    return await ask(peer, call, timeout)
+                if isinstance(call, Fill):
+                    await until(lambda: not site.nodes.up())
+                raise Unavailable("cut off")
+
+            async def sync_unless_cut():
+                if cut.is_set():
+                    await catalog_back.wait()
+                return await sync()
+
+            for day in range(volumes):
+                await gateway.ingest.save(body(RUN.steps([day])), Terms(stream=f"s{day}"))
+            await mended(gateway)
+            monkeypatch.setattr(Peer, "ask", ask_until_the_first_fill)
+            monkeypatch.setattr(site.catalog, "sync", sync_unless_cut)
+            cluster.kill(ONE)
+            shutil.rmtree(cluster.data(ONE))
+            await asyncio.to_thread(cluster.start, ONE)
+            await until(lambda: cut.is_set() and not site.nodes.up())
+            await until(lambda: not any(gateway._janitor.repairer.worklist._waiting))
+            nodes_back.set()
+            await until(lambda: len(site.nodes.up()) == 3)
+            catalog_back.set()
+            await mended(gateway)
+
+    asyncio.run(main())
+    assert len(volume_files(cluster, ONE)) == volumes
 
 
 def test_space_that_the_last_janitor_did_not_free_is_freed(make_cluster, monkeypatch):

@@ -15,6 +15,7 @@ class Link:
         self.name = control.name
         self.control = control
         self.up = False
+        self.outages = 0
         self.tried = asyncio.Event()
         self.heard = time.monotonic()
         self.round_trip = 0.0
@@ -44,6 +45,7 @@ class Link:
         return 0.0 if self.up else time.monotonic() - self.heard
 
     def close(self) -> None:
+        self.outages += self.up
         self.up = False
         self.tried.set()  # It may have left the config before its first heartbeat.
         for peer in (self.control, *self._others):

@@ -110,9 +110,12 @@ class Janitor:
             await pacer.rest()
 
     def _standing(self, node: NodeLink) -> tuple[object, ...]:
-        """Whenever this changes, the node's volumes need a look."""
+        """Whenever this changes, the node's volumes need a look.
+
+        Jobs pass over a node that is down, so an outage counts even if it fell between two looks.
+        """
         return (
-            node.vitals.incarnation if node.up and node.vitals else None,
+            (node.vitals.incarnation, node.outages) if node.up and node.vitals else None,
             node.silent_for() >= self._site.settings.repair_after,
             node.name in self._site.state.tables.draining,
         )
