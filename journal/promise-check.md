@@ -31,8 +31,9 @@ machines.
 | A client was refused its own site's fields while that site was cut off. Its subscription to another site got 503 from both home gateways, so they were tried last, and its next read went to a gateway beyond the cut. | Seeds 409 and 416, with only the links' faults: once in each | 7e4973a: relayed calls keep their own list of failed gateways |
 | A gateway 30 hours slow answered a good token with 401. Its format worker found the gateway's own certificate not yet valid, and the client takes 401 as final. | Seed 412 at 99fad6e, under TLS: three times | 5b48ca7: 503 |
 | A local link could not be cut while all three sites were killed, which ended the check's faults of links. | The same run | d9a468e |
+| **Saved steps were lost.** A second after two nodes returned empty, the janitor was cut off from its site for 3.6 s. Each queued repair found no holder up, and counted as done. The janitor could not read the catalog, so it never looked and saw no node go or return. The status showed nothing to repair, and a third disk was wiped. | Seed 424 at e8bb7a2, with all faults: three volumes could never be repaired, and the sweep could not read two streams | 35b0478: a node's outages are counted, so none falls between two looks |
 
-No run showed a wrong value, a lost or half step, or a repeated or skipped event.
+No run showed a wrong value, a half step, or a repeated or skipped event.
 
 ## Where the check itself was wrong
 
@@ -168,9 +169,9 @@ bytes in the time that the schedule waits.
 
 ## Fewer kinds of fault find more
 
-A long run near 695cc91 had a finding, and its record was lost. Fifteen runs with all faults did not bring one back.
-Three of the first six with only a few kinds failed. Of their findings, the slow gateway's 401 can also happen with all
-faults and TLS. It may have been the lost one, but that is not known.
+A long run near 695cc91 had a finding, and its record was lost. Of twenty runs with all faults, only the last
+failed: seed 424. Three of the first six with only a few kinds failed. The lost finding may have been seed 424's, or the
+slow gateway's 401, but that is not known.
 
 With all faults, the rule on autonomy judged 0 to 35 of a run's 9,000 calls to a client's own site, and no slow reader's
 snapshot was judged. With only the links' faults it judged all 8,883 after the first fault.
