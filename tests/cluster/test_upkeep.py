@@ -8,7 +8,7 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.writing.commit import Terms
 from cubelake.node.calls import Fill, Inventory, Release
 from cubelake.node.disk import Disk
-from cubelake.transport import Peer
+from cubelake.transport import Peer, Server
 from tests.cluster.test_unlucky_timing import ONE, THREE, TWO, body, gateway_here, until
 from tests.lake import Simulation, eventually, is_mended, stored_bytes, volume_files
 
@@ -111,6 +111,50 @@ def test_repair_goes_on_after_the_janitor_was_cut_off_from_nodes_and_catalog(
 
     asyncio.run(main())
     assert len(volume_files(cluster, ONE)) == volumes
+
+
+def test_a_sibling_reports_repairs_while_the_janitor_cannot_see_to_a_node(
+    make_cluster, monkeypatch
+):
+    cluster, ask = make_cluster(gateways=2, settings=QUICK | {"repair_after": 600}), Peer.ask
+    lake = cluster.connect()
+    lake.ingest(RUN.steps([0]))
+
+    def waiting():
+        status = lake.status()
+        assert status["gateway"] == "kestrel-gateway-2"
+        return status["repairs_waiting"] if all(n["up"] for n in status["nodes"]) else None
+
+    async def main():
+        async with gateway_here(cluster) as gateway:
+            site, janitor, may_look = gateway.site, gateway._janitor, asyncio.Event()
+            peers = Server(GATEWAY, site.credentials, site.handlers)
+            section = site.config.locate(GATEWAY)[2]
+            await peers.start(section.host, section.peer_port)
+            node, watch = site.nodes.all[ONE], janitor._watch_nodes
+
+            async def ask_all_but_one(peer, call, timeout=None):
+                if peer.name == ONE:
+                    raise Unavailable("cut off")
+                return await ask(peer, call, timeout)
+
+            async def watch_late(state):
+                await may_look.wait()
+                await watch(state)
+
+            await until(lambda: waiting() == 0)
+            monkeypatch.setattr(Peer, "ask", ask_all_but_one)
+            await until(lambda: not node.up and not janitor.repairs_waiting)
+            monkeypatch.setattr(janitor, "_watch_nodes", watch_late)
+            await until(lambda: waiting() == 1 and not janitor.repairs_waiting)
+            monkeypatch.setattr(Peer, "ask", ask)
+            await until(lambda: node.up)
+            assert janitor.unwatched == [ONE]
+            may_look.set()
+            await until(lambda: waiting() == 0)
+            peers.close()
+
+    asyncio.run(main())
 
 
 def test_space_that_the_last_janitor_did_not_free_is_freed(make_cluster, monkeypatch):

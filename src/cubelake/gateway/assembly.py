@@ -74,4 +74,5 @@ class Gateway:
             repairs_sweeping=self._janitor.repairs_sweeping,
             config=self.site.config_fingerprint,
             intake=self.ingest.intake.rate(),
+            unwatched=self._janitor.unwatched,
         )

@@ -33,6 +33,9 @@ class Reporter:
         presences = [link.presence for link in site.gateways.siblings if link.up and link.presence]
         keepers: list[Janitor | Presence] = [janitor, *presences]
         up = {node.name for node in site.nodes.up()}
+        unchecked = len(site.nodes.blank()) + sum(
+            len(up.intersection(k.unwatched)) for k in keepers
+        )
         return SiteStatus(
             site=site.name,
             gateway=site.gateway,
@@ -55,7 +58,7 @@ class Reporter:
                 if link.serving or name == site.name or len(site.gateways.partners(name)) < PARTNERS
             ],
             missing_copies=state.missing_copies(up, site.nodes.copies),
-            repairs_waiting=sum(one.repairs_waiting for one in keepers) + len(site.nodes.blank()),
+            repairs_waiting=sum(one.repairs_waiting for one in keepers) + unchecked,
             repairs_sweeping=sum(one.repairs_sweeping for one in keepers),
             since_last_step=None if last_step is None else time.monotonic() - last_step,
             ingest_lag=ingest_lag,

@@ -25,6 +25,7 @@ class Presence(msgspec.Struct):
     repairs_sweeping: int
     config: int  # its fingerprint
     intake: float | None = None  # bytes a second, of uploads
+    unwatched: list[str] = []  # nodes, by the janitor
 
 
 class Greet(Call[Presence]):

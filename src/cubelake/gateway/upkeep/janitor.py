@@ -42,7 +42,7 @@ class Janitor:
 
     async def look_around(self) -> None:
         site = self._site
-        if not (site.catalog.ready and site.gateways.leads()):
+        if not self._on_duty:
             self._state = None
             site.state.shrunk.clear()
             site.state.closed.clear()
@@ -82,6 +82,22 @@ class Janitor:
     @property
     def repairs_sweeping(self) -> int:
         return self.repairer.worklist.sweeping
+
+    @property
+    def unwatched(self) -> list[str]:
+        """Nodes whose repairs cannot be in the queue: out of reach, or changed since the look."""
+        if not self._on_duty:
+            return []
+        seen = self._standings if self._state is self._site.state else {}
+        return [
+            name
+            for name, node in self._site.nodes.all.items()
+            if not node.up or name in self._unasked or seen.get(name) != self._standing(node)
+        ]
+
+    @property
+    def _on_duty(self) -> bool:
+        return self._site.catalog.ready and self._site.gateways.leads()
 
     @property
     def _owes_checkpoint(self) -> bool:
