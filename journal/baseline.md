@@ -84,3 +84,23 @@ a step, and GribJump's indexes then cost 1.0 ms of CPU a field. The two are not 
 
 A point costs the nodes 2.4 kB and about 3 µs for each field. Warm, many cores hide that for one
 request, but not for the mix. Cold, nothing hides 87,656 scattered reads. Both ask for a copy in time order.
+
+## The first comparison
+
+Commit 9bb48f4 ("Now" below), soon after the series copy, alternated with the baseline on a VM that ran nothing else.
+[The manual](../docs/performance.md#against-the-baseline) has the commands, and the same table for later code.
+
+| Each round's figure | Baseline | Now | Gain, of the medians |
+| --- | --- | --- | --- |
+| Point, warm, ms | 62, 97, 104 | 17, 14, 14 | 7.0 |
+| 125 cells, warm, ms | 102, 106, 113 | 60, 50, 52 | 2.1 |
+| 1,000 cells, warm, ms | 290, 298, 310 | 203, 174, 194 | 1.5 |
+| Point, cold, ms | 3,320, 4,070, 3,870 | 19, 14, 14 | 270 |
+| 1,000 cells, cold, ms | 4,220, 3,900, 4,880 | 207, 174, 190 | 22 |
+| Bytes that a point reads, MB | 207, 208, 208 | 2.1, 2.2, 2.1 | 99 |
+| 50,000 an hour: points' p99, ms | 250, 307, 276 | 37, 39, 40 | 7.0 |
+| The lake's CPU a request in that mix, ms | 366, 449, 440 | 58, 59, 56 | 7.6 |
+| Ingest, fields of 74 kB a second | 794, 696, 853 | 689, 766, 737 | **0.93** |
+
+The later code's ranges overlap these in every row. The warm point's gain fell from 7.0 to 5.6 only because the baseline ran
+faster the second time. The work in between went into long links, ingest of large fields and faults, which this does not time.
