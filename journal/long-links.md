@@ -62,6 +62,23 @@ With timers in the gateway, a run whose clients saw a p99 of 0.287 s had 0.21 at
 and a share took 19 ms to prepare at the median. The rest lay between the gateway and a client at its own site, which
 we had taken to be free. That connection ran the system's default algorithm, and also carries only bursts.
 
+## A fresh start that kept four packets
+
+With all that in, 48 nodes on other VMs gave a p99 of 0.40 s again. One point in forty took 0.36 to 0.46 s, with almost
+none between 0.25 and that, and at 300,000 an hour the cluster of slow ones was gone. The sites had each prepared their
+shares in 20 ms. We suspected etcd's syncs, cold disks and too little filler; `ss` showed every window wide.
+
+A fault that more traffic cures points at an idle timer. The same connections carry tiny replies, which got no fresh
+start. After ten seconds without a large one, a tiny reply and its trailer let BBR drop to four packets. The next fresh
+start then kept *that* window and forgot the old one, so the share took five round trips. Now every reply on those connections gets one.
+
+| 400 shares on the wire, each after 8 to 16 s of tiny replies | p50 | p90 | p99 | Over 0.25 s |
+| --- | --- | --- | --- | --- |
+| Before | 0.07 | 0.39 | 0.42 | 50 |
+| After | 0.07 | 0.125 | 0.13 | 0 |
+
+Two gateways a site had hidden it on the wire, since each connection is then seldom quiet for so long.
+
 ## Left
 
 - A point travels as 8 bytes a value. Packed integers with a scale for each field would be no smaller.

@@ -39,6 +39,15 @@ def test_only_a_burst_restarts_bbr(sender):
     assert sender.granted == [b"bbr", b"reno", b"bbr"]
 
 
+def test_on_a_connection_of_small_answers_the_tiniest_restarts_it_too(sender):
+    link = LongLink(sender)
+    link.keep_wide()
+    link.before_sending(2 << 20)
+    assert sender.granted == [b"bbr"]
+    link.before_sending(0)
+    assert sender.granted == [b"bbr", b"reno", b"bbr"]
+
+
 def test_a_connection_with_bytes_under_way_keeps_what_it_has_learnt(sender):
     link = LongLink(sender)
     sender.setblocking(False)

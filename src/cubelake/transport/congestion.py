@@ -19,6 +19,7 @@ class LongLink:
     def __init__(self, sock: socket.socket) -> None:
         self._socket = sock
         self._has_bbr = self._control_by(b"bbr")
+        self._bursts = BURST_BYTES
 
     @classmethod
     def under(cls, transport: asyncio.BaseTransport | None) -> "LongLink | None":
@@ -28,13 +29,20 @@ class LongLink:
             return None
         return cls(transport.get_extra_info("socket"))
 
+    def keep_wide(self) -> None:
+        """For a connection of small answers: the tiniest start BBR afresh too.
+
+        Else one could leave it at four packets, and the next fresh start would keep that window.
+        """
+        self._bursts = range(BURST_BYTES.stop)
+
     def before_sending(self, size: int) -> None:
         """Starts BBR afresh for a burst on an idle connection, with the window that it had.
 
         From bursts alone BBR concludes that the link carries one a round trip, and paces to that.
         It also drops to four packets every ten seconds, unless it is started anew.
         """
-        if self._has_bbr and size in BURST_BYTES and self._is_idle():
+        if self._has_bbr and size in self._bursts and self._is_idle():
             self._control_by(b"reno")  # Naming the algorithm in use would do nothing.
             self._control_by(b"bbr")
 

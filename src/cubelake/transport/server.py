@@ -80,6 +80,7 @@ class Answering(Connection):
         elif kind == Kind.CANCEL and call_id in self._running:
             self._running[call_id].cancel()
         elif kind == Kind.FILLER and self._long_link:
+            self._long_link.keep_wide()
             self.send(Kind.FILLER, 0, b"", [bytes(FILLER_BYTES)])
 
     def _admit(self, kind: int, greeting: memoryview) -> None:
