@@ -139,6 +139,18 @@ def test_a_subscription_across_a_cut_link_does_not_drive_reads_from_the_entry_si
     assert [path for path, *_ in servers[2].calls if "extract" in path] == []
 
 
+@pytest.mark.parametrize("route", ["GET /v1/events?site=lynx&stream=s", "PUT /v1/cursors"])
+def test_a_bare_call_across_a_cut_link_does_not_drive_reads_from_the_entry_site(
+    servers, lake, route
+):
+    servers[0].script, servers[1].script = [(503, BUSY)], [(503, BUSY)]
+    servers[2].script = [(200, b"{}")]
+    lake.call(*route.split())
+
+    lake.extract({})
+    assert [path for path, *_ in servers[2].calls if "extract" in path] == []
+
+
 def test_the_token_comes_from_the_environment_and_is_never_shown(servers, monkeypatch):
     monkeypatch.setenv("CUBELAKE_TOKEN", TOKEN)
     lake = cubelake.connect(servers[0].url, site="lynx")

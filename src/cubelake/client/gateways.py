@@ -22,6 +22,7 @@ from cubelake.model.api import Sites
 T = TypeVar("T")
 RECHECK_EVERY = 1.0  # seconds between health checks of a gateway that failed
 LONGEST_PAUSE = 1.0  # between rounds of tries
+RELAYED_ROUTES = ("/v1/events", "/v1/cursors")
 
 
 def target(path: str, **parameters: Any) -> str:
@@ -105,14 +106,7 @@ class Gateways:
         return Exchange(endpoint, method, path, self._authorization | {"Content-Type": kind}, body)
 
     def json(
-        self,
-        kind: type[T],
-        method: str,
-        path: str,
-        body: Any = None,
-        site: str | None = None,
-        *,
-        relayed: bool = False,
+        self, kind: type[T], method: str, path: str, body: Any = None, site: str | None = None
     ) -> T:
         encoded = b"" if body is None else msgspec.json.encode(body)
 
@@ -120,7 +114,7 @@ class Gateways:
             with self.open(endpoint, method, path, encoded) as exchange:
                 return exchange.read_json(kind)
 
-        return self.call(attempt, site=site, relayed=relayed)
+        return self.call(attempt, site=site, relayed=path.startswith(RELAYED_ROUTES))
 
     def call(
         self,

@@ -60,7 +60,7 @@ class Subscription(Iterator[StepEvent]):
         if self._cursor is None:
             raise BadRequest("ack() moves a named cursor: subscribe with cursor=NAME")
         moved = Cursor(self._site, self._stream, self._cursor, sequence)
-        self._gateways.json(Cursor, "PUT", "/v1/cursors", moved, relayed=True)
+        self._gateways.json(Cursor, "PUT", "/v1/cursors", moved)
 
     def _fetch(self, deadline: float) -> None:
         def poll(endpoint: Endpoint) -> Events:
