@@ -239,6 +239,7 @@ class Replica:
                     halt(f"{error}, so the gateway stops")
                 self.replay_seconds += time.thread_time() - began
                 self.logged_bytes += len(entry)
+                self.trouble = "it did not answer in time"  # Earlier reasons no longer hold.
                 if state.appended == index:
                     self.last_step = time.monotonic()
                 if entry in self._outcomes:

@@ -99,7 +99,8 @@ class Witnesses:
         candidates = self._nodes.in_turn(call.index // ENTRIES_A_TURN)
         # A draining node is about to leave, with whatever only it has witnessed.
         candidates.sort(key=lambda node: (node.name in self._draining(), node.lagging))
-        while chosen := self._nodes.spread(candidates, beside=saved):
+        # Nodes that share a machine fall silent together, and each would cost its own wait.
+        while chosen := self._nodes.spread([n for n in candidates if n.up], beside=saved):
             finishes: list[float] = []
             calls = [n.race(n.witness.call(call, [body], SAVE_WAIT), finishes) for n in chosen]
             results = await asyncio.gather(*calls, return_exceptions=True)
