@@ -1,6 +1,8 @@
-"""Which nodes are asked to sync an entry when some fall silent meanwhile."""
+"""Which nodes are asked to sync an entry when a machine with many of them fails."""
 
 import asyncio
+
+import pytest
 
 from cubelake.catalog.witnesses import Witnesses
 from cubelake.config import NodeConfig, Settings
@@ -8,9 +10,12 @@ from cubelake.errors import Unavailable
 from cubelake.membership.nodes import NodeLink, Nodes
 from cubelake.transport import Credentials, Peer
 
+SILENCE = 0.01
 
-def test_the_nodes_of_a_lost_machine_are_not_awaited_one_after_another(monkeypatch):
-    credentials, settings, asked = Credentials(b"secret"), Settings(), []
+
+@pytest.mark.parametrize("lost", [True, False], ids=["lost", "slow"])
+def test_the_nodes_of_one_machine_are_not_awaited_one_after_another(monkeypatch, lost):
+    credentials, settings, asked = Credentials(b"secret"), Settings(silence=SILENCE), []
     nodes = Nodes(credentials, settings, background=None)
     nodes.copies, nodes.least_copies = 3, 2
     for machine in "abcd":
@@ -24,10 +29,12 @@ def test_the_nodes_of_a_lost_machine_are_not_awaited_one_after_another(monkeypat
     async def call(peer, *_):
         asked.append(peer.name)
         if peer.name.startswith("a"):
-            for disk in range(9):
+            await asyncio.sleep(2 * SILENCE)
+            for disk in range(9 * lost):
                 nodes.all[f"a{disk}"].close()
-            raise Unavailable("silent")
+            raise Unavailable("no answer")
 
     monkeypatch.setattr(Peer, "call", call)
-    asyncio.run(Witnesses(nodes, set).save_entry(1, 1, b"entry"))
-    assert asked == ["a0", "b0", "c0", "d0"]
+    for index in (1, 2):
+        asyncio.run(Witnesses(nodes, set).save_entry(1, index, b"entry"))
+    assert asked == ["a0", "b0", "c0", "d0", "b0", "c0", "d0"]

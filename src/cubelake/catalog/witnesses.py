@@ -97,10 +97,7 @@ class Witnesses:
         await self._nodes.recheck()
         saved: list[NodeLink] = []
         candidates = self._nodes.in_turn(call.index // ENTRIES_A_TURN)
-        # A draining node is about to leave, with whatever only it has witnessed.
-        candidates.sort(key=lambda node: (node.name in self._draining(), node.lagging))
-        # Nodes that share a machine fall silent together, and each would cost its own wait.
-        while chosen := self._nodes.spread([n for n in candidates if n.up], beside=saved):
+        while chosen := self._nodes.spread(self._best_first(candidates), beside=saved):
             finishes: list[float] = []
             calls = [n.race(n.witness.call(call, [body], SAVE_WAIT), finishes) for n in chosen]
             results = await asyncio.gather(*calls, return_exceptions=True)
@@ -110,6 +107,15 @@ class Witnesses:
                     saved.append(node)
         if len(saved) < self._nodes.least_copies:
             raise Unavailable(f"only {len(saved)} nodes could sync the change")
+
+    def _best_first(self, candidates: list[NodeLink]) -> list[NodeLink]:
+        """Nodes of one machine fail or slow down together, and each would cost its own wait."""
+        slow = {node.domain for node in self._nodes.all.values() if node.lagging}
+        draining = self._draining()  # about to leave, with whatever only they have witnessed
+        return sorted(
+            (node for node in candidates if node.up),
+            key=lambda node: (node.name in draining, node.domain in slow, node.lagging),
+        )
 
 
 def longest_history(testimonies: list[Testimony]) -> History:

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Iterable, Sequence
 from typing import TypeVar
 
 from cubelake.config import NodeConfig, Settings, SiteConfig
+from cubelake.errors import Unavailable
 from cubelake.membership.link import Link
 from cubelake.node.calls import Pulse, Vitals
 from cubelake.process import Background
@@ -61,7 +62,12 @@ class NodeLink(Link):
     async def race(self, write: Awaitable[T], finishes: list[float]) -> T:
         """`finishes` is shared by the writes of one thing's copies."""
         began = time.monotonic()
-        result = await write
+        try:
+            result = await write
+        except Unavailable:
+            if self.up and time.monotonic() - began > self._settings.silence:  # It timed out.
+                self._lagging_until = time.monotonic() + AVOID_FOR
+            raise
         finishes.append(time.monotonic() - began)
         if finishes[-1] > max(LAG_SECONDS, LAG_RATIO * finishes[0]):
             self._lagging_until = time.monotonic() + AVOID_FOR
