@@ -32,6 +32,7 @@ machines.
 | A gateway 30 hours slow answered a good token with 401. Its format worker found the gateway's own certificate not yet valid, and the client takes 401 as final. | Seed 412 at 99fad6e, under TLS: three times | 5b48ca7: 503 |
 | A local link could not be cut while all three sites were killed, which ended the check's faults of links. | The same run | d9a468e |
 | **Saved steps were lost.** A second after two nodes returned empty, the janitor was cut off from its site for 3.6 s. Each queued repair found no holder up, and counted as done. The janitor could not read the catalog, so it never looked and saw no node go or return. The status showed nothing to repair, and a third disk was wiped. | Seed 424 at e8bb7a2, with all faults: three volumes could never be repaired, and the sweep could not read two streams | 35b0478: a node's outages are counted, so none falls between two looks |
+| A client was refused its own site's fields again. Only `subscribe` marked its calls as relayed. Polls of `/v1/events` through `lake.call` got 503 from both home gateways, and a read 0.14 s later went abroad. | Seed 428 at f9e5bfc, with only the links' faults: once | 87e1f3f: the route decides, not the caller |
 
 No run showed a wrong value, a half step, or a repeated or skipped event.
 
@@ -169,7 +170,7 @@ bytes in the time that the schedule waits.
 
 ## Fewer kinds of fault find more
 
-A long run near 695cc91 had a finding, and its record was lost. Of twenty runs with all faults, only the last
+A long run near 695cc91 had a finding, and its record was lost. Of the next twenty runs with all faults, only the last
 failed: seed 424. Three of the first six with only a few kinds failed. The lost finding may have been seed 424's, or the
 slow gateway's 401, but that is not known.
 
@@ -203,6 +204,33 @@ All with `--isolate --seconds 600 --analysts 20`, on two to five cores.
 | f076273 | 417 | The links' | 43 | 31,035 | Passed |
 | b2119de | 409 (TLS) | The links' | 44 | 47,080 | Passed |
 | b2119de | 412 (TLS) | `kill-site`, `pause`, `clock-skew`, `partition`, `cut-link`, `cut-link-one-way` | 152 | 11,701 | Passed |
+| e8bb7a2 | 418 (TLS) | All | 233 | 21,008 | Passed |
+| e8bb7a2 | 419 | All | 266 | 26,648 | Passed |
+| e8bb7a2 | 420 (TLS) | All | 238 | 21,538 | Passed |
+| e8bb7a2 | 423 (TLS) | All | 248 | 37,053 | Passed |
+| e8bb7a2 | 424 | All | 244 | 46,997 | **Failed**: saved steps were lost |
+| e8bb7a2 | 416 (TLS) | The links' | 41 | 27,796 | Passed |
+| e8bb7a2 | 421 (TLS) | `clock-skew`, `flip-bytes`, `empty-two-disks`, `restart`, `lossy-link` | 154 | 20,210 | Passed |
+| e8bb7a2 | 422 (TLS) | `full-disk`, `packet-loss`, `one-way-partition`, `kill`, `add-node`, `spoil-series`, `lossy-link` | 219 | 24,937 | Passed |
+| e8bb7a2 | 425 (TLS), 420 s | `clock-skew` | 172 | 52,038 | Passed |
+| f9e5bfc | 424 (TLS) | All | 273 | 36,930 | Passed |
+| f9e5bfc | 425 | All | 298 | 43,469 | Passed |
+| f9e5bfc | 426 (TLS) | All | 268 | 35,922 | Passed |
+| f9e5bfc | 427 | All | 287 | 42,801 | Passed |
+| f9e5bfc | 428 (TLS) | The links' | 46 | 44,600 | **Failed** on autonomy, once |
+| f9e5bfc | 429 (TLS) | `empty-two-disks`, `empty-disk`, `one-way-partition`, `partition` | 222 | 56,033 | Passed |
+| 50a9eb8 | 430 (TLS) | `empty-two-disks`, `empty-disk`, `old-disk`, `one-way-partition`, `partition`, `packet-loss`, `pause`, `drain` | 194 | 40,629 | Passed |
+| 50a9eb8 | 431 | `empty-two-disks`, `empty-disk`, `old-disk`, `one-way-partition`, `partition`, `packet-loss`, `pause`, `drain` | 238 | 48,055 | Passed |
+| 50a9eb8 | 432 (TLS) | `empty-two-disks`, `empty-disk`, `old-disk`, `one-way-partition`, `partition`, `packet-loss`, `pause`, `drain` | 201 | 39,948 | Passed |
+| 87e1f3f | 423 (TLS) | All | 233 | 26,447 | Passed |
+| 87e1f3f | 424 | All | 280 | 34,884 | Passed |
+| 87e1f3f | 425 (TLS) | All | 231 | 23,842 | Passed |
+| 87e1f3f | 426 | All | 283 | 33,184 | Passed |
+| 87e1f3f | 428 (TLS) | The links' | 45 | 36,564 | Passed |
+| 87e1f3f | 429 | The links' | 43 | 43,001 | Passed |
+| 87e1f3f | 430 (TLS) | The links' | 47 | 56,475 | Passed |
+| 87e1f3f | 434 (TLS) | `empty-two-disks`, `empty-disk`, `one-way-partition`, `partition` | 179 | 31,310 | Passed |
+| 87e1f3f | 435 | `empty-two-disks`, `empty-disk`, `one-way-partition`, `partition` | 209 | 38,936 | Passed |
 
 No later run had a worker connect under the slow clock, not even seed 412 again. Only its own test shows that mend.
 
@@ -216,6 +244,20 @@ only expired. They found nothing in the eight records of 99fad6e.
 One false alarm is possible, and has not been seen. A daily reduction may get one step from one site while the rest
 are at a silent site whose summary the gateway never heard. The lake then knows no cadence and calls that day not
 whole, but the judge expects it whole.
+
+## A second reading of the last changes
+
+| Change | Conclusion |
+| --- | --- |
+| 35b0478, f9e5bfc: outages between two looks, and unwatched nodes | A job passes over a holder only while it is down, and each return now changes its standing. Both regression tests fail with their mend taken out. A sibling's status can still be a heartbeat old. |
+| e8bb7a2: writers move between gateways | A move comes after a receipt, and is the same as a failover: an append names the sequence that it follows, so a gateway with an old view loses and tries again. A copy of f9e5bfc, changed to move every writer after every step, passed seed 433 (TLS) with all faults: 5,730 moves, 242 faults, 28,782 requests. |
+| 7e4973a: relayed calls | Incomplete, as seed 428 showed. Only two routes can fail for another site's silence, and both are now covered. |
+| c20e964, b4fe121: the order of witnesses | They change which nodes are asked first, and skip those that are down. The least number of copies is as before. |
+| The check and the tests since 695cc91 | None was loosened. The judge only gained rules, and the one changed assertion asks for more. |
+
+The logs of seed 428 at f9e5bfc had two things that the judge does not read, and both are left. One gateway logged a traceback from uvloop,
+which wrote to a TLS connection that had closed. One node called a series file damaged though no disk was touched.
+It probably opened the file while it was being replaced; such a file is built again.
 
 ## What it cannot see
 
