@@ -102,5 +102,19 @@ Commit 9bb48f4 ("Now" below), soon after the series copy, alternated with the ba
 | The lake's CPU a request in that mix, ms | 366, 449, 440 | 58, 59, 56 | 7.6 |
 | Ingest, fields of 74 kB a second | 794, 696, 853 | 689, 766, 737 | **0.93** |
 
-The later code's ranges overlap these in every row. The warm point's gain fell from 7.0 to 5.6 only because the baseline ran
+A second set had commit f9e5bfc as "Now".
+
+| Each round's figure | Baseline | Now | Gain, of the medians |
+| --- | --- | --- | --- |
+| Point, warm, ms | 67, 87, 79 | 13, 14, 16 | 5.6 |
+| 125 cells, warm, ms | 95, 112, 103 | 53, 50, 55 | 1.9 |
+| 1,000 cells, warm, ms | 304, 291, 268 | 180, 176, 216 | 1.6 |
+| Point, cold, ms | 3,850, 4,640, 3,880 | 16, 13, 13 | 290 |
+| 1,000 cells, cold, ms | 4,290, 3,540, 4,600 | 171, 165, 204 | 25 |
+| Bytes that a point reads, MB | 207, 207, 208 | 2.1, 2.1, 2.1 | 99 |
+| 50,000 an hour: points' p99, ms | 248, 262, 272 | 33, 39, 44 | 6.8 |
+| The lake's CPU a request in that mix, ms | 365, 439, 416 | 55, 55, 60 | 7.6 |
+| Ingest, fields of 74 kB a second | 838, 642, 764 | 899, 751, 603 | **0.98** |
+
+That code's ranges overlap the first set's in every row. The warm point's gain fell from 7.0 to 5.6 only because the baseline ran
 faster the second time. The work in between went into long links, ingest of large fields and faults, which this does not time.
