@@ -259,6 +259,17 @@ The logs of seed 428 at f9e5bfc had two things that the judge does not read, and
 which wrote to a TLS connection that had closed. One node called a series file damaged though no disk was touched.
 It probably opened the file while it was being replaced; such a file is built again.
 
+## Earlier runs under power loss
+
+On 27 one-core VMs, five minutes each. No saved field was lost or short of copies.
+
+| Commit | Faults | Calls | Verdict |
+| --- | --- | --- | --- |
+| f680d87 | 17 cuts of one machine, 12 of a whole site, 17 partitions | 16,616 | **Failed** on progress: [two calls took 121 s](scaling-out.md) |
+| 9f4d2c3 | 13 cuts of one machine, 15 of a site, 8 of all 12 nodes, 10 of all 9 members | 15,853 | Passed |
+
+Nodes then reported expired fields as damaged after a cut. At b4fe121 none did.
+
 ## What it cannot see
 
 Space is freed by the page, so small dead messages may stay beside live ones.
