@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from weakref import WeakValueDictionary
 
 import numpy as np
 
@@ -53,8 +54,14 @@ class Mender:
         self._credentials = credentials
         self._settings = settings
         self._turn = asyncio.Lock()  # One fetch at a time makes the rate the node's.
+        self._filling: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
 
     async def fill(self, call: Fill) -> int:
+        """One at a time for a volume, or two janitors would have its fields stored twice."""
+        async with self._filling.setdefault(call.volume, asyncio.Lock()):
+            return await self._fill(call)
+
+    async def _fill(self, call: Fill) -> int:
         self._disk.whole.discard(call.volume)
         if not call.closed:
             self._disk.finished.discard(call.volume)
@@ -112,8 +119,18 @@ class Mender:
                     if not len(entries):
                         passed += asked.shape[1]
                         continue
-                    await asyncio.to_thread(self._disk.append, volume, entries, reply.body)
+                    await self._append(volume, entries, reply.body)
                     self._disk.counters["repaired_bytes"] += len(reply.body)
                     await asyncio.sleep(len(reply.body) / self._settings.repair_rate)
                 wanted = wanted[:, ~np.isin(wanted[1] << 32 | wanted[2], address_keys(entries))]
         return wanted
+
+    async def _append(self, volume: int, entries: Ints, records: memoryview) -> None:
+        """Even if cancelled, it ends only with its thread, so the next fill sees the fields."""
+        writing = asyncio.create_task(
+            asyncio.to_thread(self._disk.append, volume, entries, records)
+        )
+        try:
+            await asyncio.shield(writing)
+        finally:
+            await asyncio.wait([writing])
