@@ -259,6 +259,26 @@ The logs of seed 428 at f9e5bfc had two things that the judge does not read, and
 which wrote to a TLS connection that had closed. One node called a series file damaged though no disk was touched.
 It probably opened the file while it was being replaced; such a file is built again.
 
+## A field stored twice
+
+Commit b4fe121 passed seven long runs.
+
+| Seed | Kinds of fault | Faults | Requests | Steps | Fields delivered | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 423 (TLS) | All | 241 | 28,803 | 7,189 | 253,287 | Passed |
+| 424 | All | 285 | 33,828 | 7,810 | 341,015 | Passed |
+| 425 (TLS) | All | 226 | 23,105 | 4,641 | 236,003 | Passed |
+| 426 | All | 269 | 28,042 | 6,486 | 236,633 | Passed |
+| 428 (TLS) | The links' | 46 | 39,519 | 5,704 | 423,990 | Passed |
+| 436 (TLS) | `empty-two-disks`, `empty-disk`, `one-way-partition`, `partition` | 197 | 34,823 | 3,781 | 390,380 | Passed |
+| 437 (TLS) | `lose-catalog`, `rescue`, `pause`, `kill-two-nodes`, `packet-loss`, `add-node`, `empty-two-disks` | 144 | 16,149 | 3,870 | 116,884 | Passed |
+| Together | | 1,408 | 204,269 | 39,481 | 1,998,192 | |
+
+Then the short run in the test suite failed on space: one node used 54 MB where 39 were allowed. Its tables showed two large fields
+twice each, written just after a rescue. Two repairs of one volume had overlapped, and each had found the field absent before waiting
+for its turn to fetch. No value was wrong. Since 5cd3de3 a node fills a volume for one caller at a time, and a cancelled fill ends only
+with its write. Who sent the second repair was not established; two janitors at once are allowed, and so is a retry.
+
 ## Earlier runs under power loss
 
 On 27 one-core VMs, five minutes each. No saved field was lost or short of copies.
