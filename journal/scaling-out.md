@@ -105,7 +105,7 @@ that *finished* late marked a node as slow, so the next entry began again.
 
 Now each round leaves out nodes that have fallen silent, a timeout marks a node as slow, and a slow node's whole domain goes last. The
 same faults, with another VM destroyed, then passed, with steps waiting 3.6 s and at most 12 s. That VM may not have been syncing entries, so only a
-test shows the first of those three.
+test shows the first of those three. The workload's seed was 12 in place of 11, since each run on one lake needs its own.
 
 Left: each gateway finds a slow disk for itself, at up to 10 s, and tries it again a minute later. Asking a fourth node early, as reads do, would end that.
 A site of only three machines still tries the slow one's nodes in turn, to keep its copies apart. The benchmark called two steps wrong
