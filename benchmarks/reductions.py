@@ -9,7 +9,7 @@ import numpy as np
 import psutil
 from geometry import basin
 
-from cubelake.client.series import Series
+from cubelake.client.results.series import Series
 from cubelake.demo.archive import Archive
 from cubelake.kernel.sums import weighted_sums
 from cubelake.local import LocalCluster

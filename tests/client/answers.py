@@ -4,8 +4,8 @@ import io
 
 import numpy as np
 
-from cubelake.client.assembly import assemble
-from cubelake.client.requests import encode_query
+from cubelake.client.inputs.requests import encode_query
+from cubelake.client.read.assembly import assemble
 from cubelake.kernel import float_tile
 from cubelake.model.answer import Cells, End, Series, Share, Values, frame_head
 from cubelake.model.field import Variable

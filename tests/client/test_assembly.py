@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from cubelake import Conflict, CubelakeError, Unavailable
-from cubelake.client.assembly import assemble
-from cubelake.client.download import download_bytes, download_file
+from cubelake.client.read.assembly import assemble
+from cubelake.client.read.download import download_bytes, download_file
 from cubelake.model.answer import End, Failure, Messages, Omission, frame_head
 from tests.client.answers import cells, days, read, result_of, site_frames, variable
 

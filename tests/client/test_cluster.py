@@ -10,7 +10,7 @@ import shapely
 
 import cubelake
 from cubelake import grib
-from cubelake.client import ingest, spool
+from cubelake.client.write import ingest, spool
 from cubelake.grib.synthetic import climate_field
 
 POINTS = {"type": "timeseries", "points": [[48.86, 2.35], [-33.9, 151.2], [48.86, 2.35]]}

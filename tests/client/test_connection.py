@@ -1,7 +1,7 @@
 import socket
 import ssl
 
-from cubelake.client.connection import PROBE_EVERY, Endpoint, Timeouts
+from cubelake.client.net.connection import PROBE_EVERY, Endpoint, Timeouts
 
 
 def test_a_connection_asks_the_kernel_to_probe_a_quiet_gateway():

@@ -10,7 +10,7 @@ import shapefile
 import shapely
 
 from cubelake import BadRequest
-from cubelake.client.requests import encode_query
+from cubelake.client.inputs.requests import encode_query
 from cubelake.geometry import parse_feature
 
 WGS84 = 'GEOGCS["GCS_WGS_1984",PRIMEM["Greenwich",0.0],UNIT["Degree",0.0174532925199433]]'

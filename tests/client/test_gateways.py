@@ -9,7 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 import cubelake
-from cubelake.client.connection import proxy_for
+from cubelake.client.net.connection import proxy_for
 from cubelake.model.answer import End, frame_head
 from tests.client.answers import days, site_frames, variable
 

@@ -10,7 +10,7 @@ import xarray as xr
 
 import cubelake
 from cubelake import grib
-from cubelake.client.gridfiles import read_grid_file
+from cubelake.client.inputs.gridfiles import read_grid_file
 from tests import gribs
 
 SIZE = 600

@@ -6,9 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cubelake.client import survey as module
-from cubelake.client.spool import Spool, chunks
-from cubelake.client.survey import survey
+from cubelake.client.write import survey as module
+from cubelake.client.write.spool import Spool, chunks
+from cubelake.client.write.survey import survey
 from cubelake.errors import BadGrib
 from cubelake.grib.isolation import Children
 from cubelake.grib.sections import only_field

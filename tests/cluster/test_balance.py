@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from cubelake.client import step as client_step
-from cubelake.client.affinity import LONGEST_STAY, Affinity
+from cubelake.client.write import step as client_step
+from cubelake.client.write.affinity import LONGEST_STAY, Affinity
 from cubelake.gateway.writing import balance
 from cubelake.gateway.writing.commit import Terms
 from tests.cluster.test_unlucky_timing import body, gateway_here, until

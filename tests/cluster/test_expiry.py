@@ -5,7 +5,7 @@ import time
 import pytest
 
 import cubelake
-from cubelake.client.assembly import assemble
+from cubelake.client.read.assembly import assemble
 from tests.lake import BOX, Simulation, eventually, stored_bytes
 
 NODE = "kestrel-node-1"

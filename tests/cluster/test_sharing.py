@@ -8,7 +8,7 @@ import pytest
 import uvloop
 
 import cubelake
-from cubelake.client.assembly import assemble
+from cubelake.client.read.assembly import assemble
 from cubelake.errors import Overloaded
 from cubelake.gateway.http.listening import listen
 from cubelake.gateway.reading.admission import Admission, FairQueue

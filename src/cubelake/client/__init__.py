@@ -1,12 +1,12 @@
 """The Python client: synchronous, and safe to share between threads."""
 
-from cubelake.client.connection import Timeouts
-from cubelake.client.download import Download, GribBytes
 from cubelake.client.lake import Lake, connect
+from cubelake.client.net.connection import Timeouts
+from cubelake.client.read.download import Download, GribBytes
 from cubelake.client.result import Result
-from cubelake.client.series import Field, Series
-from cubelake.client.step import Step
+from cubelake.client.results.series import Field, Series
 from cubelake.client.subscription import StepEvent
+from cubelake.client.write.step import Step
 
 __all__ = [
     "Download",

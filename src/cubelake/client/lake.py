@@ -12,19 +12,19 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from cubelake.client.affinity import Affinity
-from cubelake.client.assembly import assemble
-from cubelake.client.connection import Endpoint, Timeouts
-from cubelake.client.download import Download, GribBytes, download_bytes, download_file
-from cubelake.client.exchange import Exchange
 from cubelake.client.files import drafting
-from cubelake.client.gateways import Gateways, target
-from cubelake.client.listing import Keys
+from cubelake.client.inputs.requests import RequestLike, encode_query
+from cubelake.client.net.connection import Endpoint, Timeouts
+from cubelake.client.net.exchange import Exchange
+from cubelake.client.net.gateways import Gateways, target
 from cubelake.client.progress import Progress, reporting
-from cubelake.client.requests import RequestLike, encode_query
+from cubelake.client.read.assembly import assemble
+from cubelake.client.read.download import Download, GribBytes, download_bytes, download_file
+from cubelake.client.read.listing import Keys
 from cubelake.client.result import Result
-from cubelake.client.step import Step
 from cubelake.client.subscription import Subscription
+from cubelake.client.write.affinity import Affinity
+from cubelake.client.write.step import Step
 from cubelake.config import load_config
 from cubelake.errors import BadRequest, Unauthorized
 from cubelake.model.api import Cost, Extended, Extension, Listing, Receipt
@@ -192,7 +192,7 @@ class Lake:
 
         `grid` is a grid file, which is saved first, as by `add_grid`.
         """
-        from cubelake.client.ingest import ingest, rereadable
+        from cubelake.client.write.ingest import ingest, rereadable
 
         if grid is not None:
             paths_or_bytes = rereadable(paths_or_bytes)
@@ -209,8 +209,8 @@ class Lake:
 
         `fields` is GRIB as for `ingest`, and one message is enough. Returns the grids' names.
         """
-        from cubelake.client.grids import add_grid
-        from cubelake.client.ingest import rereadable
+        from cubelake.client.write.grids import add_grid
+        from cubelake.client.write.ingest import rereadable
 
         site = self._gateways.site_named(site)
         return add_grid(self, Path(grid_file).expanduser(), rereadable(fields), site, replace)

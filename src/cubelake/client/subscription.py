@@ -6,8 +6,8 @@ from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from cubelake.client.connection import Endpoint
-from cubelake.client.gateways import Gateways, target
+from cubelake.client.net.connection import Endpoint
+from cubelake.client.net.gateways import Gateways, target
 from cubelake.errors import BadRequest, CubelakeError, Overloaded, Unavailable
 from cubelake.model.api import Cursor, Event, Events
 

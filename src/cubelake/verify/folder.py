@@ -10,7 +10,7 @@ from pathlib import Path
 import shapely
 
 from cubelake.client import Lake
-from cubelake.client.features import read_text
+from cubelake.client.inputs.features import read_text
 from cubelake.errors import BadRequest
 from cubelake.verify.trial import Report, Trial
 

@@ -8,7 +8,7 @@ import numpy as np
 import shapely
 
 from cubelake.client import Lake
-from cubelake.client.series import Series
+from cubelake.client.results.series import Series
 from cubelake.errors import BadRequest, CubelakeError
 from cubelake.model.field import key_text
 from cubelake.verify import reference

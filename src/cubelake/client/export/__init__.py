@@ -4,7 +4,7 @@ from pathlib import Path
 
 from cubelake.client.files import drafting
 from cubelake.client.progress import Progress
-from cubelake.client.result import Result
+from cubelake.client.results.extraction import Extraction
 from cubelake.errors import BadRequest
 
 SUFFIXES = (".nc", ".zarr", ".csv", ".parquet", ".json")
@@ -17,7 +17,7 @@ def check_suffix(path: Path) -> str:
     return suffix
 
 
-def save(result: Result, path: Path, progress: Progress | None) -> Path:
+def save(result: Extraction, path: Path, progress: Progress | None) -> Path:
     match check_suffix(path):
         case ".nc":
             from cubelake.client.export.dataset import write_netcdf as write

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.client.export.labels import ABSENT, by_quantity, is_forecast, varying_keys
-from cubelake.client.series import Series, natural
+from cubelake.client.results.series import Series, natural
 from cubelake.model.arrays import Ints
 from cubelake.model.field import SOFT_KEYS
 

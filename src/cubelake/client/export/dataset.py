@@ -12,10 +12,10 @@ from numpy.typing import NDArray
 from cubelake.client.export.cube import Cube, KeyAxis
 from cubelake.client.export.labels import Tally, cell_methods, partial_mark, shared_keys
 from cubelake.client.export.periods import period_bounds
-from cubelake.client.memory import Budget
 from cubelake.client.progress import Progress
-from cubelake.client.result import Result
-from cubelake.client.series import Series, natural
+from cubelake.client.results.extraction import Extraction
+from cubelake.client.results.memory import Budget
+from cubelake.client.results.series import Series, natural
 from cubelake.errors import TooLarge
 from cubelake.geometry import is_points
 from cubelake.model.arrays import Floats
@@ -30,7 +30,7 @@ Coordinates = dict[str, tuple[Any, ...]]
 
 
 def to_dataset(
-    result: Result, budget: Budget | None = None, tally: Tally | None = None
+    result: Extraction, budget: Budget | None = None, tally: Tally | None = None
 ) -> xr.Dataset:
     series = result.series()
     attributes = {"Conventions": "CF-1.11"} | shared_keys(series) | partial_mark(result)
@@ -76,11 +76,11 @@ def to_dataset(
     return dataset.squeeze(across) if cube.cells.size == 1 else dataset
 
 
-def write_netcdf(result: Result, path: Path, progress: Progress | None) -> None:
+def write_netcdf(result: Extraction, path: Path, progress: Progress | None) -> None:
     _for_saving(result, progress).to_netcdf(path, engine="netcdf4")
 
 
-def write_zarr(result: Result, path: Path, progress: Progress | None) -> None:
+def write_zarr(result: Extraction, path: Path, progress: Progress | None) -> None:
     dataset = _for_saving(result, progress)
     for variable in dataset.data_vars.values():
         room, chunks = CHUNK_VALUES, []
@@ -93,7 +93,7 @@ def write_zarr(result: Result, path: Path, progress: Progress | None) -> None:
         dataset.to_zarr(path)
 
 
-def _for_saving(result: Result, progress: Progress | None) -> xr.Dataset:
+def _for_saving(result: Extraction, progress: Progress | None) -> xr.Dataset:
     limit = WHILE_SAVING if result.memory_limit is None else min(WHILE_SAVING, result.memory_limit)
     dataset = to_dataset(result, Budget(limit), Tally(result, progress))
     for variable in dataset.variables.values():

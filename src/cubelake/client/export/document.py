@@ -9,11 +9,11 @@ from cubelake.client.export.labels import Tally, cell_methods
 from cubelake.client.export.lazy_json import Joined, encoded, write_json
 from cubelake.client.export.periods import period_bounds
 from cubelake.client.progress import Progress
-from cubelake.client.result import Result
-from cubelake.client.series import Series
+from cubelake.client.results.extraction import Extraction
+from cubelake.client.results.series import Series
 
 
-def write_document(result: Result, path: Path, progress: Progress | None) -> None:
+def write_document(result: Extraction, path: Path, progress: Progress | None) -> None:
     tally = Tally(result, progress)
     series = (
         _labels(each) | {"values": Joined(block for _, block in tally.blocks(each))}

@@ -5,8 +5,8 @@ from collections.abc import Iterable, Iterator
 import msgspec
 
 from cubelake.client.progress import Progress
-from cubelake.client.result import Result
-from cubelake.client.series import Series
+from cubelake.client.results.extraction import Extraction
+from cubelake.client.results.series import Series
 from cubelake.model.arrays import Floats
 from cubelake.model.field import ACROSS_RUNS
 
@@ -15,7 +15,7 @@ METHODS = {"accum": "sum", "avg": "mean", "max": "maximum", "min": "minimum"}
 METHODS |= {"sum": "sum", "mean": "mean"}
 
 
-def partial_mark(result: Result) -> dict[str, str]:
+def partial_mark(result: Extraction) -> dict[str, str]:
     """As text, which every format can hold: `missing` is a JSON list."""
     return {
         "partial": "true" if result.partial else "false",
@@ -59,7 +59,7 @@ def is_forecast(series: Iterable[Series]) -> bool:
 class Tally:
     """Counts a result's fields as they are written."""
 
-    def __init__(self, result: Result, progress: Progress | None) -> None:
+    def __init__(self, result: Extraction, progress: Progress | None) -> None:
         self._progress, self._done, self._total = progress, 0, len(result)
 
     def blocks(self, series: Series) -> Iterator[tuple[slice, Floats]]:

@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.client.series import Series
+from cubelake.client.results.series import Series
 from cubelake.reductions.periods import covered, start_of
 
 

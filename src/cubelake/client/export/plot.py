@@ -16,8 +16,8 @@ from scipy.spatial import Voronoi, cKDTree
 
 from cubelake.client.export.labels import by_quantity, varying_keys
 from cubelake.client.files import drafting
-from cubelake.client.result import Result
-from cubelake.client.series import Series, natural
+from cubelake.client.results.extraction import Extraction
+from cubelake.client.results.series import Series, natural
 from cubelake.errors import BadRequest
 from cubelake.geometry import Polygons, is_points
 from cubelake.model.arrays import Floats
@@ -38,7 +38,7 @@ STYLE: Any = {
 }
 
 
-def plot(result: Result, path: Path) -> Path:
+def plot(result: Extraction, path: Path) -> Path:
     if path.suffix.lower() not in SUFFIXES:
         raise BadRequest(f"cannot tell the format of {path}: end it in {', '.join(SUFFIXES)}")
     series = result.series()
@@ -57,7 +57,7 @@ def plot(result: Result, path: Path) -> Path:
     return path
 
 
-def _draw(figure: Figure, result: Result, series: list[Series]) -> list[str]:
+def _draw(figure: Figure, result: Extraction, series: list[Series]) -> list[str]:
     """Returns notes on what was left out."""
     at_points = result.feature is not None and is_points(result.feature)
     over_time = any(len(each) > 1 for each in series)
@@ -175,7 +175,7 @@ def _title(series: Series, keys: list[str]) -> str:
     return f"{textwrap.fill(what, 64)}\n{when.replace('T', ' ')}"
 
 
-def _map(axes: Axes, series: Series, result: Result, keys: list[str], at_points: bool) -> None:
+def _map(axes: Axes, series: Series, result: Extraction, keys: list[str], at_points: bool) -> None:
     total, count = np.zeros((2, len(series.latitude)))
     for _, block in series.blocks():
         total += np.nansum(block, axis=0)

@@ -21,8 +21,8 @@ from cubelake.client.export.labels import (
 )
 from cubelake.client.export.periods import period_bounds
 from cubelake.client.progress import Progress
-from cubelake.client.result import Result
-from cubelake.client.series import Series, natural
+from cubelake.client.results.extraction import Extraction
+from cubelake.client.results.series import Series, natural
 
 if TYPE_CHECKING:
     import pandas
@@ -33,7 +33,7 @@ ROW_GROUP = 1 << 18
 
 
 class _Table:
-    def __init__(self, result: Result, spell: Callable[[str], str] = str) -> None:
+    def __init__(self, result: Extraction, spell: Callable[[str], str] = str) -> None:
         self._result, self._spell = result, spell
         series = result.series()
         self._keys = varying_keys(series)
@@ -95,14 +95,14 @@ def _by_time(series: Series) -> dict[str, np.ndarray]:
     }
 
 
-def to_frame(result: Result) -> "pandas.DataFrame":
+def to_frame(result: Extraction) -> "pandas.DataFrame":
     table = _Table(result)
     frame = pa.Table.from_batches(table.batches(), table.schema).to_pandas()
     frame.attrs = table.attributes
     return frame
 
 
-def write_parquet(result: Result, path: Path, progress: Progress | None) -> None:
+def write_parquet(result: Extraction, path: Path, progress: Progress | None) -> None:
     table = _Table(result)
     # pandas restores `attrs` from this key.
     metadata = table.attributes | {"PANDAS_ATTRS": msgspec.json.encode(table.attributes)}
@@ -119,7 +119,7 @@ def write_parquet(result: Result, path: Path, progress: Progress | None) -> None
             writer.write_table(pa.Table.from_batches(group))
 
 
-def write_csv(result: Result, path: Path, progress: Progress | None) -> None:
+def write_csv(result: Extraction, path: Path, progress: Progress | None) -> None:
     """A partial result has two more columns, and ends with a row for each missing range."""
     table = _Table(result, inert)
     marks = {"partial": pa.bool_(), "missing": pa.string()} if result.partial else {}

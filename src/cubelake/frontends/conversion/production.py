@@ -5,9 +5,9 @@ from pathlib import Path
 
 import msgspec
 
-from cubelake.client.download import Download
 from cubelake.client.export.lazy_json import write_json
 from cubelake.client.lake import Lake
+from cubelake.client.read.download import Download
 from cubelake.client.result import Result
 from cubelake.errors import BadRequest, StorageFull
 from cubelake.frontends.conversion.cropping import check_times, crop_times

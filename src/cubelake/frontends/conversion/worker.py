@@ -17,9 +17,9 @@ from pathlib import Path
 
 import msgspec
 
-from cubelake.client.connection import Timeouts
-from cubelake.client.gateways import Gateways
 from cubelake.client.lake import Lake
+from cubelake.client.net.connection import Timeouts
+from cubelake.client.net.gateways import Gateways
 from cubelake.errors import CubelakeError, StorageFull, TooLarge, Unavailable
 from cubelake.frontends.conversion.orders import LENGTH, Assignment, Product, Refusal, framed
 from cubelake.frontends.conversion.production import produce

@@ -7,7 +7,7 @@ from typing import TypeVar
 
 import msgspec
 
-from cubelake.client.connection import NETWORK_ERRORS, Endpoint
+from cubelake.client.net.connection import NETWORK_ERRORS, Endpoint
 from cubelake.errors import CubelakeError, Overloaded, Problem, Unauthorized, Unavailable
 from cubelake.model.answer import Buffer
 

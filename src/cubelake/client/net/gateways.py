@@ -14,8 +14,8 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from cubelake.client.connection import Endpoint, Timeouts
-from cubelake.client.exchange import Exchange
+from cubelake.client.net.connection import Endpoint, Timeouts
+from cubelake.client.net.exchange import Exchange
 from cubelake.errors import BadRequest, CubelakeError, Unavailable
 from cubelake.model.api import Sites
 

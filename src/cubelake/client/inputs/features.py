@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from cubelake.client.stations import read_stations
+from cubelake.client.inputs.stations import read_stations
 from cubelake.errors import BadRequest
 
 _DEGREES = ("crs84", "4326", "4258", "4269", "4283", "4979")  # WGS 84, or within metres of it
@@ -56,7 +56,7 @@ def read_text(path: Path) -> str:
 def _read_file(path: Path) -> Any:
     suffix = path.suffix.lower()
     if suffix in (".shp", ".zip"):
-        from cubelake.client.shapefiles import read_shapefile
+        from cubelake.client.inputs.shapefiles import read_shapefile
 
         if not os.access(path, os.R_OK):
             raise BadRequest(f"cannot read {path}: no such file, or no permission")

@@ -8,11 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from cubelake.client.connection import Endpoint
-from cubelake.client.gateways import Gateways
+from cubelake.client.net.connection import Endpoint
+from cubelake.client.net.gateways import Gateways
 from cubelake.client.progress import Progress
-from cubelake.client.spool import Kept, Spool, chunks, size_of
-from cubelake.client.survey import survey
+from cubelake.client.write.spool import Kept, Spool, chunks, size_of
+from cubelake.client.write.survey import survey
 from cubelake.errors import BadGrib, BadRequest
 from cubelake.model.answer import Buffer
 from cubelake.model.api import Receipt

@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from cubelake.client.features import load_feature, read_text
+from cubelake.client.inputs.features import load_feature, read_text
 from cubelake.errors import BadRequest
 from cubelake.model.api import Query
 from cubelake.query import jsonable

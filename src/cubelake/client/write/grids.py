@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from cubelake import grib
-from cubelake.client.gridfiles import read_grid_file
+from cubelake.client.inputs.gridfiles import read_grid_file
 from cubelake.errors import BadRequest, Conflict
 from cubelake.geometry import needs_coordinates
 from cubelake.grib import gridfields

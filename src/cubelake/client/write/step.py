@@ -3,11 +3,11 @@
 import threading
 from types import TracebackType
 
-from cubelake.client.affinity import Affinity
-from cubelake.client.connection import Endpoint
-from cubelake.client.exchange import Exchange
-from cubelake.client.gateways import Gateways
-from cubelake.client.spool import Kept, Spool, chunks
+from cubelake.client.net.connection import Endpoint
+from cubelake.client.net.exchange import Exchange
+from cubelake.client.net.gateways import Gateways
+from cubelake.client.write.affinity import Affinity
+from cubelake.client.write.spool import Kept, Spool, chunks
 from cubelake.errors import BadGrib, BadRequest, CubelakeError, Unavailable
 from cubelake.model.answer import Buffer
 from cubelake.model.api import Receipt

@@ -8,10 +8,10 @@ from typing import BinaryIO
 
 import numpy as np
 
-from cubelake.client.frames import FrameReader, Source
-from cubelake.client.ledger import Ledger
 from cubelake.client.progress import Progress
-from cubelake.client.series import merge
+from cubelake.client.read.frames import FrameReader, Source
+from cubelake.client.results.ledger import Ledger
+from cubelake.client.results.series import merge
 from cubelake.errors import CubelakeError, Missing
 from cubelake.model.answer import End, Messages, Share
 from cubelake.model.arrays import Ints

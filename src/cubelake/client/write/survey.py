@@ -6,8 +6,8 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from cubelake import grib
-from cubelake.client.spool import Extent, Kept, Spool
 from cubelake.client.threads import THREADS
+from cubelake.client.write.spool import Extent, Kept, Spool
 from cubelake.errors import BadGrib, BadRequest
 from cubelake.model.answer import Buffer
 

@@ -4,9 +4,9 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from cubelake.client.frames import FrameReader, Source
-from cubelake.client.ledger import Ledger
-from cubelake.client.series import merge
+from cubelake.client.read.frames import FrameReader, Source
+from cubelake.client.results.ledger import Ledger
+from cubelake.client.results.series import merge
 from cubelake.model.answer import End, Share
 
 

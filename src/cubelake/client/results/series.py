@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.client.ledger import Piece
+from cubelake.client.results.ledger import Piece
 from cubelake.client.threads import concatenate
 from cubelake.model.answer import Cells
 from cubelake.model.arrays import Floats, Ints

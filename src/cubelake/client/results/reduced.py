@@ -8,9 +8,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.client.ledger import Ledger, Piece
-from cubelake.client.memory import Budget
-from cubelake.client.series import Reduced, Region, Series, merge
+from cubelake.client.results.ledger import Ledger, Piece
+from cubelake.client.results.memory import Budget
+from cubelake.client.results.series import Reduced, Region, Series, merge
 from cubelake.errors import Unavailable
 from cubelake.geometry.sphere import to_degrees, to_vectors
 from cubelake.model.answer import Buffer, Cells, Partials

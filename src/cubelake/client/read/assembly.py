@@ -8,12 +8,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake import kernel
-from cubelake.client.frames import FrameReader, Source
-from cubelake.client.ledger import Ledger
-from cubelake.client.memory import Budget
 from cubelake.client.progress import Progress
-from cubelake.client.reduced import PartialsSpool, area_series, period_series
+from cubelake.client.read.frames import FrameReader, Source
 from cubelake.client.result import Result
+from cubelake.client.results.ledger import Ledger
+from cubelake.client.results.memory import Budget
+from cubelake.client.results.reduced import PartialsSpool, area_series, period_series
 from cubelake.client.threads import pool
 from cubelake.errors import TooLarge
 from cubelake.model.answer import End, Partials, Share, Values

@@ -1,0 +1,1 @@
+"""Reads what users hold (requests, shapes, stations and grid files) for a gateway."""

@@ -1,0 +1,1 @@
+"""HTTP to the gateways: connections, retries, and which gateway gets a call."""

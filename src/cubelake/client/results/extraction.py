@@ -1,0 +1,88 @@
+"""An extraction's values, with labels that are worked out only when asked for."""
+
+from collections.abc import Iterator
+from functools import cached_property
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from cubelake.client.results.ledger import Ledger
+from cubelake.client.results.series import Field, Series, merge
+from cubelake.errors import Missing
+
+if TYPE_CHECKING:
+    from cubelake.geometry import Feature, Trajectory
+
+
+class Extraction:
+    def __init__(
+        self,
+        ledger: Ledger,
+        bytes_moved: int,
+        memory_limit: int | None = None,
+        reduced: list[Series] | None = None,
+    ) -> None:
+        self._ledger = ledger
+        if reduced is not None:
+            self._series = reduced
+        self.missing: list[Missing] = ledger.end.missing
+        self.bytes_moved = bytes_moved  # from the gateway to this client
+        self.whole_bytes = ledger.whole_bytes  # about the size of the same fields as GRIB
+        self.site_bytes = ledger.end.site_bytes  # between sites
+        self.read_bytes = ledger.end.read_bytes  # by storage nodes
+        self.seconds = 0.0
+        self.memory_limit = memory_limit
+        self.query = b'{"request": {}}'  # the JSON that was sent
+
+    @property
+    def partial(self) -> bool:
+        return bool(self.missing)
+
+    @cached_property
+    def request(self) -> dict[str, Any]:
+        return msgspec.json.decode(self.query)["request"]
+
+    @cached_property
+    def feature(self) -> "Feature | None":
+        from cubelake.geometry import parse_feature
+
+        return parse_feature(self.request["feature"])[0] if "feature" in self.request else None
+
+    @property
+    def stations(self) -> list[str] | None:
+        """The points' names in the order asked, if they have any."""
+        return getattr(self.feature, "names", None)
+
+    def __len__(self) -> int:
+        """The number of fields."""
+        return sum(map(len, self._series))
+
+    def __repr__(self) -> str:
+        mark = f", PARTIAL with {len(self.missing)} missing ranges" if self.partial else ""
+        return f"<Result: {len(self):,} fields in {len(self._series):,} series{mark}>"
+
+    def series(self) -> list[Series]:
+        """One for each variable, grid and statistic, in key order."""
+        return list(self._series)
+
+    def fields(self) -> Iterator[Field]:
+        """Sorted by variable, then time."""
+        for series in self._series:
+            yield from series.fields()
+
+    def keep_times(self, first: int, last: int) -> None:
+        """Drop the fields whose valid time, in seconds since 1970, is outside these."""
+        self._series = [own for each in self._series if (own := each.between(first, last))]
+
+    @cached_property
+    def _series(self) -> list[Series]:
+        return merge(self._ledger.pieces(), self._path_through_fields())
+
+    def _path_through_fields(self) -> "Trajectory | None":
+        """A trajectory whose cells differ by level or step. Only such a one has an inflation."""
+        if not {"inflation", "radius"} & set(map(str.lower, self.request.get("feature", ()))):
+            return None
+        from cubelake.geometry import Trajectory
+
+        path = self.feature
+        return path if isinstance(path, Trajectory) and len(path.axes) > 2 else None
