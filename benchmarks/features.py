@@ -15,7 +15,7 @@ import numpy as np
 from geometry import FEATURES, basin, seconds, stations
 
 import cubelake
-from cubelake.grib.sections import join_grib2, only_field
+from cubelake.grib.messages.sections import join_grib2, only_field
 from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
 

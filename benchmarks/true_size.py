@@ -31,7 +31,7 @@ import cubelake
 from cubelake.bench.crew import sleep_until
 from cubelake.files import write_whole
 from cubelake.grib import decode, describe
-from cubelake.grib.sections import only_field
+from cubelake.grib.messages.sections import only_field
 from cubelake.grib.synthetic import climate_field
 from cubelake.node.series.building import FEWEST_STEPS
 

@@ -7,7 +7,7 @@ import eccodes
 import numpy as np
 
 from cubelake.grib import decode
-from cubelake.grib.sections import only_field
+from cubelake.grib.messages.sections import only_field
 from cubelake.grib.synthetic import climate_field
 
 START = datetime(1950, 1, 1)

@@ -11,7 +11,7 @@ from cubelake.client.write.spool import Spool, chunks
 from cubelake.client.write.survey import survey
 from cubelake.errors import BadGrib
 from cubelake.grib.isolation import Children
-from cubelake.grib.sections import only_field
+from cubelake.grib.messages.sections import only_field
 from tests import gribs
 
 NEW_YEAR = 1577836800

@@ -5,9 +5,9 @@ import time
 from datetime import datetime, timedelta
 
 from cubelake.grib import Splitter, describe
-from cubelake.grib.headers import HeaderCache
-from cubelake.grib.keys import read_identity
-from cubelake.grib.sections import only_field
+from cubelake.grib.messages.sections import only_field
+from cubelake.grib.naming.headers import HeaderCache
+from cubelake.grib.naming.keys import read_identity
 from cubelake.grib.synthetic import climate_field
 
 

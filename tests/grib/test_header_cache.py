@@ -5,9 +5,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from cubelake.grib import describe, headers, peek
-from cubelake.grib.keys import read_identity
-from cubelake.grib.sections import only_field
+from cubelake.grib import describe, peek
+from cubelake.grib.messages.sections import only_field
+from cubelake.grib.naming import headers
+from cubelake.grib.naming.keys import read_identity
 from cubelake.grib.synthetic import climate_field
 from tests import gribs
 

@@ -9,7 +9,7 @@ import pytest
 from cubelake.errors import BadGrib, Unavailable
 from cubelake.grib import decode, describe, validate
 from cubelake.grib.isolation import Children
-from cubelake.grib.sections import only_field
+from cubelake.grib.messages.sections import only_field
 from tests import gribs
 
 KINDS = [(edition, packing) for edition, all_of in gribs.PACKINGS.items() for packing in all_of]

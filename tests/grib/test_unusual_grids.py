@@ -5,9 +5,10 @@ import numpy as np
 import pytest
 
 from cubelake.errors import BadGrib, BadRequest
-from cubelake.grib import describe, disputes
-from cubelake.grib.keys import read_identity
-from cubelake.grib.sections import only_field
+from cubelake.grib import describe
+from cubelake.grib.grids import disputes
+from cubelake.grib.messages.sections import only_field
+from cubelake.grib.naming.keys import read_identity
 from cubelake.model.field import GridSpec
 from tests import gribs
 from tests.geometry.grids import WORLD, Case, first, last

@@ -7,7 +7,7 @@ from random import Random
 import pytest
 
 from cubelake.errors import BadRequest
-from cubelake.query import verdict
+from cubelake.query.completeness import verdict
 from tests.query.lake import Lake, every, variable
 
 DAYS = every("2020-01-01", 6)

@@ -6,7 +6,8 @@ import pytest
 
 from cubelake import kernel
 from cubelake.errors import CubelakeError, StorageFull
-from cubelake.grib import decode, describe, repacking
+from cubelake.grib import decode, describe
+from cubelake.grib.values import repacking
 from cubelake.kernel import segments
 from cubelake.model.pieces import PLAIN_COLUMN
 from cubelake.node.series.segment import DamagedSegment, Segment, Slot

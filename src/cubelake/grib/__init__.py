@@ -1,10 +1,10 @@
 """Reading GRIB: cutting files into fields, naming each field, and decoding it whole."""
 
 from cubelake.grib.codes import decode
-from cubelake.grib.headers import describe, glance, peek, recognize
-from cubelake.grib.sections import MAX_MESSAGE_BYTES
-from cubelake.grib.splitting import Splitter, locate, scan
-from cubelake.grib.validation import validate
+from cubelake.grib.messages.sections import MAX_MESSAGE_BYTES
+from cubelake.grib.messages.splitting import Splitter, locate, scan
+from cubelake.grib.naming.headers import describe, glance, peek, recognize
+from cubelake.grib.values.validation import validate
 from cubelake.model.answer import Buffer
 
 __all__ = [

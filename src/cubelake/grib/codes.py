@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.errors import BadGrib
-from cubelake.grib.sections import only_field
+from cubelake.grib.messages.sections import only_field
 from cubelake.model.answer import Buffer
 
 _SIGN_BIT = 1 << 31

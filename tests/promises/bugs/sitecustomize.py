@@ -87,7 +87,7 @@ def keep_quiet_about_lost_sites():
 
 
 def prefer_the_first_grid():
-    from cubelake.query import verdict
+    from cubelake.query.completeness import verdict
 
     verdict.settle_soft_keys = lambda holdings, *_: holdings[:1]
 

@@ -11,7 +11,7 @@ from cubelake.client.inputs.features import load_feature, read_text
 from cubelake.errors import BadRequest
 from cubelake.model.api import Query
 from cubelake.query import jsonable
-from cubelake.query.native import plain_value
+from cubelake.query.parse.native import plain_value
 
 RequestLike = Mapping[str, Any] | str | os.PathLike[str] | Query
 

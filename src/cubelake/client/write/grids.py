@@ -8,7 +8,7 @@ from cubelake import grib
 from cubelake.client.inputs.gridfiles import read_grid_file
 from cubelake.errors import BadRequest, Conflict
 from cubelake.geometry import needs_coordinates
-from cubelake.grib import gridfields
+from cubelake.grib.grids import gridfields
 from cubelake.model.answer import Buffer
 
 if TYPE_CHECKING:

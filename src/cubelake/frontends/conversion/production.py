@@ -16,7 +16,7 @@ from cubelake.frontends.covjson import polytope, standard
 from cubelake.frontends.polytope.requests import read_submission
 from cubelake.model.api import Query
 from cubelake.query import jsonable
-from cubelake.query.text import read_structure
+from cubelake.query.parse.text import read_structure
 
 BYTES_A_VALUE = 16  # roughly, in the text formats
 

@@ -12,7 +12,7 @@ from datetime import date
 
 from cubelake.errors import NotFound
 from cubelake.gateway.federation import Federation, PackedSightings, unpack_sightings
-from cubelake.grib.streams import is_operational_forecast, simulation_name
+from cubelake.grib.naming.streams import is_operational_forecast, simulation_name
 from cubelake.model.api import StreamListing
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import Moment

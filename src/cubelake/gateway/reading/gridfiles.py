@@ -11,7 +11,7 @@ from cubelake.gateway.reading.plan import Plan, Planner
 from cubelake.gateway.site import Site
 from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.limits import MAX_PLACED_CELLS
-from cubelake.grib import gridfields
+from cubelake.grib.grids import gridfields
 from cubelake.model.answer import Buffer
 from cubelake.model.field import GridSpec
 from cubelake.model.moments import Moments

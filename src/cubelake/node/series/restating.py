@@ -42,7 +42,7 @@ def readable_fields(disk: Disk, volume: Volume, entries: Ints, cleanup: ExitStac
 
 def _restate(volume: Volume, entry: Ints, fd: int, offset: int) -> tuple[int, ...] | None:
     """A row of StoredFields."""
-    from cubelake.grib.repacking import repack  # ecCodes is slow to load.
+    from cubelake.grib.values.repacking import repack  # ecCodes is slow to load.
 
     record = volume.read_record(entry)
     try:

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from cubelake.errors import BadGrib
 from cubelake.grib.isolation import Children
-from cubelake.grib.keys import Reading, read_identity, read_time_only
-from cubelake.grib.overrides import Overrides
-from cubelake.grib.packing import read_packing
-from cubelake.grib.sections import Sections, only_field, without_values
-from cubelake.grib.streams import is_operational_forecast, simulation_name
-from cubelake.grib.time_octets import Layout
-from cubelake.grib.times import base_of
+from cubelake.grib.messages.sections import Sections, only_field, without_values
+from cubelake.grib.naming.keys import Reading, read_identity, read_time_only
+from cubelake.grib.naming.overrides import Overrides
+from cubelake.grib.naming.streams import is_operational_forecast, simulation_name
+from cubelake.grib.naming.time_octets import Layout
+from cubelake.grib.naming.times import base_of
+from cubelake.grib.values.packing import read_packing
 from cubelake.model.answer import Buffer
 from cubelake.model.field import FieldHeader, GridSpec, Variable
 from cubelake.model.moments import time_key

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.grib.codes import library, new_message
-from cubelake.grib.sections import NO_BITMAP, join_grib2, only_field
+from cubelake.grib.messages.sections import NO_BITMAP, join_grib2, only_field
 from cubelake.model.answer import Buffer
 from cubelake.model.field import GRID_FILE_KEY
 

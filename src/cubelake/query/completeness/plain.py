@@ -12,7 +12,7 @@ from operator import attrgetter, itemgetter
 
 from cubelake.model.answer import Share
 from cubelake.model.field import SOFT_KEYS, Variable
-from cubelake.query.coverage import Coverages, Times
+from cubelake.query.completeness.coverage import Coverages, Times
 from cubelake.query.request import Part, Request
 from cubelake.query.selection import Values
 from cubelake.query.spelling import canonical_key, fold

@@ -9,7 +9,7 @@ from itertools import islice
 from typing import Any
 
 from cubelake.query.limits import MAX_PERIODS, MAX_SPANS, MAX_VALUES, check_limit
-from cubelake.query.native import plain_value
+from cubelake.query.parse.native import plain_value
 from cubelake.query.selection import ALL, Axis, Values
 from cubelake.query.spelling import (
     AXIS_PARSERS,

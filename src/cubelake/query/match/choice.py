@@ -6,12 +6,12 @@ import numpy as np
 
 from cubelake.model.arrays import Flags
 from cubelake.model.field import SOFT_KEYS
-from cubelake.query.candidates import Candidate, Holding
-from cubelake.query.explain import ambiguity
+from cubelake.query.match.candidates import Candidate, Holding
+from cubelake.query.match.explain import ambiguity
+from cubelake.query.match.rows import series_rows
+from cubelake.query.match.timelines import Timelines
 from cubelake.query.request import Part, Request
-from cubelake.query.rows import series_rows
 from cubelake.query.spelling import FROM_START, fold, parse_duration
-from cubelake.query.timelines import Timelines
 
 _TIMELINE = attrgetter("timeline")
 

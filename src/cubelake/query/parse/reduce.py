@@ -5,10 +5,10 @@ from typing import Any
 from cubelake.errors import BadRequest
 from cubelake.geometry import Feature, Trajectory, is_points
 from cubelake.model.reduction import Period, Reduction, Statistic
-from cubelake.query.lists import split_items
-from cubelake.query.native import plain_value
+from cubelake.query.parse.lists import split_items
+from cubelake.query.parse.native import plain_value
+from cubelake.query.parse.text import read_structure
 from cubelake.query.spelling import shorten
-from cubelake.query.text import read_structure
 
 _STATISTICS: dict[str, Statistic] = {
     **{"mean": "mean", "average": "mean", "avg": "mean", "sum": "sum", "total": "sum"},

@@ -7,9 +7,15 @@ from numpy.typing import NDArray
 
 from cubelake.errors import BadGrib
 from cubelake.grib.codes import decode, library, opened
-from cubelake.grib.grids import read_grid
+from cubelake.grib.grids.reading import read_grid
 from cubelake.grib.isolation import Children
-from cubelake.grib.sections import Sections, join_grib2, only_field, unsigned, without_values
+from cubelake.grib.messages.sections import (
+    Sections,
+    join_grib2,
+    only_field,
+    unsigned,
+    without_values,
+)
 from cubelake.model.answer import Buffer
 
 MAX_DECODED_VALUES = 2**29  # 4 GiB

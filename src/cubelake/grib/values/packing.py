@@ -6,7 +6,7 @@ from struct import Struct
 import numpy as np
 
 from cubelake.errors import BadGrib
-from cubelake.grib.sections import GRIB1_NOT_SIMPLE, NO_BITMAP, Sections, signed, unsigned
+from cubelake.grib.messages.sections import GRIB1_NOT_SIMPLE, NO_BITMAP, Sections, signed, unsigned
 from cubelake.model.field import Packing
 
 _SIMPLE, _CCSDS = 0, 42

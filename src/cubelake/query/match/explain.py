@@ -9,7 +9,7 @@ from cubelake.model.answer import Share
 from cubelake.model.field import GRID_FILE_KEY, SOFT_KEYS, Variable
 from cubelake.model.moments import TIME_AXES
 from cubelake.model.reduction import INCOMPLETE
-from cubelake.query.index import KEY_NAMES
+from cubelake.query.match.index import KEY_NAMES
 from cubelake.query.request import Request
 from cubelake.query.spelling import KEY_ALIASES, NUMERIC_KEYS, shorten
 

@@ -14,16 +14,16 @@ from cubelake.errors import Missing
 from cubelake.model.answer import Omission, Share
 from cubelake.model.api import Sighting
 from cubelake.model.field import SOFT_KEYS
-from cubelake.query.candidates import Candidate, Holding, Sorter
-from cubelake.query.choice import choose, delivers, has_expired, narrow, settle_soft_keys
-from cubelake.query.compact import merge_missing
-from cubelake.query.coverage import Coverages
-from cubelake.query.explain import ambiguity, check_keys_known, near_misses
-from cubelake.query.plain import is_plainly_whole
+from cubelake.query.completeness.compact import merge_missing
+from cubelake.query.completeness.coverage import Coverages
+from cubelake.query.completeness.plain import is_plainly_whole
+from cubelake.query.match.candidates import Candidate, Holding, Sorter
+from cubelake.query.match.choice import choose, delivers, has_expired, narrow, settle_soft_keys
+from cubelake.query.match.explain import ambiguity, check_keys_known, near_misses
+from cubelake.query.match.rows import RowLedger, Twin
+from cubelake.query.match.timelines import Timelines
 from cubelake.query.request import Part, Request
-from cubelake.query.rows import RowLedger, Twin
 from cubelake.query.selection import ALL, Axis, Values
-from cubelake.query.timelines import Timelines
 
 
 @dataclass(slots=True)

@@ -6,9 +6,9 @@ import numpy as np
 
 from cubelake.model.answer import Omission, Share
 from cubelake.model.arrays import Ints
-from cubelake.query.candidates import Holding
+from cubelake.query.match.candidates import Holding
+from cubelake.query.match.timelines import Timelines
 from cubelake.query.selection import distinct
-from cubelake.query.timelines import Timelines
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -7,7 +7,7 @@ import numpy as np
 
 from cubelake.model.arrays import Ints, ramps
 from cubelake.model.moments import Moments
-from cubelake.query.cadence import Cadence
+from cubelake.query.completeness.cadence import Cadence
 
 # For timelines a < b: the rows of b that a was first to hold, and where a holds them.
 Overlap = tuple[int, Ints, int, Ints]

@@ -5,8 +5,8 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.grib.codes import decode
-from cubelake.grib.packing import read_scaling
-from cubelake.grib.sections import only_field, unsigned
+from cubelake.grib.messages.sections import only_field, unsigned
+from cubelake.grib.values.packing import read_scaling
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Floats
 from cubelake.model.field import Packing

@@ -3,10 +3,10 @@
 from collections.abc import Iterator
 
 from cubelake.grib.codes import Handle
-from cubelake.grib.grids import short_hash
-from cubelake.grib.sections import Sections
-from cubelake.grib.time_octets import Layout, blanked
-from cubelake.grib.times import GRIB1_INSTANTS, GRIB1_PERIODS, seconds, time_ranges
+from cubelake.grib.grids.reading import short_hash
+from cubelake.grib.messages.sections import Sections
+from cubelake.grib.naming.time_octets import Layout, blanked
+from cubelake.grib.naming.times import GRIB1_INSTANTS, GRIB1_PERIODS, seconds, time_ranges
 from cubelake.query.spelling import number_text, timespan_text
 
 Pairs = Iterator[tuple[str, object]]

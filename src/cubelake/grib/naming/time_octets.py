@@ -6,8 +6,14 @@ from struct import Struct
 from typing import NamedTuple
 
 from cubelake.grib.codes import Handle
-from cubelake.grib.sections import Sections, cells_told_by_data, only_field, signed, without_values
-from cubelake.grib.times import GRIB1_INSTANTS, grib1_steps, seconds
+from cubelake.grib.messages.sections import (
+    Sections,
+    cells_told_by_data,
+    only_field,
+    signed,
+    without_values,
+)
+from cubelake.grib.naming.times import GRIB1_INSTANTS, grib1_steps, seconds
 from cubelake.model.answer import Buffer
 
 Span = tuple[int, int]  # offset and length

@@ -7,9 +7,9 @@ from struct import pack_into
 from threading import Lock
 
 from cubelake.errors import BadRequest
-from cubelake.grib import weather
 from cubelake.grib.codes import Handle, library, new_message
-from cubelake.grib.sections import join_grib2, only_field
+from cubelake.grib.messages.sections import join_grib2, only_field
+from cubelake.grib.synthetic import weather
 
 MODELS = tuple(weather.WARMING_PER_CENTURY)
 PARAMS = {

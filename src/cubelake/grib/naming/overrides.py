@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from cubelake.errors import BadRequest
 from cubelake.grib.codes import library, new_message
-from cubelake.grib.keys import RESERVED_KEYS, param_names
+from cubelake.grib.naming.keys import RESERVED_KEYS, param_names
 from cubelake.model.field import Variable
 from cubelake.model.moments import EPOCH, TIME_AXES
 from cubelake.query.spelling import AXIS_PARSERS, DAY, bad_value, canonical_key, canonical_value

@@ -4,12 +4,12 @@ import re
 from typing import NamedTuple
 
 from cubelake.grib.codes import Handle, opened
-from cubelake.grib.grids import read_grid
-from cubelake.grib.levels import level_keys
-from cubelake.grib.products import param_id, product_keys
-from cubelake.grib.sections import Sections, without_values
-from cubelake.grib.time_octets import Layout
-from cubelake.grib.times import Timing, read_timing
+from cubelake.grib.grids.reading import read_grid
+from cubelake.grib.messages.sections import Sections, without_values
+from cubelake.grib.naming.levels import level_keys
+from cubelake.grib.naming.products import param_id, product_keys
+from cubelake.grib.naming.time_octets import Layout
+from cubelake.grib.naming.times import Timing, read_timing
 from cubelake.model.field import ACROSS_RUNS, GridSpec, Variable
 from cubelake.model.moments import TIME_AXES
 

@@ -8,8 +8,8 @@ import msgspec
 from cubelake.errors import BadGrib
 from cubelake.geometry.grids.parallels import parallels_grid
 from cubelake.grib.codes import Handle
-from cubelake.grib.disputes import dispute
-from cubelake.grib.sections import Sections, cells_told_by_data
+from cubelake.grib.grids.disputes import dispute
+from cubelake.grib.messages.sections import Sections, cells_told_by_data
 from cubelake.model.answer import Buffer
 from cubelake.model.field import GridSpec
 

@@ -11,7 +11,7 @@ from cubelake.geometry.parsing.geojson import as_mapping
 from cubelake.model.moments import TIME_AXES
 from cubelake.query import limits
 from cubelake.query.limits import check_limit
-from cubelake.query.lists import (
+from cubelake.query.parse.lists import (
     Term,
     read_axis,
     read_terms,
@@ -20,12 +20,12 @@ from cubelake.query.lists import (
     split_items,
     split_periods,
 )
-from cubelake.query.native import plain_value
-from cubelake.query.reduce import read_reduction
+from cubelake.query.parse.native import plain_value
+from cubelake.query.parse.reduce import read_reduction
+from cubelake.query.parse.text import read_structure, read_text
 from cubelake.query.request import Part, Request
 from cubelake.query.selection import ALL, Values
 from cubelake.query.spelling import bad_value, canonical_key, shorten, timespan_text
-from cubelake.query.text import read_structure, read_text
 
 _IGNORED_KEYS = ("target", "expect")  # they speak to a MARS client
 _VERTICES = ("points", "shape", "coordinates", "geometry", "features")  # read as whole arrays

@@ -12,9 +12,10 @@ import numpy as np
 from cubelake.errors import BadRequest
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Moments
-from cubelake.query.cadence import Cadence
-from cubelake.query.compact import Box, boxes, spell_product
+from cubelake.query.completeness.cadence import Cadence
+from cubelake.query.completeness.compact import Box, boxes, spell_product
 from cubelake.query.limits import MAX_MOMENTS, check_limit
+from cubelake.query.match.timelines import Timelines
 from cubelake.query.selection import (
     ALL,
     Axis,
@@ -26,7 +27,6 @@ from cubelake.query.selection import (
     months_of,
 )
 from cubelake.query.spelling import DAY, shorten
-from cubelake.query.timelines import Timelines
 
 # Of one stream's part of a series: packed timeline, expired and cadence, and if its site is silent.
 Times = tuple[bytes, bytes, bytes, bool]

@@ -10,7 +10,7 @@ from functools import partial
 
 from cubelake import buffers
 from cubelake.errors import BadGrib
-from cubelake.grib.sections import END, message_length, standalone
+from cubelake.grib.messages.sections import END, message_length, standalone
 from cubelake.model.answer import Buffer
 
 _log = logging.getLogger(__name__)

@@ -1,0 +1,1 @@
+"""Reads a field's grid, and stores grid files as fields."""

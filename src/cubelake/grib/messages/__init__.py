@@ -1,0 +1,1 @@
+"""Messages as bytes: where each starts and ends, and where its sections lie."""

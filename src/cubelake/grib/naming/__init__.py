@@ -1,0 +1,1 @@
+"""Gives a field its key, and reads its time."""

@@ -1,0 +1,5 @@
+"""Made-up fields for demos, benchmarks and tests."""
+
+from cubelake.grib.synthetic.fields import MODELS, PARAMS, climate_field
+
+__all__ = ["MODELS", "PARAMS", "climate_field"]

@@ -1,0 +1,1 @@
+"""How a field's values are packed, and whether they can be decoded."""

@@ -1,0 +1,1 @@
+"""Finds the stored variables and rows that a request means."""
