@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from cubelake.catalog import checkpoints, records
+from cubelake.catalog.entries import encode_entry
 from cubelake.catalog.listing import list_stream
 from cubelake.catalog.rules import apply_entry
 from cubelake.catalog.state import State
@@ -28,7 +29,7 @@ class Site:
         self.apply(records.Define(VARIABLES, [GridSpec("g", "healpix", 12)]))
 
     def apply(self, record):
-        return apply_entry(self.state, records.encode_entry([record]))[0]
+        return apply_entry(self.state, encode_entry([record]))[0]
 
     def roll(self):
         self.apply(records.Close([self.volume]))

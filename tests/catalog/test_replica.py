@@ -15,11 +15,15 @@ from cubelake.process import Background
 
 
 class Witnesses:
-    def __init__(self):
+    def __init__(self, format=2):
+        self.format = format
         self.checkpoint, self.entries = Checkpoint(0, 0, b""), {}
 
     def highest(self):
         return max(self.entries, default=0)
+
+    def common_format(self):
+        return self.format
 
     async def hear(self, *, enough):
         pass

@@ -92,3 +92,16 @@ def test_it_is_rebuilt_from_the_nodes_and_read_through_the_byte_indexes(cluster)
     assert "rebuilt the catalog" in cluster.processes.log(f"{SITE}-gateway-1").read_text()
     check_contents(cluster, lake)
     check_writing_goes_on(lake)
+
+
+def test_it_moves_to_the_newest_format_only_once_every_process_is_there(cluster):
+    late = f"{SITE}-node-3"
+    cluster.start(*[name for name in cluster.names() if name != late])
+    lake = cluster.connect()
+    eventually(lambda: lake.status()["catalog"]["upgrade_waits_for"] == [late])
+    check_writing_goes_on(lake)
+    assert lake.status()["catalog"]["format"] == 1
+    assert not list(cluster.folder.glob("data/*/v2"))
+    cluster.start(late)
+    eventually(lambda: lake.status()["catalog"]["format"] == 2)
+    eventually(lambda: len(list(cluster.folder.glob("data/*/v2"))) == 3)

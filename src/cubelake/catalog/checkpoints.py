@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec.structs import force_setattr, replace
 
-from cubelake.catalog.records import compress, decompress
+from cubelake.catalog.entries import compress, decompress
 from cubelake.catalog.roster import Roster
 from cubelake.catalog.stream import Stream
 from cubelake.catalog.tables import Known, Span, Tables, Volume
@@ -16,7 +16,7 @@ from cubelake.catalog.tables import Known, Span, Tables, Volume
 T = TypeVar("T")
 
 
-class Sections(msgspec.Struct):
+class Sections(msgspec.Struct, forbid_unknown_fields=True):
     """Each section is a compressed list."""
 
     rest: bytes
@@ -33,10 +33,11 @@ def pack(tables: Tables) -> bytes:
     def cut(items: Iterable[object], size: int) -> list[bytes]:
         rest = iter(items)
         lists = iter(lambda: list(itertools.islice(rest, size)), [])
-        return [compress(encoder.encode(some)) for some in lists]
+        return [compress(encoder.encode(some), tables.format) for some in lists]
 
+    rest = replace(tables, variables=[], volumes={}, streams={})
     sections = Sections(
-        rest=compress(encoder.encode(replace(tables, variables=[], volumes={}, streams={}))),
+        rest=compress(encoder.encode(rest), tables.format),
         variables=cut(tables.variables, 256),
         volumes=cut(tables.volumes.items(), 512),
         streams=cut(tables.streams.values(), 16),

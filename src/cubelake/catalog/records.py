@@ -4,19 +4,19 @@ A record is proposed against some state and applied to a later one, so each carr
 its preconditions. One whose preconditions fail changes nothing, on every gateway alike.
 """
 
-import secrets
-import zlib
-
 import msgspec
 
-from cubelake.errors import CubelakeError
 from cubelake.model.field import GridSpec, Variable
 
-FORMAT_VERSION = 1
+
+class Record(msgspec.Struct, tag=True, array_like=True, forbid_unknown_fields=True):
+    """A new field goes last, with a default that means what its absence meant."""
 
 
-class Record(msgspec.Struct, tag=True, array_like=True):
-    pass
+class Upgrade(Record):
+    """Every process of the site reads this format, so the site may now use it."""
+
+    format: int
 
 
 class Anchor(Record):
@@ -56,7 +56,7 @@ class Drop(Record):
     volume: int
 
 
-class Append(msgspec.Struct, array_like=True):
+class Append(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     """New steps for one stream."""
 
     stream: str
@@ -121,7 +121,8 @@ class Revoke(Record):
 
 
 AnyRecord = (
-    Anchor
+    Upgrade
+    | Anchor
     | Define
     | Open
     | Close
@@ -136,24 +137,3 @@ AnyRecord = (
     | Drain
     | Revoke
 )
-_decode = msgspec.msgpack.Decoder(tuple[bytes, list[AnyRecord]]).decode
-
-
-def compress(plain: bytes) -> bytes:
-    """A version byte, then zlib, whose checksum guards the rest."""
-    return bytes([FORMAT_VERSION]) + zlib.compress(plain, 1)
-
-
-def decompress(stored: bytes) -> bytes:
-    if stored[0] != FORMAT_VERSION:
-        raise CubelakeError(f"the catalog has version {stored[0]}, not {FORMAT_VERSION}")
-    return zlib.decompress(memoryview(stored)[1:])
-
-
-def encode_entry(records: list[Record]) -> bytes:
-    """No two entries are equal, so a proposer that lost its reply can look for its own."""
-    return compress(msgspec.msgpack.encode((secrets.token_bytes(12), records)))
-
-
-def decode_entry(entry: bytes) -> list[AnyRecord]:
-    return _decode(decompress(entry))[1]

@@ -14,6 +14,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from cubelake.catalog import checkpoints, records
+from cubelake.catalog.entries import encode_entry, fits_format_1
 from cubelake.catalog.records import Record
 from cubelake.catalog.rules import HalfApplied, apply_entry
 from cubelake.catalog.state import State
@@ -21,6 +22,7 @@ from cubelake.catalog.stores.base import ENTRY_LIMIT, Checkpoint, LogStore, Page
 from cubelake.catalog.witnesses import Witnesses
 from cubelake.errors import CubelakeError, TooLarge, Unavailable
 from cubelake.membership.gateways import Memory, Recollect
+from cubelake.model.formats import NEWEST_FORMAT
 from cubelake.process import Background, halt
 from cubelake.transport import Reply
 
@@ -70,6 +72,18 @@ class Replica:
     def ready(self) -> bool:
         return self._trusted and self.state.tables.anchored == self.state.generation != 0
 
+    @property
+    def format(self) -> int:
+        """That the site uses. It only rises, so a gateway that lags errs on the safe side."""
+        return self.state.tables.format
+
+    async def require_format(self, needed: int, feature: str) -> None:
+        if self.format < needed and (await self.sync()).tables.format < needed:
+            raise Unavailable(
+                f"{feature} needs format {needed}, which the site takes up once all its gateways"
+                " and nodes run this release: `cubelake status` shows which it waits for"
+            )
+
     async def sync(self) -> State:
         """The state, with every change that was acknowledged before this call."""
         reader = asyncio.get_running_loop().create_future()
@@ -84,6 +98,10 @@ class Replica:
 
     async def propose(self, record: Record) -> int:
         """The record's outcome, once it is shown. After Unavailable it may still take effect."""
+        if self.format < NEWEST_FORMAT and not (
+            isinstance(record, records.Upgrade) or fits_format_1(record)
+        ):
+            await self.require_format(NEWEST_FORMAT, "this change")
         outcome = asyncio.get_running_loop().create_future()
         self._proposals.append((record, outcome))
         self._wanted["write"].set()
@@ -147,10 +165,10 @@ class Replica:
         if not batch:
             self._wanted["write"].clear()
             return
-        entry = records.encode_entry([record for record, _ in batch])
+        entry = encode_entry([record for record, _ in batch], self.format)
         while len(entry) > ENTRY_LIMIT and len(batch) > 1:
             batch = batch[: len(batch) // 2]
-            entry = records.encode_entry([record for record, _ in batch])
+            entry = encode_entry([record for record, _ in batch], self.format)
         del self._proposals[: len(batch)]
         futures = [future for _, future in batch]
         try:
@@ -259,7 +277,7 @@ class Replica:
         elif state.index == page.head:
             checkpoint = await self._snapshot(state)
             await self._witnesses.save_checkpoint(checkpoint)
-            entry = records.encode_entry([records.Anchor(state.generation)])
+            entry = encode_entry([records.Anchor(state.generation)], state.tables.format)
             if await self._store.append(state.generation, checkpoint.index + 1, entry):
                 await self._show(state, checkpoint.index + 1, entry)
 
@@ -269,6 +287,8 @@ class Replica:
         state = await asyncio.to_thread(replay, checkpoint, entries)
         if state.index < self.state.index:
             raise Unavailable("the nodes recall less than this gateway has already shown")
+        if not checkpoint.generation:
+            state.tables.format = self._witnesses.common_format()
         # Two beyond, to pass an entry that was decided and reached only a silent node.
         state.generation, state.index = new_generation(), state.index + 2
         if await self._store.restore(page.generation, await self._snapshot(state)) and entries:

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog import records as r
+from cubelake.catalog.entries import decode_entry
 from cubelake.catalog.runs import IN_VOLUME, LENGTH
 from cubelake.catalog.state import State
 from cubelake.catalog.stream import Stream
@@ -29,7 +30,7 @@ class HalfApplied(CubelakeError):
 
 def apply_entry(state: State, entry: bytes) -> list[int]:
     """The outcome of each record: 0 if it was turned down, a volume's number for Open, else 1."""
-    records = r.decode_entry(entry)
+    records = decode_entry(entry)
     state.index += 1
     try:
         return [int(apply(state, record)) for record in records]
@@ -70,6 +71,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
                 tables.revoked[name] = max(tables.revoked.get(name, 0.0), when)
         case r.Anchor():
             tables.anchored = record.generation
+        case r.Upgrade():
+            tables.format = max(tables.format, record.format)
     return True
 
 

@@ -31,7 +31,7 @@ EXPIRED = 0.0
 SHORT_TRACK = 16 * RUN.size  # quicker to take whole than to search
 
 
-class Stream(msgspec.Struct, array_like=True, gc=False):
+class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     """Variables that are written together share a track, and differ only by their column.
 
     A field's column is that of its run plus that of its variable. Members are replaced and never

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from cubelake.catalog.records import Stage
 from cubelake.catalog.stream import Stream
 from cubelake.model.field import GridSpec, Variable
+from cubelake.model.formats import OLDEST_FORMAT
 from cubelake.model.moments import Moment
 
 Writer = tuple[str, int]  # gateway and incarnation
@@ -18,7 +19,7 @@ Span = tuple[str, int, int]  # a stream, and the first and last of its steps
 VARIABLES_A_PAGE = 256
 
 
-class Volume(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Volume(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """Fields that one gateway appended to the same few nodes. Any of them may lack some."""
 
     nodes: tuple[str, ...]
@@ -29,7 +30,7 @@ class Volume(msgspec.Struct, frozen=True, array_like=True, gc=False):
     bytes: int = 0
 
 
-class Known(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Known(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """A variable, with a summary of every moment at which the site has held it."""
 
     variable: Variable
@@ -37,12 +38,13 @@ class Known(msgspec.Struct, frozen=True, array_like=True, gc=False):
     cadence: bytes = b""
 
 
-class Staged(msgspec.Struct, array_like=True):
+class Staged(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     begun: float
     parts: dict[int, Stage]
 
 
-class Tables(msgspec.Struct):
+class Tables(msgspec.Struct, forbid_unknown_fields=True):
+    format: int = OLDEST_FORMAT  # that the site uses
     anchored: int = 0  # the generation last anchored
     variables: list[Known] = []
     reshaped: dict[int, int] = {}  # by page of variables: the last entry worth telling other sites

@@ -38,6 +38,10 @@ class Witnesses:
         """An index that the store must have reached, unless it has lost entries."""
         return max((node.vitals.witnessed for node in self._nodes.up() if node.vitals), default=0)
 
+    def common_format(self) -> int:
+        """The newest that every node reads."""
+        return min(node.reads_format for node in self._nodes.all.values())
+
     async def hear(self, *, enough: bool) -> None:
         """From half the nodes, or with `enough`, from so many that none can hide an entry."""
         await self._nodes.look_for_restarts()

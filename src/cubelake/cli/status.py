@@ -101,12 +101,20 @@ def _summary(seen: SiteStatus) -> list[str]:
     used = sum(node.used_bytes for node in seen.nodes if node.up)
     free = sum(node.free_bytes for node in seen.nodes if node.up and not node.draining)
     members = [m.name if m.healthy else f"{m.name} (NOT READY: {m.note})" for m in catalog.members]
+    older = catalog.upgrade_waits_for
     ending = (
         seen.certificate_end if (seen.certificate_end or math.inf) < seen.time + RENEW else None
     )
     return [
         f"catalog: {'available' if catalog.available else 'UNAVAILABLE'},"
-        f" {counted(catalog.streams, 'stream')}, {counted(catalog.live_steps, 'step')}",
+        f" {counted(catalog.streams, 'stream')}, {counted(catalog.live_steps, 'step')},"
+        f" format {catalog.format}",
+        *([f"trouble: {catalog.trouble}"] if catalog.trouble else []),
+        *(
+            [f"upgrade: waits for {', '.join(older)}"]
+            if (older := catalog.upgrade_waits_for)
+            else []
+        ),
         *([f"members: {', '.join(members)}"] if members else []),
         f"space:   {size_text(used)} used, {size_text(free)} free:"
         f" room for {size_text(free // seen.copies)} of GRIB, {seen.copies} times over",

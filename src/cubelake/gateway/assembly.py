@@ -12,8 +12,10 @@ from cubelake.gateway.site import Site
 from cubelake.gateway.status import Reporter
 from cubelake.gateway.subscriptions import Subscriptions
 from cubelake.gateway.upkeep.janitor import Janitor
+from cubelake.gateway.upkeep.upgrade import upgrade_when_ready
 from cubelake.gateway.writing.ingest import Ingest
 from cubelake.membership.gateways import Greet, Presence, Recollect
+from cubelake.model.formats import NEWEST_FORMAT
 from cubelake.model.status import SiteStatus
 
 PROBE_PAUSE = 0.01
@@ -44,6 +46,7 @@ class Gateway:
         site.background.repeat(self._janitor.look_around, beat)
         site.background.repeat(self._janitor.checkpoint, beat)
         site.background.repeat(self._janitor.take_stock, site.settings.scrub_pause)
+        site.background.repeat(lambda: upgrade_when_ready(site), beat)
         site.background.repeat(site.reload_if_behind, 10 * beat)
         site.background.repeat(self.access.spread_revocations, 2 * beat)
 
@@ -75,4 +78,5 @@ class Gateway:
             config=self.site.config_fingerprint,
             intake=self.ingest.intake.rate(),
             unwatched=self._janitor.unwatched,
+            reads_format=NEWEST_FORMAT,
         )

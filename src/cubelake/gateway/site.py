@@ -42,6 +42,7 @@ class Site:
         self.nodes = Nodes(self.credentials, self.settings, self.background)
         self.witnesses = Witnesses(self.nodes, lambda: self.state.tables.draining)
         self.catalog: Replica = Replica(self.store, self.witnesses, self.settings.site_deadline)
+        self.nodes.site_format = lambda: self.catalog.format
         self.gateways = Gateways(
             gateway, self.credentials, self.background, lambda: Greet(gateway, self.state.index)
         )

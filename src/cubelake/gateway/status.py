@@ -7,6 +7,7 @@ from cubelake.catalog.supervisor.coordinator import statuses
 from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep.janitor import Janitor
+from cubelake.gateway.upkeep.upgrade import upgrade_waits_for
 from cubelake.membership.gateways import PARTNERS, GatewayLink, Presence
 from cubelake.membership.nodes import NodeLink
 from cubelake.model.status import CatalogStatus, LinkStatus, MemberStatus, NodeStatus, SiteStatus
@@ -49,6 +50,9 @@ class Reporter:
                 pending_steps=len(tables.staged),
                 volumes=len(tables.volumes),
                 members=members,
+                format=site.catalog.format,
+                upgrade_waits_for=upgrade_waits_for(site),
+                trouble=None if available else site.catalog.trouble,
             ),
             nodes=[self._node(node, now) for node in site.nodes.all.values()],
             links=[

@@ -8,6 +8,7 @@ import msgspec
 
 from cubelake.config import GatewayConfig, LakeConfig, Settings
 from cubelake.membership.link import Link
+from cubelake.model.formats import OLDEST_FORMAT
 from cubelake.process import Background
 from cubelake.transport import Call, Credentials, Peer
 
@@ -26,6 +27,7 @@ class Presence(msgspec.Struct):
     config: int  # its fingerprint
     intake: float | None = None  # bytes a second, of uploads
     unwatched: list[str] = []  # nodes, by the janitor
+    reads_format: int = OLDEST_FORMAT  # the newest that its release does
 
 
 class Greet(Call[Presence]):
@@ -78,6 +80,10 @@ class GatewayLink(Link):
     def agrees_on(self, config: int) -> bool:
         """False only if it is known to run on a config with another fingerprint."""
         return not (self.up and self.presence and self.presence.config != config)
+
+    @property
+    def reads_format(self) -> int:
+        return self.presence.reads_format if self.up and self.presence else OLDEST_FORMAT
 
     @property
     def serving(self) -> bool:

@@ -3,12 +3,13 @@
 import asyncio
 import statistics
 import time
-from collections.abc import Awaitable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import TypeVar
 
 from cubelake.config import NodeConfig, Settings, SiteConfig
 from cubelake.errors import Unavailable
 from cubelake.membership.link import Link
+from cubelake.model.formats import OLDEST_FORMAT
 from cubelake.node.calls import Pulse, Vitals
 from cubelake.process import Background
 from cubelake.transport import Credentials, Peer
@@ -31,15 +32,21 @@ class NodeLink(Link):
         self.section = section
         self.domain = section.domain or section.name
         self.vitals: Vitals | None = None
+        self.site_format: Callable[[], int] = lambda: OLDEST_FORMAT
         self.reading = 0.0  # the cost of reads in flight
         self._shunned_until = self._lagging_until = 0.0
         self._slowness, self._observed = 1.0, 0.0
 
     async def beat(self, timeout: float) -> None:
-        vitals = await self.control.ask(Pulse(), timeout)
+        vitals = await self.control.ask(Pulse(self.site_format()), timeout)
         if not (self.up and self.vitals and self.vitals.incarnation == vitals.incarnation):
             self._shunned_until = 0.0
         self.vitals = vitals
+
+    @property
+    def reads_format(self) -> int:
+        """Of one that is down, nothing is known: it may come back as any release."""
+        return self.vitals.reads_format if self.up and self.vitals else OLDEST_FORMAT
 
     @property
     def free(self) -> int:
@@ -91,6 +98,7 @@ class Nodes:
     def __init__(self, credentials: Credentials, settings: Settings, background: Background):
         self.all: dict[str, NodeLink] = {}
         self.copies = self.least_copies = 1
+        self.site_format: Callable[[], int] = lambda: OLDEST_FORMAT
         self._credentials = credentials
         self._settings = settings
         self._background = background
@@ -105,6 +113,7 @@ class Nodes:
         for section in site.nodes:
             if section.name not in self.all:
                 node = self.all[section.name] = NodeLink(section, self._credentials, self._settings)
+                node.site_format = self.site_format
                 beating = self._background.repeat(node.check, self._settings.heartbeat)
                 self._heartbeats[section.name] = beating
 

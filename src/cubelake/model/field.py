@@ -18,7 +18,7 @@ ACROSS_RUNS = "-across-runs"
 Identity = tuple[tuple[tuple[str, str], ...], tuple[str, ...]]
 
 
-class Variable(msgspec.Struct, frozen=True, array_like=True):
+class Variable(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """A field's key without its time. The key always has `param` and `gridspec`."""
 
     key: dict[str, str]
@@ -47,7 +47,7 @@ class Variable(msgspec.Struct, frozen=True, array_like=True):
         return self.key | time_key(self.axes, base, lead)
 
 
-class GridSpec(msgspec.Struct, frozen=True, array_like=True):
+class GridSpec(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """Enough to place every cell. Equal names mean equal cells in equal storage order."""
 
     name: str  # the `gridspec` key

@@ -41,6 +41,9 @@ class CatalogStatus(msgspec.Struct):
     pending_steps: int  # that still lack parts
     volumes: int
     members: list[MemberStatus] = []  # of etcd
+    format: int = 1  # that the site uses
+    upgrade_waits_for: list[str] = []  # processes that are down, or run an older release
+    trouble: str | None = None  # why it is not available
 
 
 class SiteStatus(msgspec.Struct):

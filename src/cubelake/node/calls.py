@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 import xxhash
 
+from cubelake.model.formats import OLDEST_FORMAT
 from cubelake.model.reduction import Reduction
 from cubelake.transport import Call
 
@@ -27,10 +28,16 @@ class Vitals(msgspec.Struct):
     damaged: list[int]  # volumes with fields that failed a checksum
     counters: dict[str, int]
     holdings: int | None = None  # the digest of its volumes
+    reads_format: int = OLDEST_FORMAT  # the newest that its release does
 
 
 class Pulse(Call[Vitals]):
-    pass
+    """A node too old for the site's format cannot answer, and so counts as down."""
+
+    format: int = OLDEST_FORMAT  # that the site uses
+
+    def needs_format(self) -> int:
+        return self.format
 
 
 class Append(Call[None]):

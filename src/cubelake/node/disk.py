@@ -15,6 +15,7 @@ import numpy as np
 
 from cubelake.errors import BadRequest, StorageFull, Unavailable
 from cubelake.model.arrays import Ints
+from cubelake.model.formats import NEWEST_FORMAT, OLDEST_FORMAT
 from cubelake.node.calls import digest_volumes
 from cubelake.node.files import sync_folder
 from cubelake.node.recent import Recent, announce
@@ -24,15 +25,20 @@ from cubelake.node.volume import Volume, address_keys, volume_files
 
 log = logging.getLogger(__name__)
 
-LAYOUT = "v1"  # the format version is a folder's name, which no flipped bit can change
+LAYOUT = "v1"  # Each later format adds an empty folder beside it, which older releases refuse.
 RESERVE_BYTES = 32 << 20  # left for the journal, so that a full disk can still record expiry
 MOST_HEADROOM = 2 << 30
 
 
 class Disk:
     def __init__(self, data: Path, capacity: int | None) -> None:
-        if others := [path.name for path in data.glob("v[0-9]*") if path.name != LAYOUT]:
-            raise BadRequest(f"{data} has the layout {others[0]}; this release reads {LAYOUT}")
+        readable = {f"v{number}": number for number in range(OLDEST_FORMAT, NEWEST_FORMAT + 1)}
+        layouts = [path.name for path in data.glob("v[0-9]*")]
+        if others := [name for name in layouts if name not in readable]:
+            raise BadRequest(
+                f"{data} has the layout {others[0]}; this release reads up to v{NEWEST_FORMAT}"
+            )
+        self.format = max((readable[name] for name in layouts), default=OLDEST_FORMAT)
         self.root = data / LAYOUT
         self.folder = self.root / "volumes"
         self.folder.mkdir(parents=True, exist_ok=True)
@@ -69,6 +75,13 @@ class Disk:
             raise BadRequest(f"{self.root.parent} belongs to the site {owner}, not {site}")
         mark.touch()
         sync_folder(self.root)
+
+    def upgrade(self, newer: int) -> None:
+        """From here on the disk may hold what that format adds."""
+        with contextlib.suppress(OSError):  # A full disk stays as it is, and is asked again.
+            (self.root.parent / f"v{newer}").mkdir(exist_ok=True)
+            sync_folder(self.root.parent)
+            self.format = max(self.format, newer)
 
     def numbers(self) -> list[int]:
         return list(self._sizes)

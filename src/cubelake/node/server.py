@@ -14,6 +14,7 @@ import numpy as np
 
 from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import Unavailable
+from cubelake.model.formats import NEWEST_FORMAT
 from cubelake.model.pieces import COUNT, table_of
 from cubelake.node import calls
 from cubelake.node.disk import Disk
@@ -84,6 +85,8 @@ class Node:
         await self.keeper.scrub()
 
     async def _pulse(self, call: calls.Pulse, body: memoryview) -> calls.Vitals:
+        if call.format > self.disk.format:
+            await asyncio.to_thread(self.disk.upgrade, call.format)
         return calls.Vitals(
             incarnation=self._incarnation + self.journal.resets,
             clock=time.time(),
@@ -93,6 +96,7 @@ class Node:
             damaged=list(self.disk.damage),
             counters=dict(self.disk.counters) | self.keeper.gauges(),
             holdings=self.disk.holdings,
+            reads_format=NEWEST_FORMAT,
         )
 
     async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:

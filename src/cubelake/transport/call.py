@@ -10,15 +10,36 @@ from typing import Any, Generic, TypeVar, get_args
 import msgspec
 
 from cubelake.config import LakeConfig
+from cubelake.errors import Unavailable
 from cubelake.model.answer import Buffer
+from cubelake.model.formats import NEWEST_FORMAT, OLDEST_FORMAT
 from cubelake.security import tls
 
 R = TypeVar("R")
 PROTOCOL_VERSION = 1
+FIRST_MAP_BYTE = 0x80  # in MessagePack, where lower ones are numbers
 
 
-class Call(msgspec.Struct, Generic[R], tag=True):
+class Call(msgspec.Struct, Generic[R], tag=True, forbid_unknown_fields=True):
     """Subclass `Call[ReplyType]`. The class name is the method."""
+
+    def needs_format(self) -> int:
+        """Override it where an older process would pass over a field that is set."""
+        return OLDEST_FORMAT
+
+
+def encode_call(call: Call[Any]) -> bytes:
+    """A newer format goes first, as a bare number, where an older process cannot overlook it."""
+    head, needed = msgspec.msgpack.encode(call), call.needs_format()
+    return head if needed == OLDEST_FORMAT else bytes([needed]) + head
+
+
+def without_format(head: memoryview) -> memoryview:
+    if head[0] >= FIRST_MAP_BYTE:
+        return head
+    if head[0] > NEWEST_FORMAT:
+        raise Unavailable(f"the call needs format {head[0]}, which this release lacks")
+    return head[1:]
 
 
 @cache

@@ -9,11 +9,12 @@ import msgspec
 
 from cubelake.errors import CubelakeError, Problem, Unavailable
 from cubelake.model.answer import Buffer
-from cubelake.transport.call import Call, Credentials, Reply, reply_decoder
+from cubelake.transport.call import Call, Credentials, Reply, encode_call, reply_decoder
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Kind, Outcome
 from cubelake.transport.freight import LEAST_BYTES, Destination, Freight
 
 R = TypeVar("R")
+NOT_UNDERSTOOD = "ValidationError"  # begins the reply to a call that could not be decoded
 
 
 class Asking(Connection):
@@ -80,7 +81,7 @@ class Peer:
         line.calls += 1
         try:
             async with asyncio.timeout(timeout):
-                outcome = await self._exchange(line, msgspec.msgpack.encode(call), body)
+                outcome = await self._exchange(line, encode_call(call), body)
         except TimeoutError:
             raise Unavailable(f"{self.name} did not answer in {timeout:g} s") from None
         finally:
@@ -89,7 +90,10 @@ class Peer:
             raise Unavailable(f"{self.name} cannot be reached")
         kind, head, reply_body = outcome
         if kind == Kind.PROBLEM:
-            raise CubelakeError.from_problem(msgspec.msgpack.decode(head, type=Problem))
+            problem = msgspec.msgpack.decode(head, type=Problem)
+            if problem.message.startswith(NOT_UNDERSTOOD):
+                raise Unavailable(f"{self.name} runs another release: {problem.message}")
+            raise CubelakeError.from_problem(problem)
         return Reply(reply_decoder(type(call)).decode(head), [reply_body])
 
     def warm(self) -> None:

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 from cubelake.errors import CubelakeError, Problem
-from cubelake.transport.call import Credentials, Reply
+from cubelake.transport.call import Credentials, Reply, without_format
 from cubelake.transport.congestion import FILLER_BYTES, LongLink
 from cubelake.transport.connection import Connection, Kind
 
@@ -94,7 +94,7 @@ class Answering(Connection):
     async def _answer(self, call_id: int, head: memoryview, body: memoryview) -> None:
         kind = Kind.PROBLEM
         try:
-            call = self._server.decode(head)
+            call = self._server.decode(without_format(head))
             result = await self._server.handlers[type(call)](call, body)
             kind = Kind.REPLY
         except CubelakeError as error:

@@ -1,0 +1,68 @@
+"""Nothing is written that an older process would misread, and nothing newer is passed over."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from cubelake.catalog import checkpoints, records
+from cubelake.catalog.entries import compress, decode_entry, fits_format_1
+from cubelake.catalog.tables import Tables
+from cubelake.errors import CubelakeError, Unavailable
+from cubelake.node.calls import Pulse
+from cubelake.transport.call import encode_call, without_format
+from tests.catalog.test_replica import Witnesses, gateway
+
+
+class Novel(records.Record):
+    pass
+
+
+def test_a_site_writes_format_1_until_it_is_upgraded(tmp_path):
+    async def main():
+        witnesses = Witnesses(format=1)
+        async with gateway(tmp_path / "catalog", witnesses) as replica:
+            await replica.propose(records.Drain("a", True))
+            with pytest.raises(Unavailable, match="needs format 2"):
+                await replica.propose(Novel())
+            await replica.checkpoint()
+            assert {entry[0] for entry in witnesses.entries.values()} == {1}
+            assert msgspec.msgpack.decode(witnesses.checkpoint.state)["rest"][0] == 1
+
+            await replica.propose(records.Upgrade(2))
+            assert witnesses.entries[replica.state.index][0] == replica.format == 2
+            await replica.checkpoint()
+            assert msgspec.msgpack.decode(witnesses.checkpoint.state)["rest"][0] == 2
+
+    asyncio.run(main())
+
+
+def test_a_later_type_is_noticed_inside_a_record():
+    assert fits_format_1(records.Commit([], [records.Lengthen("a", 1, 2, 3.0)], {}))
+    assert not fits_format_1(records.Commit([], [Novel()], {}))
+
+
+@pytest.mark.parametrize(
+    ("version", "record"),
+    [(3, ["Drain", "a", True]), (2, ["Drain", "a", True, "more"]), (2, ["Unheard", 1])],
+)
+def test_an_entry_that_is_not_wholly_understood_is_refused(version, record):
+    with pytest.raises(CubelakeError, match="this release"):
+        decode_entry(compress(msgspec.msgpack.encode((bytes(12), [record])), version))
+
+
+def test_a_checkpoint_with_an_unknown_table_is_refused():
+    sections = msgspec.msgpack.decode(checkpoints.pack(Tables()))
+    sections["rest"] = compress(msgspec.msgpack.encode({"unheard": 1}), 2)
+    with pytest.raises(msgspec.ValidationError, match="unheard"):
+        checkpoints.unpack(msgspec.msgpack.encode(sections))
+
+
+def test_a_call_of_a_newer_format_cannot_be_read_as_an_older_one():
+    assert msgspec.msgpack.decode(encode_call(Pulse(1)), type=Pulse) == Pulse(1)
+    with pytest.raises(msgspec.DecodeError):
+        msgspec.msgpack.decode(encode_call(Pulse(2)), type=Pulse)
+    head = without_format(memoryview(encode_call(Pulse(2))))
+    assert msgspec.msgpack.decode(head, type=Pulse) == Pulse(2)
+    with pytest.raises(Unavailable, match="format 3"):
+        without_format(memoryview(encode_call(Pulse(3))))
