@@ -5,6 +5,7 @@ import zipfile
 from datetime import date
 
 import numpy as np
+import pyproj
 import pytest
 import shapefile
 import shapely
@@ -13,7 +14,7 @@ from cubelake import BadRequest
 from cubelake.client.inputs.requests import encode_query
 from cubelake.geometry import parse_feature
 
-WGS84 = 'GEOGCS["GCS_WGS_1984",PRIMEM["Greenwich",0.0],UNIT["Degree",0.0174532925199433]]'
+WGS84 = pyproj.CRS(4326).to_wkt("WKT1_ESRI")
 HOLED = shapely.box(0, 40, 10, 50).difference(shapely.box(2, 42, 4, 44))
 
 
@@ -42,6 +43,11 @@ def stations(tmp_path, text):
         "name,lat,lon\n,[deg],°E\nZürich,47.5,8.25\nLima,-12,-77.5\nTotal,35.5,-69.25\n",
         "name,Station's latitude,Station's longitude\nZürich,47.5,8.25\nLima,-12,-77.5\n",
         "Name(s),Latitude(s),Longitude(s)\nZürich,47.5,8.25\nLima,-12,-77.5\n",
+        "STAID,STANAME,CN,LAT,LON\n1,Zürich ,CH,+47:30:00,+008:15:00\n2,Lima,PE,-12:00:00,-77:30\n",
+        "Stations_id;Stationshoehe;geoBreite;geoLaenge;Stationsname\n1;4;47.5;8.25;Zürich\n"
+        "2;9;-12;-77.5;Lima\n",
+        "admin_name,city_ascii,lat,lng,city\nZH,Z,47 30 N,8d15m,Zürich\nL,L,12 0 0 S,-77.5,Lima",
+        "id,country_name,site,site_type,lat,lon\n1,CH,Zürich,a,47.5,8.25\n2,PE,Lima,b,-12,-77.5",
         "X,Y,city\n8.25,47.5,Zürich\n-77.5,-12,Lima\n",
         "name,decimalLatitude,Longitude (deg W)\nZürich,47.5,-8.25\nLima,-12,77.5\n",
     ],
@@ -60,6 +66,8 @@ def test_spreadsheet_forms_read_like_a_clean_file(tmp_path, text):
         ("name,lat,lon\nParis,48,86,2,35\n", "line 2: more columns"),
         ("name,lat,lon\nParis,,2\n", "line 2: 'lat' is empty"),
         ("name,lat,lon\nParis,n/a,2\n", "'n/a'"),
+        ("name,lat,lon\nParis,48.5 30,2\n", "'48.5 30'"),
+        ("name,lat,lon\nParis,48:61,2\n", "'48:61'"),
         ("Paris,48,2\n", "header row"),
         ("name,lat,lon\n", "no stations"),
         ("lat,lon,latitude\n1,2,3\n", "'lat' and 'latitude'"),
@@ -110,9 +118,9 @@ def test_a_shapefile_of_points_keeps_their_names(tmp_path):
     assert parsed(tmp_path / "towns.shp").names == ["Zürich"]
 
 
-def test_projected_or_damaged_files_are_refused(tmp_path):
-    with pytest.raises(BadRequest, match=r"UTM_32N.*reproject"):
-        parsed(write_shapefile(tmp_path / "utm", f'PROJCS["UTM_32N",{WGS84},UNIT["Meter",1]]'))
+def test_damaged_files_are_refused(tmp_path):
+    with pytest.raises(BadRequest, match=r"utm\.shp is in a reference system"):
+        parsed(write_shapefile(tmp_path / "utm", 'PROJCS["UTM_32N",'))
     shp = write_shapefile(tmp_path / "cut")
     shp.write_bytes(shp.read_bytes()[:150])
     for path in (shp, tmp_path / "absent.shp", tmp_path / "absent.geojson"):

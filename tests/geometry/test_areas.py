@@ -57,6 +57,7 @@ def test_edges_and_vertices_on_cell_centres_are_inside(name):
     grid, rng = placed(name), np.random.default_rng(5)
     for _ in range(20):
         ring = rng.integers([-40, -18], [40, 19], (6, 2)) * 5.0  # often crosses itself
+        ring[:, 0] -= 360  # where an edge of over 180° can only be meant as written
         edges = shapely.LinearRing(ring)
         filled = shapely.make_valid(shapely.Polygon(ring), method="linework")
         expected = sorted({*within(grid, filled), *within(grid, edges)})
@@ -130,7 +131,7 @@ def test_lines_without_inflation_take_the_cells_they_pass():
     [
         ([[0, -5], [0, 5]], [0, 5, 355]),
         ([[0, 185], [0, 175]], [175, 180, 185]),
-        ([[0, 175], [0, -175]], [x for x in range(0, 360, 5) if x != 180]),
+        ([[0, -175], [0, 175]], [x for x in range(0, 360, 5) if x != 180]),
         ([[0, 0], [0, 360]], list(range(0, 360, 5))),
         ([[0, -700], [0, 700]], list(range(0, 360, 5))),
     ],

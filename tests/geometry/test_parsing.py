@@ -103,7 +103,7 @@ def test_a_radius_in_kilometres():
         ({"type": "position", "points": [[5e6, 4e5]]}, "not projected metres"),
         ({"type": "position", "points": [[5, 4000]]}, "longitude 4000"),
         ({"type": "position", "points": [[float("nan"), 1]]}, "NaN"),
-        ({"type": "position", "points": [["48", 2]]}, "'48' is not a number"),
+        ({"type": "position", "points": [["48,5", 2]]}, "'48,5' is not a number"),
         ({"type": "position", "points": [[True, 2]]}, "True is not a number"),
         ({"type": "position", "points": [[10**400, 2]]}, "too large"),
         ({"type": "position", "points": [[1, 2], [3]]}, r"holds \[3\]"),

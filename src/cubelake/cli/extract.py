@@ -46,7 +46,7 @@ class Destination(click.Path):
     type=Destination(".nc", ".csv", ".parquet", ".zarr", ".json"),
     help="A .nc, .csv, .parquet, .zarr or .json file.",
 )
-@click.option("--feature", metavar="FILE", help="GeoJSON, a shapefile or a CSV of stations.")
+@click.option("--feature", metavar="FILE", help="GeoJSON, GeoPackage, shapefile or station CSV.")
 @click.option("--reduce", metavar="HOW", help="Such as area-mean, or area-mean/monthly-sum.")
 @click.option("--cost", is_flag=True, help="Only say what the request would take.")
 @click.option("--plot", type=Destination(".png", ".svg", ".pdf"), help="Draw a series or a map.")

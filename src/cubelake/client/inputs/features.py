@@ -1,29 +1,29 @@
 """Features as users hold them: objects and files become what a gateway reads."""
 
+import json
 import os
+import re
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
-from cubelake.client.inputs.stations import read_stations
 from cubelake.errors import BadRequest
 
-_DEGREES = ("crs84", "4326", "4258", "4269", "4283", "4979")  # WGS 84, or within metres of it
+_WITH_LAYER = re.compile(r"(?is)(.*\.(?:gpkg|zip))(?::|\|layername=)(.+)")
 
 
 def load_feature(feature: Any) -> Any:
     """A mapping in Polytope's vocabulary or GeoJSON, from that, a geometry or a file's path."""
+    if hasattr(feature, "crs") and hasattr(feature, "geometry") and hasattr(feature, "index"):
+        from cubelake.client.inputs.layers import Layer
+
+        return Layer.of_frame(feature).geojson(f"the {type(feature).__name__}")
     if (geojson := getattr(feature, "__geo_interface__", None)) is not None:
-        crs = getattr(feature, "crs", None)  # GeoPandas
-        if not getattr(crs, "is_geographic", True):
-            raise BadRequest(f"the geometry is in {crs}; reproject it to WGS 84 (EPSG:4326)")
-        return geojson
+        return _in_degrees(geojson, "the geometry", getattr(feature, "crs", None))
     if isinstance(feature, str) and feature.lstrip().startswith("{"):
         return _document(feature, "the feature")
     if isinstance(feature, str | os.PathLike):
-        return _read_file(Path(feature).expanduser())
+        return _read_file(os.fspath(feature))
     if not isinstance(feature, Mapping):
         return feature
     given = {str(name).lower(): value for name, value in feature.items()}
@@ -32,14 +32,15 @@ def load_feature(feature: Any) -> Any:
             raise BadRequest("a shapefile feature needs `file`, a path on this machine")
         return load_feature(given["file"])
     for name in ("points", "center", "shape", "geojson"):
-        if isinstance(given.get(name), str | os.PathLike):
-            inner = load_feature(given[name])
+        held = given.get(name)
+        if isinstance(held, str | os.PathLike | Mapping) or hasattr(held, "__geo_interface__"):
+            inner = load_feature(held)
             if inner.get("type") == "timeseries":  # stations, for another kind of feature
                 kind = str(given.get("type")).lower()
                 named = kind in ("timeseries", "position", "verticalprofile")
                 return (inner if named else {}) | given | {name: inner["points"]}
             return given | {name: inner}
-    return feature
+    return _in_degrees(feature, "the feature")
 
 
 def read_text(path: Path) -> str:
@@ -53,29 +54,48 @@ def read_text(path: Path) -> str:
         raise BadRequest(f"cannot read {path}: {error.strerror}") from error
 
 
-def _read_file(path: Path) -> Any:
+def _read_file(name: str) -> Any:
+    parts = None if os.path.exists(name) else _WITH_LAYER.fullmatch(name)
+    path, layer = Path(parts[1] if parts else name).expanduser(), parts[2] if parts else None
     suffix = path.suffix.lower()
+    if suffix in (".shp", ".zip", ".gpkg") and not os.access(path, os.R_OK):
+        raise BadRequest(f"cannot read {path}: no such file, or no permission")
     if suffix in (".shp", ".zip"):
         from cubelake.client.inputs.shapefiles import read_shapefile
 
-        if not os.access(path, os.R_OK):
-            raise BadRequest(f"cannot read {path}: no such file, or no permission")
-        return read_shapefile(path)
+        return read_shapefile(path, layer).geojson(str(path))
+    if suffix == ".gpkg":
+        from cubelake.client.inputs.geopackages import read_geopackage
+
+        return read_geopackage(path, layer).geojson(str(path))
     if suffix in (".csv", ".tsv", ".txt"):
+        from cubelake.client.inputs.stations import read_stations
+
         return read_stations(read_text(path), str(path))
     if suffix in (".geojson", ".json"):
         return _document(read_text(path), str(path))
     raise BadRequest(
-        f"cannot read a feature from {str(path)[:200]!r}: give a .geojson, .csv, .shp or .zip"
+        f"cannot read a feature from {str(path)[:200]!r}: "
+        "give a .geojson, .csv, .gpkg, .shp or .zip"
     )
 
 
 def _document(text: str, source: str) -> dict[str, Any]:
     try:
-        document = msgspec.json.decode(text, type=dict[str, Any])
-    except msgspec.MsgspecError as error:
+        document = json.loads(text)  # unlike msgspec, it takes the NaN that Python writes
+    except (ValueError, RecursionError) as error:
         raise BadRequest(f"{source} is not GeoJSON: {error}") from error
-    crs = document.get("crs")  # from before 2016, and still written by GDAL
-    if crs and not any(code in str(crs).lower() for code in _DEGREES):
-        raise BadRequest(f"{source} is in {crs}; reproject it to WGS 84 (EPSG:4326)")
-    return document
+    if not isinstance(document, dict):
+        raise BadRequest(f"{source} is not GeoJSON: it must hold one object, with a `type`")
+    return _in_degrees(document, source)
+
+
+def _in_degrees(geojson: Any, source: str, system: Any = None) -> Any:
+    if system is None and not geojson.get("crs"):
+        return geojson
+    from cubelake.geometry.parsing.geojson import is_geojson
+    from cubelake.geometry.parsing.reference import stated_system, to_wgs84
+
+    if not is_geojson(geojson):
+        raise BadRequest(f"{source}: `crs` goes with GeoJSON; Polytope's forms are in degrees")
+    return to_wgs84(geojson, stated_system(geojson["crs"]) if system is None else system, source)

@@ -1,29 +1,67 @@
-"""Reads a shapefile, plain or zipped, as GeoJSON."""
+"""Reads a shapefile, plain or zipped."""
 
+import codecs
 import io
 import re
 import struct
 import zipfile
+import zlib
 from collections.abc import Callable
 from pathlib import Path, PurePosixPath
 from typing import Any
 
 import shapefile
 
+from cubelake.client.inputs.layers import Layer
 from cubelake.errors import BadRequest
 
 _MAGIC = (9994).to_bytes(4)
+_LANGUAGE_DRIVER_AT = 29  # the byte of a .dbf that names its code page
+_LANGUAGE_DRIVERS = {
+    437: "01 09 0b 0d 0f 11 15 18 19 1b",
+    737: "6a 86",
+    850: "02 0a 0e 10 12 14 16 1a 1d 25 37",
+    852: "1f 22 23 40 64 87",
+    857: "6b 88",
+    860: "24",
+    861: "67",
+    863: "1c 6c",
+    865: "08 17 66",
+    866: "26 65",
+    874: "50 7c",
+    932: "13 7b",
+    936: "4d 7a",
+    949: "4e 79",
+    950: "4f 78",
+    1250: "c8",
+    1251: "c9",
+    1252: "03 57 58 59",
+    1253: "cb",
+    1254: "ca",
+    1255: "7d",
+    1256: "7e",
+    1257: "cc",
+}
+_DAMAGE = (
+    shapefile.ShapefileException,
+    struct.error,
+    zipfile.BadZipFile,
+    zlib.error,
+    LookupError,
+    RuntimeError,  # a zip with a password
+    ValueError,
+)
 
 Part = Callable[[str], bytes | None]  # the content of the file with this suffix, if there is one
 
 
-def read_shapefile(path: Path) -> dict[str, Any]:
+def read_shapefile(path: Path, layer: str | None) -> Layer:
     try:
         if path.suffix.lower() != ".zip":
             return _read(lambda suffix: _beside(path, suffix), path)
         with zipfile.ZipFile(path) as archive:
-            return _read(_parts_of(archive, path), path)
-    except (shapefile.ShapefileException, struct.error, zipfile.BadZipFile, LookupError) as error:
+            return _read(_parts_of(archive, layer, path), path)
+    except _DAMAGE as error:
         raise BadRequest(f"{path} is not a readable shapefile: {error}") from error
 
 
@@ -32,61 +70,72 @@ def _beside(path: Path, suffix: str) -> bytes | None:
     return next((each.read_bytes() for each in spellings if each.is_file()), None)
 
 
-def _parts_of(archive: zipfile.ZipFile, path: Path) -> Part:
+def _parts_of(archive: zipfile.ZipFile, layer: str | None, path: Path) -> Part:
     names = {n.lower(): n for n in archive.namelist() if not PurePosixPath(n).name.startswith(".")}
-    layers = [name for name in names if name.endswith(".shp")]
-    if len(layers) != 1:
-        found = ", ".join(names[layer] for layer in layers) or "none"
-        raise BadRequest(f"{path} must hold one .shp file, and holds {found}")
+    layers = [names[name][: -len(".shp")] for name in names if name.endswith(".shp")]
+    stem = Layer.choose(layers, layer, path).lower()
 
     def part(suffix: str) -> bytes | None:
-        name = names.get(layers[0].removesuffix(".shp") + suffix)
+        name = names.get(stem + suffix)
         return archive.read(name) if name else None
 
     return part
 
 
-def _read(part: Part, path: Path) -> dict[str, Any]:
-    _check_projection((part(".prj") or b"").decode("latin-1"), path)
+def _read(part: Part, path: Path) -> Layer:
     content = part(".shp") or b""
     # The header counts 16-bit words. pyshp would only warn, and read a basin without its end.
     if content[:4] != _MAGIC or 2 * int.from_bytes(content[24:28]) > len(content):
         raise BadRequest(f"{path} is cut short, or is no shapefile")
     shapes = shapefile.Reader(shp=io.BytesIO(content)).shapes()
     geometries = [shape.__geo_interface__ if len(shape.points) else None for shape in shapes]
-    has_points = any("Point" in geometry["type"] for geometry in geometries if geometry)
-    names = _names(part) if has_points else []
-    properties = [{"name": name} for name in names] if names else [{}] * len(geometries)
-    if len(properties) != len(geometries):
-        raise BadRequest(f"{path} has {len(geometries)} shapes and {len(properties)} records")
-    features = [
-        {"type": "Feature", "geometry": geometry, "properties": own}
-        for geometry, own in zip(geometries, properties, strict=True)
-    ]
-    return {"type": "FeatureCollection", "features": features}
+    system = (part(".prj") or b"").decode("utf-8-sig", "replace").strip() or None
+    table, page = part(".dbf") or b"", part(".cpg") or b""
+
+    def reader(encoding: str, errors: str) -> shapefile.Reader:
+        return shapefile.Reader(dbf=io.BytesIO(table), encoding=encoding, encodingErrors=errors)
+
+    titles = [field[0] for field in reader("ascii", "replace").fields[1:]] if table else []
+
+    def column(title: str) -> list[Any]:
+        encoding = _encoding(page, table[_LANGUAGE_DRIVER_AT], path)
+        try:
+            rows = reader(encoding, "surrogateescape").iterRecords(fields=[title])
+            values = [row[0] for row in rows]
+        except _DAMAGE as error:
+            raise BadRequest(f"{path} has no readable column {title}: {error}") from error
+        return [_whole(value, encoding, path) for value in values]
+
+    return Layer(geometries, system, titles, column)
 
 
-def _names(part: Part) -> list[str]:
-    if not (table := part(".dbf")):
-        return []
-    page = (part(".cpg") or b"utf-8").decode("latin-1").strip().removeprefix("ANSI ")
-    reader = shapefile.Reader(dbf=io.BytesIO(table), encoding=page, encodingErrors="replace")
-    titles = [field[0] for field in reader.fields[1:]]
-    named = sorted((title for title in titles if "name" in title.lower()), key=len)
-    return [str(record[named[0]]) for record in reader.iterRecords()] if named else []
-
-
-def _check_projection(wkt: str, path: Path) -> None:
-    """Without a .prj, coordinates that are not degrees are still caught by their size."""
-    unit = re.findall(r'(?i)\b(?:ANGLE)?UNIT\s*\[\s*"([^"]*)"', wkt)
-    meridian = re.search(r'(?i)PRIMEM\s*\[\s*"[^"]*"\s*,\s*([-+.\d]+)', wkt)
-    if wkt.strip() and (
-        re.search(r"(?i)\b(PROJCS|PROJCRS|GEOCCS)\b", wkt)
-        or not any(name.lower().startswith("deg") for name in unit)
-        or (meridian and meridian[1].strip("-+.0"))
-    ):
-        name = re.search(r'"([^"]*)"', wkt)
-        raise BadRequest(
-            f"{path} is in {name[1] if name else 'an unknown system'}, not in degrees from "
-            "Greenwich; reproject it to WGS 84 (EPSG:4326)"
+def _encoding(page: bytes, language_driver: int, path: Path) -> str:
+    """As the .cpg says, or else the table's header, or else UTF-8."""
+    stated = page.decode("utf-8-sig", "replace").strip()
+    if stated.upper().startswith("LDID/") and stated[5:].isdecimal():
+        stated, language_driver = "", int(stated[5:])
+    if not stated:
+        pages = (
+            n for n, ids in _LANGUAGE_DRIVERS.items() if f"{language_driver:02x}" in ids.split()
         )
+        return next((f"cp{number}" for number in pages), "utf-8")
+    name = re.sub(r"(?i)^(?:ISO)?\W*8859\W*(\d+)$", r"iso8859-\1", stated)
+    name = re.sub(r"(?i)^(?:ANSI|OEM|CP|Windows)?\W*(\d+)$", r"cp\1", name)
+    try:
+        return codecs.lookup(name).name
+    except (LookupError, ValueError):
+        raise BadRequest(
+            f"the .cpg of {path} says {stated[:40]!r}; write the names' encoding in it, "
+            "such as UTF-8 or 1252"
+        ) from None
+
+
+def _whole(value: Any, encoding: str, path: Path) -> Any:
+    """Refuses text with bytes that its encoding lacks, in place of showing wrong letters."""
+    if isinstance(value, str) and re.search("[\udc80-\udcff]", value):
+        name = re.sub("[\udc80-\udcff]", "?", value)
+        raise BadRequest(
+            f"{path}: the name {name!r} is not in {encoding}; "
+            "write the names' encoding, such as 1252, in a .cpg file beside it"
+        )
+    return value

@@ -3,19 +3,34 @@
 import csv
 import io
 import re
-import unicodedata
 from typing import Any, NamedTuple
 
 from cubelake.errors import BadRequest
+from cubelake.geometry.parsing.names import name_column, words_of
 
 _DELIMITERS = ",;\t|"
-_LATITUDE = {"lat", "latitude", "latitud", "latitudine", "breite", "breitengrad"}
-_LONGITUDE = {"lon", "long", "lng", "longitude", "longitud", "longitudine", "lange", "langengrad"}
-_NAME = ("name", "nom", "nombre", "station", "site", "city", "location", "place", "label", "id")
+_LATITUDE = {"lat", "latitude", "latitud", "latitudine", "breite", "breitengrad", "geobreite"}
+_LATITUDE |= {"широта", "纬度", "緯度"}
+_LONGITUDE = {
+    "lon",
+    "long",
+    "lng",
+    "longitude",
+    "longitud",
+    "longitudine",
+    "долгота",
+    "经度",
+    "経度",
+}
+_LONGITUDE |= {"lange", "laenge", "langengrad", "laengengrad", "geolange", "geolaenge"}
 _NUMBER = r"\d+(?:[.,]\d*)?|[.,]\d+"
 _ANGLE = re.compile(
     rf"""(?P<before>[NSEW])?\s*(?P<sign>[-+])?\s*(?P<degrees>(?:{_NUMBER})(?:E[-+]?\d+)?)
-    (?:\s*°(?:\s*(?P<minutes>{_NUMBER})\s*'(?:\s*(?P<seconds>{_NUMBER})\s*(?:"|''))?)?)?
+    (?:(?:\s*[°:D]\s*|\s+)
+        (?:(?P<minutes>{_NUMBER})
+            (?:(?:\s*[':M]\s*|\s+)(?:(?P<seconds>{_NUMBER})\s*(?:"|'')?)?)?
+        )?
+    )?
     \s*(?P<after>[NSEW])?""",
     re.VERBOSE,
 )
@@ -78,7 +93,8 @@ def _table(text: str, source: str) -> tuple[_Header, list[tuple[int, list[str]]]
                 ]
                 return header, body
     raise BadRequest(
-        f"{source} needs a header row that names its columns, such as: name,latitude,longitude"
+        f"{source} needs a header row that names its columns, such as: name,latitude,longitude "
+        "(with commas, semicolons, tabs or bars between them)"
     )
 
 
@@ -92,15 +108,8 @@ def _is_comment(cells: list[str]) -> bool:
     return cells[0].startswith("#") and not any(_ANGLE.fullmatch(cell) for cell in cells[1:])
 
 
-def _words(title: str) -> list[str]:
-    title = re.sub(r"(?<=[a-z])(['\u2019]s\b|\(s\))", "", title)  # an s that does not mean south
-    spaced = re.sub(r"(?<=[a-z])(?=[A-Z])", " ", title)
-    plain = unicodedata.normalize("NFKD", spaced).encode("ascii", "ignore").decode()
-    return re.findall("[a-z]+", plain.lower())
-
-
 def _header(cells: list[str], source: str) -> _Header | None:
-    titles = [_words(cell) for cell in cells]
+    titles = [words_of(cell) for cell in cells]
 
     def columns(spellings: set[str], letter: str) -> list[int]:
         exact = [at for at, words in enumerate(titles) if len(words) == 1 and words[0] in spellings]
@@ -119,13 +128,13 @@ def _header(cells: list[str], source: str) -> _Header | None:
             rivals = " and ".join(repr(cells[at]) for at in found)
             raise BadRequest(f"{source}: the columns {rivals} name one coordinate; keep one")
     others = [at for at in range(len(cells)) if at not in latitudes + longitudes]
-    named = (at for word in _NAME for at in others if word in titles[at])
+    named = name_column([cells[at] for at in others])
     first = 0 if 0 in others and cells[0] else None
-    return _Header(cells, latitudes[0], longitudes[0], next(named, first))
+    return _Header(cells, latitudes[0], longitudes[0], first if named is None else others[named])
 
 
 def _degrees(cell: str, title: str, hemispheres: str, where: str) -> float:
-    """48.86, 48,86, 48.86°N or 48°51'36"N. No coordinate has thousands, so a comma is decimal."""
+    """48.86, 48,86, 48.86°N, +48:51:36 or 48°51'36"N. A comma is decimal: none has thousands."""
     match = _ANGLE.fullmatch(cell.translate(_TYPOGRAPHY).upper().removeprefix("'"))
     if not match:
         problem = f"is {cell!r}, which is not a number of degrees" if cell else "is empty"
@@ -134,12 +143,14 @@ def _degrees(cell: str, title: str, hemispheres: str, where: str) -> float:
         float((match[part] or "0").replace(",", ".")) for part in ("degrees", "minutes", "seconds")
     )
     letter = (match["before"] or "") + (match["after"] or "")
-    if len(letter) > 1 or (letter and match["sign"] == "-") or max(minutes, seconds) >= 60:
+    parts = [match[part] for part in ("degrees", "minutes", "seconds") if match[part]]
+    sound = max(minutes, seconds) < 60 and all(part.isdecimal() for part in parts[:-1])
+    if len(letter) > 1 or (letter and match["sign"] == "-") or not sound:
         raise BadRequest(f"{where}: {title!r} is {cell!r}, which is not a number of degrees")
     if letter not in hemispheres:
         raise BadRequest(f"{where}: {title!r} is {cell!r}; are latitude and longitude swapped?")
     backwards = {"NS": {"s", "south"}, "EW": {"w", "west"}}[hemispheres]
-    counted_backwards = bool(backwards & set(_words(title))) and not _both_ways(title)
+    counted_backwards = bool(backwards & set(words_of(title))) and not _both_ways(title)
     negative = letter == hemispheres[1] if letter else (match["sign"] == "-") != counted_backwards
     value = degrees + minutes / 60 + seconds / 3600
     return -value if negative else value
@@ -147,4 +158,4 @@ def _degrees(cell: str, title: str, hemispheres: str, where: str) -> float:
 
 def _both_ways(title: str) -> bool:
     """As in "Longitude (E/W)", which says nothing of the sign."""
-    return bool({"n", "north", "e", "east"} & set(_words(title)))
+    return bool({"n", "north", "e", "east"} & set(words_of(title)))

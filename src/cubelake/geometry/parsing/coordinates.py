@@ -1,6 +1,7 @@
 """Checks users' numbers and packs them."""
 
 import math
+import re
 import reprlib
 from collections.abc import Sequence
 from itertools import chain
@@ -12,10 +13,13 @@ import numpy as np
 from cubelake.errors import BadRequest
 from cubelake.geometry.features import Polygons
 from cubelake.geometry.limits import MAX_LONGITUDE, MAX_VERTICES, check_limit
+from cubelake.geometry.parsing.seam import across_seam, holes_into_place
 from cubelake.model.arrays import Floats
 
 LAT_LON = ("latitude", "longitude")
 LON_LAT = ("longitude", "latitude")
+
+_QUOTED = re.compile(r" *[-+]?([0-9]+(\.[0-9]*)?|\.[0-9]+)([eE][-+]?[0-9]+)? *")
 
 shown = reprlib.repr  # short, however large the input
 
@@ -37,7 +41,13 @@ def _is_numeric(kind: type) -> bool:
     return issubclass(kind, Real) and kind is not bool
 
 
+def _unquoted(value: Any) -> Any:
+    """Forms, spreadsheets and YAML often leave a number as text."""
+    return float(value) if isinstance(value, str) and _QUOTED.fullmatch(value) else value
+
+
 def read_number(value: Any, what: str) -> float:
+    value = _unquoted(value)
     if not _is_numeric(type(value)) or not abs(value) < 1e300:
         raise BadRequest(f"{what} must be a finite number, not {shown(value)}")
     return float(value)
@@ -45,6 +55,14 @@ def read_number(value: Any, what: str) -> float:
 
 def read_rows(rows: Any, axes: Sequence[str], what: str) -> Floats:
     """Rows of coordinates given in the order of `axes`, with latitude and longitude put first."""
+    table = read_numbers(rows, axes, what)
+    if tuple(axes) != LAT_LON:
+        table = table[:, [axes.index(axis) for axis in canonical_axes(axes)]]
+    _check_ranges(table, f"[{', '.join(axes)}]", what)
+    return table
+
+
+def read_numbers(rows: Any, axes: Sequence[str], what: str) -> Floats:
     form = f"[{', '.join(axes)}]"
     if not is_list(rows) or not len(rows):
         raise BadRequest(f"{what} must be a list of {form}, not {shown(rows)}")
@@ -54,17 +72,16 @@ def read_rows(rows: Any, axes: Sequence[str], what: str) -> Floats:
             raise BadRequest(f"{what} must be a list of {form}, but holds {shown(row)}")
     flat = list(chain.from_iterable(rows))
     kinds = set(map(type, flat))
+    if any(issubclass(kind, str) for kind in kinds):
+        flat = list(map(_unquoted, flat))
+        kinds = set(map(type, flat))
     if not kinds <= {float, int} and not all(map(_is_numeric, kinds)):
         wrong = next(value for value in flat if not _is_numeric(type(value)))
         raise BadRequest(f"{what} must be a list of {form}, but {shown(wrong)} is not a number")
     try:
-        table = np.array(flat, dtype=np.float64).reshape(-1, len(axes))
+        return np.array(flat, dtype=np.float64).reshape(-1, len(axes))
     except OverflowError:
         raise BadRequest(f"{what} holds a number too large to be a coordinate") from None
-    if tuple(axes) != LAT_LON:
-        table = table[:, [axes.index(axis) for axis in canonical_axes(axes)]]
-    _check_ranges(table, form, what)
-    return table
 
 
 def canonical_axes(axes: Sequence[str]) -> tuple[str, ...]:
@@ -81,7 +98,7 @@ def _check_ranges(table: Floats, form: str, what: str) -> None:
         if longitude <= 90 and latitude <= 360:
             message += f"; are latitude and longitude swapped? The order here is {form}"
         elif latitude > MAX_LONGITUDE:
-            message += "; coordinates must be degrees, not projected metres"
+            message += "; coordinates must be degrees, not projected metres, unless a `crs` says so"
         raise BadRequest(message)
     if longitude > MAX_LONGITUDE:
         worst = table[np.abs(table[:, 1]).argmax(), 1]
@@ -102,4 +119,8 @@ def read_polygons(kind: str, parts: Sequence[Any], axes: Sequence[str], what: st
     if lengths.min() < 3:
         raise BadRequest(f"{what}: a ring needs at least 3 vertices, and one has {lengths.min()}")
     owners = np.repeat(np.arange(len(parts), dtype=np.int32), [len(part) for part in parts])
+    if kind == "polygon" and np.ptp(vertices[:, 1]) > 180:
+        written = vertices[:, 1].copy()
+        across_seam(vertices, lengths, True, f"an edge of {what}")
+        holes_into_place(vertices, lengths, owners, written)
     return Polygons(kind, vertices.tobytes(), lengths.tobytes(), owners.tobytes())

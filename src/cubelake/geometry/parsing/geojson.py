@@ -4,6 +4,8 @@ from collections.abc import Iterator, Mapping
 from itertools import accumulate, chain
 from typing import Any
 
+import numpy as np
+
 from cubelake.errors import BadRequest
 from cubelake.geometry.features import Feature, Points, Trajectory
 from cubelake.geometry.limits import MAX_POINTS, check_limit
@@ -15,10 +17,13 @@ from cubelake.geometry.parsing.coordinates import (
     read_rows,
     shown,
 )
+from cubelake.geometry.parsing.names import name_column
+from cubelake.geometry.parsing.reference import MAX_NESTING, by_code, stated_system, to_wgs84
+from cubelake.geometry.parsing.seam import across_seam
 
 _SHAPES = ("point", "linestring", "polygon")
+_MAX_PROPERTIES = 1000  # that are searched for the name
 _MEMBERS = {"featurecollection": "features", "geometrycollection": "geometries"}
-_MAX_NESTING = 8
 
 
 def as_mapping(value: Any) -> Any:
@@ -34,7 +39,7 @@ def is_geojson(raw: Mapping[str, Any]) -> bool:
 
 def read_geojson(raw: Any) -> Feature:
     """Points give `Points`, polygons `Polygons` and lines a `Trajectory` without inflation."""
-    found = list(_shapes(raw, None, 0))
+    found = list(_shapes(raw, {}, 0))
     kinds = sorted({kind for kind, _, _ in found})
     if not kinds:
         raise BadRequest("the GeoJSON holds no geometry")
@@ -46,14 +51,26 @@ def read_geojson(raw: Any) -> Feature:
         return read_polygons("polygon", parts, LON_LAT, "the GeoJSON")
     positions = shapes if kinds == ["point"] else list(chain.from_iterable(shapes))
     check_limit(len(positions), MAX_POINTS, "points")
-    packed = read_rows(_flattened(positions), LON_LAT, "the GeoJSON").tobytes()
+    table = read_rows(_flattened(positions), LON_LAT, "the GeoJSON")
     if kinds == ["point"]:
-        names = [str(name) for _, _, name in found if name is not None]
-        return Points("position", packed, names if len(names) == len(found) else None)
+        return Points("position", table.tobytes(), _names([own for _, _, own in found]))
     if min(map(len, shapes)) < 2:
         raise BadRequest("a GeoJSON line needs at least 2 points")
     breaks = tuple(accumulate(map(len, shapes[:-1])))
-    return Trajectory("trajectory", packed, LAT_LON, None, breaks=breaks)
+    across_seam(table, np.array(list(map(len, shapes))), False, "a leg of the GeoJSON")
+    return Trajectory("trajectory", table.tobytes(), LAT_LON, None, breaks=breaks)
+
+
+def _names(properties: list[Mapping[Any, Any]]) -> list[str] | None:
+    titles = list(dict.fromkeys(chain.from_iterable(properties)))[:_MAX_PROPERTIES]
+    if (at := name_column([str(title)[:100] for title in titles])) is None:
+        return None
+    spellings = [title for title in titles if str(title).lower() == str(titles[at]).lower()]
+    names = [
+        next((str(own[title]) for title in spellings if own.get(title) is not None), "")
+        for own in properties
+    ]
+    return names if any(names) else None
 
 
 def _flattened(positions: Any) -> Any:
@@ -65,30 +82,35 @@ def _flattened(positions: Any) -> Any:
     return [position[:2] for position in positions]
 
 
-def _shapes(raw: Any, name: Any, nesting: int) -> Iterator[tuple[str, Any, Any]]:
-    """Each single shape's kind, coordinates and name."""
+def _shapes(raw: Any, properties: Mapping, nesting: int) -> Iterator[tuple[str, Any, Any]]:
+    """Each single shape's kind, coordinates and properties."""
     raw = as_mapping(raw)
     if not isinstance(raw, Mapping):
         raise BadRequest(f"expected a GeoJSON object, not {shown(raw)}")
-    if nesting > _MAX_NESTING:
-        raise BadRequest(f"the GeoJSON nests collections more than {_MAX_NESTING} deep")
+    if nesting > MAX_NESTING:
+        raise BadRequest(f"the GeoJSON nests collections more than {MAX_NESTING} deep")
+    if raw.get("crs"):
+        raw = to_wgs84(raw, by_code(stated_system(raw["crs"])), "the GeoJSON")
     kind = str(raw.get("type")).lower()
     if kind == "feature":
-        properties = raw.get("properties")
-        if isinstance(properties, Mapping):
-            name = next((v for k, v in properties.items() if str(k).lower() == "name"), None)
+        if isinstance(raw.get("properties"), Mapping):
+            properties = raw["properties"]
         if raw.get("geometry") is not None:
-            yield from _shapes(raw["geometry"], name, nesting + 1)
+            yield from _shapes(raw["geometry"], properties, nesting + 1)
     elif kind in _MEMBERS:
-        for member in _listed(raw, _MEMBERS[kind]):
-            yield from _shapes(member, name, nesting + 1)
+        members = _listed(raw, _MEMBERS[kind])
+        found = [shape for each in members for shape in _shapes(each, properties, nesting + 1)]
+        if kind == "geometrycollection" and any(single == "polygon" for single, _, _ in found):
+            # Mending or clipping a polygon leaves its spikes as lines, which enclose nothing.
+            found = [shape for shape in found if shape[0] != "linestring"]
+        yield from found
     elif (single := kind.removeprefix("multi").replace("linearring", "linestring")) in _SHAPES:
         coordinates = _listed(raw, "coordinates")
         for shape in coordinates if kind.startswith("multi") else [coordinates]:
             if not is_list(shape):
                 raise BadRequest(f"a GeoJSON {raw['type']} cannot hold {shown(shape)}")
             if len(shape):
-                yield single, shape, name
+                yield single, shape, properties
     else:
         raise BadRequest(f"unknown GeoJSON type {shown(raw.get('type'))}")
 

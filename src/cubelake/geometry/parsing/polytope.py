@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.geometry.features import Circles, Feature, Points, Polygons, Trajectory
@@ -22,6 +23,7 @@ from cubelake.geometry.parsing.coordinates import (
     shown,
 )
 from cubelake.geometry.parsing.geojson import as_mapping, is_geojson, read_geojson
+from cubelake.geometry.parsing.seam import across_seam, either_way
 from cubelake.geometry.sphere import EARTH_RADIUS
 from cubelake.model.arrays import Floats
 
@@ -137,6 +139,10 @@ def _corners(kind: str, raw: Raw, name: str, further: tuple[str, ...]) -> tuple[
     table = _table(given, axes, name)
     if len(table) != 2:
         raise BadRequest(f"`{name}` of a {kind} must be 2 opposite corners, not {len(table)}")
+    first, second = table[:, 1]
+    seam = 180 if second < 0 else 0
+    if -seam < second < first - 180 and first < 360 - seam:
+        raise either_way(first, second, f"`{name}`", "give the western corner first")
     table.sort(axis=0)
     return table[:, :2], _spanned_keys(table, axes)
 
@@ -196,6 +202,7 @@ def _trajectory(kind: str, raw: Raw) -> Parsed:
         table = _table(given, axes, "points")
         if len(table) < 2:
             raise BadRequest("a trajectory needs at least 2 points")
+        across_seam(table, np.array([len(table)]), False, "a leg of `points`")
         path = Trajectory(kind, table.tobytes(), canonical_axes(axes), None)
     inflate = str(raw.get("inflate", "round")).lower()
     if inflate not in ("round", "box"):
