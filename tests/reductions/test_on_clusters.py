@@ -202,8 +202,9 @@ def test_a_seasonal_mean_covers_its_forecast_month(lake, day, first):
     ]
     lake.ingest(fields, set={"case": f"season{day}"})
     request = {"case": f"season{day}", "fcmonth": "1/to/3", "feature": BOX}
-    bounds = lake.extract(request).to_xarray()["2t_bounds"].values.reshape(3, 2)
-    assert (bounds == np.c_[months[:3], months[1:]]).all()
+    dataset = lake.extract(request).to_xarray()
+    assert (dataset["time_bounds"].values == np.c_[months[:3], months[1:]]).all()
+    assert (dataset["time"].values == months[1:]).all()
     monthly = lake.extract(request | {"reduce": "monthly-max"}).series()
     assert [(each.times[0], each.whole[0]) for each in monthly] == [(m, True) for m in months[:3]]
     yearly = lake.extract(request | {"reduce": "yearly-max"}, partial=True).series()

@@ -14,6 +14,7 @@ from cubelake.model.arrays import Flags, Ints, ramps, run_starts
 
 Moment = tuple[int, int]  # base and lead
 TIME_AXES = ("date", "time", "step", "year", "month")
+DAY = 86400
 EPOCH = datetime(1970, 1, 1)
 ROW = struct.Struct("<5q")  # of a packed timeline
 

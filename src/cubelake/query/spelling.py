@@ -9,13 +9,11 @@ from decimal import Decimal
 from functools import lru_cache
 
 from cubelake.errors import BadRequest
-from cubelake.model.moments import duration_text, time_key
+from cubelake.model.moments import DAY, duration_text, time_key
 
-DAY = 86400
 EPOCH_DAY = date(1970, 1, 1).toordinal()
 FIRST_DAY, LAST_DAY = date.min.toordinal() - EPOCH_DAY, date.max.toordinal() - EPOCH_DAY
 LONGEST_STEP = 2**36  # seconds; keeps all arithmetic on moments inside int64
-FROM_START = "fs"  # the timespan of a period that starts at step 0
 
 KEY_ALIASES = {
     "level": "levelist",

@@ -30,8 +30,8 @@ class TimeAxes:
 
     def __init__(self, series: list[Series]) -> None:
         self.forecast = is_forecast(series)
-        self.bases = np.unique(np.concatenate([each.moments.base for each in series]))
-        self.leads = np.unique(np.concatenate([each.moments.lead for each in series]))
+        self.bases = np.unique(np.concatenate([each.forecast.base for each in series]))
+        self.leads = np.unique(np.concatenate([each.forecast.lead for each in series]))
         square = len(self.bases) > 1 and len(self.leads) > 1
         self.dimensions = ("reference_time", "step") if square else ("time",)
         self.size = len(self.bases) * len(self.leads)
@@ -43,8 +43,8 @@ class TimeAxes:
 
     def positions(self, series: Series) -> Ints:
         """In the flattened axes."""
-        runs = np.searchsorted(self.bases, series.moments.base)
-        return runs * len(self.leads) + np.searchsorted(self.leads, series.moments.lead)
+        runs = np.searchsorted(self.bases, series.forecast.base)
+        return runs * len(self.leads) + np.searchsorted(self.leads, series.forecast.lead)
 
 
 class CellAxis:

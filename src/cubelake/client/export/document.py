@@ -33,8 +33,8 @@ def _labels(series: Series) -> dict[str, Any]:
         "longitude": series.longitude,
         "times": encoded(series.times),
     }
-    if series.moments.lead.any():
-        labels["reference_times"] = encoded(series.moments.base.astype("datetime64[s]"))
+    if series.forecast.lead.any():
+        labels["reference_times"] = encoded(series.forecast.base.astype("datetime64[s]"))
     if (bounds := period_bounds(series)) is not None:
         labels["periods"] = encoded(bounds)
     if methods := cell_methods(series):

@@ -8,11 +8,9 @@ from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series
 from cubelake.model.arrays import Floats
-from cubelake.model.field import ACROSS_RUNS
 
 ABSENT = ""  # the label of a key that a series does not have
-METHODS = {"accum": "sum", "avg": "mean", "max": "maximum", "min": "minimum"}
-METHODS |= {"sum": "sum", "mean": "mean"}
+METHODS = {"total": "sum", "sum": "sum", "mean": "mean", "max": "maximum", "min": "minimum"}
 
 
 def partial_mark(result: Extraction) -> dict[str, str]:
@@ -47,13 +45,13 @@ def by_quantity(series: Iterable[Series]) -> list[list[Series]]:
 def cell_methods(series: Series) -> str:
     """In CF's words, and in the order applied: the field's own, then area, then period."""
     reduced = series.reduced
-    applied = [("time", series.variable.step_type.removesuffix(ACROSS_RUNS))]
+    applied: list[tuple[str, str]] = [("time", series.meaning.statistic)]
     applied += [("area", reduced.area or ""), ("time", reduced.time or "")] if reduced else []
     return " ".join(f"{over}: {METHODS[how]}" for over, how in applied if how in METHODS)
 
 
 def is_forecast(series: Iterable[Series]) -> bool:
-    return any(each.moments.lead.any() for each in series)
+    return any(each.forecast.lead.any() for each in series)
 
 
 class Tally:

@@ -88,8 +88,8 @@ def _by_time(series: Series) -> dict[str, np.ndarray]:
     facts = {"steps": series.steps, "whole": series.whole}
     return {name: own for name, own in facts.items() if own is not None} | {
         "time": series.times,
-        "reference_time": series.moments.base.astype("datetime64[s]"),
-        "step_hours": series.moments.lead / 3600,
+        "reference_time": series.forecast.base.astype("datetime64[s]"),
+        "step_hours": series.forecast.lead / 3600,
         "period_start": bounds[:, 0],
         "period_end": bounds[:, 1],
     }

@@ -14,7 +14,9 @@ from cubelake.client.results.ledger import Piece
 from cubelake.client.threads import concatenate
 from cubelake.model.answer import Cells
 from cubelake.model.arrays import Floats, Ints
+from cubelake.model.dating import Dating
 from cubelake.model.field import SOFT_KEYS, Identity, key_text
+from cubelake.model.meaning import Meaning, meaning_of
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import Reduction, Statistic
 
@@ -116,7 +118,28 @@ class Series:
     @property
     def times(self) -> NDArray[np.datetime64]:
         """Valid times, or the starts of reduced periods."""
-        return (self.moments.base + self.moments.lead).astype("datetime64[s]")
+        return self._dating.valid_times(self.moments).astype("datetime64[s]")
+
+    @cached_property
+    def forecast(self) -> Moments:
+        """When each field's run really began, and the time from there to its valid time.
+
+        `moments` are the keys, which differ from this for hindcasts and calendar months.
+        """
+        moments, dating = self.moments, self._dating
+        if dating.is_plain:
+            return moments
+        starts = dating.run_starts(moments)
+        return Moments(starts, dating.valid_times(moments) - starts)
+
+    @property
+    def meaning(self) -> Meaning:
+        """Of the stored fields, before any reduction."""
+        return meaning_of(self.variable)
+
+    @property
+    def _dating(self) -> Dating:
+        return Dating() if self.reduced and self.reduced.asked.period else self.meaning.dating
 
     @cached_property
     def values(self) -> Floats:
@@ -153,7 +176,7 @@ class Series:
         """The part whose `times`, in seconds since 1970, are from `first` to `last`."""
         kept, reduced = [], self.reduced
         for piece in self.pieces:
-            valid = piece.moments.base + piece.moments.lead
+            valid = self._dating.valid_times(piece.moments)
             if (inside := (first <= valid) & (valid <= last)).any():
                 kept.append(replace(piece, moments=piece.moments[inside], rows=piece.rows[inside]))
         if reduced and self.steps is not None and self.whole is not None:  # periods are one piece

@@ -5,8 +5,9 @@ from typing import NamedTuple
 
 from cubelake.errors import BadGrib
 from cubelake.grib.codes import Handle
+from cubelake.model.field import FROM_START
 from cubelake.model.moments import TIME_AXES
-from cubelake.query.spelling import DAY, EPOCH_DAY, FROM_START, timespan_text
+from cubelake.query.spelling import DAY, EPOCH_DAY, timespan_text
 
 _YEAR = 365 * DAY
 _COMMON_UNITS = {0: 60, 1: 3600, 2: DAY, 3: 30 * DAY, 10: 3 * 3600, 11: 6 * 3600, 12: 12 * 3600}

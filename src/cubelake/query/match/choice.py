@@ -5,13 +5,13 @@ from operator import attrgetter
 import numpy as np
 
 from cubelake.model.arrays import Flags
-from cubelake.model.field import SOFT_KEYS
+from cubelake.model.field import FROM_START, SOFT_KEYS
 from cubelake.query.match.candidates import Candidate, Holding
 from cubelake.query.match.explain import ambiguity
 from cubelake.query.match.rows import series_rows
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.request import Part, Request
-from cubelake.query.spelling import FROM_START, fold, parse_duration
+from cubelake.query.spelling import fold, parse_duration
 
 _TIMELINE = attrgetter("timeline")
 

@@ -6,9 +6,9 @@ from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
 from typing import TypeVar
 
-from cubelake.model.field import GRID_FILE_KEY, Variable
+from cubelake.model.field import FROM_START, GRID_FILE_KEY, Variable
 from cubelake.query.request import Request
-from cubelake.query.spelling import FROM_START, canonical_key, fold
+from cubelake.query.spelling import canonical_key, fold
 
 T = TypeVar("T")
 KEY_NAMES = "*"  # in alternatives: the keys that the site does have
