@@ -13,7 +13,7 @@ class Missing(msgspec.Struct, frozen=True):
     """
 
     key: dict[str, str]
-    reason: str  # absent, expired or unreachable; incomplete for a reduced period
+    reason: str  # absent, expired, lost or unreachable; incomplete for a reduced period
     count: int | None = None
     site: str | None = None
 
@@ -56,7 +56,8 @@ class CubelakeError(Exception):
 
     @classmethod
     def from_problem(cls, problem: Problem) -> "CubelakeError":
-        kind = cls._by_code.get(problem.error, CubelakeError)
+        known = problem.error != CubelakeError.code
+        kind = cls._by_code.get(problem.error, CubelakeError) if known else CubelakeError
         return kind(problem.message, retry_after=problem.retry_after, missing=problem.missing)
 
 
@@ -118,6 +119,18 @@ class Unavailable(CubelakeError):
     """A needed process cannot be reached. Sending the same thing again is safe."""
 
     status, code = 503, "unavailable"
+
+
+class NodesSilent(Unavailable):
+    """Between gateways: the site answers, but the nodes that hold some fields do not."""
+
+    code = "nodes_silent"
+
+
+class PeerBug(Unavailable):
+    """Another server's handler failed. Its copies may be tried, and failing that it is a 500."""
+
+    status, code = 500, "internal"
 
 
 class StorageFull(CubelakeError):

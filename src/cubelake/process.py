@@ -1,23 +1,23 @@
 """What every long-running process needs: logs, background loops and a clean stop."""
 
 import asyncio
-import contextlib
 import json
 import logging
 import os
 import re
 import signal
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Hashable
 from contextvars import ContextVar
 from typing import Any, NoReturn
 
-from cubelake.errors import Unavailable
+from cubelake.errors import PeerBug, Unavailable
 
 log = logging.getLogger(__name__)
 request_id: ContextVar[str] = ContextVar("request_id", default="")
 # A token or the start of one. Libraries quote a header that they cannot parse.
 TOKEN = re.compile(r"eyJ[\w-]{8,}(\.[\w-]*)*", re.IGNORECASE)
+FAILURE_SHOWN_FOR = 3600.0
 
 
 class JsonLines(logging.Formatter):
@@ -74,14 +74,34 @@ class Pacer:
             self._began = time.monotonic()
 
 
+class Failures:
+    """Jobs that have failed, for status. Each stays until it succeeds, or for an hour."""
+
+    def __init__(self) -> None:
+        self._latest: dict[Hashable, tuple[str, str, float]] = {}
+
+    def note(self, key: Hashable, job: str, error: Exception) -> None:
+        log.error("%s failed", job, exc_info=error)
+        self._latest[key] = job, f"{type(error).__name__}: {error}"[:300], time.monotonic()
+
+    def clear(self, key: Hashable) -> None:
+        self._latest.pop(key, None)
+
+    def current(self) -> dict[str, str]:
+        """The last error of each kind of job."""
+        since = time.monotonic() - FAILURE_SHOWN_FOR
+        return {job: error for job, error, when in list(self._latest.values()) if when > since}
+
+
 class Background:
     """Owns tasks that nobody awaits. What they could not reach is theirs to try again."""
 
     def __init__(self) -> None:
+        self.failures = Failures()
         self._tasks: set[asyncio.Task[None]] = set()
 
     def spawn(self, work: Coroutine[Any, Any, object]) -> asyncio.Task[None]:
-        task = asyncio.create_task(self._logged(work))
+        task = asyncio.create_task(self._watched(work, _name(work)))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         task.add_done_callback(lambda _: work.close())
@@ -90,7 +110,7 @@ class Background:
     def repeat(self, once: Callable[[], Awaitable[object]], pause: float) -> asyncio.Task[None]:
         async def loop() -> None:
             while True:
-                await self._logged(once())
+                await self._watched(once(), once, repeats=True)
                 await asyncio.sleep(pause)
 
         return self.spawn(loop())
@@ -99,10 +119,18 @@ class Background:
         for task in self._tasks:
             task.cancel()
 
-    @staticmethod
-    async def _logged(work: Awaitable[object]) -> None:
+    async def _watched(
+        self, work: Awaitable[object], key: Hashable, *, repeats: bool = False
+    ) -> None:
         try:
-            with contextlib.suppress(Unavailable):
-                await work
-        except Exception:
-            log.exception("background work failed")
+            await work
+        except Exception as error:
+            if isinstance(error, PeerBug) or not isinstance(error, Unavailable):
+                self.failures.note(key, _name(work), error)
+        else:
+            if repeats:
+                self.failures.clear(key)
+
+
+def _name(work: object) -> str:
+    return getattr(work, "__qualname__", "background work")

@@ -11,7 +11,7 @@ import cubelake
 from cubelake.client.assembly import assemble
 from cubelake.errors import Overloaded
 from cubelake.gateway.http.listening import listen
-from cubelake.gateway.reading.admission import Admission, FairQueue
+from cubelake.gateway.reading.admission import Admission, FairQueue, Places
 from tests.lake import BOX, Simulation, eventually
 
 WHOLE = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
@@ -170,3 +170,24 @@ def test_the_cost_is_known_beforehand(shared_cluster):
     }
     assert [(missing.reason, missing.count) for missing in cost.missing] == [("absent", 2)]
     assert lake.cost(run.request(range(3))).total.whole_bytes == len(run.steps(range(3)))
+
+
+def test_an_idle_download_gives_way_and_a_busy_one_does_not():
+    class Client:
+        idle_for, aborted = 0.0, False
+
+        def abort(self):
+            self.aborted = True
+
+    places, clients = Places(total=4, each=3), [Client() for _ in range(4)]
+    for analyst, client in zip("aaab", clients, strict=True):
+        places.enter(analyst, 1).client = client
+    with pytest.raises(Overloaded):
+        places.enter("c", 1)
+    clients[1].idle_for = clients[3].idle_for = 0.1  # Slow, which only the greedy pay for.
+    places.enter("c", 1)
+    with pytest.raises(Overloaded):
+        places.enter("d", 1)
+    clients[3].idle_for = 60
+    places.enter("d", 1)
+    assert [client.aborted for client in clients] == [False, True, False, True]

@@ -1,6 +1,7 @@
 import contextlib
 import shutil
 
+import eccodes
 import numpy as np
 import pytest
 
@@ -229,3 +230,26 @@ def test_a_field_that_is_restated_wrongly_stays_out(bench, monkeypatch):
     monkeypatch.setattr(repacking, "read_scaling", lambda field: (0.1, 0, 0))
     bench.build()
     assert bench.check([[0, 496]], 0, 20) == 0
+
+
+def test_a_segment_that_is_rebuilt_under_a_reader_is_not_damaged(bench, pool):
+    bench.append(pool[:20])
+    bench.build()
+    shelf, slot = bench.disk.series, Slot(VOLUME, 0, 0)
+    old = shelf.segment(slot)
+    bench.append(pool[20:40], 20)
+    assert bench.build() == 1
+    shelf.report_damage(slot, old)  # Its file was cut short when it was replaced.
+    assert len(shelf.segment(slot).steps) == 40
+    assert not bench.disk.counters["series_damaged"]
+
+
+def test_constant_fields_in_complex_packing_get_a_copy(bench):
+    message = gribs.message(packing="grid_complex_spatial_differencing")
+    handle = eccodes.codes_new_from_message(message)
+    eccodes.codes_set_values(handle, np.full(len(decode(message)), 7.0))
+    message = eccodes.codes_get_message(handle)
+    eccodes.codes_release(handle)
+    bench.append([Field(message, describe(message).packing, decode(message))] * 20)
+    assert bench.build() == 1
+    assert bench.check([[3, 9]], 0, 20) == 20

@@ -48,6 +48,8 @@ def _trouble_at(lake: "cubelake.Lake", site: str) -> str | None:
     absent += [node.name for node in seen.nodes if not node.up]
     if absent:
         return f"waiting for {', '.join(absent)}"
+    if seen.lost_fields:
+        return f"lost, until sent again: {counted(seen.lost_fields, 'field')}"
     if seen.missing_copies:
         return f"{seen.missing_copies:,} copies are missing"
     to_move = sum(node.volumes if node.draining else node.damaged_volumes for node in seen.nodes)

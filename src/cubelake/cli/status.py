@@ -101,7 +101,7 @@ def _summary(seen: SiteStatus) -> list[str]:
     used = sum(node.used_bytes for node in seen.nodes if node.up)
     free = sum(node.free_bytes for node in seen.nodes if node.up and not node.draining)
     members = [m.name if m.healthy else f"{m.name} (NOT READY: {m.note})" for m in catalog.members]
-    older = catalog.upgrade_waits_for
+    lost = f"{counted(seen.lost_fields, 'field')}. Send again: {', '.join(seen.lost_streams)}"
     ending = (
         seen.certificate_end if (seen.certificate_end or math.inf) < seen.time + RENEW else None
     )
@@ -121,6 +121,9 @@ def _summary(seen: SiteStatus) -> list[str]:
         f"copies:  {seen.missing_copies:,} missing,"
         f" {counted(seen.repairs_waiting - seen.repairs_sweeping, 'volume')} waiting for repair"
         + (f", {seen.repairs_sweeping:,} for a routine check" if seen.repairs_sweeping else ""),
+        *([f"LOST:    {lost}"] if seen.lost_fields else []),
+        *(f"FAILING: {one.job} on {one.process}: {one.error}" for one in seen.failing_jobs),
+        *(f"SILENT:  {node.name}: {node.trouble}" for node in seen.nodes if node.trouble),
         f"ingest:  lag {seen.ingest_lag:.1f} s, last step {last},"
         f" {counted(catalog.pending_steps, 'step')} lacking parts",
         f"links from {seen.gateway}: {', '.join(links) or 'none'}",

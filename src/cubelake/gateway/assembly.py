@@ -79,4 +79,6 @@ class Gateway:
             intake=self.ingest.intake.rate(),
             unwatched=self._janitor.unwatched,
             reads_format=NEWEST_FORMAT,
+            losses=self._janitor.losses,
+            failures=self.site.background.failures.current(),
         )

@@ -1,8 +1,6 @@
 """Calling a site, this one or another, through whichever of its gateways answers."""
 
-import asyncio
 import functools
-import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
@@ -11,10 +9,10 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.racing import first_of
 from cubelake.gateway.site import Site
 from cubelake.membership.gateways import GatewayLink
+from cubelake.membership.link import look_for_restarts
 from cubelake.transport import Call, Reply
 
 R = TypeVar("R")
-RETURN_WAIT = 1.0  # for a site that counts as down: it may have just come back
 LEAST_PATIENCE = 0.15
 
 
@@ -42,9 +40,8 @@ async def through_any(
     if name == site.name:
         doors = [Door(site, None), *(Door(site, link) for link in links[:1])]
     else:
-        give_up = time.monotonic() + RETURN_WAIT
-        while not links and time.monotonic() < give_up:
-            await asyncio.sleep(0.05)
+        if not links:
+            await look_for_restarts(site.gateways.by_site[name])
             links = site.gateways.partners(name)
         doors = [Door(site, link) for link in links]
     if not doors:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from typing import Any, TypeVar
 
-from cubelake.errors import Unavailable
+from cubelake.errors import PeerBug, Unavailable
 
 T = TypeVar("T")
 
@@ -79,7 +79,7 @@ async def first_of(
                 try:
                     return task.result()
                 except Unavailable as error:
-                    failure = error
+                    failure = failure if isinstance(failure, PeerBug) else error
         raise failure
     finally:
         abandon(running)

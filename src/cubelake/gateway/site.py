@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import secrets
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
@@ -70,6 +70,12 @@ class Site:
 
     def siblings_agree(self) -> bool:
         return all(link.agrees_on(self.config_fingerprint) for link in self.gateways.siblings)
+
+    def knows_all(self, holders: Sequence[str]) -> bool:
+        """Whether a holder that is not among the nodes is gone for good, and not just unheard."""
+        if len(self.nodes.named(holders)) == len(holders):
+            return True
+        return self.siblings_agree() and len(self.nodes.up()) == len(self.nodes.all)
 
     async def reload_if_behind(self) -> None:
         """A gateway that was paused or cut off may have missed the order to reload."""

@@ -10,7 +10,14 @@ from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.upkeep.upgrade import upgrade_waits_for
 from cubelake.membership.gateways import PARTNERS, GatewayLink, Presence
 from cubelake.membership.nodes import NodeLink
-from cubelake.model.status import CatalogStatus, LinkStatus, MemberStatus, NodeStatus, SiteStatus
+from cubelake.model.status import (
+    CatalogStatus,
+    FailingJob,
+    LinkStatus,
+    MemberStatus,
+    NodeStatus,
+    SiteStatus,
+)
 from cubelake.security import tls
 from cubelake.transport import Peer
 
@@ -37,6 +44,8 @@ class Reporter:
         unchecked = len(site.nodes.blank()) + sum(
             len(up.intersection(k.unwatched)) for k in keepers
         )
+        known = [one.losses for one in keepers if one.losses]
+        losses = max(known, key=lambda one: (one.fields, one.faulty_copies))
         return SiteStatus(
             site=site.name,
             gateway=site.gateway,
@@ -61,14 +70,26 @@ class Reporter:
                 for link in links
                 if link.serving or name == site.name or len(site.gateways.partners(name)) < PARTNERS
             ],
-            missing_copies=state.missing_copies(up, site.nodes.copies),
+            missing_copies=state.missing_copies(up, site.nodes.copies) + losses.faulty_copies,
             repairs_waiting=sum(one.repairs_waiting for one in keepers) + unchecked,
             repairs_sweeping=sum(one.repairs_sweeping for one in keepers),
             since_last_step=None if last_step is None else time.monotonic() - last_step,
             ingest_lag=ingest_lag,
             copies=site.nodes.copies,
             certificate_end=self._certificate_end,
+            lost_fields=losses.fields,
+            lost_streams=losses.streams,
+            failing_jobs=self._failing_jobs(),
         )
+
+    def _failing_jobs(self) -> list[FailingJob]:
+        site = self._site
+        failures = {site.gateway: site.background.failures.current()}
+        failures |= {
+            g.name: g.presence.failures for g in site.gateways.siblings if g.up and g.presence
+        }
+        failures |= {node.name: node.vitals.failures for node in site.nodes.up() if node.vitals}
+        return [FailingJob(name, *one) for name, own in failures.items() for one in own.items()]
 
     async def _catalog_answers(self) -> bool:
         try:
@@ -105,4 +126,5 @@ class Reporter:
             damaged_volumes=len(vitals.damaged) if vitals else 0,
             clock_offset=vitals.clock + time.monotonic() - node.heard - now if vitals else 0.0,
             counters=vitals.counters if vitals else {},
+            trouble=None if node.up else node.trouble,
         )

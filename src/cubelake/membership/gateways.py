@@ -9,6 +9,7 @@ import msgspec
 from cubelake.config import GatewayConfig, LakeConfig, Settings
 from cubelake.membership.link import Link
 from cubelake.model.formats import OLDEST_FORMAT
+from cubelake.model.status import Losses
 from cubelake.process import Background
 from cubelake.transport import Call, Credentials, Peer
 
@@ -28,6 +29,8 @@ class Presence(msgspec.Struct):
     intake: float | None = None  # bytes a second, of uploads
     unwatched: list[str] = []  # nodes, by the janitor
     reads_format: int = OLDEST_FORMAT  # the newest that its release does
+    losses: Losses | None = None  # that its janitor knows of
+    failures: dict[str, str] = {}  # the last error of each background job that is failing
 
 
 class Greet(Call[Presence]):

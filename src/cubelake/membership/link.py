@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Iterable
 
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
@@ -15,6 +16,7 @@ class Link:
         self.name = control.name
         self.control = control
         self.up = False
+        self.trouble: str | None = None  # why its last heartbeat failed
         self.outages = 0
         self.tried = asyncio.Event()
         self.heard = time.monotonic()
@@ -30,12 +32,13 @@ class Link:
         began = time.monotonic()
         try:
             await self.beat(self._settings.silence)
-        except Unavailable:
+        except Unavailable as error:
+            self.trouble = str(error)
             # A late timer means that this process was stalled, which says nothing of the peer.
             if time.monotonic() - began < 1.5 * self._settings.silence:
                 self.close()
         else:
-            self.up, self.heard = True, time.monotonic()
+            self.up, self.heard, self.trouble = True, time.monotonic(), None
             self.round_trip = self.heard - began
             for peer in self._others:
                 peer.warm()
@@ -50,3 +53,10 @@ class Link:
         self.tried.set()  # It may have left the config before its first heartbeat.
         for peer in (self.control, *self._others):
             peer.close()
+
+
+async def look_for_restarts(links: Iterable[Link]) -> None:
+    """Asks again those whose machine refused the last call, which takes one round trip."""
+    down = [link for link in links if not link.up]
+    await asyncio.gather(*[link.tried.wait() for link in down])
+    await asyncio.gather(*[link.check() for link in down if link.control.refused])

@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from cubelake.config import NodeConfig, Settings, SiteConfig
 from cubelake.errors import Unavailable
-from cubelake.membership.link import Link
+from cubelake.membership.link import Link, look_for_restarts
 from cubelake.model.formats import OLDEST_FORMAT
 from cubelake.node.calls import Pulse, Vitals
 from cubelake.process import Background
@@ -133,9 +133,7 @@ class Nodes:
             await self.look_for_restarts()
 
     async def look_for_restarts(self) -> None:
-        down = [node for node in self.all.values() if not node.up]
-        await asyncio.gather(*[node.tried.wait() for node in down])
-        await asyncio.gather(*[node.check() for node in down if node.control.refused])
+        await look_for_restarts(self.all.values())
 
     def in_turn(self, turn: int) -> list[NodeLink]:
         nodes = self.up()

@@ -14,6 +14,7 @@ class NodeStatus(msgspec.Struct):
     damaged_volumes: int
     clock_offset: float  # from the site's time
     counters: dict[str, int]  # since the node started
+    trouble: str | None = None  # why it is down
 
 
 class LinkStatus(msgspec.Struct):
@@ -46,6 +47,18 @@ class CatalogStatus(msgspec.Struct):
     trouble: str | None = None  # why it is not available
 
 
+class Losses(msgspec.Struct):
+    faulty_copies: int  # of volumes: on a node that is up, and lacking fields after a repair
+    fields: int  # with no sound copy
+    streams: list[str]  # that share a volume with those
+
+
+class FailingJob(msgspec.Struct):
+    process: str
+    job: str
+    error: str
+
+
 class SiteStatus(msgspec.Struct):
     site: str
     gateway: str
@@ -53,10 +66,13 @@ class SiteStatus(msgspec.Struct):
     catalog: CatalogStatus
     nodes: list[NodeStatus]
     links: list[LinkStatus]
-    missing_copies: int  # of volumes: not placed, or on a node that is down
+    missing_copies: int  # of volumes: not placed, on a node that is down, or beyond repair
     repairs_waiting: int  # volumes still to be checked or mended
     since_last_step: float | None  # seconds since this gateway saw a step commit
     ingest_lag: float  # how long the oldest upload through this gateway has been running
     repairs_sweeping: int = 0  # of those waiting: only in a routine sweep
     copies: int = 3  # that the site keeps of each field
     certificate_end: float | None = None  # of this gateway's; None without TLS
+    lost_fields: int = 0  # that have no sound copy
+    lost_streams: list[str] = []  # the first hundred to send again
+    failing_jobs: list[FailingJob] = []

@@ -29,6 +29,7 @@ class Vitals(msgspec.Struct):
     counters: dict[str, int]
     holdings: int | None = None  # the digest of its volumes
     reads_format: int = OLDEST_FORMAT  # the newest that its release does
+    failures: dict[str, str] = {}  # the last error of each background job that is failing
 
 
 class Pulse(Call[Vitals]):
@@ -45,6 +46,13 @@ class Append(Call[None]):
 
     volume: int
     entries: bytes  # rows of table.ENTRY_WIDTH
+
+
+class Restore(Call[None]):
+    """As Append, for a lost field at its old address, though the volume may have closed."""
+
+    volume: int
+    entries: bytes
 
 
 class Tile(msgspec.Struct, array_like=True):
@@ -70,6 +78,7 @@ class Read(Call[Tiles]):
     reduce: Reduction | None = None
     weights: bytes = b""  # float64 for each cell
     cuts: bytes = b""  # ascending int64 rows, each the first of a run that is reduced over time
+    verify: bool = False  # give a digest only of a message that has just been read and matches it
 
 
 class Fetch(Call[bytes]):

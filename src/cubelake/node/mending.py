@@ -2,16 +2,17 @@
 
 import asyncio
 import contextlib
+import threading
 from weakref import WeakValueDictionary
 
 import numpy as np
 
 from cubelake.config import Settings
-from cubelake.errors import Unavailable
+from cubelake.errors import Conflict, Unavailable
 from cubelake.model.arrays import Ints
-from cubelake.model.pieces import VOLUME, expand, gather, table_of
+from cubelake.model.pieces import VOLUME, expand, gather, pieces_at, table_of
 from cubelake.node import table
-from cubelake.node.calls import Fetch, Fill, Source
+from cubelake.node.calls import Fetch, Fill, Restore, Source
 from cubelake.node.disk import Disk
 from cubelake.node.table import ENTRY_WIDTH, LENGTH, OFFSET
 from cubelake.node.volume import Volume, address_keys
@@ -20,6 +21,7 @@ from cubelake.transport import Credentials, Peer, Reply
 BATCH_BYTES = 8 << 20
 FETCH_FIELDS = 4096
 FETCH_WAIT = 30.0
+_restoring = threading.Lock()
 
 
 def first_batch(entries: Ints) -> Ints:
@@ -46,6 +48,20 @@ def serve_fetch(disk: Disk, call: Fetch) -> Reply[bytes]:
                 return Reply(intact.tobytes(), records)
             entries = entries[len(batch) :]
     return Reply(b"")
+
+
+def restore(disk: Disk, call: Restore, records: memoryview) -> None:
+    entries = table_of(call.entries, ENTRY_WIDTH)
+    with _restoring:
+        if volume := disk.volume(call.volume):
+            places = entries[:, [table.AT_COLUMN, table.AT_POSITION]].tolist()
+            held = volume.look_up(pieces_at([(call.volume, column, at) for column, at in places]))
+            other = (held[:, table.DIGEST :] != entries[:, table.DIGEST :]).any(axis=1)
+            if (other & (held[:, LENGTH] > 0)).any():
+                raise Conflict("different bytes are already saved for a field that was sent again")
+        disk.append(call.volume, entries, records)
+    disk.damage.get(call.volume, set()).difference_update(address_keys(entries).tolist())
+    disk.counters["restored_fields"] += len(entries)
 
 
 class Mender:

@@ -75,7 +75,7 @@ class Reading:
             last = min(first + VOLUMES_AT_ONCE, len(numbers))
             for at in range(first, last):
                 own = pieces[bounds[at] : bounds[at + 1]]
-                if volume := self._disk.volume(numbers[at]):
+                if volume := self._volume(numbers[at]):
                     volumes[volume.number] = volume
                 entries.append((volume or Table()).look_up(own))
             fields = expand(pieces[bounds[first] : bounds[last]])
@@ -86,6 +86,13 @@ class Reading:
                 found = found.where(held)
             if len(found.entries):
                 yield found
+
+    def _volume(self, number: int) -> Volume | None:
+        try:
+            return self._disk.volume(number)
+        except OSError:  # Repair tries it next, and moves the volume if that fails too.
+            self._disk.damage.setdefault(number, set())
+            raise
 
     def _from_series_copy(self, pieces: Ints) -> Ints:
         """Returns the pieces that are left."""
@@ -124,7 +131,10 @@ class Reading:
             self._add(np.array(list(messages)), list(messages.values()), lengths.tobytes())
 
     def _digests(self, found: Found) -> None:
-        self._add(found.rows, [found.entries[:, DIGEST:].tobytes()])
+        if self._call.verify:
+            found = found.where(np.isin(found.rows, [row for row, _ in self._whole(found)]))
+        if len(found.entries):
+            self._add(found.rows, [found.entries[:, DIGEST:].tobytes()])
 
     def _whole(self, found: Found) -> Iterator[tuple[int, memoryview]]:
         damaged = np.zeros(len(found.entries), bool)

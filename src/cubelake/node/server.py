@@ -19,13 +19,14 @@ from cubelake.model.pieces import COUNT, table_of
 from cubelake.node import calls
 from cubelake.node.disk import Disk
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
-from cubelake.node.mending import Mender, serve_fetch
+from cubelake.node.mending import Mender, restore, serve_fetch
 from cubelake.node.reading import Reading
 from cubelake.node.reducing import Reducing
 from cubelake.node.series.keeper import TICK, Keeper
 from cubelake.node.table import ENTRY_WIDTH
 from cubelake.node.volume import address_keys
-from cubelake.process import Background, log_as, until_stopped
+from cubelake.node.watchdog import Watchdog
+from cubelake.process import Background, halt, log_as, until_stopped
 from cubelake.security import tls
 from cubelake.transport import Credentials, Reply, Server
 from cubelake.transport.server import Handler
@@ -33,6 +34,8 @@ from cubelake.transport.tracing import traced
 
 log = logging.getLogger(__name__)
 SLOW_READ = 0.25  # seconds, from which a read is logged
+# The disk's deadlines, in units of `silence`. One sync may rightly take many seconds.
+READ_SILENCES, SYNC_SILENCES = 2, 8
 
 
 def threaded(work: Callable[[Any, memoryview], Any], pool: ThreadPoolExecutor | None) -> Handler:
@@ -54,10 +57,14 @@ class Node:
         self.keeper = Keeper(self.disk, config.settings)
         self._incarnation = secrets.randbits(48)
         # Apart, so that neither reads nor commits wait behind the other's disk work.
-        self._readers = ThreadPoolExecutor(config.settings.threads, "read")
-        self._bulk_readers = ThreadPoolExecutor(config.settings.threads, "bulk")
-        self._writers = ThreadPoolExecutor(config.settings.threads, "write")
-        self._witness = ThreadPoolExecutor(1, "witness")
+        self.watchdog = watchdog = Watchdog()
+        threads, silence = config.settings.threads, config.settings.silence
+        self._readers = watchdog.pool(threads, "read", READ_SILENCES * silence)
+        self._bulk_readers = watchdog.pool(threads, "read", READ_SILENCES * silence)
+        self._writers = watchdog.pool(threads, "write", SYNC_SILENCES * silence)
+        self._witness = watchdog.pool(1, "write", SYNC_SILENCES * silence)
+        self.other_work = watchdog.pool(None, "call", SYNC_SILENCES * silence)
+        self.background = Background()
 
     def handlers(self) -> dict[type, Handler]:
         disk, journal = self.disk, self.journal
@@ -65,6 +72,7 @@ class Node:
             calls.Pulse: self._pulse,
             calls.Read: traced(self._read, lambda call: call.request, SLOW_READ),
             calls.Append: threaded(self._append, self._writers),
+            calls.Restore: threaded(lambda call, body: restore(disk, call, body), self._writers),
             calls.Fetch: threaded(lambda call, _: serve_fetch(disk, call), None),
             calls.Fill: self._fill,
             calls.Release: threaded(self._release, None),
@@ -85,6 +93,7 @@ class Node:
         await self.keeper.scrub()
 
     async def _pulse(self, call: calls.Pulse, body: memoryview) -> calls.Vitals:
+        self.watchdog.check()
         if call.format > self.disk.format:
             await asyncio.to_thread(self.disk.upgrade, call.format)
         return calls.Vitals(
@@ -97,6 +106,7 @@ class Node:
             counters=dict(self.disk.counters) | self.keeper.gauges(),
             holdings=self.disk.holdings,
             reads_format=NEWEST_FORMAT,
+            failures=self.background.failures.current() | self.keeper.failures.current(),
         )
 
     async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
@@ -158,15 +168,18 @@ async def serve(config_path: Path, name: str) -> None:
     assert isinstance(section, NodeConfig)
     address = tls.listen_address(config, section)
     node = Node(config, section)
+    asyncio.get_running_loop().set_default_executor(node.other_work)
     server = Server(name, node.credentials, node.handlers())
     await server.start(address, section.port)
-    background = Background()
+    background = node.background
     background.repeat(node.scrub, config.settings.scrub_pause)
     background.spawn(node.keeper.catch_up())
     background.repeat(node.keeper.tick, TICK)
     gc.freeze()
     log.info("serving %d volumes", len(node.disk.numbers()))
     await until_stopped()
+    if node.watchdog.trouble:  # Python would wait for the hung thread.
+        halt(node.watchdog.trouble)
     background.cancel()
     node.keeper.close()
     server.close()

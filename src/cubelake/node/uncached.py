@@ -79,7 +79,7 @@ class Sweep:
 
     def __init__(self, fields: StoredFields) -> None:
         self._fields = fields
-        self._stride = DROP_BYTES / int(fields.message_lengths.sum())
+        self._stride = DROP_BYTES / max(1, int(fields.message_lengths.sum()))
         self._dropped = 0.0
 
     def reach(self, share: float) -> None:

@@ -2,12 +2,13 @@
 
 import json
 import re
-from typing import Any
+from typing import Any, TypeVar
 
 from cubelake.errors import BadRequest
 from cubelake.query.limits import MAX_KEYS, MAX_TEXT, MAX_VALUES, MAX_YAML, check_limit
 from cubelake.query.spelling import shorten
 
+T = TypeVar("T")
 Pairs = list[tuple[str, Any]]
 STRUCTURED_KEYS = ("feature", "reduce")
 
@@ -16,6 +17,7 @@ _VERB = re.compile(rf"{_GAP}(?:retrieve|read|extract|list)\b(?!{_GAP}[=:]){_GAP}
 _KEY = re.compile(rf"{_GAP}([\w.-]++){_GAP}={_GAP}")
 _WORDS = r"""[^\s,/=#"']++(?:[ \t]++[^\s,/=#"']++(?![ \t]*+=))*+"""
 _ITEM = re.compile(rf"""{_GAP}(?:"([^"]*+)"|'([^']*+)'|({_WORDS}))?{_GAP}(/?)""")
+_SURROGATE = re.compile(r"\\(?:u|U0000)[dD][89a-fA-F]|[\ud800-\udfff]")
 _COMMA = re.compile(rf"{_GAP},?{_GAP}")
 
 
@@ -23,10 +25,8 @@ def read_text(text: str) -> Pairs:
     check_limit(len(text), MAX_TEXT, "characters")
     text = text.removeprefix("\ufeff")
     try:
-        if _VERB.match(text) or _KEY.match(text):
-            return _read_mars(text)
-        pairs = _read_json(text)
-        return _read_yaml(text) if pairs is None else pairs
+        pairs = _read_mars(text) if _VERB.match(text) or _KEY.match(text) else _read_json(text)
+        return _checked(_read_yaml(text) if pairs is None else pairs, text)
     except RecursionError:
         raise BadRequest("the request is nested too deeply") from None
 
@@ -34,9 +34,20 @@ def read_text(text: str) -> Pairs:
 def read_structure(key: str, text: str) -> Any:
     """A feature that was itself given as JSON text."""
     try:
-        return json.loads(text)
+        return _checked(json.loads(text), text)
     except (ValueError, RecursionError) as error:
         raise BadRequest(f"{key}={shorten(text)}: not valid JSON: {error}") from None
+
+
+def _checked(value: T, text: str) -> T:
+    """An escape can spell half of a surrogate pair, which is no character and cannot be sent on."""
+    try:
+        if _SURROGATE.search(text):
+            json.dumps(value, ensure_ascii=False).encode()
+    except UnicodeEncodeError as error:
+        half = ascii(error.object[error.start])[1:-1]
+        raise BadRequest(f"the request holds {half}, which is not a character") from None
+    return value
 
 
 def _read_mars(text: str) -> Pairs:

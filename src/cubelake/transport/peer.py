@@ -7,7 +7,7 @@ from typing import TypeVar
 
 import msgspec
 
-from cubelake.errors import CubelakeError, Problem, Unavailable
+from cubelake.errors import CubelakeError, PeerBug, Problem, Unavailable
 from cubelake.model.answer import Buffer
 from cubelake.transport.call import Call, Credentials, Reply, encode_call, reply_decoder
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Kind, Outcome
@@ -93,6 +93,8 @@ class Peer:
             problem = msgspec.msgpack.decode(head, type=Problem)
             if problem.message.startswith(NOT_UNDERSTOOD):
                 raise Unavailable(f"{self.name} runs another release: {problem.message}")
+            if problem.error == PeerBug.code:
+                raise PeerBug(problem.message)
             raise CubelakeError.from_problem(problem)
         return Reply(reply_decoder(type(call)).decode(head), [reply_body])
 

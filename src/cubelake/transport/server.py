@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from cubelake.errors import CubelakeError, Problem
+from cubelake.errors import CubelakeError, PeerBug, Problem, Unavailable
 from cubelake.transport.call import Credentials, Reply, without_format
 from cubelake.transport.congestion import FILLER_BYTES, LongLink
 from cubelake.transport.connection import Connection, Kind
@@ -25,6 +25,7 @@ GREETING_WAIT = 30.0
 
 class Server:
     def __init__(self, name: str, credentials: Credentials, handlers: Mapping[type, Handler]):
+        self.name = name
         self.greeting = credentials.greeting(name)
         self.handlers = handlers
         any_call = functools.reduce(operator.or_, handlers)
@@ -92,7 +93,7 @@ class Answering(Connection):
             self.abort()
 
     async def _answer(self, call_id: int, head: memoryview, body: memoryview) -> None:
-        kind = Kind.PROBLEM
+        kind, call = Kind.PROBLEM, None
         try:
             call = self._server.decode(without_format(head))
             result = await self._server.handlers[type(call)](call, body)
@@ -101,7 +102,11 @@ class Answering(Connection):
             result = error.to_problem()
         except Exception as error:
             log.exception("a call failed")
-            result = Problem("unavailable", f"{type(error).__name__}: {error}")
+            message = f"{type(error).__name__}: {error}".encode(errors="backslashreplace").decode()
+            if call is None or isinstance(error, OSError):  # another release's call, or a disk
+                result = Problem(Unavailable.code, message)
+            else:
+                result = Problem(PeerBug.code, f"a bug in {self._server.name}: {message}")
         reply = result if isinstance(result, Reply) else Reply(result)
         await self.drain()
         if self._long_link and self.transport:

@@ -5,7 +5,7 @@ import logging
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from cubelake.errors import CubelakeError, Problem
+from cubelake.errors import BadRequest, CubelakeError, Problem
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http import events, operations, reads, writes
 from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, note, refusal, reply
@@ -30,6 +30,8 @@ async def answer_errors(request: web.Request, handler: Handler) -> web.StreamRes
         return response
     except (web.HTTPException, ConnectionError):
         raise
+    except UnicodeEncodeError:  # Bytes of a URL or header that are not UTF-8 decode to surrogates.
+        return refusal(BadRequest("the request holds text that is not valid UTF-8"))
     except Exception:
         log.exception("a request failed")
         return refusal(CubelakeError(f"the gateway failed; its log has request {request_id.get()}"))

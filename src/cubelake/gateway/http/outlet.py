@@ -1,6 +1,7 @@
 """Frames onto a streaming response, uncopied."""
 
 import asyncio
+import time
 from collections.abc import Sequence
 
 from aiohttp import web
@@ -17,15 +18,27 @@ class ResponseOutlet:
         self._chunked = response.headers.get("Transfer-Encoding") == "chunked"
         self._draining: asyncio.Future[None] | None = None
         self._long_link = LongLink.under(request.transport)
+        self._waited_since = 0.0
         self.written = 0
 
     @property
     def full(self) -> bool:
         return self._request.protocol.writing_paused
 
+    @property
+    def idle_for(self) -> float:
+        waiting = self._draining and not self._draining.done()
+        return time.monotonic() - self._waited_since if waiting else 0.0
+
+    def abort(self) -> None:
+        """With no End frame, the client knows that its answer is cut short."""
+        if self._request.transport:
+            self._request.transport.abort()
+
     async def drain(self) -> None:
         # aiohttp's waiters share one future, so cancelling any would cancel them all.
         if self._draining is None or self._draining.done():
+            self._waited_since = time.monotonic()
             self._draining = asyncio.ensure_future(self._request.writer.drain())
             self._draining.add_done_callback(lambda done: done.cancelled() or done.exception())
         await asyncio.shield(self._draining)

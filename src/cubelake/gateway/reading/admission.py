@@ -8,6 +8,7 @@ import statistics
 from collections import Counter, defaultdict, deque
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
+from typing import Protocol
 
 from cubelake.errors import Overloaded
 from cubelake.gateway.reading.window import Window
@@ -20,6 +21,7 @@ LARGE_UNDER_STRAIN = 8
 # Strain takes five late turns to show, in which a surge would bring in seconds of work.
 ANALYSTS_AFTER_A_STALL = 32
 BUSY = 0.002  # Past this lateness, reading ahead only makes each turn of the loop longer.
+IDLE = 5.0  # A client that takes nothing for this long has stopped reading.
 
 
 class FairQueue:
@@ -93,6 +95,62 @@ class Quota:
         return self.taken >= places and (analyst in self._held or len(self._held) >= places)
 
 
+class Sending(Protocol):
+    """A large answer on its way to a client."""
+
+    @property
+    def idle_for(self) -> float: ...
+
+    def abort(self) -> None: ...
+
+
+@dataclass(eq=False)
+class Place:
+    analyst: str
+    weight: int
+    client: Sending | None = None
+
+    @property
+    def idle_for(self) -> float:
+        return self.client.idle_for if self.client else 0.0
+
+
+class Places(Quota):
+    """For large answers. When all are taken, one whose client keeps it waiting gives way."""
+
+    def __init__(self, total: int, each: int) -> None:
+        super().__init__(total, each)
+        self._places: dict[Place, None] = {}
+
+    def enter(self, analyst: str, weight: int) -> Place:
+        while not self.take(analyst, weight):
+            yielding = self._yields_to(analyst)
+            if not (yielding and yielding.client):
+                raise Overloaded("too many large answers are on their way", retry_after=5.0)
+            self.leave(yielding)
+            yielding.client.abort()
+        place = Place(analyst, weight)
+        self._places[place] = None
+        return place
+
+    def leave(self, place: Place) -> None:
+        if place in self._places:
+            del self._places[place]
+            self.give_back(place.analyst, place.weight)
+
+    def _yields_to(self, analyst: str) -> Place | None:
+        """The idlest of the analyst with the most places, who must have two more unless idle."""
+        held = self._held
+        if held[analyst] >= self._each:
+            return None
+        able = [
+            place
+            for place in self._places
+            if place.idle_for > (0 if held[place.analyst] > held[analyst] + place.weight else IDLE)
+        ]
+        return max(able, key=lambda place: (held[place.analyst], place.idle_for), default=None)
+
+
 @dataclass
 class Desk:
     turns: asyncio.Semaphore
@@ -104,7 +162,7 @@ class Admission:
     """What the entry gateway allows. Together the quotas bound its memory."""
 
     requests: Quota = field(default_factory=lambda: Quota(total=512, each=64))
-    large_answers: Quota = field(default_factory=lambda: Quota(total=48, each=24))
+    large_answers: Places = field(default_factory=lambda: Places(total=48, each=24))
     read_ahead: Quota = field(default_factory=lambda: Quota(total=72, each=27))  # batches
     windows: dict[str, Window] = field(default_factory=lambda: defaultdict(Window))  # by site
     large_bodies: FairQueue = field(default_factory=lambda: FairQueue(2, longest_wait=10.0))

@@ -7,11 +7,11 @@ from functools import partial
 from msgspec.structs import astuple
 
 from cubelake import query
-from cubelake.errors import BadRequest, Conflict, Overloaded, Unavailable
+from cubelake.errors import BadRequest, Conflict, NodesSilent, PeerBug, Unavailable
 from cubelake.gateway.doors import ask_site
 from cubelake.gateway.federation import Federation
 from cubelake.gateway.racing import all_of
-from cubelake.gateway.reading.admission import Admission
+from cubelake.gateway.reading.admission import Admission, Place
 from cubelake.gateway.reading.calls import Digests
 from cubelake.gateway.reading.feed import Feed, Order, Outlet
 from cubelake.gateway.site import Site
@@ -19,6 +19,7 @@ from cubelake.model.answer import End, ShortPeriods, frame_head
 from cubelake.model.api import Cost, SiteCost
 from cubelake.model.field import key_text
 from cubelake.model.moments import Moments
+from cubelake.query.gaps import LOST, UNREACHABLE, with_gaps
 from cubelake.reductions.wholeness import as_missing, short_periods
 
 log = logging.getLogger(__name__)
@@ -49,7 +50,7 @@ class Answer:
         self._feeds: dict[str, Feed] = {}
         self._verdict: query.Verdict | None = None
         self._short: list[ShortPeriods] = []
-        self._weight = 0  # in large answers
+        self._place: Place | None = None  # among the large answers
 
     async def open(self) -> None:
         analyst = self._order.analyst
@@ -64,9 +65,7 @@ class Answer:
         if any(feed.opened.batches for feed in self._feeds.values()):
             cells = [c.count for feed in self._feeds.values() for c in feed.share.cells.values()]
             weight = 1 + sum(cells) // CELLS_A_LARGE_ANSWER
-            if not self._admission.large_answers.take(analyst, weight):
-                raise Overloaded("too many large answers are on their way", retry_after=5.0)
-            self._weight = weight
+            self._place = self._admission.large_answers.enter(analyst, weight)
 
     async def cost(self) -> Cost:
         shares = {name: feed.opened.cost for name, feed in self._feeds.items()}
@@ -74,7 +73,8 @@ class Answer:
         return Cost(total, shares, (await self._judge()).missing)
 
     async def relay(self, outlet: Outlet) -> End:
-        if self._weight:  # With every Share first, the client can put a series' rows together.
+        if self._place:  # With every Share first, the client can put a series' rows together.
+            self._place.client = outlet
             for feed in self._feeds.values():
                 feed.announce(outlet)
         await all_of([self._relay_feed(name, outlet) for name in list(self._feeds)])
@@ -93,12 +93,25 @@ class Answer:
     def close(self) -> None:
         for feed in self._feeds.values():
             feed.close()
-        if self._weight:
-            self._admission.large_answers.give_back(self._order.analyst, self._weight)
+        if self._place:
+            self._admission.large_answers.leave(self._place)
 
-    async def _open_feed(self, name: str) -> None:
+    async def _open_feed(self, name: str, *, last_try: bool = False) -> None:
+        """Fields on silent nodes are given up last, since another gateway may reach them."""
+        # They take their whole steps with them, which a period's partial results do not allow.
+        divisible = last_try and not self._order.request.period
+        tolerated = [LOST, UNREACHABLE] if divisible else [LOST]
         try:
-            self._feeds[name] = await Feed.open(self._site, name, self._order, self._admission)
+            self._feeds[name] = await Feed.open(
+                self._site, name, self._order, self._admission, tolerated
+            )
+        except PeerBug:
+            raise
+        except NodesSilent as error:
+            if last_try:
+                log.warning("%s is left out of an answer: %s", name, error)
+            else:
+                await self._open_feed(name, last_try=True)
         except Unavailable as error:
             log.warning("%s is left out of an answer: %s", name, error)
 
@@ -117,12 +130,20 @@ class Answer:
                 break
             self._feeds[name].set_apart(omitted)
             try:
-                return await self._feeds[name].relay(outlet)
+                feed = self._feeds[name]
+                known = len(feed.gaps)
+                await feed.relay(outlet)
+                if len(feed.gaps) == known:
+                    return
+                self._verdict = None
+                break
+            except PeerBug:
+                raise
             except Unavailable as error:
                 log.warning("the share of %s broke off: %s", name, error)
                 self._withdraw(name)
                 if restarts < RESTARTS:
-                    await self._open_feed(name)
+                    await self._open_feed(name, last_try=isinstance(error, NodesSilent))
                     self._verdict = None
         await self._judge()  # Refuse now, not after the other sites' values.
 
@@ -146,6 +167,9 @@ class Answer:
                 verdict = await self._site.compute(judge, request, shares, sighted)
             else:
                 verdict = judge(request, shares, sighted)
+            twins, gaps = verdict.twins, {name: list(feed.gaps) for name, feed in feeds.items()}
+            # A period's partial results cannot be taken apart to let another site's field in.
+            verdict = with_gaps(verdict, shares, gaps, use_twins=not request.period)
             short = []
             if request.period and self._order.want != "keys":
                 seen = [each for own in sighted.values() for each in own]
@@ -155,8 +179,8 @@ class Answer:
             if verdict.missing and not self._order.partial:
                 raise query.incomplete(verdict.missing, verdict.hints)
             if self._order.want in ("values", "messages"):
-                await all_of([self._compare(twin, feeds) for twin in verdict.twins])
-            if feeds == self._feeds:
+                await all_of([self._compare(twin, feeds) for twin in twins])
+            if feeds == self._feeds and all(gaps[n] == feed.gaps for n, feed in feeds.items()):
                 self._verdict, self._short = verdict, short
         return self._verdict
 
@@ -166,7 +190,7 @@ class Answer:
         moments = Moments.unpack(share.timelines[series.timeline])[twin.rows_a]
         call = Digests(series.variable, moments.pack())
 
-        async def digests(name: str) -> list[bytes]:
+        async def digests(name: str) -> list[bytes | None]:
             try:
                 return await ask_site(self._site, name, call, expected=1.0)
             except Unavailable:
@@ -175,7 +199,7 @@ class Answer:
 
         first, second = await all_of([digests(twin.site_a), digests(twin.site_b)])
         for row, (one, other) in enumerate(zip(first, second, strict=False)):
-            if one != other:
+            if one != other and None not in (one, other):
                 key = key_text(
                     series.variable.key_at(int(moments.base[row]), int(moments.lead[row]))
                 )

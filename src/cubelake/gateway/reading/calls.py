@@ -8,6 +8,7 @@ from cubelake.model.answer import Share
 from cubelake.model.api import SiteCost
 from cubelake.model.field import Variable
 from cubelake.query import Request
+from cubelake.query.gaps import Gap
 from cubelake.transport import Call
 
 Want = Literal["values", "messages", "keys", "cost"]
@@ -18,6 +19,12 @@ class Opened(msgspec.Struct):
     cost: SiteCost
     batches: int  # still to be read; if none, the body has all the frames
     read_bytes: int = 0
+    gaps: list[Gap] = []
+
+
+class ShortBatch(msgspec.Struct):
+    read_bytes: int
+    gaps: list[Gap]
 
 
 class OpenShare(Call[Opened]):
@@ -26,6 +33,7 @@ class OpenShare(Call[Opened]):
     want: Want
     analyst: str
     request_id: str
+    tolerated: list[str] = []  # reasons for a gap. Any other makes the call fail
 
 
 class HoldShare(Call[None]):
@@ -34,7 +42,7 @@ class HoldShare(Call[None]):
     ticket: str
 
 
-class ReadBatch(Call[int]):
+class ReadBatch(Call[int | ShortBatch]):
     """The body is frames; the reply, the bytes that nodes read. May be sent with OpenShare."""
 
     ticket: str
@@ -42,8 +50,8 @@ class ReadBatch(Call[int]):
     cuts: dict[str, bytes] = {}  # as from `reductions.runs.omission_cuts`
 
 
-class Digests(Call[list[bytes]]):
-    """Of one variable's fields. Empty for one that has expired."""
+class Digests(Call[list[bytes | None]]):
+    """Of one variable's fields. Empty for one that has expired, and None if it is lost."""
 
     variable: Variable
     moments: bytes

@@ -12,16 +12,18 @@ from cubelake import geometry
 from cubelake.gateway.doors import Door, through_any
 from cubelake.gateway.racing import abandon
 from cubelake.gateway.reading.admission import Admission, Quota
-from cubelake.gateway.reading.calls import HoldShare, Opened, OpenShare, ReadBatch, Want
+from cubelake.gateway.reading.calls import HoldShare, Opened, OpenShare, ReadBatch, ShortBatch, Want
 from cubelake.gateway.reading.window import FIRST_WINDOW, WIDEST_WINDOW, Window
 from cubelake.gateway.site import Site
 from cubelake.model.answer import Buffer, Omission, Share, frame_head
 from cubelake.process import request_id
 from cubelake.query import Request
+from cubelake.query.gaps import Gap
 from cubelake.reductions.runs import omission_cuts
 from cubelake.transport import Reply
 
 STALL = 0.5  # a client that takes nothing for this long loses what was read ahead for it
+Drawn = Reply[int | ShortBatch]
 
 
 class Outlet(Protocol):
@@ -29,6 +31,12 @@ class Outlet(Protocol):
 
     @property
     def full(self) -> bool: ...
+
+    @property
+    def idle_for(self) -> float:
+        """How long the client has been waited for."""
+
+    def abort(self) -> None: ...
 
     async def drain(self) -> None: ...
 
@@ -54,6 +62,7 @@ class Order:
 
 class Feed:
     def __init__(self, door: Door, order: Order, read_ahead: Quota, window: Window) -> None:
+        self.gaps: list[Gap] = []
         self.read_bytes = 0
         self.site_bytes = 0
         self._door = door
@@ -65,18 +74,21 @@ class Feed:
         self._announced = False
         self._sent = 0
         self._cuts: dict[str, bytes] = {}
-        self._batches: deque[asyncio.Task[Reply[int]]] = deque()
+        self._batches: deque[asyncio.Task[Drawn]] = deque()
         self._hold: list[asyncio.Task[Reply[None]]] = []
         self._opened: Reply[Opened]
 
     @classmethod
-    async def open(cls, site: Site, name: str, order: Order, admission: Admission) -> "Feed":
+    async def open(
+        cls, site: Site, name: str, order: Order, admission: Admission, tolerated: list[str]
+    ) -> "Feed":
+        """`tolerated` are the reasons for which fields may be left out, as `gaps`."""
         feeds: list[Feed] = []
 
         async def attempt(door: Door) -> Feed:
             feed = cls(door, order, admission.read_ahead, admission.windows[name])
             feeds.append(feed)
-            await feed._open()
+            await feed._open(tolerated)
             return feed
 
         winner = None
@@ -127,7 +139,11 @@ class Feed:
                 window = min(window + 1, WIDEST_WINDOW)
                 continue
             batch = self._take_first().result()
-            self._pass_on(outlet, batch.value, batch.buffers)
+            read = batch.value
+            if isinstance(read, ShortBatch):
+                self.gaps += read.gaps
+                read = read.read_bytes
+            self._pass_on(outlet, read, batch.buffers)
             self._sent += 1
             del batch
         self.close()
@@ -136,12 +152,15 @@ class Feed:
         self._forget_batches()
         abandon(self._hold)
 
-    async def _open(self) -> None:
+    async def _open(self, tolerated: list[str]) -> None:
         order = self._order
         if order.may_be_large:
             self._ask_ahead(FIRST_WINDOW)  # Saves a round trip if it is.
-        call = OpenShare(self._ticket, order.request, order.want, order.analyst, request_id.get())
+        call = OpenShare(
+            self._ticket, order.request, order.want, order.analyst, request_id.get(), tolerated
+        )
         self._opened = await self._door.call(call)
+        self.gaps += self.opened.gaps
         self._short = order.want == "values" and self.opened.batches <= FIRST_WINDOW
         if self.opened.batches:
             self._hold.append(asyncio.create_task(self._door.call(HoldShare(self._ticket))))
@@ -159,14 +178,14 @@ class Feed:
             call = ReadBatch(self._ticket, self._sent + len(self._batches), self._cuts)
             self._batches.append(asyncio.create_task(self._draw(call)))
 
-    async def _draw(self, call: ReadBatch) -> Reply[int]:
+    async def _draw(self, call: ReadBatch) -> Drawn:
         began = time.monotonic()
         batch = await self._door.call(call, bulk=True)
         if self._short and batch.body:
             self._window.note_short_answer(time.monotonic() - began)
         return batch
 
-    def _take_first(self) -> asyncio.Task[Reply[int]]:
+    def _take_first(self) -> asyncio.Task[Drawn]:
         if len(self._batches) > 1:
             self._read_ahead.give_back(self._order.analyst)
         return self._batches.popleft()

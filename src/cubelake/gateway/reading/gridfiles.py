@@ -63,7 +63,7 @@ class GridFiles:
     async def _read(self, plan: Plan, grid: GridSpec) -> Coordinates:
         fanout = Fanout(self._site, Read("messages", b""), grid.size * 2e-8, bulk=True)
         messages: list[Buffer] = []
-        for reply in await fanout.read(plan.pieces[grid.name]):
+        for reply in (await fanout.read(plan.pieces[grid.name])).insist().replies:
             lengths = np.frombuffer(b"".join(tile.lengths for tile in reply.value.tiles), "<i8")
             messages += [
                 reply.body[end - n : end] for n, end in zip(lengths, lengths.cumsum(), strict=True)

@@ -8,18 +8,26 @@ import asyncio
 import contextlib
 from dataclasses import dataclass, field
 
-from cubelake.errors import Unavailable
+from cubelake.errors import NodesSilent, Unavailable
 from cubelake.gateway.racing import all_of
 from cubelake.gateway.reading.admission import FairQueue
 from cubelake.gateway.reading.batches import Batcher, Batches, Slice
-from cubelake.gateway.reading.calls import Digests, HoldShare, Opened, OpenShare, ReadBatch
+from cubelake.gateway.reading.calls import (
+    Digests,
+    HoldShare,
+    Opened,
+    OpenShare,
+    ReadBatch,
+    ShortBatch,
+)
 from cubelake.gateway.reading.fanout import Fanout, read_digests
 from cubelake.gateway.reading.plan import Plan, Planner
 from cubelake.gateway.site import Site
 from cubelake.model.answer import Buffer, Messages, Partials, Values, frame_head
 from cubelake.model.moments import Moments
-from cubelake.model.pieces import cut
+from cubelake.model.pieces import COUNT, ROW, cut
 from cubelake.process import request_id
+from cubelake.query.gaps import Gap
 from cubelake.transport import Reply
 
 HOLD_WAIT = 15.0
@@ -30,10 +38,17 @@ BATCH_TURNS = 8
 @dataclass
 class Snapshot:
     plan: Plan
-    analyst: str
+    call: OpenShare
     batches: Batches
     pin: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
     lapse: asyncio.TimerHandle | None = None
+
+
+@dataclass(slots=True)
+class Batch:
+    frames: list[Buffer] = field(default_factory=list)
+    read_bytes: int = 0
+    gaps: list[Gap] = field(default_factory=list)
 
 
 class Shares:
@@ -60,14 +75,16 @@ class Shares:
             planner = Planner(state, site.name, call.request, site.settings.most_fields)
             plan = await planner.plan_in_turns()
             batches = Batches() if call.want == "keys" else await self._batcher.divide(plan, call)
-            snapshot, cost = Snapshot(plan, call.analyst, batches), batches.cost
-            if call.want == "cost":
+            snapshot, cost = Snapshot(plan, call, batches), batches.cost
+            if call.want == "cost" or not batches.slices:
                 return Reply(Opened(plan.share, cost, 0))
             # Periods stay open to be read again, in case some of their fields are omitted.
-            if len(batches.slices) <= (0 if call.request.period else 1):
+            if len(batches.slices) == 1 and not call.request.period:
                 async with self._small_turns.turn(call.analyst, cost.node_seconds):
                     batch = await self._read(snapshot, 0, {})
-                return Reply(Opened(plan.share, cost, 0, batch.value), batch.buffers)
+                return Reply(
+                    Opened(plan.share, cost, 0, batch.read_bytes, batch.gaps), batch.frames
+                )
             snapshot.pin = pin.pop_all()
         snapshot.lapse = asyncio.get_running_loop().call_later(HOLD_WAIT, self._drop, call.ticket)
         self._held[call.ticket] = snapshot
@@ -87,7 +104,7 @@ class Shares:
     def _drop(self, ticket: str) -> None:
         self._held.pop(ticket).pin.close()
 
-    async def _read_batch(self, call: ReadBatch, body: memoryview) -> Reply[int]:
+    async def _read_batch(self, call: ReadBatch, body: memoryview) -> Reply[int | ShortBatch]:
         try:
             async with asyncio.timeout(HOLD_WAIT):
                 while call.ticket not in self._held:
@@ -96,34 +113,41 @@ class Shares:
             raise Unavailable("the request's snapshot is gone") from None
         snapshot = self._held[call.ticket]
         cost = snapshot.batches.cost.node_seconds / len(snapshot.batches.slices)
-        async with self._batch_turns.turn(snapshot.analyst, cost):
-            return await self._read(snapshot, call.number, call.cuts)
+        async with self._batch_turns.turn(snapshot.call.analyst, cost):
+            batch = await self._read(snapshot, call.number, call.cuts)
+        short = ShortBatch(batch.read_bytes, batch.gaps)
+        return Reply(short if batch.gaps else batch.read_bytes, batch.frames)
 
-    async def _read(self, snapshot: Snapshot, number: int, cuts: dict[str, bytes]) -> Reply[int]:
-        batches = snapshot.batches.slices
+    async def _read(self, snapshot: Snapshot, number: int, cuts: dict[str, bytes]) -> Batch:
+        batches, batch = snapshot.batches.slices, Batch()
         slices = batches[number] if number < len(batches) else []
-        parts = await all_of([self._read_slice(snapshot, one, cuts) for one in slices])
-        return Reply(sum(part.value for part in parts), [b for part in parts for b in part.buffers])
+        await all_of([self._read_slice(snapshot, one, cuts, batch) for one in slices])
+        return batch
 
     async def _read_slice(
-        self, snapshot: Snapshot, part: Slice, cuts: dict[str, bytes]
-    ) -> Reply[int]:
+        self, snapshot: Snapshot, part: Slice, cuts: dict[str, bytes], batch: Batch
+    ) -> None:
         read = snapshot.batches.reads[part.grid]
         call = read.call_for(part, cuts.get(part.grid, b""))
         kind = Partials if call.reduce and call.reduce.time else Values
         fanout = Fanout(self._site, call, read.seconds, bulk=len(snapshot.batches.slices) > 1)
-        replies = await fanout.read(cut(snapshot.plan.pieces[part.grid], part.start, part.stop))
-        frames: list[Buffer] = []
-        for reply in replies:
+        fetched = await fanout.read(cut(snapshot.plan.pieces[part.grid], part.start, part.stop))
+        for reason, pieces in fetched.gaps:
+            if reason not in snapshot.call.tolerated:
+                # Only a caller that knows of gaps can do better by asking again.
+                kind_of_failure = NodesSilent if snapshot.call.tolerated else Unavailable
+                raise kind_of_failure(f"fields at {self._site.name} are {reason}")
+            batch.gaps.append(Gap(part.grid, pieces[:, [ROW, COUNT]].tobytes(), reason))
+        for reply in fetched.replies:
+            batch.read_bytes += reply.value.read_bytes
             at = 0
             for tile in reply.value.tiles:
                 place = (self._site.name, part.grid, tile.spans)
                 frame = Messages(*place, tile.lengths) if tile.lengths else kind(*place)
-                frames += [frame_head(frame, tile.length), reply.body[at : at + tile.length]]
+                batch.frames += [frame_head(frame, tile.length), reply.body[at : at + tile.length]]
                 at += tile.length
-        return Reply(sum(reply.value.read_bytes for reply in replies), frames)
 
-    async def _digests(self, call: Digests, body: memoryview) -> list[bytes]:
+    async def _digests(self, call: Digests, body: memoryview) -> list[bytes | None]:
         with self._site.catalog.pinned():
             state = await self._site.catalog.sync()
             number, moments = state.numbers[call.variable.identity], Moments.unpack(call.moments)

@@ -15,6 +15,7 @@ from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.repair import Repairer
 from cubelake.membership.nodes import NodeLink
+from cubelake.model.status import Losses
 from cubelake.process import Pacer
 
 CHECKPOINT_ENTRIES = 10_000
@@ -47,6 +48,7 @@ class Janitor:
             site.state.shrunk.clear()
             site.state.closed.clear()
             self.repairer.short.clear()
+            self.repairer.losses.clear()
             self.repairer.worklist.clear()
             self.reclaimer.worklist.clear()
             return
@@ -78,6 +80,10 @@ class Janitor:
     @property
     def repairs_waiting(self) -> int:
         return len(self.repairer.worklist) + len(self._asking) + self._owes_checkpoint
+
+    @property
+    def losses(self) -> Losses:
+        return self.repairer.losses.summary(self._site.state)
 
     @property
     def repairs_sweeping(self) -> int:

@@ -9,6 +9,7 @@ from cubelake.catalog.records import Close, Place
 from cubelake.catalog.tables import Volume
 from cubelake.errors import CubelakeError
 from cubelake.gateway.site import Site
+from cubelake.gateway.upkeep.losses import LossRecord
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.worklist import Worklist
 from cubelake.gateway.writing.placement import choose_replacements
@@ -23,6 +24,7 @@ class Repairer:
     def __init__(self, site: Site, reclaimer: Reclaimer) -> None:
         self._site = site
         self._reclaimer = reclaimer
+        self.losses = LossRecord()
         workers = max(LEAST_WORKERS, len(site.config.sites[site.name].nodes) // 2)
         self.worklist = Worklist(self._repair, workers, site.background)
         self.short: OrderedDict[int, None] = OrderedDict()  # volumes that may want a holder
@@ -61,7 +63,10 @@ class Repairer:
         # An abandoned part leaves no trace in the catalog, so its nodes must keep the volume due.
         closed = volume.writer is None and not len(site.state.staged_in(number))
         fills = [self._fill(n, Fill(number, placed, pieces, [], closed), holders) for n in targets]
-        filled = await asyncio.gather(*fills)
+        lacking = await asyncio.gather(*fills)
+        all_up = len(holders) == len(site.nodes.named(volume.nodes))
+        self.losses.note(number, lacking, all_asked=all_up and site.knows_all(volume.nodes))
+        filled = [count == 0 for count in lacking]
         complete = [node.name for node, done in zip(targets, filled, strict=True) if done]
         if len(complete) >= site.nodes.copies and len(volume.nodes) > site.nodes.copies:
             before, kept = volume.nodes, complete[: site.nodes.copies]
@@ -83,13 +88,14 @@ class Repairer:
             log.info("copying volume %d to %s", number, ", ".join(added))
             await site.catalog.propose(Place(number, volume.placed, [*volume.nodes, *added]))
 
-    async def _fill(self, node: NodeLink, call: Fill, holders: list[NodeLink]) -> bool:
+    async def _fill(self, node: NodeLink, call: Fill, holders: list[NodeLink]) -> int | None:
+        """How many fields the node still lacks, if it answers."""
         others = [other.section for other in holders if other is not node]
         random.shuffle(others)  # Volumes that share a home would else all come from one node.
         call.sources = [Source(other.name, other.host, other.port) for other in others]
         try:
-            return await node.control.ask(call) == 0
+            return await node.control.ask(call)
         except CubelakeError as error:
             log.warning("%s could not fill volume %d: %s", node.name, call.volume, error)
             node.shun()
-            return False
+            return None

@@ -13,6 +13,7 @@ from cubelake.catalog.stream import EXPIRED
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fanout import read_digests
 from cubelake.gateway.site import Site
+from cubelake.gateway.writing.restoring import restore
 from cubelake.model.api import Receipt, StepReceipt
 from cubelake.model.field import key_text
 from cubelake.model.moments import Moment, Moments
@@ -48,6 +49,7 @@ class Field:
 class Sorting:
     new: list[Field] = field(default_factory=list)
     replayed: Counter[Step] = field(default_factory=Counter)  # fields
+    lost: list[tuple[Address, Address, Step]] = field(default_factory=list)  # sent, and saved
 
 
 def already_saved(state: State, variable: int, moment: Moment, terms: Terms) -> Saved | None:
@@ -67,6 +69,7 @@ async def sort_out(site: Site, fields: list[Field], terms: Terms) -> Sorting:
     state, sorting = site.state, Sorting()
     firsts: dict[tuple[int, Moment], Field] = {}
     pairs: list[tuple[Field, bytes | Address | None, str]] = []
+    doubted: list[tuple[Address, Address, Step]] = []  # An upload skips only what it found sound.
     for one in fields:
         first = firsts.setdefault((one.variable, one.moment), one)
         if first is not one:
@@ -74,6 +77,8 @@ async def sort_out(site: Site, fields: list[Field], terms: Terms) -> Sorting:
         elif saved := already_saved(state, one.variable, one.moment, terms):
             sorting.replayed[saved.stream.name, saved.sequence] += 1
             pairs.append((one, saved.address, "different bytes are already saved for"))
+            if one.address and saved.address:
+                doubted.append((one.address, saved.address, (saved.stream.name, saved.sequence)))
         elif one.address is None:
             raise Unavailable("a saved key expired during the upload; send it again")
         else:
@@ -85,6 +90,15 @@ async def sort_out(site: Site, fields: list[Field], terms: Terms) -> Sorting:
         mine, other = (digests[side] if isinstance(side, tuple) else side for side in pair)
         if mine and other and mine != other:
             raise Conflict(f"{complaint} {key_of(state, one)}")
+        if isinstance(pair[1], tuple) and not (other or one.address):
+            raise Unavailable("a saved field was lost during the upload; send it again")
+    if doubted:
+        sound = await read_digests(site, [saved for _, saved, _ in doubted], verify=True)
+        for doubt, digest in zip(doubted, sound, strict=True):
+            if not digest:
+                sorting.lost.append(doubt)
+            elif digest != digests[doubt[1]]:
+                raise Unavailable("another writer has just restored a field; send it again")
     return sorting
 
 
@@ -96,9 +110,13 @@ async def commit(
     completes: tuple[str, float] | None = None,
 ) -> Receipt | None:
     """None if the staged step that this `completes` was settled by someone else."""
+    restored: set[Step] = set()
     for _ in range(ATTEMPTS):
         seen = site.state.index
         sorting = await sort_out(site, fields, terms)
+        for sent, lost, step in sorting.lost:
+            await restore(site, sent, lost)
+            restored.add(step)
         if site.state.index != seen and any(
             already_saved(site.state, one.variable, one.moment, terms) for one in sorting.new
         ):
@@ -120,7 +138,7 @@ async def commit(
             Commit(appends_for(steps, expires), lengthen, dict(sizes), completes)
         ):
             continue
-        return _receipt(site, fields, steps, sorting.replayed)
+        return _receipt(site, fields, steps, sorting.replayed, restored)
     raise Unavailable("other writers kept changing the stream; send the step again")
 
 
@@ -177,7 +195,11 @@ def _lengthenings(state: State, replayed: Counter[Step], expires: float) -> list
 
 
 def _receipt(
-    site: Site, fields: list[Field], steps: dict[Step, list[Field]], replayed: Counter[Step]
+    site: Site,
+    fields: list[Field],
+    steps: dict[Step, list[Field]],
+    replayed: Counter[Step],
+    restored: set[Step],
 ) -> Receipt:
     receipt = Receipt(site.name, fields=len(fields), bytes=sum(one.size for one in fields))
     counts = {**replayed, **{step: len(members) for step, members in steps.items()}}
@@ -187,7 +209,7 @@ def _receipt(
         step = StepReceipt(name, step_key(stream, sequence), "saved", count, sequence, expiry)
         if expiry == EXPIRED:
             step.status, step.expires = "expired", None
-        elif (name, sequence) in replayed:
+        elif (name, sequence) in replayed and (name, sequence) not in restored:
             step.status = "replayed"
         receipt.steps.append(step)
     sides = {name for (name, _), members in steps.items() if name != members[0].stream}

@@ -12,6 +12,7 @@ from cubelake import grib, kernel
 from cubelake.catalog.records import Define
 from cubelake.errors import StorageFull, TooLarge, Unavailable
 from cubelake.gateway.racing import abandon, all_of
+from cubelake.gateway.reading.fanout import read_digests
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.commit import Field, Terms, already_saved
 from cubelake.gateway.writing.placement import choose_nodes
@@ -161,15 +162,16 @@ class Upload:
         placed: asyncio.Event,
     ) -> None:
         prepared += [one for part in await asyncio.gather(*slices) for one in part]
+        saved = await self._are_saved(prepared)
         if turn:  # Positions follow the order of arrival, which keeps the catalog's runs long.
             await turn.wait()
         await self._volumes.review()
         entries: defaultdict[OpenVolume, list[tuple[int, ...]]] = defaultdict(list)
         bodies: defaultdict[OpenVolume, list[Buffer]] = defaultdict(list)
-        for one in prepared:
+        for one, is_saved in zip(prepared, saved, strict=True):
             header, size, address = one.header, len(one.message), None
             variable = header.variable.identity
-            if not self._is_saved(header, variable):
+            if not is_saved:
                 source = (self._terms.stream or header.stream, self._terms.part)
                 volume = await self._volumes.volume_for(source, variable, size)
                 volume.uploads += volume not in self._used
@@ -203,11 +205,19 @@ class Upload:
         number = state.numbers.get(variable)
         return number is None or header.variable.corrects(state.tables.variables[number].variable)
 
-    def _is_saved(self, header: FieldHeader, variable: Identity) -> bool:
-        state = self._site.state
-        number = state.numbers.get(variable)
-        moment = (header.base, header.lead)
-        return number is not None and already_saved(state, number, moment, self._terms) is not None
+    async def _are_saved(self, prepared: list[Prepared]) -> list[bool]:
+        """A key counts only if it has expired, or a node has just read a sound copy of it."""
+        state, saved, live = self._site.state, [], {}
+        for at, header in enumerate(one.header for one in prepared):
+            number, moment = state.numbers.get(header.variable.identity), (header.base, header.lead)
+            found = None if number is None else already_saved(state, number, moment, self._terms)
+            saved.append(found is not None)
+            if found and found.address:
+                live[at] = found.address
+        digests = await read_digests(self._site, list(live.values()), verify=True)
+        for at, digest in zip(live, digests, strict=True):
+            saved[at] = digest is not None
+        return saved
 
     async def _append_copies(self, volume: OpenVolume, call: Append, body: list[Buffer]) -> None:
         finishes: list[float] = []

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import logging
 import os
 import sys
 import threading
@@ -19,8 +18,7 @@ from cubelake.node.series.schedule import Schedule
 from cubelake.node.series.segment import SEGMENT_STEPS, DamagedSegment, Slot
 from cubelake.node.table import AT_COLUMN, AT_POSITION, LENGTH
 from cubelake.node.uncached import are_large
-
-log = logging.getLogger(__name__)
+from cubelake.process import Failures
 
 TICK = 0.25
 NICENESS = 10  # not the lowest priority, since a starved thread may be holding the GIL
@@ -36,6 +34,8 @@ class Keeper:
     """Methods that are not coroutines may be called from any thread."""
 
     def __init__(self, disk: Disk, settings: Settings) -> None:
+        self.failures = Failures()
+        self._failed: set[Slot] = set()
         self._disk = disk
         self._settings = settings
         self._schedule = Schedule()
@@ -52,7 +52,8 @@ class Keeper:
 
     def gauges(self) -> dict[str, int]:
         with self._lock:
-            backlog = len(self._schedule) + len(self._building) + len(self._unreviewed)
+            unbuilt = self._building | self._failed
+            backlog = len(self._schedule) + len(unbuilt) + len(self._unreviewed)
         return {"series_backlog": backlog, "series_bytes": self._disk.series.bytes}
 
     def review(self, number: int) -> None:
@@ -72,6 +73,9 @@ class Keeper:
     def forget(self, volume: int) -> None:
         with self._lock:
             self._schedule.forget(volume)
+            for slot in [slot for slot in self._failed if slot.volume == volume]:
+                self._failed.remove(slot)
+                self.failures.clear(slot)
 
     def close(self) -> None:
         self._pool.shutdown(wait=False, cancel_futures=True)
@@ -132,14 +136,17 @@ class Keeper:
             self._schedule.ask(slot, time.monotonic(), urgently=True)
 
     def _refresh(self, slot: Slot) -> None:
-        steps = 0
+        steps, failed = 0, False
         try:
             volume = self._disk.volume(slot.volume)
             if volume and is_outdated(self._disk, volume, slot):
                 steps = build(self._disk, volume, slot)
-        except Exception:  # Reads go on without it, and the next scrub asks again.
-            log.exception("the series copy of %s could not be built", slot)
+            self.failures.clear(slot)
+        except Exception as error:  # Reads go on without it, and the next scrub asks again.
+            self.failures.note(slot, "building the series copy", error)
+            failed = True
         with self._lock:
+            (self._failed.add if failed else self._failed.discard)(slot)
             self._building.discard(slot)
             if steps and self._disk.holds(slot.volume):
                 self._schedule.built(slot, steps)

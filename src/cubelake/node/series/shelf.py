@@ -1,6 +1,7 @@
 """The folder of segments: which exist, how large they are, and those that are open."""
 
 import contextlib
+import itertools
 import logging
 import os
 import re
@@ -10,6 +11,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import BinaryIO
+from weakref import WeakKeyDictionary
 
 from cubelake.node.recent import Recent, announce
 from cubelake.node.series.segment import SEGMENT_STEPS, DamagedSegment, Segment, Slot, header_bytes
@@ -29,7 +31,10 @@ class Shelf:
         self._counters = counters
         self._sizes: dict[int, dict[Slot, int]] = {}  # by volume
         self._drafts: dict[Slot, int] = {}
+        self._editions: dict[Slot, object] = {}  # new for each file that a slot has had
+        self._opened_as: WeakKeyDictionary[Segment, object] = WeakKeyDictionary()
         self._open: Recent[Slot, Segment] = Recent()
+        self._erasures = itertools.count()
         self._lock = threading.Lock()
         for path in folder.glob("*"):
             if re.fullmatch(r"\d+-\d+-\d+", path.name):
@@ -52,13 +57,15 @@ class Shelf:
                 return None
             if not reopen and (segment := self._open.use(slot)):
                 return segment
+            edition = self._editions.setdefault(slot, object())
         try:
             segment = Segment(self._path(slot), slot)
         except (OSError, DamagedSegment):
-            self.report_damage(slot)
+            self._discard(slot, edition)
             return None
         with self._lock:
-            if slot in self._sizes.get(slot.volume, ()):
+            self._opened_as[segment] = edition
+            if self._editions.get(slot) is edition:
                 self._open.put(slot, segment, segment.steps.nbytes + len(segment.stored.scalings))
         return segment
 
@@ -67,12 +74,9 @@ class Shelf:
         closed = [s for s in slots if s not in self._open and s in self._sizes.get(s.volume, ())]
         announce([self._path(slot) for slot in closed], header_bytes(SEGMENT_STEPS))
 
-    def report_damage(self, slot: Slot, segment: Segment | None = None) -> None:
+    def report_damage(self, slot: Slot, segment: Segment) -> None:
         """A segment that was replaced or given up while it was being read is no damage."""
-        if (segment is None or self._is_current(segment)) and self.remove(slot):
-            log.warning("the series copy %s is lost or damaged", self._path(slot).name)
-            self._counters["series_damaged"] += 1
-            self.on_loss(slot)
+        self._discard(slot, self._opened_as[segment])
 
     def scratch_file(self) -> BinaryIO:
         self._folder.mkdir(exist_ok=True)
@@ -104,16 +108,21 @@ class Shelf:
             self.bytes -= self._drafts.pop(slot, 0)
         _erase(self._path(slot, DRAFT))
 
-    def remove(self, slot: Slot) -> bool:
+    def remove(self, slot: Slot, edition: object = None) -> bool:
+        """With an `edition`, only if the slot still has that file."""
         with self._lock:
             sizes = self._sizes.get(slot.volume, {})
-            if slot not in sizes:
+            if slot not in sizes or edition not in (None, self._editions.get(slot)):
                 return False
             self.bytes -= sizes.pop(slot)
             if not sizes:
                 del self._sizes[slot.volume]
             self._open.pop(slot)
-        _erase(self._path(slot))
+            self._editions.pop(slot, None)
+            doomed = self._path(slot, f".{next(self._erasures)}{DRAFT}")
+            with contextlib.suppress(OSError):  # Its name must be free before a successor takes it.
+                self._path(slot).rename(doomed)
+        _erase(doomed)
         return True
 
     def remove_volume(self, number: int) -> None:
@@ -131,9 +140,11 @@ class Shelf:
                     return
                 self._counters["series_given_up"] += self.remove(slot)
 
-    def _is_current(self, segment: Segment) -> bool:
-        with self._lock:
-            return (self._open.use(segment.slot) or segment).stored.seed == segment.stored.seed
+    def _discard(self, slot: Slot, edition: object) -> None:
+        if self.remove(slot, edition):
+            log.warning("the series copy %s is lost or damaged", self._path(slot).name)
+            self._counters["series_damaged"] += 1
+            self.on_loss(slot)
 
     def _path(self, slot: Slot, suffix: str = "") -> Path:
         return self._folder / ("-".join(map(str, slot)) + suffix)

@@ -1,0 +1,38 @@
+"""What repair has found that it cannot mend."""
+
+from collections.abc import Sequence
+
+from cubelake.catalog.state import State
+from cubelake.model.status import Losses
+
+MOST_NAMED = 100
+
+
+class LossRecord:
+    def __init__(self) -> None:
+        self._found: dict[int, tuple[int, int]] = {}  # faulty copies and lost fields, by volume
+
+    def note(self, volume: int, lacking: Sequence[int | None], *, all_asked: bool) -> None:
+        """`lacking`: the fields that each holder still lacks, having tried all the others.
+
+        It is None for one that did not answer. What the best of them lacks, they all lack.
+        """
+        counts = [count for count in lacking if count is not None]
+        certain = all_asked and len(counts) == len(lacking)
+        before = self._found.pop(volume, (0, 0))[1]
+        least = min(counts, default=before)
+        if faulty := sum(count != 0 for count in lacking):
+            self._found[volume] = faulty, least if certain else min(least, before)
+
+    def clear(self) -> None:
+        self._found.clear()
+
+    def summary(self, state: State) -> Losses:
+        volumes = state.tables.volumes
+        self._found = found = {n: own for n, own in self._found.items() if n in volumes}
+        streams = {span[0] for n, (_, lost) in found.items() if lost for span in volumes[n].spans}
+        return Losses(
+            faulty_copies=sum(faulty for faulty, _ in found.values()),
+            fields=sum(lost for _, lost in found.values()),
+            streams=sorted(streams)[:MOST_NAMED],
+        )

@@ -1,0 +1,69 @@
+"""Notices a disk that has stopped answering.
+
+A read may rightly take minutes, so its deadline counts from its last sign of life. A thread
+that is computing, or that a slow disk wakes now and then, uses the processor. One that waits
+on a hung disk uses none at all.
+"""
+
+import logging
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+from cubelake.errors import Unavailable
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+LONGEST_GAP = 1.0  # between two looks. Beyond it the whole process was paused, not the disk
+
+
+@dataclass(slots=True)
+class _Work:
+    kind: str
+    deadline: float
+    clock: int  # its thread's processor time
+    used: int = -1
+    still_for: float = 0.0
+
+
+class Watchdog:
+    def __init__(self) -> None:
+        self.trouble: str | None = None
+        self._running: dict[int, _Work] = {}  # by thread
+        self._looked = time.monotonic()
+
+    def pool(self, threads: int | None, kind: str, deadline: float) -> ThreadPoolExecutor:
+        """Threads whose work counts as hung once it has stood still for `deadline` seconds."""
+        running = self._running
+
+        def watched(work: Callable[..., T], *arguments: Any, **named: Any) -> T:
+            thread = threading.get_ident()
+            running[thread] = _Work(kind, deadline, time.pthread_getcpuclockid(thread))
+            try:
+                return work(*arguments, **named)
+            finally:
+                del running[thread]
+
+        class Pool(ThreadPoolExecutor):
+            def submit(self, work: Callable[..., T], /, *arguments: Any, **named: Any) -> Future[T]:
+                return super().submit(watched, work, *arguments, **named)
+
+        return Pool(threads, kind)
+
+    def check(self) -> None:
+        """Raises Unavailable for as long as any work is hung. Call it at each heartbeat."""
+        now, before, self.trouble = time.monotonic(), self.trouble, None
+        passed, self._looked = min(now - self._looked, LONGEST_GAP), now
+        for work in list(self._running.values()):
+            used = time.clock_gettime_ns(work.clock)
+            work.still_for = work.still_for + passed if used == work.used else 0.0
+            work.used = used
+            if work.still_for >= work.deadline:
+                self.trouble = f"its disk has not answered a {work.kind} for {work.deadline:g} s"
+        if self.trouble != before:
+            log.warning(self.trouble or "its disk answers again")
+        if self.trouble:
+            raise Unavailable(self.trouble)
