@@ -192,7 +192,8 @@ class Lake:
 
         `grid` is a grid file, which is saved first, as by `add_grid`.
         """
-        from cubelake.client.write.ingest import ingest, rereadable
+        from cubelake.client.write.ingest import ingest
+        from cubelake.client.write.sources import rereadable
 
         if grid is not None:
             paths_or_bytes = rereadable(paths_or_bytes)
@@ -210,7 +211,7 @@ class Lake:
         `fields` is GRIB as for `ingest`, and one message is enough. Returns the grids' names.
         """
         from cubelake.client.write.grids import add_grid
-        from cubelake.client.write.ingest import rereadable
+        from cubelake.client.write.sources import rereadable
 
         site = self._gateways.site_named(site)
         return add_grid(self, Path(grid_file).expanduser(), rereadable(fields), site, replace)

@@ -1,6 +1,7 @@
 """Reading GRIB: cutting files into fields, naming each field, and decoding it whole."""
 
 from cubelake.grib.codes import decode
+from cubelake.grib.messages.files import is_compressed
 from cubelake.grib.messages.sections import MAX_MESSAGE_BYTES
 from cubelake.grib.messages.splitting import Splitter, locate, scan
 from cubelake.grib.naming.headers import describe, glance, peek, recognize
@@ -14,6 +15,7 @@ __all__ = [
     "decode",
     "describe",
     "glance",
+    "is_compressed",
     "locate",
     "peek",
     "recognize",

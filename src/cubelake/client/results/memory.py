@@ -1,15 +1,14 @@
 """Where an answer's matrices live: in memory, or past a share of it in a temporary file."""
 
-import contextlib
 import functools
 import mmap
 import os
 import tempfile
-from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
+from cubelake.client.scratch import memory_allowed, scratch_folder
 from cubelake.errors import TooLarge
 
 MEMORY_SHARE = 0.25
@@ -17,10 +16,7 @@ MEMORY_SHARE = 0.25
 
 @functools.cache
 def default_memory_limit() -> int:
-    memory = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
-    with contextlib.suppress(OSError, ValueError):  # no control group, or "max"
-        memory = min(memory, int(Path("/sys/fs/cgroup/memory.max").read_text()))
-    return int(memory * MEMORY_SHARE)
+    return int(memory_allowed() * MEMORY_SHARE)
 
 
 class Budget:
@@ -34,12 +30,13 @@ class Budget:
         if size <= max(self._left, 0):
             self._left -= size
             return np.empty((rows, cells))  # NumPy asks for huge pages from 4 MB up
-        with tempfile.TemporaryFile(prefix="cubelake-") as file:
+        folder = scratch_folder()
+        with tempfile.TemporaryFile(prefix="cubelake-", dir=folder) as file:
             try:
                 _reserve(file.fileno(), size)
             except OSError as error:
                 raise TooLarge(
-                    f"no room for {size:,} bytes of values in {tempfile.gettempdir()} "
+                    f"no room for {size:,} bytes of values in {folder} "
                     f"({error.strerror}); point TMPDIR at a larger disk, or ask for less"
                 ) from error
             return np.ndarray((rows, cells), np.float64, mmap.mmap(file.fileno(), size))

@@ -1,26 +1,23 @@
 """Sorts GRIB into whole steps, and sends them in batches."""
 
-import os
 import threading
 import zlib
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
 from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.gateways import Gateways
 from cubelake.client.progress import Progress
+from cubelake.client.write.sources import flatten
 from cubelake.client.write.spool import Kept, Spool, chunks, size_of
 from cubelake.client.write.survey import survey
-from cubelake.errors import BadGrib, BadRequest
-from cubelake.model.answer import Buffer
+from cubelake.errors import BadGrib
 from cubelake.model.api import Receipt
 
 BATCH_BYTES = 64 << 20
 BATCH_FIELDS = 2000
 PARALLEL_STREAMS = 8
-SIDECARS = (".idx", ".index")  # what GRIB readers leave beside the files of a folder
 
 Steps = dict[tuple[int, int], list[Kept]]  # fields by (base, lead)
 
@@ -37,7 +34,7 @@ def ingest(
     spool = Spool()
     try:
         streams: dict[str, Steps] = {}
-        for (name, base, lead), field in survey(_flatten(sources), overrides, spool):
+        for (name, base, lead), field in survey(flatten(sources), overrides, spool):
             steps = streams.setdefault(stream or name, {})
             steps.setdefault((base, lead), []).append(field)
         if not streams:
@@ -45,44 +42,6 @@ def ingest(
         return _Upload(gateways, site, target, streams, progress).run()
     finally:
         spool.close()
-
-
-def rereadable(sources: Any) -> list[Path | Buffer]:
-    """The same sources, with what can be read only once taken into memory."""
-    try:
-        return [
-            source.read_bytes() if isinstance(source, Path) and not source.is_file() else source
-            for source in _flatten(sources)
-        ]
-    except OSError as error:
-        raise BadRequest(f"cannot read {error.filename}: {error.strerror}") from error
-
-
-def _flatten(sources: Any) -> Iterator[Path | Buffer]:
-    if isinstance(sources, bytes | bytearray | memoryview):
-        yield sources
-    elif isinstance(sources, str | os.PathLike):
-        path = Path(sources).expanduser()
-        yield from _files_in(path) if path.is_dir() else [path]
-    elif hasattr(sources, "read"):
-        yield _binary(sources.read())
-    elif isinstance(sources, Iterable):
-        for source in sources:
-            yield from _flatten(source)
-    else:
-        raise BadRequest(f"ingest takes paths or GRIB bytes, not {type(sources).__name__}")
-
-
-def _binary(content: Any) -> bytes:
-    if not isinstance(content, bytes):
-        raise BadRequest("open the GRIB file in binary mode, or give its path")
-    return content
-
-
-def _files_in(folder: Path) -> Iterator[Path]:
-    for path in sorted(folder.iterdir()):
-        if not path.name.startswith(".") and path.suffix not in SIDECARS:
-            yield from _files_in(path) if path.is_dir() else [path]
 
 
 def batches(steps: Steps) -> Iterator[list[Kept]]:

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import IO, NamedTuple, cast
 
 from cubelake import buffers
+from cubelake.client.scratch import scratch_folder
 from cubelake.errors import BadGrib, TooLarge
 from cubelake.model.answer import Buffer
 
@@ -46,13 +47,14 @@ class Spool:
             copy[:] = message
             return copy
         try:
-            self._file = self._file or tempfile.TemporaryFile(prefix="cubelake-")  # noqa: SIM115
+            if self._file is None:
+                self._file = tempfile.TemporaryFile(dir=scratch_folder())  # noqa: SIM115
             offset = self._file.tell()
             self._file.write(message)
             self._file.flush()
         except OSError as error:
             raise TooLarge(
-                f"cannot keep messages in {tempfile.gettempdir()}: {error.strerror}"
+                f"cannot keep messages in {scratch_folder()}: {error.strerror}"
             ) from error
         return Extent(self._file.fileno(), offset, len(message))
 

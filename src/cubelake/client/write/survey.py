@@ -77,7 +77,7 @@ def _named(
 def _fields(source: Path | Buffer, spool: Spool) -> Iterator[tuple[_Found, Kept]]:
     path = source if isinstance(source, Path) else None
     try:
-        on_disk = path and path.is_file()  # a pipe is not
+        on_disk = path and path.is_file() and not grib.is_compressed(path)  # a pipe is no file
         for offset, length, fields in grib.locate(source):
             for field in fields:
                 found = _Found(path, offset, field)

@@ -1,15 +1,13 @@
 """Cuts a stream of bytes into whole single-field messages, and never skips a damaged one."""
 
 import logging
-import mmap
 import os
 import re
-import stat
 from collections.abc import Iterator
-from functools import partial
 
 from cubelake import buffers
 from cubelake.errors import BadGrib
+from cubelake.grib.messages.files import READ_BYTES, file_chunks
 from cubelake.grib.messages.sections import END, message_length, standalone
 from cubelake.model.answer import Buffer
 
@@ -20,10 +18,10 @@ Source = str | os.PathLike[str] | Buffer
 # "GRIB" followed by four characters of text is a word in a bulletin header, not a message.
 _INDICATOR = re.compile(rb"GRIB(?![\t\n\r -~]{4})|G(?:RI?)?\Z")
 _OTHER_FORMATS = {
-    rb"\x1f\x8b\x08": "gzip data (decompress it first)",
-    rb"BZh[1-9]1AY": "bzip2 data (decompress it first)",
-    rb"\xfd7zXZ": "xz data (decompress it first)",
-    rb"\x28\xb5\x2f\xfd": "Zstandard data (decompress it first)",
+    rb"\x1f\x8b\x08": "gzip data (decompress it, or ingest it as a file named *.gz)",
+    rb"BZh[1-9]1AY": "bzip2 data (decompress it, or ingest it as a file named *.bz2)",
+    rb"\xfd7zXZ": "xz data (decompress it, or ingest it as a file named *.xz)",
+    rb"\x28\xb5\x2f\xfd": "Zstandard data (decompress it, or ingest it as a file named *.zst)",
     rb"PK\x03\x04": "a zip archive (unpack it first)",
     rb"CDF[\x01\x02\x05]": "NetCDF",
     rb"\x89HDF": "NetCDF-4 or HDF5",
@@ -40,7 +38,6 @@ _LOST_START = "a message's end has no 'GRIB' before it: its start is damaged"
 _BLANK_SECTOR = bytes(16)
 _SIGNATURE_BYTES = 16
 _FILLER = bytes(range(0x20, 0x7F)) + b"\0\x01\x03\t\n\r"
-_READ_BYTES = 4 << 20
 
 
 class _Gap:
@@ -61,8 +58,8 @@ class _Gap:
     def skip(self, skipped: memoryview) -> None:
         self.length += len(skipped)
         self._start += bytes(skipped[: self.KEPT_BYTES - len(self._start)])
-        for at in range(0, len(skipped), _READ_BYTES):
-            piece = bytes(skipped[at : at + _READ_BYTES])
+        for at in range(0, len(skipped), READ_BYTES):
+            piece = bytes(skipped[at : at + READ_BYTES])
             before, found, _ = (self._tail + piece).rpartition(END)
             binary_before = self._binary + len(before[len(self._tail) :].translate(None, _FILLER))
             self.holds_an_end |= bool(found) and binary_before > self.MARKER_BYTES
@@ -182,19 +179,9 @@ def scan(source: Source) -> Iterator[Buffer]:
 def locate(source: Source) -> Iterator[tuple[int, int, list[Buffer]]]:
     """The offset, length and fields of every message. Scanning those bytes gives those fields."""
     if isinstance(source, str | os.PathLike):
-        splitter, chunks = Splitter(os.fspath(source)), _file_chunks(source)
+        splitter, chunks = Splitter(os.fspath(source)), file_chunks(source)
     else:
         splitter, chunks = Splitter(), iter([source])
     for chunk in chunks:
         yield from splitter.messages(chunk)
     splitter.finish(allow_leftover=True)  # Some centres publish such files.
-
-
-def _file_chunks(path: str | os.PathLike[str]) -> Iterator[Buffer]:
-    with open(path, "rb") as file:
-        status = os.fstat(file.fileno())
-        # A mapping holds a file descriptor while any view lives, so small files are read.
-        if stat.S_ISREG(status.st_mode) and status.st_size > _READ_BYTES:
-            yield memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-        else:
-            yield from iter(partial(file.read, _READ_BYTES), b"")

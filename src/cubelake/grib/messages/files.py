@@ -1,0 +1,76 @@
+"""A file's bytes in chunks, decompressed if its suffix says so."""
+
+import bz2
+import gzip
+import lzma
+import mmap
+import os
+import stat
+import sys
+import zlib
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import PurePath
+from typing import Any, BinaryIO
+
+from cubelake.errors import BadGrib
+from cubelake.model.answer import Buffer
+
+if sys.version_info >= (3, 14):
+    from compression import zstd
+else:
+    from backports import zstd
+
+READ_BYTES = 4 << 20
+
+
+def _gunzipped(file: BinaryIO) -> Iterator[bytes]:
+    return iter(partial(gzip.GzipFile(fileobj=file).read, READ_BYTES), b"")
+
+
+def _members(new: Callable[[], Any], file: BinaryIO) -> Iterator[bytes]:
+    """bz2.open and lzma.open take a damaged later member for padding, and end without a word."""
+    member, unread = new(), b""
+    while True:
+        if member.eof:
+            unread = member.unused_data.lstrip(b"\0")
+            while not unread:
+                if not (more := file.read(READ_BYTES)):
+                    return
+                unread = more.lstrip(b"\0")
+            member = new()
+        elif member.needs_input and not (unread := file.read(READ_BYTES)):
+            raise EOFError("it is cut short")
+        yield member.decompress(unread, READ_BYTES)
+        unread = b""
+
+
+DECOMPRESSORS: dict[str, Callable[[BinaryIO], Iterator[bytes]]] = {
+    ".gz": _gunzipped,
+    ".bz2": partial(_members, bz2.BZ2Decompressor),
+    ".xz": partial(_members, lzma.LZMADecompressor),
+    ".zst": partial(_members, zstd.ZstdDecompressor),
+}
+
+
+def is_compressed(path: str | os.PathLike[str]) -> bool:
+    return PurePath(path).suffix.lower() in DECOMPRESSORS
+
+
+def file_chunks(path: str | os.PathLike[str]) -> Iterator[Buffer]:
+    with open(path, "rb") as file:
+        status = os.fstat(file.fileno())
+        if is_compressed(path):
+            suffix = PurePath(path).suffix.lower()
+            try:
+                yield from filter(None, DECOMPRESSORS[suffix](file))
+            except (OSError, EOFError, zlib.error, lzma.LZMAError, zstd.ZstdError) as error:
+                raise BadGrib(
+                    f"{path} cannot be decompressed ({error}): fetch it again, "
+                    f"or take {suffix} off its name if it is not compressed"
+                ) from error
+        # A mapping holds a file descriptor while any view lives, so small files are read.
+        elif stat.S_ISREG(status.st_mode) and status.st_size > READ_BYTES:
+            yield memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        else:
+            yield from iter(partial(file.read, READ_BYTES), b"")

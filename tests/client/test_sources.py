@@ -1,0 +1,71 @@
+"""Compressed files, and folders that hold more than GRIB."""
+
+import bz2
+import gzip
+import lzma
+
+import pytest
+
+from cubelake.client.write.sources import flatten
+from cubelake.client.write.spool import Spool, chunks
+from cubelake.client.write.survey import survey
+from cubelake.errors import BadGrib
+from cubelake.grib.messages.files import DECOMPRESSORS, zstd
+from tests import gribs
+
+PACKERS = {".gz": gzip, ".bz2": bz2, ".xz": lzma, ".zst": zstd}
+MESSAGES = [gribs.message({"step": step}) for step in (0, 6)]
+
+
+def sent(source):
+    return b"".join(chunks([kept for _, kept in survey(flatten(source), {}, Spool())]))
+
+
+def compressed(folder, suffix):
+    """A member for each message, as `cat` and parallel compressors leave them."""
+    path = folder / f"t2m.grib2{suffix}"
+    path.write_bytes(b"".join(map(PACKERS[suffix.lower()].compress, MESSAGES)))
+    return path
+
+
+@pytest.mark.parametrize("suffix", [".gz", ".bz2", ".xz", ".zst", ".GZ"])
+def test_a_compressed_file_gives_its_messages(tmp_path, suffix, monkeypatch):
+    assert sent(compressed(tmp_path, suffix)) == sent(tmp_path) == b"".join(MESSAGES)
+    monkeypatch.setattr("cubelake.grib.messages.files.READ_BYTES", 7)
+    assert sent(tmp_path) == b"".join(MESSAGES)
+
+
+@pytest.mark.parametrize("suffix", DECOMPRESSORS)
+def test_a_cut_or_misnamed_one_is_refused_by_name(tmp_path, suffix):
+    path = compressed(tmp_path, suffix)
+    content = path.read_bytes()
+    for damaged in (content[:-9], MESSAGES[0]):
+        path.write_bytes(damaged)
+        with pytest.raises(BadGrib, match=f"{path.name} cannot be decompressed"):
+            sent(path)
+    with pytest.raises(BadGrib, match=rf"named \*{suffix}"):
+        sent(content)
+
+
+@pytest.mark.parametrize("suffix", DECOMPRESSORS)
+def test_damage_at_the_start_of_a_later_member_is_not_taken_for_the_end(tmp_path, suffix):
+    path = compressed(tmp_path, suffix)
+    content = bytearray(path.read_bytes())
+    content[content.rindex(content[:3])] ^= 1
+    path.write_bytes(content)
+    with pytest.raises(BadGrib, match="cannot be decompressed"):
+        sent(path)
+
+
+def test_notes_in_a_folder_are_left_out_and_named(tmp_path, caplog):
+    for name in ("README", "readme.md", "MD5SUMS", "fetch.py"):
+        (tmp_path / name).write_text("These GRIB files are from 2020.\n")
+    (tmp_path / "a.grib").write_bytes(MESSAGES[0])
+    (tmp_path / "saved by a browser.txt").write_bytes(MESSAGES[1])
+    assert sent(tmp_path) == b"".join(MESSAGES)
+    assert caplog.text.count("left out") == 4
+    with pytest.raises(BadGrib, match="README: not GRIB"):
+        sent(tmp_path / "README")
+    (tmp_path / "b.grib").write_text("<html>Not found</html>")
+    with pytest.raises(BadGrib, match="failed download"):
+        sent(tmp_path)
