@@ -3,6 +3,7 @@
 import bz2
 import gzip
 import lzma
+import sys
 
 import pytest
 
@@ -10,8 +11,13 @@ from cubelake.client.write.sources import flatten
 from cubelake.client.write.spool import Spool, chunks
 from cubelake.client.write.survey import survey
 from cubelake.errors import BadGrib
-from cubelake.grib.messages.files import DECOMPRESSORS, zstd
+from cubelake.grib.messages.files import DECOMPRESSORS
 from tests import gribs
+
+if sys.version_info >= (3, 14):
+    from compression import zstd
+else:
+    from backports import zstd
 
 PACKERS = {".gz": gzip, ".bz2": bz2, ".xz": lzma, ".zst": zstd}
 MESSAGES = [gribs.message({"step": step}) for step in (0, 6)]

@@ -16,11 +16,6 @@ from typing import Any, BinaryIO
 from cubelake.errors import BadGrib
 from cubelake.model.answer import Buffer
 
-if sys.version_info >= (3, 14):
-    from compression import zstd
-else:
-    from backports import zstd
-
 READ_BYTES = 4 << 20
 
 
@@ -45,11 +40,22 @@ def _members(new: Callable[[], Any], file: BinaryIO) -> Iterator[bytes]:
         unread = b""
 
 
+def _unzstd(file: BinaryIO) -> Iterator[bytes]:
+    if sys.version_info >= (3, 14):
+        from compression import zstd
+    else:
+        from backports import zstd
+    try:
+        yield from _members(zstd.ZstdDecompressor, file)
+    except zstd.ZstdError as error:
+        raise OSError(str(error)) from error
+
+
 DECOMPRESSORS: dict[str, Callable[[BinaryIO], Iterator[bytes]]] = {
     ".gz": _gunzipped,
     ".bz2": partial(_members, bz2.BZ2Decompressor),
     ".xz": partial(_members, lzma.LZMADecompressor),
-    ".zst": partial(_members, zstd.ZstdDecompressor),
+    ".zst": _unzstd,
 }
 
 
@@ -64,7 +70,7 @@ def file_chunks(path: str | os.PathLike[str]) -> Iterator[Buffer]:
             suffix = PurePath(path).suffix.lower()
             try:
                 yield from filter(None, DECOMPRESSORS[suffix](file))
-            except (OSError, EOFError, zlib.error, lzma.LZMAError, zstd.ZstdError) as error:
+            except (OSError, EOFError, zlib.error, lzma.LZMAError) as error:
                 raise BadGrib(
                     f"{path} cannot be decompressed ({error}): fetch it again, "
                     f"or take {suffix} off its name if it is not compressed"
