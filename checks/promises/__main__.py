@@ -37,6 +37,8 @@ def main() -> None:
 @analysts_option
 @click.option("--fault", "faults", multiple=True, type=click.Choice(KINDS), help="Only these.")
 @click.option("--setting", "settings", multiple=True, metavar="NAME=VALUE")
+@click.option("--catalog", type=click.Choice(["etcd", "embedded"]), default="etcd")
+@click.option("--default-timers", is_flag=True, help="Instead of short ones.")
 @click.option("--tls", is_flag=True)
 @click.option("--isolate", is_flag=True, help="As root: also full disks and cuts inside a site.")
 def run_command(
@@ -46,6 +48,8 @@ def run_command(
     analysts: int,
     faults: tuple[str, ...],
     settings: tuple[str, ...],
+    catalog: str,
+    default_timers: bool,
     tls: bool,
     isolate: bool,
 ) -> None:
@@ -54,7 +58,9 @@ def run_command(
         command = ["unshare", "--net", "--mount", sys.executable, *sys.orig_argv[1:]]
         os.execvpe(command[0], command, os.environ | {INSIDE: "1"})
     changes = dict(setting.partition("=")[::2] for setting in settings)
-    plan = Plan(seed, seconds, analysts, faults or KINDS, isolate, {"tls": tls}, changes)
+    shape = {"tls": tls, "catalog": catalog}
+    plan = Plan(seed, seconds, analysts, faults or KINDS, isolate, shape, changes)
+    plan.default_timers = default_timers
     _conclude(check_locally(folder, plan))
 
 

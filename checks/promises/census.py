@@ -7,14 +7,20 @@ from pathlib import Path
 from checks.promises.record import Census, Found, StoredFile, digest
 
 
-def take_census(node: str, folder: Path) -> Census:
+def take_census(node: str, folder: Path, *, after_cleanup: bool = True) -> Census:
     files = []
     for path in folder.rglob("*"):
         with contextlib.suppress(FileNotFoundError):  # the node is running
             disk_bytes = path.stat().st_blocks * 512
             messages = [] if path.is_dir() else list(_messages(path.read_bytes()))
             files.append(StoredFile(path.relative_to(folder).as_posix(), disk_bytes, messages))
-    return Census(node=node, files=files)
+    return Census(node=node, files=files, after_cleanup=after_cleanup)
+
+
+def contents(folder: Path) -> set[tuple[str, int]]:
+    """Each file's path and digest."""
+    files = (path for path in folder.rglob("*") if path.is_file())
+    return {(path.relative_to(folder).as_posix(), digest(path.read_bytes())) for path in files}
 
 
 def _messages(content: bytes) -> Iterator[Found]:

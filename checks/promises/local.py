@@ -11,15 +11,23 @@ from typing import Any
 from checks.promises import record
 from checks.promises.census import take_census
 from checks.promises.faults import KINDS, Schedule
+from checks.promises.faults.kinds import SITE_FAULTS
 from checks.promises.faults.rig import Rig
 from checks.promises.health import RECOVERY
 from checks.promises.judge import History, Verdict, judge, judge_disks
 from checks.promises.workload import run_workload
 from checks.promises.workload.clients import Target
 from checks.promises.workload.sweep import sweep
+from cubelake.local import LocalCluster
 
-# Short, so that repair, scrubbing and clean-up all happen many times in a run.
 SETTINGS = {
+    "threads": 2,
+    # Streams of the larger fields then have several lanes, and several volumes in each.
+    "volume_bytes": 2 << 20,
+    "lane_step_bytes": 128 << 10,
+}
+# So that repair, scrubbing and clean-up all happen many times in a run.
+SHORT_TIMERS = {
     "heartbeat": 0.25,
     "silence": 2.0,
     "site_deadline": 4.0,
@@ -28,13 +36,10 @@ SETTINGS = {
     "repair_after": 4.0,
     "scrub_pause": 2.0,
     "scrub_rate": 200e6,
-    "threads": 2,
-    # Streams of the larger fields then have several lanes, and several volumes in each.
-    "volume_bytes": 2 << 20,
-    "lane_step_bytes": 128 << 10,
 }
 SHAPE = {"catalog": "etcd", "gateways": 2, "nodes": 4}
 HEAD_START = 5.0  # of the workload, before the first fault
+ANOTHER_LAKE_SECONDS = 5.0  # of the workload, for the lake that foreign disks come from
 
 
 @dataclass
@@ -48,6 +53,7 @@ class Plan:
     settings: Mapping[str, Any] = field(default_factory=dict)
     environment: Mapping[str, str] = field(default_factory=dict)  # of the servers
     cleanup_wait: float = RECOVERY
+    default_timers: bool = False
 
 
 def check_locally(folder: Path, plan: Plan) -> Verdict:
@@ -60,24 +66,39 @@ def check_locally(folder: Path, plan: Plan) -> Verdict:
         args=(target, records, plan.seed, plan.seconds, plan.analysts),
         daemon=True,
     )
+    timers = {} if plan.default_timers else SHORT_TIMERS
+    shape = {**SHAPE, **plan.shape, "settings": {**SETTINGS, **timers, **plan.settings}}
+
+    def fill(another: LocalCluster) -> None:
+        place, seed = Target(str(another.folder)), plan.seed + 1
+        run_workload(
+            place, another.folder, seed, ANOTHER_LAKE_SECONDS, 0, large_fields=False, formats=False
+        )
+
+    if any(kind.needs_another_lake and kind.name in plan.faults for kind in SITE_FAULTS):
+        rig.make_another_lake(fill, **shape)
     with rig.cluster:
-        rig.up(**{**SHAPE, **plan.shape}, settings={**SETTINGS, **plan.settings})
+        rig.up(**shape)
         workload.start()
         time.sleep(HEAD_START)
         Schedule(rig, recorder, plan.seed, plan.faults).run(plan.seconds - 2 * HEAD_START)
         workload.join()
         sweep(target, records)
         disks = {name: rig.disk(name) for name in rig.cluster.names(role="node")}
-        add_censuses(records, disks, plan.cleanup_wait)
+        add_censuses(records, disks, plan.cleanup_wait, after_cleanup=not plan.default_timers)
     shutil.rmtree(rig.cluster.folder / "backups", ignore_errors=True)
     return judge(History(record.load(records)))
 
 
-def add_censuses(records: Path, disks: Mapping[str, Path], patience: float) -> None:
+def add_censuses(
+    records: Path, disks: Mapping[str, Path], patience: float, *, after_cleanup: bool = True
+) -> None:
     """The first that the judge would pass or, after `patience` seconds, the last."""
     history, deadline = History(record.load(records)), time.monotonic() + patience
     while True:
-        censuses = [take_census(name, disk) for name, disk in disks.items()]
+        censuses = [
+            take_census(name, disk, after_cleanup=after_cleanup) for name, disk in disks.items()
+        ]
         if not any(judge_disks(history, censuses)) or time.monotonic() > deadline:
             break
         time.sleep(2)

@@ -20,6 +20,7 @@ from cubelake.errors import Missing
 
 FIRST_DATE = date(2000, 1, 1)
 LARGE_GENERATION = 254  # holds the fields of several megabytes, and no others
+DISK_DEADLINE = 15.0  # seconds that a hung or failing disk may cost a call, or go unmarked
 _LENGTH = struct.Struct("<I")
 
 
@@ -215,6 +216,24 @@ class Knock(Call, kw_only=True):
     gateway: str
 
 
+class Look(Call, kw_only=True):
+    """An operator reads a site's status."""
+
+    ailing: str | None = None  # a node whose disk has hung or failed for over DISK_DEADLINE
+    nodes_in_use: list[str] = []  # that are called up, and hold volumes
+
+    def note(self, status: dict[str, Any]) -> None:
+        self.nodes_in_use = [n["name"] for n in status["nodes"] if n["up"] and n["volumes"]]
+
+
+class Inspection(Entry, kw_only=False):
+    """The files of another lake's disk that changed while it was under a node of this one."""
+
+    at: float
+    node: str
+    changed: list[str]
+
+
 class Fault(Entry):
     kind: str
     targets: list[str]  # a site, then its victims. Empty if they are unknown.
@@ -263,6 +282,7 @@ class Census(Entry):
 
     node: str
     files: list[StoredFile] = []
+    after_cleanup: bool = True  # whether the lake's timers have let it free what is dead
 
     def digests(self) -> set[int]:
         return {found.digest for file in self.files for found in file.messages}
@@ -288,6 +308,8 @@ AnyEntry = (
     | Grant
     | Revoke
     | Knock
+    | Look
+    | Inspection
     | Fault
     | Healed
     | Counters

@@ -2,13 +2,16 @@
 
 import random
 
+from checks.promises.faults import KINDS
 from checks.promises.judge import History, judge
 from checks.promises.local import Plan, check_locally
 from checks.promises.record import Fault, load
 
+CRASHES = [*KINDS[: KINDS.index("hung-disk")], "cut-link", "cut-link-one-way", "lossy-link"]
+
 
 def test_no_promise_is_broken(tmp_path):
-    verdict = check_locally(tmp_path, Plan(seed=1, seconds=40, analysts=4))
+    verdict = check_locally(tmp_path, Plan(1, 40, analysts=4, faults=CRASHES))
     assert not verdict.findings, f"{verdict}\nThe record and the logs are in {tmp_path}"
     assert len(verdict.history.all(Fault)) >= 4
 

@@ -8,19 +8,25 @@ import time
 import traceback
 from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from checks.promises.faults.kinds import LINK_FAULTS, SITE_FAULTS, Aim, Blow, Kind, NoRecovery
+from checks.promises.faults.blow import GATEWAYS, Aim, Blow, Kind, NoRecovery
+from checks.promises.faults.kinds import LINK_FAULTS, SITE_FAULTS
 from checks.promises.faults.rig import Rig
 from checks.promises.health import RECOVERY, await_no_complaint
 from checks.promises.record import Fault, Recorder
+from checks.promises.workload.clients import Clients, Target, expver_of
 
 KINDS = [kind.name for kind in SITE_FAULTS + LINK_FAULTS]
 LINK_REST = 8.0  # mean seconds between faults of links, in which sites hear from each other
+FIRST_STREAM = 2400  # of those that faults write, past any of the workload's
 
 
 class Schedule:
     def __init__(self, rig: Rig, recorder: Recorder, seed: int, kinds: Collection[str]) -> None:
         self._rig, self._recorder, self._seed, self._kinds = rig, recorder, seed, kinds
+        target = Target(str(rig.cluster.folder))
+        self._clients = Clients(target, recorder, expver_of(seed), first_stream=FIRST_STREAM)
 
     def run(self, seconds: float) -> None:
         """Returns with every fault undone."""
@@ -48,18 +54,24 @@ class Schedule:
 
     def _shuffled(self, kinds: list[Kind], dice: random.Random) -> Iterator[Kind]:
         """Each kind once, before any comes again."""
+        embedded = any(site.sqlite for site in self._rig.cluster.config.sites.values())
         possible = [
             kind
             for kind in kinds
-            if kind.name in self._kinds and (self._rig.network or not kind.needs_isolation)
+            if kind.name in self._kinds
+            and kind.catalog in (None, "embedded" if embedded else "etcd")
+            and (self._rig.network or not kind.needs_isolation)
         ]
         while possible:
             yield from dice.sample(possible, len(possible))
 
     def _strike(self, kind: Kind, site: str | None, dice: random.Random) -> str:
         site = site or dice.choice(list(self._rig.lakes))
-        victims = self._draw(dice.choice(kind.aims), site, dice)
-        blow = Blow(self._rig, random.Random(dice.random()), site, victims)
+        aim, catalog = dice.choice(kind.aims), None
+        if "catalog" in aim and (sqlite := self._rig.cluster.config.sites[site].sqlite):
+            aim, catalog = aim | GATEWAYS | {"catalog": None}, Path(sqlite).parent
+        victims = self._draw(aim, site, dice)
+        blow = Blow(self._rig, self._clients, random.Random(dice.random()), site, victims, catalog)
         print(f"{time.strftime('%T')} {kind.name} at {site}: {' '.join(victims)}", flush=True)
         start = time.monotonic()
         try:

@@ -5,22 +5,49 @@ import os
 import random
 import shutil
 import subprocess
+from enum import IntEnum
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
 
 ROOMY = 4 << 30
+PAGE = 4096
+
+
+class DiskState(IntEnum):
+    SOUND = 0
+    HUNG = 1
+    HUNG_READS = 2
+    FAILING = 3
 
 
 def wipe(folder: Path) -> None:
     for path in folder.iterdir():
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
+        shutil.rmtree(path) if path.is_dir() else path.unlink(missing_ok=True)
 
 
 def copy(source: Path, target: Path) -> None:
     target.mkdir(parents=True, exist_ok=True)
     wipe(target)
-    subprocess.run(["cp", "-a", "--sparse=always", f"{source}/.", target], check=True)
+    shutil.copytree(source, target, copy_function=_copy_sparsely, dirs_exist_ok=True)
+
+
+def _copy_sparsely(source: str, target: str) -> None:
+    with open(source, "rb") as old, open(target, "wb") as new:
+        while page := old.read(PAGE):
+            new.write(page) if page != bytes(len(page)) else new.seek(len(page), os.SEEK_CUR)
+        new.truncate()
+    shutil.copystat(source, target)
+
+
+def rotate(folders: list[Path], spare: Path) -> None:
+    """Each folder gets the contents of the next. They may be mount points, so they stay."""
+    for target, source in pairwise([spare, *folders, spare]):
+        if source.exists():
+            copy(source, target)
+        elif target.exists():
+            shutil.rmtree(target)
 
 
 def flip_bytes(folder: Path, dice: random.Random, count: int) -> None:

@@ -1,36 +1,30 @@
 """Each kind of fault. A call causes it, holds it for a few seconds, and undoes it."""
 
-import random
-import subprocess
-import sys
 import time
-from collections.abc import Callable
-from dataclasses import dataclass
 from itertools import product
 
-from checks.promises.faults import disks
-from checks.promises.faults.rig import Rig
+from checks.promises.faults import disks, slips
+from checks.promises.faults.blow import (
+    ANY_ONE,
+    CATALOG,
+    GATEWAYS,
+    MEMBER,
+    NODE,
+    NODES,
+    ONE_OF_EACH,
+    OTHER_SITES,
+    SITE,
+    TWO_MEMBERS,
+    TWO_NODES,
+    Blow,
+    Kind,
+    NoRecovery,
+)
+from checks.promises.faults.disks import DiskState
 from checks.promises.health import await_no_complaint, site_status
+from checks.promises.record import DISK_DEADLINE, Look
 
 MOST_NODES = 6
-
-
-class NoRecovery(Exception):
-    """Going on would ask more of the lake than it promises."""
-
-
-@dataclass
-class Blow:
-    """One fault in the making. `victims` are processes of `site`, or for a link other sites."""
-
-    rig: Rig
-    dice: random.Random
-    site: str
-    victims: list[str]
-
-    def hold(self) -> None:
-        """Below or above the times after which a peer counts as down, and repair begins."""
-        time.sleep(self.dice.choice([0.3, 1.5, 3, 5, 9]) * self.dice.uniform(0.8, 1.2))
 
 
 def kill(blow: Blow) -> None:
@@ -52,8 +46,8 @@ def pause(blow: Blow) -> None:
 
 def empty_disk(blow: Blow) -> None:
     blow.rig.cluster.kill(*blow.victims)
-    for name in blow.victims:
-        disks.wipe(blow.rig.disk(name))
+    for disk in blow.disks:
+        disks.wipe(disk)
     blow.hold()
     blow.rig.start(*blow.victims)
 
@@ -64,15 +58,11 @@ def rescue(blow: Blow) -> None:
     cluster = blow.rig.cluster
     gateway = blow.dice.choice(cluster.names(blow.site, "gateway"))
 
-    def run(*options: str) -> str:
-        command = [sys.executable, "-m", "cubelake", "rescue", str(cluster.config_path), gateway]
-        done = subprocess.run([*command, *options], capture_output=True, text=True)
-        return done.stdout + done.stderr
-
     def complain() -> str | None:
-        said = run()
+        said = blow.rig.rescue(gateway)
         if "do not answer: none" in said and "No acknowledged change to it is lost" in said:
-            said = run("--accept-loss", str(cluster.folder / "backups" / "found"))
+            found = cluster.folder / "backups" / "found"
+            said = blow.rig.rescue(gateway, "--accept-loss", str(found))
         return None if "has a catalog" in said else said  # again, or by a rebuild after all
 
     if complaint := await_no_complaint(complain):
@@ -81,23 +71,18 @@ def rescue(blow: Blow) -> None:
 
 def old_disk(blow: Blow) -> None:
     """Back to a copy taken a few seconds ago or, half the time, to the last one taken before."""
-    cluster, (name,) = blow.rig.cluster, blow.victims
-    backup = cluster.folder / "backups" / name
-    if blow.dice.random() < 0.5 or not backup.exists():
-        cluster.pause(name)
-        time.sleep(0.05)  # for calls that are in the kernel
-        disks.copy(blow.rig.disk(name), backup)
-        cluster.resume(name)
+    if blow.dice.random() < 0.5 or not all(blow.backup(disk).exists() for disk in blow.disks):
+        blow.back_up()
         blow.hold()
-    cluster.kill(name)
-    disks.copy(backup, blow.rig.disk(name))
-    blow.rig.start(name)
+    blow.rig.cluster.kill(*blow.victims)
+    blow.restore()
+    blow.rig.start(*blow.victims)
 
 
 def flip_bytes(blow: Blow) -> None:
     """Under the running process, which is then restarted half the time to make it read them."""
-    for name in blow.victims:
-        disks.flip_bytes(blow.rig.disk(name), blow.dice, blow.dice.choice([1, 5, 40]))
+    for disk in blow.disks:
+        disks.flip_bytes(disk, blow.dice, blow.dice.choice([1, 5, 40]))
     if blow.dice.random() < 0.5:
         kill(blow)
     time.sleep(3 * blow.rig.cluster.config.settings.scrub_pause)  # no status shows it before
@@ -119,14 +104,33 @@ def full_disk(blow: Blow) -> None:
         disks.leave_room(blow.rig.disk(name), disks.ROOMY)
 
 
-def clock_skew(blow: Blow) -> None:
+def hung_disk(blow: Blow) -> None:
+    _ail(blow, blow.dice.choice([DiskState.HUNG, DiskState.HUNG_READS]))
+
+
+def failing_disk(blow: Blow) -> None:
+    """Every call gets EIO. Its node may exit, and is restarted once the disk is mended."""
+    _ail(blow, DiskState.FAILING)
+    restart(blow)
+
+
+def _ail(blow: Blow, state: DiskState) -> None:
     (name,) = blow.victims
-    blow.rig.clocks.shift(name, blow.dice.choice([-30, -3, 3, 30]) * 3600)
+    with blow.rig.ailing_disk(name, state):
+        time.sleep(DISK_DEADLINE + 5)
+        look = Look(ailing=name)
+        with blow.clients.calling(look):
+            look.note(blow.clients.lakes[blow.site].status(blow.site))
+
+
+def clock_skew(blow: Blow) -> None:
+    name = blow.victims[0]
+    blow.rig.set_clock(name, blow.dice.choice([-30, -3, 3, 30]) * 3600)
     if blow.dice.random() < 0.3:
         restart(blow)
     time.sleep(2)
     blow.hold()
-    blow.rig.clocks.shift(name, 0)
+    blow.rig.set_clock(name, 0)
 
 
 def partition(blow: Blow) -> None:
@@ -204,31 +208,7 @@ def lossy_link(blow: Blow) -> None:
         blow.rig.cluster.links.set(blow.site, other, delay=0.0, loss=0.0)
 
 
-# Victims, as how many to draw of each role. None is all of them.
-Aim = dict[str, int | None]
-GATEWAY: Aim = {"gateway": 1}
-NODE: Aim = {"node": 1}
-MEMBER: Aim = {"catalog": 1}
-TWO_NODES: Aim = {"node": 2}
-TWO_MEMBERS: Aim = {"catalog": 2}
-ONE_OF_EACH = GATEWAY | NODE | MEMBER
-NODES: Aim = {"node": None}
-CATALOG: Aim = {"catalog": None}
-GATEWAYS: Aim = {"gateway": None}
-SITE = NODES | CATALOG | GATEWAYS
-ANY_ONE = [GATEWAY, NODE, MEMBER]
-OTHER_SITES: list[Aim] = [{"site": 1}, {"site": None}]
-
-
-@dataclass(frozen=True)
-class Kind:
-    name: str
-    cause: Callable[[Blow], None]
-    aims: list[Aim]
-    destroys: bool = False  # so it waits until repair has finished
-    needs_isolation: bool = False
-
-
+MACHINES = [ONE_OF_EACH, CATALOG | NODE | GATEWAYS]
 SITE_FAULTS = [
     Kind("kill", kill, [*ANY_ONE, ONE_OF_EACH, TWO_MEMBERS, GATEWAYS]),
     Kind("pause", pause, [*ANY_ONE, ONE_OF_EACH, TWO_NODES, TWO_MEMBERS, SITE]),
@@ -238,17 +218,56 @@ SITE_FAULTS = [
     Kind("empty-disk", empty_disk, [NODE, MEMBER, ONE_OF_EACH], destroys=True),
     Kind("empty-two-disks", empty_disk, [TWO_NODES], destroys=True),
     Kind("lose-catalog", empty_disk, [CATALOG, CATALOG | GATEWAYS], destroys=True),
-    Kind("rescue", rescue, [CATALOG | TWO_NODES], destroys=True),
+    Kind(
+        "rescue", rescue, [CATALOG | TWO_NODES], destroys=True, catalog="etcd", needs_processes=True
+    ),
     Kind("old-disk", old_disk, [NODE, MEMBER], destroys=True),
     Kind("flip-bytes", flip_bytes, [NODE, NODE, MEMBER], destroys=True),
     Kind("spoil-series", spoil_series, [NODES]),
-    Kind("clock-skew", clock_skew, ANY_ONE),
+    Kind("clock-skew", clock_skew, ANY_ONE, needs_processes=True),
     Kind("add-node", add_node, [NODE], destroys=True),
     Kind("drain", drain, [NODE], destroys=True),
     Kind("full-disk", full_disk, [*ANY_ONE, TWO_NODES, NODES], needs_isolation=True),
     Kind("partition", partition, [*ANY_ONE, ONE_OF_EACH, CATALOG, TWO_NODES], needs_isolation=True),
     Kind("one-way-partition", one_way_partition, [*ANY_ONE, ONE_OF_EACH], needs_isolation=True),
     Kind("packet-loss", packet_loss, [*ANY_ONE, NODES, CATALOG], needs_isolation=True),
+    Kind("hung-disk", hung_disk, [NODE], needs_processes=True),
+    Kind("failing-disk", failing_disk, [NODE], destroys=True, needs_processes=True),
+    Kind("rename-nodes", slips.rename_nodes, [NODE, TWO_NODES, NODES]),
+    Kind("swap-disks", slips.swap_disks, [TWO_NODES, NODES]),
+    Kind(
+        "swap-catalog-disks",
+        slips.swap_catalog_disks,
+        [TWO_MEMBERS, CATALOG],
+        destroys=True,
+        catalog="etcd",
+    ),
+    Kind("clone-disk", slips.clone_disk, [TWO_NODES], destroys=True),
+    Kind(
+        "foreign-disk",
+        slips.foreign_disk,
+        [NODE, TWO_NODES],
+        destroys=True,
+        needs_another_lake=True,
+    ),
+    Kind(
+        "foreign-catalog",
+        slips.foreign_disk,
+        [MEMBER, CATALOG, CATALOG | GATEWAYS],
+        destroys=True,
+        needs_another_lake=True,
+    ),
+    Kind("foreign-machine", slips.foreign_disk, MACHINES, destroys=True, needs_another_lake=True),
+    Kind("old-catalog", old_disk, [CATALOG, CATALOG | GATEWAYS], destroys=True),
+    Kind("old-machine", slips.old_machine, MACHINES, destroys=True),
+    Kind("lose-wal", slips.lose_wal, [CATALOG], destroys=True, catalog="embedded"),
+    Kind(
+        "replace-catalog-file",
+        slips.replace_catalog_file,
+        [CATALOG],
+        destroys=True,
+        catalog="embedded",
+    ),
 ]
 LINK_FAULTS = [
     Kind("cut-link", cut_link, OTHER_SITES),

@@ -2,20 +2,26 @@
 
 import asyncio
 import contextlib
+import fcntl
+import subprocess
+import sys
 import threading
-from collections.abc import Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 import cubelake
 from checks.promises.faults import disks
-from checks.promises.faults.clocks import Clocks
 from checks.promises.faults.network import Network
+from checks.promises.faults.preloads import Preload
 from checks.promises.health import site_complaint
 from cubelake.catalog.supervisor import GetStatus
-from cubelake.config import MemberConfig
+from cubelake.config import MemberConfig, save_config
 from cubelake.local import LocalCluster
 from cubelake.local.control import call_gateway
+from cubelake.security.certificates import issue_federation
 from cubelake.transport import Credentials, Peer
 
 
@@ -26,9 +32,30 @@ class Rig:
         self.cluster = LocalCluster(folder)
         self.cluster.folder.mkdir(parents=True)
         self.network = Network() if isolated else None
-        self.clocks = Clocks(self.cluster.folder / "clocks")
+        self._clocks = Preload(self.cluster.folder / "clocks", "clock.c")
+        self._disks = Preload(self.cluster.folder / "disks", "disk.c")
+        self._another_lake = LocalCluster(folder.with_name("another-lake"))
         self._environment = environment
         self._configuring = threading.Lock()
+
+    def make_another_lake(self, fill: Callable[[LocalCluster], None], **shape: Any) -> None:
+        """Before `up`. It has this lake's names and ports, as an earlier life of it would."""
+        sites = self.cluster.configure(**shape).config.sites
+        other = self._another_lake
+        config = other.configure(**shape).config
+        for name, site in config.sites.items():
+            for role in ("gateways", "nodes", "members"):
+                pairs = zip(getattr(sites[name], role), getattr(site, role), strict=True)
+                setattr(site, role, [replace(ours, data=theirs.data) for ours, theirs in pairs])
+        save_config(config, other.config_path)
+        with other.up():
+            fill(other)
+
+    def foreign(self, site: str, disk: Path) -> Path:
+        """The other lake's folder in the place of this one. It has none for a node added since."""
+        other = self._another_lake
+        twin = other.folder / disk.relative_to(self.cluster.folder)
+        return twin if twin.exists() else other.data(other.names(site, "node")[0])
 
     def up(self, **shape: Any) -> None:
         self.cluster.configure(**shape)
@@ -42,18 +69,57 @@ class Rig:
         for name in names:
             if self.network and not self.disk(name).is_mount():
                 disks.mount(self.disk(name))
-            environment = {**self._environment, **self.clocks.environment(name)}
+            environment = {
+                **self._environment,
+                "LD_PRELOAD": f"{self._clocks.library} {self._disks.library}",
+                "CLOCK_SHIFT_FILE": str(self._clocks.file(name)),
+                "DISK_STATE_FILE": str(self._disks.file(name)),
+                "DISK_FOLDER": str(self.disk(name)),
+            }
             with self.network.spawning(name) if self.network else contextlib.nullcontext():
                 self.cluster.start(name, env=environment, wait=False)
 
     def add_node(self, site: str) -> str:
         with self._configuring:
             self.cluster.configure(sites=[site], nodes=len(self.cluster.names(site, "node")) + 1)
-        name, config = self.cluster.names(site, "node")[-1], self.cluster.config
+        name = self.cluster.names(site, "node")[-1]
         self.start(name)
-        for gateway in config.sites[site].gateways:
-            call_gateway(config, gateway, "POST", "/v1/admin/reload", token=self.cluster.token)
+        self.reload(site)
         return name
+
+    def rename(self, name: str, suffix: str) -> str:
+        """A stopped node, in the config alone. Returns its new name."""
+        with self._configuring:
+            config = self.cluster.config
+            node = config.locate(name)[2]
+            node.name = f"{Path(node.data).name}-{suffix}"
+            if config.tls:
+                issue_federation(config, Path(config.tls.folder))
+            save_config(config, self.cluster.config_path)
+        return node.name
+
+    def reload(self, site: str) -> None:
+        for gateway in (config := self.cluster.config).sites[site].gateways:
+            call_gateway(config, gateway, "POST", "/v1/admin/reload", token=self.cluster.token)
+
+    def rescue(self, gateway: str, *options: str) -> str:
+        """What the command prints."""
+        command = [sys.executable, "-m", "cubelake", "rescue", str(self.cluster.config_path)]
+        done = subprocess.run([*command, gateway, *options], capture_output=True, text=True)
+        return done.stdout + done.stderr
+
+    def set_clock(self, name: str, shift: int) -> None:
+        self._clocks.set(name, shift)
+
+    @contextlib.contextmanager
+    def ailing_disk(self, name: str, state: disks.DiskState) -> Iterator[None]:
+        with self._disks.file(name).open() as gate:
+            fcntl.flock(gate, fcntl.LOCK_EX)
+            self._disks.set(name, state)
+            try:
+                yield
+            finally:
+                self._disks.set(name, disks.DiskState.SOUND)
 
     def disk(self, name: str) -> Path:
         return self.cluster.data(name)

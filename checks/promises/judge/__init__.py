@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from checks.promises.judge.disks import judge_disks
 from checks.promises.judge.expiry import judge_expiry
 from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.hardware import judge_hardware
 from checks.promises.judge.history import History
 from checks.promises.judge.periods import judge_periods
 from checks.promises.judge.progress import judge_progress, sort_of
@@ -83,6 +84,7 @@ def judge(history: History) -> Verdict:
         *judge_tokens(history),
         *judge_expiry(history),
         *judge_disks(history, history.all(Census)),
+        *judge_hardware(history),
         *judge_progress(history),
     ]
     return Verdict(history, findings)

@@ -32,7 +32,11 @@ def judge_disks(history: History, censuses: list[Census]) -> Iterator[Finding]:
     if not censuses:
         return
     owed = _Owed(history)
-    yield from _copies(history, owed, censuses)
+    findings = _copies(history, owed, censuses)
+    if not all(census.after_cleanup for census in censuses):
+        yield from (finding for finding in findings if finding.promise == Promise.SAVED)
+        return
+    yield from findings
     yield from _space(history, censuses, COPIES * sum(owed.room.values()))
     for census in censuses:
         room = sum(owed.room.get(digest, 0) for digest in census.digests())

@@ -32,11 +32,11 @@ def judge_progress(history: History) -> Iterator[Finding]:
 
     outcomes: dict[str, list[bool]] = defaultdict(list)
     for call in history.calls():
-        outcomes[sort_of(history, call)].append(_is_served(history, call))
+        outcomes[sort_of(history, call)].append(is_served(history, call))
         if call.error and not _is_excused(history, call):
             rule = f"an unexpected {call.error} error"
             yield Finding(Promise.PROGRESS, rule, str(call), call.start)
-        if not _is_served(history, call) and _needs_only_a_sound_site(history, call):
+        if not is_served(history, call) and _needs_only_a_sound_site(history, call):
             rule = "a site with no fault of its own does not serve its own clients"
             yield Finding(Promise.PROGRESS, rule, str(call), call.start)
         if call.end - call.start > LONGEST_WAIT:
@@ -70,7 +70,7 @@ def sort_of(history: History, call: Call) -> str:
     return call.verb if isinstance(call, Read) else type(call).__name__
 
 
-def _is_served(history: History, call: Call) -> bool:
+def is_served(history: History, call: Call) -> bool:
     if _is_judged_refusal(history, call) or (
         isinstance(call, Listen) and call.server_sent and call.events
     ):
@@ -86,13 +86,15 @@ def _is_served(history: History, call: Call) -> bool:
 
 def _needs_only_a_sound_site(history: History, call: Call) -> bool:
     """Sites are autonomous, so faults of links and of other sites excuse nothing."""
+    site = only_site(history, call)
+    return site is not None and history.is_undisturbed(call, AFTERSHOCK, site)
+
+
+def only_site(history: History, call: Call) -> str | None:
+    """The site that a call both enters by and is meant for, if there is one."""
     if isinstance(call, Write | Extend):
-        site = history.streams[call.stream].site
-    elif isinstance(call, Read) and call.selection.site == call.entry:
-        site = call.entry
-    else:
-        return False
-    return history.is_undisturbed(call, AFTERSHOCK, site)
+        return history.streams[call.stream].site
+    return call.entry if isinstance(call, Read) and call.selection.site == call.entry else None
 
 
 def _is_judged_refusal(history: History, call: Call) -> bool:

@@ -19,7 +19,7 @@ from checks.promises.workload import (
     subscribers,
     tokens,
 )
-from checks.promises.workload.clients import Clients, Target
+from checks.promises.workload.clients import Clients, Target, expver_of
 
 HUNG_AFTER = 180.0
 WRITE_PACE = 0.4  # mean seconds between a client's calls
@@ -36,9 +36,14 @@ def run_workload(
     analysts: int,
     *,
     large_fields: bool = True,
+    formats: bool = True,
+    slowness: float = 1.0,
 ) -> None:
-    """Runs that share a lake need different seeds, since the seed becomes their `expver`."""
-    clients = Clients(target, Recorder(folder, "workload"), f"p{seed % 4096:03x}")
+    """Runs that share a lake need different seeds, since the seed becomes their `expver`.
+
+    `formats` are the readers that need a gateway's workers. `slowness` stretches every pause.
+    """
+    clients = Clients(target, Recorder(folder, "workload"), expver_of(seed))
     run = Run(
         seed=seed,
         expver=clients.expver,
@@ -58,8 +63,9 @@ def run_workload(
     reading["rivals"] = rivals.read_rivals
     reading["periods"] = periods.reduce_periods
     reading["tokens"] = tokens.issue_and_revoke
-    reading["json"] = readers.read_json
     reading["event-source"] = subscribers.follow_event_streams
+    if formats:
+        reading["json"] = readers.read_json
     if large_fields:
         writing["large"], reading["large-reader"] = large.write_large, large.read_large
     for number in range(analysts):
@@ -67,13 +73,15 @@ def run_workload(
     for number in range(analysts // 2):
         reading[f"consumer-{number}"] = partial(subscribers.consume, name=f"consumer-{number}")
 
-    threads = [_start(clients, seed, *named, WRITE_PACE) for named in writing.items()]
+    threads = [_start(clients, seed, *named, slowness * WRITE_PACE) for named in writing.items()]
     deadline = run.start + seconds
     # To name a key that no stored field has is an error, so readers wait for the first steps.
     while time.monotonic() < deadline and not _each_site_holds_a_step(clients):
         time.sleep(0.05)
     if clients.streams:
-        threads += [_start(clients, seed, *named, READ_PACE) for named in reading.items()]
+        threads += [
+            _start(clients, seed, *named, slowness * READ_PACE) for named in reading.items()
+        ]
     time.sleep(max(0.0, deadline - time.monotonic()))
     clients.stopping.set()
     _join(threads, clients.recorder)

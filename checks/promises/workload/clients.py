@@ -60,6 +60,10 @@ class Target:
             connection.close()
 
 
+def expver_of(seed: int) -> str:
+    return f"p{seed % 4096:03x}"
+
+
 def error_of(problem: bytes) -> cubelake.CubelakeError:
     return cubelake.CubelakeError.from_problem(msgspec.json.decode(problem, type=Problem))
 
@@ -84,6 +88,7 @@ class Clients:
     recorder: Recorder
     expver: str
     final: bool = False
+    first_stream: int = 0
     streams: list[Progress] = field(default_factory=list)
     stopping: threading.Event = field(default_factory=threading.Event)
     lock: threading.RLock = field(default_factory=threading.RLock)
@@ -117,7 +122,7 @@ class Clients:
     ) -> Progress:
         """A stream of a new simulation, or another one of `simulation`. `plan` overrides either."""
         with self.lock:
-            number = len(self.streams)
+            number = self.first_stream + len(self.streams)
             generation, realization = divmod(number, STREAMS_IN_GENERATION)
             stream = Stream(
                 id=number,

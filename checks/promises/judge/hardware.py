@@ -1,0 +1,34 @@
+"""Judges how a lake treats a disk that hangs, fails, or belongs to another lake."""
+
+from collections.abc import Iterator
+
+from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.history import History
+from checks.promises.judge.progress import is_served, only_site
+from checks.promises.record import DISK_DEADLINE, Fault, Inspection, Look, Read
+
+
+def judge_hardware(history: History) -> Iterator[Finding]:
+    for inspection in history.all(Inspection):
+        if inspection.changed:
+            rule = "another lake's disk is changed"
+            yield Finding(Promise.SAVED, rule, str(inspection), inspection.at)
+    for look in history.all(Look):
+        if look.ailing and (look.error or look.ailing in look.nodes_in_use):
+            rule = "the status does not mark a node whose disk hangs or fails"
+            yield Finding(Promise.PROGRESS, rule, str(look), look.start)
+    for fault in history.all(Fault):
+        if fault.kind in ("hung-disk", "failing-disk"):
+            yield from _delays(history, fault)
+
+
+def _delays(history: History, fault: Fault) -> Iterator[Finding]:
+    """The site was well when the fault began, and has enough other nodes."""
+    for call in history.calls():
+        lingers = isinstance(call, Read) and call.first_values
+        within = fault.start < call.start < fault.end
+        if within and only_site(history, call) == fault.targets[0] and not lingers:
+            early = call.start < fault.start + DISK_DEADLINE
+            if call.end - call.start > DISK_DEADLINE or not (early or is_served(history, call)):
+                rule = "a disk that hangs or fails costs more than seconds"
+                yield Finding(Promise.PROGRESS, rule, f"{fault.targets}: {call}", call.start)
