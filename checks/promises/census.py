@@ -12,7 +12,7 @@ def take_census(node: str, folder: Path, *, after_cleanup: bool = True) -> Censu
     for path in folder.rglob("*"):
         with contextlib.suppress(FileNotFoundError):  # the node is running
             disk_bytes = path.stat().st_blocks * 512
-            messages = [] if path.is_dir() else list(_messages(path.read_bytes()))
+            messages = [] if path.is_dir() else list(messages_in(path.read_bytes()))
             files.append(StoredFile(path.relative_to(folder).as_posix(), disk_bytes, messages))
     return Census(node=node, files=files, after_cleanup=after_cleanup)
 
@@ -23,7 +23,7 @@ def contents(folder: Path) -> set[tuple[str, int]]:
     return {(path.relative_to(folder).as_posix(), digest(path.read_bytes())) for path in files}
 
 
-def _messages(content: bytes) -> Iterator[Found]:
+def messages_in(content: bytes) -> Iterator[Found]:
     start = content.find(b"GRIB")
     while start >= 0:
         stop = start + int.from_bytes(content[start + 8 : start + 16])

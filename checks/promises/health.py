@@ -20,9 +20,10 @@ def site_complaint(lake: Lake, *, repaired: bool) -> str | None:
     """Why the entry site is not well. Calls take turns, so ask once for each of its gateways."""
     for _ in lake.sites[lake.site]:
         try:
-            status = site_status(lake)
+            document = lake.status()
         except CubelakeError as error:
             return str(error)
+        status = msgspec.convert(document, SiteStatus)
         counts = {
             "unavailable catalog": int(not status.catalog.available),
             "nodes down": sum(not node.up for node in status.nodes),
@@ -30,6 +31,7 @@ def site_complaint(lake: Lake, *, repaired: bool) -> str | None:
         if repaired:
             counts["missing copies"] = status.missing_copies
             counts["repairs waiting"] = status.repairs_waiting
+            counts["lost fields"] = document.get("lost_fields", 0)
             counts["damaged volumes"] = sum(node.damaged_volumes for node in status.nodes)
         if any(counts.values()):
             return f"{status.gateway} reports " + ", ".join(

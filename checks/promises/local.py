@@ -81,11 +81,13 @@ def check_locally(folder: Path, plan: Plan) -> Verdict:
         rig.up(**shape)
         workload.start()
         time.sleep(HEAD_START)
-        Schedule(rig, recorder, plan.seed, plan.faults).run(plan.seconds - 2 * HEAD_START)
+        schedule = Schedule(rig, recorder, plan.seed, plan.faults)
+        schedule.run(plan.seconds - 2 * HEAD_START)
         workload.join()
         sweep(target, records)
         disks = {name: rig.disk(name) for name in rig.cluster.names(role="node")}
         add_censuses(records, disks, plan.cleanup_wait, after_cleanup=not plan.default_timers)
+        schedule.run_last()
     shutil.rmtree(rig.cluster.folder / "backups", ignore_errors=True)
     return judge(History(record.load(records)))
 

@@ -152,12 +152,22 @@ class Read(Call, kw_only=True):
     request: dict[str, Any]
     allow_partial: bool
     as_json: bool = False
+    front_end: Literal["EDR", "Polytope"] | None = None
     spells_every_key: bool = False
     first_values: float | None = None  # when they reached a slow reader
     marked_partial: bool = False
     missing: list[Missing] = []
     fields: list[tuple[Key, int]] = []  # with the digest of its values or its message
     gridspecs: list[str] = []  # with which an extraction labels them
+    blanks: list[Key] = []  # null in CoverageJSON: a missing cell, or no field at all
+
+
+class Collections(Call, kw_only=True):
+    """EDR's list of them."""
+
+    entry: str
+    simulations: list[tuple[int, int]] = []  # generation and realization
+    marked_partial: bool = False
 
 
 class Period(NamedTuple):
@@ -188,6 +198,7 @@ class Listen(Call, kw_only=True):
     entry: str
     after: int | None = None
     cursor: str | None = None
+    subject: str | None = None  # None is the admin
     server_sent: bool = False
     events: list[Heard] = []
 
@@ -196,6 +207,7 @@ class Ack(Call, kw_only=True):
     stream: int
     cursor: str
     sequence: int
+    subject: str | None = None
 
 
 class Grant(Call, kw_only=True):
@@ -220,9 +232,12 @@ class Look(Call, kw_only=True):
     """An operator reads a site's status."""
 
     ailing: str | None = None  # a node whose disk has hung or failed for over DISK_DEADLINE
+    after_loss_in: int | None = None  # a stream of which lost fields have been asked for
+    lost_fields: int = 0
     nodes_in_use: list[str] = []  # that are called up, and hold volumes
 
     def note(self, status: dict[str, Any]) -> None:
+        self.lost_fields = status.get("lost_fields", 0)
         self.nodes_in_use = [n["name"] for n in status["nodes"] if n["up"] and n["volumes"]]
 
 
@@ -232,6 +247,21 @@ class Inspection(Entry, kw_only=False):
     at: float
     node: str
     changed: list[str]
+
+
+class Loss(Entry, kw_only=False):
+    """Every copy of these fields is destroyed."""
+
+    at: float
+    keys: list[Key]
+
+
+class Rollback(Entry, kw_only=False):
+    """A stream's whole site is back at a time when its last step was `head`."""
+
+    at: float
+    stream: int
+    head: int
 
 
 class Fault(Entry):
@@ -303,6 +333,7 @@ AnyEntry = (
     | Extend
     | Read
     | Summary
+    | Collections
     | Listen
     | Ack
     | Grant
@@ -310,6 +341,8 @@ AnyEntry = (
     | Knock
     | Look
     | Inspection
+    | Loss
+    | Rollback
     | Fault
     | Healed
     | Counters

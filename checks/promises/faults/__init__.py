@@ -11,13 +11,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from checks.promises.faults.blow import GATEWAYS, Aim, Blow, Kind, NoRecovery
-from checks.promises.faults.kinds import LINK_FAULTS, SITE_FAULTS
+from checks.promises.faults.kinds import LAST_FAULTS, LINK_FAULTS, SITE_FAULTS
 from checks.promises.faults.rig import Rig
 from checks.promises.health import RECOVERY, await_no_complaint
 from checks.promises.record import Fault, Recorder
 from checks.promises.workload.clients import Clients, Target, expver_of
 
-KINDS = [kind.name for kind in SITE_FAULTS + LINK_FAULTS]
+KINDS = [kind.name for kind in SITE_FAULTS + LINK_FAULTS + LAST_FAULTS]
 LINK_REST = 8.0  # mean seconds between faults of links, in which sites hear from each other
 FIRST_STREAM = 2400  # of those that faults write, past any of the workload's
 
@@ -34,6 +34,15 @@ class Schedule:
         lanes = [*self._rig.cluster.config.sites, None]
         with ThreadPoolExecutor(len(lanes)) as threads:
             list(threads.map(lambda site: self._run_lane(site, deadline), lanes))
+
+    def run_last(self) -> None:
+        dice = random.Random(f"{self._seed}/faults/last")
+        for kind in LAST_FAULTS:
+            try:
+                if kind.name in self._kinds:
+                    self._strike(kind, None, dice)
+            except NoRecovery as error:
+                self._recorder.trouble(f"a site did not recover from {kind.name}: {error}")
 
     def _run_lane(self, site: str | None, deadline: float) -> None:
         """The faults of one site or, with None, of the links."""

@@ -3,7 +3,7 @@
 import time
 from itertools import product
 
-from checks.promises.faults import disks, slips
+from checks.promises.faults import disasters, disks, slips
 from checks.promises.faults.blow import (
     ANY_ONE,
     CATALOG,
@@ -268,7 +268,10 @@ SITE_FAULTS = [
         destroys=True,
         catalog="embedded",
     ),
+    Kind("lose-fields", disasters.lose_fields, [NODES], destroys=True),
 ]
+# They lose what the workload saved, so they come after the sweep and the census.
+LAST_FAULTS = [Kind("old-site", disasters.old_site, [SITE])]
 LINK_FAULTS = [
     Kind("cut-link", cut_link, OTHER_SITES),
     Kind("cut-link-one-way", cut_link_one_way, OTHER_SITES),

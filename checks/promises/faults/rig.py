@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 import cubelake
 from checks.promises.faults import disks
+from checks.promises.faults.clocks import Clocks
 from checks.promises.faults.network import Network
 from checks.promises.faults.preloads import Preload
 from checks.promises.health import site_complaint
@@ -32,7 +33,7 @@ class Rig:
         self.cluster = LocalCluster(folder)
         self.cluster.folder.mkdir(parents=True)
         self.network = Network() if isolated else None
-        self._clocks = Preload(self.cluster.folder / "clocks", "clock.c")
+        self._clocks = Clocks(self.cluster.folder / "clocks")
         self._disks = Preload(self.cluster.folder / "disks", "disk.c")
         self._another_lake = LocalCluster(folder.with_name("another-lake"))
         self._environment = environment
@@ -69,10 +70,11 @@ class Rig:
         for name in names:
             if self.network and not self.disk(name).is_mount():
                 disks.mount(self.disk(name))
+            clock = self._clocks.environment(name)
             environment = {
                 **self._environment,
-                "LD_PRELOAD": f"{self._clocks.library} {self._disks.library}",
-                "CLOCK_SHIFT_FILE": str(self._clocks.file(name)),
+                **clock,
+                "LD_PRELOAD": f"{clock['LD_PRELOAD']} {self._disks.library}",
                 "DISK_STATE_FILE": str(self._disks.file(name)),
                 "DISK_FOLDER": str(self.disk(name)),
             }
@@ -109,7 +111,7 @@ class Rig:
         return done.stdout + done.stderr
 
     def set_clock(self, name: str, shift: int) -> None:
-        self._clocks.set(name, shift)
+        self._clocks.shift(name, shift)
 
     @contextlib.contextmanager
     def ailing_disk(self, name: str, state: disks.DiskState) -> Iterator[None]:

@@ -7,8 +7,10 @@ from dataclasses import dataclass
 from checks.promises.judge.disks import judge_disks
 from checks.promises.judge.expiry import judge_expiry
 from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.front_ends import judge_collections
 from checks.promises.judge.hardware import judge_hardware
 from checks.promises.judge.history import History
+from checks.promises.judge.losses import judge_losses
 from checks.promises.judge.periods import judge_periods
 from checks.promises.judge.progress import judge_progress, sort_of
 from checks.promises.judge.reads import judge_reads
@@ -79,6 +81,8 @@ def judge(history: History) -> Verdict:
     findings = [
         *judge_reads(history),  # first, because it notes when steps were seen to expire
         *judge_periods(history),
+        *judge_collections(history),
+        *judge_losses(history),
         *judge_writes(history),
         *judge_subscriptions(history),
         *judge_tokens(history),

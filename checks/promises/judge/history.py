@@ -52,6 +52,7 @@ class History:
         self._generations_of_pairs = {s.generation for s in self.all(Stream) if s.gridspec}
         self.messages = {digest(message.grib): message for message in self.all(record.Message)}
         self.genuine = {m.key: m for m in self.messages.values() if not m.decoy}
+        self._lost_at = {key: loss.at for loss in self.all(record.Loss) for key in loss.keys}
         self.steps: dict[tuple[int, int], Step] = {}  # by stream and sequence
         self.step_of: dict[Key, Step] = {}
         self.generations: dict[int, list[Key]] = defaultdict(list)
@@ -106,6 +107,19 @@ class History:
             and selection.site in (None, (step := self.step_of[key]).stream.site)
             and selection.gridspec in (None, step.stream.gridspec)
         }
+
+    def may_be_lost(self, key: Key, call: record.Call) -> bool:
+        """Its copies were destroyed, and its step was not acknowledged again before the call."""
+        return self._lost_at.get(key, math.inf) < call.end and call.start < self.resent(key)[0]
+
+    def resent(self, key: Key) -> tuple[float, str | None]:
+        """When a lost field's step was first acknowledged again, and with which status."""
+        step = self.step_of[key]
+        for write in self.all(record.Write):
+            same = (write.stream, write.sequences) == (step.stream.id, [step.sequence])
+            if same and write.receipt and write.start > self._lost_at[key]:
+                return write.end, write.receipt[0].status
+        return math.inf, None
 
     def has_rivals(self, selection: record.Selection) -> bool:
         return selection.generation in self._generations_of_pairs

@@ -61,6 +61,8 @@ def sort_of(history: History, call: Call) -> str:
         return "read of rivals"
     if isinstance(call, Read) and call.selection.generation == LARGE_GENERATION:
         return "read of large fields"
+    if isinstance(call, Read) and call.front_end:
+        return call.front_end
     if isinstance(call, Summary):
         return "reduction over time"
     if isinstance(call, Read) and call.as_json:
@@ -101,6 +103,8 @@ def _is_judged_refusal(history: History, call: Call) -> bool:
     """Other rules say whether it was right."""
     if isinstance(call, Knock):
         return call.error == "unauthorized"
+    if isinstance(call, Read) and call.front_end == "EDR":
+        return call.error in ("not_found", "bad_request")
     return isinstance(call, Read) and call.error in REFUSALS and history.has_rivals(call.selection)
 
 

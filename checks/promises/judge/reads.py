@@ -4,20 +4,27 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import product
 
+import numpy as np
+
 from checks.promises.judge.findings import Breach, Finding, Promise
+from checks.promises.judge.front_ends import judge_denial
 from checks.promises.judge.gaps import Gap
 from checks.promises.judge.history import AFTERSHOCK, History, Step
 from checks.promises.judge.rivals import REFUSALS, judge_choice, judge_refusal
-from checks.promises.record import Key, Read
+from checks.promises.record import Key, Read, digest_values
+
+MISSING_CELL = digest_values(np.array([np.nan]))
 
 
 def judge_reads(history: History) -> Iterator[Finding]:
     # In the order of their ends, so that what was seen to expire is known to later reads.
     for read in history.all(Read):
-        if read.error in REFUSALS:
+        if read.error in REFUSALS and not read.front_end:
             breaches = judge_refusal(history, read)
         elif read.error in (None, "incomplete"):
             breaches = _Answer(history, read).judge()
+        elif read.front_end == "EDR" and read.error in ("not_found", "bad_request"):
+            breaches = judge_denial(history, read)
         else:
             continue
         for rule, (promise, what) in {rule: (p, what) for p, rule, what in breaches}.items():
@@ -25,6 +32,7 @@ def judge_reads(history: History) -> Iterator[Finding]:
                 f"{what}, in {read.verb} by {read.entry} of {read.request} taking "
                 f"{read.end - read.start:.1f} s; missing: {list(map(str, read.missing))}"
             )
+            rule += f", through {read.front_end}" if read.front_end else ""
             yield Finding(promise, rule, detail, read.start)
 
 
@@ -39,6 +47,11 @@ class _Answer:
         self.axes = read.selection.axes()
         self.spelled_out = read.verb != "keys" and all(self.axes)
         self.sent = history.asked(read.selection)
+        # Where the cell is indeed missing, a null may be the field or a filler. It proves nothing.
+        blanks = [key for key in read.blanks if key in self.sent]
+        right = history.right_digests(read, blanks) if blanks else []
+        self.unknown = {key for key, d in zip(blanks, right, strict=True) if d == MISSING_CELL}
+        self.sent = {key: step for key, step in self.sent.items() if key not in self.unknown}
         # A request that nothing disturbs keeps the snapshot in which its first values were sent.
         self.snapshot_by = read.end
         if read.first_values and history.is_undisturbed(read, AFTERSHOCK):
@@ -60,7 +73,7 @@ class _Answer:
 
     def _never_sent(self) -> list[Key]:
         spelled = product(*(axis or [] for axis in self.axes)) if self.spelled_out else []
-        keys = (Key(*values) for values in spelled)
+        keys = (key for values in spelled if (key := Key(*values)) not in self.unknown)
         return [key for key in keys if key not in self.sent and key.rival() not in self.sent]
 
     def _rivals(self) -> Iterator[Breach]:
@@ -93,11 +106,12 @@ class _Answer:
     def _marks(self) -> Iterator[Breach]:
         read = self.read
         if self.refused:
-            if read.allow_partial or not read.missing:
+            # Polytope names the keys only in prose, and has no form for an answer without fields.
+            if read.front_end != "Polytope" and (read.allow_partial or not read.missing):
                 yield Promise.NEVER_SILENT, "a refusal has no ground", read.message
         elif read.marked_partial != bool(read.missing) or read.marked_partial > read.allow_partial:
             yield Promise.NEVER_SILENT, "the partial mark is wrong", read.marked_partial
-        elif not read.missing and not self.fields and read.verb != "keys":
+        elif not read.missing and not (self.fields or self.unknown) and read.verb != "keys":
             yield Promise.NEVER_SILENT, "an answer without fields is called complete", "nothing"
 
     def _entries(self) -> Iterator[Breach]:
@@ -137,7 +151,7 @@ class _Answer:
         seen = {self.sent[key] for key in self.keys if key in self.sent}
         newest = {step.stream.id: step.sequence for step in sorted(seen, key=lambda s: s.sequence)}
         for key, step in self.sent.items():
-            if key in self.keys:
+            if key in self.keys or self.history.may_be_lost(key, self.read):
                 continue
             if step in seen:
                 yield Promise.SNAPSHOT, "half a step is delivered", step
@@ -152,6 +166,10 @@ class _Answer:
             yield Promise.NEVER_SILENT, "a key is neither delivered nor listed", key
             return
         named = {gap.reason for gap in gaps if gap.counted}
+        if "lost" in named:
+            if not self.history.may_be_lost(key, read):
+                yield Promise.SAVED, "a field whose copies were not destroyed is called lost", key
+            return
         if "expired" in named:
             if self.a_site_is_silent and all(gap.reason != "unreachable" for gap in gaps):
                 yield Promise.NEVER_SILENT, "a key is only expired while a site is silent", key

@@ -5,19 +5,36 @@ from collections.abc import Iterator
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import History
-from checks.promises.record import Ack, Listen
+from checks.promises.record import Ack, Listen, Rollback
 
 
 def judge_subscriptions(history: History) -> Iterator[Finding]:
-    acks: dict[tuple[int, str | None], list[Ack]] = defaultdict(list)
+    acks: dict[tuple[int, str | None, str | None], list[Ack]] = defaultdict(list)
     for ack in history.all(Ack):
-        acks[ack.stream, ack.cursor].append(ack)
+        acks[ack.stream, ack.subject, ack.cursor].append(ack)
     for listen in history.all(Listen):
-        for rule in set(_breaches(history, listen, acks[listen.stream, listen.cursor])):
-            yield Finding(Promise.EXACTLY_ONCE, rule, str(listen), listen.start)
+        own = acks[listen.stream, listen.subject, listen.cursor]
+        for rule in set(_breaches(history, listen, own)):
+            whose = ", on a cursor whose name another subject uses" if listen.subject else ""
+            yield Finding(Promise.EXACTLY_ONCE, rule + whose, str(listen), listen.start)
+
+
+def is_past_the_head(history: History, listen: Listen) -> bool:
+    return any(
+        rollback.stream == listen.stream
+        and rollback.at < listen.start
+        and rollback.head < (listen.after or 0)
+        for rollback in history.all(Rollback)
+    )
 
 
 def _breaches(history: History, listen: Listen, acks: list[Ack]) -> Iterator[str]:
+    if is_past_the_head(history, listen):
+        if listen.error != "conflict":
+            yield "a subscriber past the head of a restored site is not told"
+    elif listen.error == "conflict":
+        yield "a subscriber is refused, though no step was lost"
+
     # A cursor stands between its last acknowledged move and the last that was tried.
     least = most = listen.after or 0
     for ack in acks:

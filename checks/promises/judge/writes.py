@@ -49,7 +49,8 @@ def _receipt_breaches(history: History, write: Write) -> Iterator[tuple[Promise,
             if write.parts == 1 or step.visible < write.start:
                 yield Promise.SAVED, "a committed or whole step is called pending"
         else:
-            if saved.status == "saved" and step.visible < write.start:
+            restores = any(history.may_be_lost(key, write) for key in stream.keys(sequence))
+            if saved.status == "saved" and step.visible < write.start and not restores:
                 yield Promise.EXACTLY_ONCE, "a step is saved a second time"
             if step.sent > write.end:
                 yield Promise.SNAPSHOT, "a step is committed before all of it was sent"

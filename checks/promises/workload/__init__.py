@@ -1,5 +1,6 @@
 """Clients that load a lake and record all they see. They break nothing and judge nothing."""
 
+import os
 import random
 import sys
 import threading
@@ -11,6 +12,7 @@ from pathlib import Path
 
 from checks.promises.record import Recorder, Run
 from checks.promises.workload import (
+    front_ends,
     large,
     periods,
     readers,
@@ -66,6 +68,10 @@ def run_workload(
     reading["event-source"] = subscribers.follow_event_streams
     if formats:
         reading["json"] = readers.read_json
+    if formats and "CHECK_NEW_ROLES" in os.environ:
+        reading["edr"], reading["polytope"] = front_ends.read_edr, front_ends.read_polytope
+    if "CHECK_NEW_ROLES" in os.environ:
+        reading["namesakes"] = subscribers.share_cursor_names
     if large_fields:
         writing["large"], reading["large-reader"] = large.write_large, large.read_large
     for number in range(analysts):

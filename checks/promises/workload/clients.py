@@ -1,6 +1,7 @@
 """What the workload's clients share: connections, the record, and the streams made so far."""
 
 import contextlib
+import copy
 import random
 import ssl
 import threading
@@ -38,7 +39,7 @@ class Target:
 
     @contextlib.contextmanager
     def get(
-        self, url: str, path: str, headers: dict[str, str], wait: float
+        self, url: str, path: str, headers: dict[str, str], wait: float, post: bytes | None = None
     ) -> Iterator[HTTPResponse]:
         """One bare call to one gateway, which is never tried again."""
         folder, address = Path(self.lake), urlsplit(url)
@@ -49,9 +50,10 @@ class Target:
             trust = ssl.create_default_context(cafile=authority)
             connection = HTTPSConnection(address.netloc, timeout=wait, context=trust)
         try:
-            connection.request("GET", path, headers=headers | {"Authorization": f"Bearer {token}"})
+            headers = headers | {"Authorization": f"Bearer {token}"}
+            connection.request("POST" if post else "GET", path, post, headers)
             with connection.getresponse() as response:
-                if response.status != 200:
+                if response.status >= 400:
                     raise error_of(response.read())
                 yield response
         except (OSError, HTTPException) as error:
@@ -65,7 +67,10 @@ def expver_of(seed: int) -> str:
 
 
 def error_of(problem: bytes) -> cubelake.CubelakeError:
-    return cubelake.CubelakeError.from_problem(msgspec.json.decode(problem, type=Problem))
+    """EDR has its own names for the first two members."""
+    names = {"code": "error", "description": "message"}
+    members = {names.get(name, name): value for name, value in msgspec.json.decode(problem).items()}
+    return cubelake.CubelakeError.from_problem(msgspec.convert(members, Problem))
 
 
 @dataclass
@@ -89,12 +94,19 @@ class Clients:
     expver: str
     final: bool = False
     first_stream: int = 0
+    subject: str | None = None  # None is the admin
     streams: list[Progress] = field(default_factory=list)
     stopping: threading.Event = field(default_factory=threading.Event)
     lock: threading.RLock = field(default_factory=threading.RLock)
 
     def __post_init__(self) -> None:
         self.lakes = self.target.connect()
+
+    def acting_as(self, subject: str, token: str) -> "Clients":
+        other = copy.copy(self)
+        other.subject = subject
+        other.lakes = {site: lake.with_token(token) for site, lake in self.lakes.items()}
+        return other
 
     @contextlib.contextmanager
     def calling(self, call: Call) -> Iterator[None]:

@@ -72,6 +72,7 @@ def read(
     request: Mapping[str, Any] | None = None,
     stall: float = 0.0,
     as_json: bool = False,
+    entry: str | None = None,
 ) -> None:
     """`request` is another spelling of `selection`."""
     asked = dict(request or spell(selection, clients.expver, dice))
@@ -81,7 +82,7 @@ def read(
         # A few missing cells would not tell two versions apart.
         wide = stall or selection.generation == PAIRS_GENERATION
         asked["feature"] = box(dice, 80, 340) if wide else any_feature(dice)
-    entry = clients.pick_entry(dice)
+    entry = entry or clients.pick_entry(dice)
     lake = clients.lakes[entry]
     call = Read(
         verb=verb, entry=entry, selection=selection, request=asked, allow_partial=allow_partial

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 from urllib.parse import urlencode
 
-from checks.promises.record import Ack, Heard, Listen, day_of
+from checks.promises.record import Ack, Grant, Heard, Listen, day_of
 from checks.promises.workload.clients import Clients, Progress, error_of
 from checks.promises.workload.readers import read, whole_stream
 from cubelake import Timeouts, Unavailable
@@ -29,9 +29,23 @@ def consume(clients: Clients, dice: random.Random, pace: float, name: str) -> No
                 return
             if progress.name is None:
                 break
-            for listen in (_live_once, poll):
+            for listen in (live_once, poll):
                 heard = listen(clients, dice, progress, done, cursor)
                 done = heard.events[-1].sequence if heard.events else done
+
+
+def share_cursor_names(clients: Clients, dice: random.Random, pace: float) -> None:
+    """Two analysts who copied one example, and so call their cursors the same."""
+    analysts: list[Clients] = []
+    while len(analysts) < 2 and clients.rest(dice, pace):
+        subject = f"check-{clients.expver}-analyst-{len(analysts)}"
+        with clients.calling(Grant(subject=subject)):
+            issued = clients.lakes[clients.pick_entry(dice)].issue_token(subject, "read")
+            analysts.append(clients.acting_as(subject, issued["token"]))
+    while clients.rest(dice, 3 * pace):
+        progress = clients.pick_stream(dice)
+        for analyst in dice.sample(analysts, 2) if progress.name else []:
+            dice.choice([live_once, live_once, poll])(analyst, dice, progress, 0, "basin-files")
 
 
 def poll(
@@ -105,7 +119,7 @@ def _heard(event: dict[str, Any]) -> Heard:
     return Heard(time.monotonic(), event["sequence"], day, event.get("expired", False))
 
 
-def _live_once(
+def live_once(
     clients: Clients, dice: random.Random, progress: Progress, after: int, cursor: str | None
 ) -> Listen:
     call = _listen(clients, dice, progress, after, cursor)
@@ -129,9 +143,9 @@ def _process(
     selection = whole_stream(progress, range(event.sequence, event.sequence + 1))
     read(clients, dice, "extract", selection, request=event.key | {"param": selection.params})
     if cursor:
-        with clients.calling(
-            Ack(stream=progress.stream.id, cursor=cursor, sequence=event.sequence)
-        ):
+        ack = Ack(stream=progress.stream.id, cursor=cursor, sequence=event.sequence)
+        ack.subject = clients.subject
+        with clients.calling(ack):
             event.ack()
     return time.monotonic() - began < QUIET
 
@@ -141,5 +155,9 @@ def _listen(
 ) -> Listen:
     entry = clients.pick_entry(dice)
     return Listen(
-        stream=progress.stream.id, entry=entry, after=None if cursor else after, cursor=cursor
+        stream=progress.stream.id,
+        entry=entry,
+        after=None if cursor else after,
+        cursor=cursor,
+        subject=clients.subject,
     )

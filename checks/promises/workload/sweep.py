@@ -70,7 +70,7 @@ def _recall(clients: Clients, entries: Sequence[record.Entry]) -> dict[int, set[
     names: dict[int, str] = {}
     sent: Counter[int] = Counter()
     for entry in entries:
-        if isinstance(entry, record.Ack):
+        if isinstance(entry, record.Ack) and not entry.subject:
             cursors.setdefault(entry.stream, set()).add(entry.cursor)
         elif isinstance(entry, record.Write) and entry.intent == "save":
             sent[entry.stream] = max(sent[entry.stream], *entry.sequences)

@@ -51,6 +51,14 @@ class Writer:
         self.messages(sequence)
         return self._insist(sequence, lambda: self._send_parts(sequence, range(parts), parts))
 
+    def save_once(self, sequence: int) -> str | None:
+        """Why it was not acknowledged, if it was not."""
+        (call,) = self._send_parts(sequence, range(1), 1)
+        if call.error:
+            return f"{call.error}: {call.message}"
+        self.progress.saved = max(self.progress.saved, sequence)
+        return None
+
     def save_files(self, sequences: list[int]) -> bool:
         messages = [message for sequence in sequences for message in self.messages(sequence)]
         self.dice.shuffle(messages)

@@ -1,0 +1,120 @@
+"""Losses beyond what the promises assume. The lake cannot undo them, but must tell the truth.
+
+Each writes streams of its own, which no other client reads before the sweep.
+"""
+
+import contextlib
+import os
+import time
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from checks.promises.census import messages_in
+from checks.promises.faults.blow import Blow, NoRecovery
+from checks.promises.health import await_no_complaint
+from checks.promises.record import Found, Look, Loss, Rollback, digest
+from checks.promises.workload.fields import PARAMS
+from checks.promises.workload.readers import Verb, read, whole_stream
+from checks.promises.workload.subscribers import live_once, poll
+from checks.promises.workload.writers import KEPT, Writer
+
+STEPS = range(1, 5)
+WAYS_TO_READ: list[tuple[Verb, bool]] = [("extract", True), ("download", True), ("extract", False)]
+SMALL_FILE = 1 << 20  # any that holds those steps
+STATUS_LAG = 5.0  # seconds after which the status must show what a request has found
+
+
+def lose_fields(blow: Blow) -> None:
+    """Every copy of some fields of one stream. Its owner then sends the stream again."""
+    harmed = _writer(blow)
+    own = harmed.stream
+    sound = _writer(blow, generation=own.generation, realization=own.realization + 100)
+    for writer in (harmed, sound):
+        _send(writer, STEPS)
+    _await(blow, repaired=True)
+    _destroy(blow, harmed)
+    _await(blow, repaired=False)
+
+    selection = whole_stream(harmed.progress, STEPS)
+    selection.realizations, selection.site = [own.realization, sound.stream.realization], blow.site
+
+    def read_both() -> None:
+        for verb, allowed in blow.dice.sample(WAYS_TO_READ, len(WAYS_TO_READ)):
+            read(blow.clients, blow.dice, verb, selection, allow_partial=allowed, entry=blow.site)
+
+    if blow.dice.random() < 0.7:  # or else the lake may not know of the loss when it is mended
+        read_both()
+        time.sleep(STATUS_LAG)
+        with blow.clients.calling(look := Look(after_loss_in=own.id)):
+            look.note(blow.clients.lakes[blow.site].status(blow.site))
+    _send(harmed, STEPS)
+    read_both()
+
+
+def _destroy(blow: Blow, writer: Writer) -> None:
+    """Overwrites a field under the running nodes, or cuts or deletes its files in their absence."""
+    cluster, how = blow.rig.cluster, blow.dice.choice(["overwrite", "cut", "delete"])
+    keys = {
+        digest(message): key
+        for sequence in STEPS
+        for key, message in zip(
+            writer.stream.keys(sequence), writer.messages(sequence), strict=True
+        )
+    }
+    doomed, began = blow.dice.choice(list(keys)), time.monotonic()
+    (cluster.pause if how == "overwrite" else cluster.kill)(*blow.victims)
+    for path, found in [each for each in _stored(blow) if each[1].digest == doomed]:
+        if how == "overwrite":
+            with path.open("r+b") as file:
+                file.seek(found.start)
+                file.write(bytes(found.stop - found.start))
+        elif how == "cut":
+            os.truncate(path, found.start + 100)
+        else:
+            for sibling in sorted(path.parent.glob(f"{path.stem}.*")):
+                sibling.unlink()
+    left = {found.digest for _, found in _stored(blow)}
+    blow.clients.recorder.add(Loss(began, [key for d, key in keys.items() if d not in left]))
+    (cluster.resume if how == "overwrite" else blow.rig.start)(*blow.victims)
+
+
+def _stored(blow: Blow) -> Iterator[tuple[Path, Found]]:
+    for path in sorted(path for disk in blow.disks for path in disk.rglob("*")):
+        with contextlib.suppress(FileNotFoundError):
+            if path.is_file() and path.stat().st_size < SMALL_FILE:
+                yield from ((path, found) for found in messages_in(path.read_bytes()))
+
+
+def old_site(blow: Blow) -> None:
+    """All of it goes back to a snapshot, behind a subscriber that has heard later steps."""
+    writer = _writer(blow)
+    _send(writer, STEPS)
+    blow.back_up()
+    _send(writer, range(STEPS.stop, 2 * STEPS.stop))
+    blow.rig.cluster.kill(*blow.victims)
+    blow.restore()
+    blow.clients.recorder.add(Rollback(time.monotonic(), writer.stream.id, head=STEPS[-1]))
+    blow.rig.start(*blow.victims)
+    _await(blow, repaired=False)
+    time.sleep(STATUS_LAG)  # for the other sites to dial it
+    for listen in (poll, live_once) * 3:
+        listen(blow.clients, blow.dice, writer.progress, writer.progress.saved, None)
+
+
+def _writer(blow: Blow, **plan: Any) -> Writer:
+    progress = blow.clients.open_stream(blow.site, list(PARAMS), **plan)
+    return Writer(blow.clients, progress, blow.dice, KEPT)
+
+
+def _send(writer: Writer, sequences: range) -> None:
+    for sequence in sequences:
+        if complaint := await_no_complaint(partial(writer.save_once, sequence)):
+            raise NoRecovery(complaint)
+
+
+def _await(blow: Blow, *, repaired: bool) -> None:
+    time.sleep(blow.rig.cluster.config.settings.silence)
+    if complaint := await_no_complaint(lambda: blow.rig.complaint(blow.site, repaired=repaired)):
+        raise NoRecovery(complaint)
