@@ -26,7 +26,8 @@ from cubelake.query import parse_request
 
 routes = web.RouteTableDef()
 PARSE_INLINE_BYTES = 8192
-SPELLED_OUT = re.compile("by|interval", re.IGNORECASE)  # a short range may be 100,000 values
+# A short range may be 100,000 values, and PROJ looks a reference system up on disk.
+SLOW_TO_PARSE = re.compile("by|interval|crs", re.IGNORECASE)
 LARGE_BODY_BYTES = 2 << 20  # larger ones take turns, which bounds the memory that they decode to
 NO_TURN = contextlib.nullcontext()
 
@@ -72,7 +73,7 @@ async def _new_answer(request: web.Request, want: Want) -> Answer:
     async with body_turn(request, analyst):
         query = await read_body(request, Query, MOST_JSON_BYTES)
         short = request.content.total_bytes < PARSE_INLINE_BYTES
-        if short and not SPELLED_OUT.search(str(query.request)):
+        if short and not SLOW_TO_PARSE.search(str(query.request)):
             parsed = parse_request(query.request)
         else:
             parsed = await gateway.site.compute(parse_request, query.request)
