@@ -19,7 +19,7 @@ is_running() { [[ $(cat "/proc/$1/cmdline" 2> /dev/null | tr '\0' ' ') == *"$2"*
 
 start_unit() {
   [[ -f $UNITS/$1.pid ]] && return
-  $(sed -n 's/^ExecStartPre=+//p' "$UNITS/$1") || return
+  sed -n 's/^ExecStartPre=+//p' "$UNITS/$1" | sh -e || return
   $(sed -n 's/^ExecStart=//p' "$UNITS/$1") < /dev/null >> "$UNITS/$1.log" 2>&1 &
   echo $! > "$UNITS/$1.pid"
 }

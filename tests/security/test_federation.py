@@ -1,5 +1,8 @@
 import contextlib
+import getpass
+import re
 import ssl
+import subprocess
 import time
 
 import msgspec
@@ -126,3 +129,28 @@ def test_plain_text_stays_on_loopback(tmp_path):
         assert tls.listen_address(secured, exposed) == (exposed.bind or exposed.host)
         with pytest.raises(BadRequest, match="without TLS"):
             tls.listen_address(plain, exposed)
+
+
+def test_a_node_that_is_given_a_name_keeps_its_folder(tmp_path):
+    def folders(text):
+        return [node.data for node in init(tmp_path, text).config.sites["orca"].nodes]
+
+    before = folders(HOSTS)
+    named = HOSTS.replace("nodes: [a.test, b.test", "nodes: [a.test, {host: b.test, name: b1}")
+    assert folders(named) == folders(named) == before  # The last node takes the name that b1 had.
+    assert folders(named.replace("b1", "b2")) == before
+    with pytest.raises(BadRequest, match="give each new one its `data`"):
+        folders(named.replace("name: b1}", "name: b3}, {host: b.test, name: b4}"))
+
+
+def test_a_unit_leaves_the_mode_of_an_existing_folder_alone(tmp_path):
+    data, user = tmp_path / "data", getpass.getuser()
+    bundle = init(tmp_path, f"data: {data}\nuser: {user}" + HOSTS).bundles["a.test"]
+    unit = (bundle / "systemd" / "cubelake-orca-node-a.test.service").read_text()
+    folder = data / "orca-node-a.test"
+    for mode in (0o700, 0o750):
+        for command in re.findall(r"ExecStartPre=\+(.*)", unit):
+            subprocess.run(command.split(), check=True)
+        assert folder.stat().st_mode & 0o777 == mode
+        folder.chmod(0o750)
+    assert "OOMPolicy=continue\n" in unit

@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import fcntl
 import logging
 import shutil
 import threading
@@ -17,7 +16,7 @@ from cubelake.errors import BadRequest, StorageFull, Unavailable
 from cubelake.model.arrays import Ints
 from cubelake.model.formats import NEWEST_FORMAT, OLDEST_FORMAT
 from cubelake.node.calls import digest_volumes
-from cubelake.node.files import sync_folder
+from cubelake.node.files import lock_folder, sync_folder
 from cubelake.node.recent import Recent, announce
 from cubelake.node.series.shelf import Shelf
 from cubelake.node.table import OFFSET
@@ -42,13 +41,13 @@ class Disk:
         self.root = data / LAYOUT
         self.folder = self.root / "volumes"
         self.folder.mkdir(parents=True, exist_ok=True)
-        for parent in (self.root, data, data.parent):
+        for parent in (self.root, data):
             sync_folder(parent)
-        self._claim = (self.root / "lock").open("a")
-        try:
-            fcntl.flock(self._claim, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise BadRequest(f"another node is using {data}") from None
+        with contextlib.suppress(PermissionError):  # Then someone else made the folder, long ago.
+            sync_folder(data.parent)
+        self._claim = lock_folder(self.root)
+        if self._claim is None:
+            raise BadRequest(f"another node is using {data}")
         self._capacity = capacity
         self._sizes = {
             int(path.stem): path.stat().st_blocks * 512 for path in self.folder.glob("*.data")

@@ -1,12 +1,17 @@
 """File system calls that the standard library leaves unfinished."""
 
 import ctypes
+import errno
+import fcntl
+import mmap
 import os
 from pathlib import Path
+from typing import IO
 
+from cubelake.errors import BadRequest
 from cubelake.model.answer import Buffer
 
-PAGE = 4096
+PAGE = mmap.PAGESIZE
 _libc = ctypes.CDLL(None, use_errno=True)
 _PUNCH_HOLE_KEEP_SIZE = 0x03
 
@@ -35,8 +40,30 @@ def sync_folder(folder: Path) -> None:
     fd = os.open(folder, os.O_RDONLY)
     try:
         os.fsync(fd)
+    except OSError as error:
+        if error.errno != errno.EINVAL:  # by which a file system says that folders need no sync
+            raise
     finally:
         os.close(fd)
+
+
+def lock_folder(folder: Path) -> IO[str] | None:
+    """Held for as long as the result is open. None if another process holds it."""
+    file = (folder / "lock").open("a")
+    for lock in (fcntl.flock, fcntl.lockf):
+        try:
+            lock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError as error:
+            if error.errno in (errno.EAGAIN, errno.EACCES):
+                file.close()
+                return None
+        else:
+            return file
+    file.close()
+    raise BadRequest(
+        f"the file system of {folder} has no file locks, which a node needs:"
+        " use a local one, or mount it with locks (on Lustre, `flock` or `localflock`)"
+    )
 
 
 def punch_hole(fd: int, offset: int, length: int) -> None:

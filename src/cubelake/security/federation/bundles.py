@@ -28,10 +28,12 @@ RequiresMountsFor={data}
 
 [Service]
 User={user}
-ExecStartPre=+/usr/bin/install -d -o {user} {root} {data}
+ExecStartPre=+/usr/bin/mkdir -p -m 0700 {root} {data}
+ExecStartPre=+/usr/bin/chown {user} {root} {data}
 ExecStart={command} serve {config}/lake.yaml {name}
 Restart=always
 RestartSec=2
+OOMPolicy=continue
 LimitNOFILE=1048576
 NoNewPrivileges=true
 ProtectSystem=full

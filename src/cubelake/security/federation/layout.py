@@ -2,6 +2,7 @@
 
 import itertools
 from collections import Counter, defaultdict
+from pathlib import PurePath
 
 from cubelake.config import (
     FORMAT_VERSION,
@@ -37,6 +38,9 @@ def lay_out(description: Description, earlier: LakeConfig | None) -> LakeConfig:
 class _Planner:
     def __init__(self, description: Description, earlier: LakeConfig | None) -> None:
         self._description = description
+        self._earlier_nodes = (
+            {n: site.nodes for n, site in earlier.sites.items()} if earlier else {}
+        )
         self._kept: dict[tuple[str, str], dict[str, int]] = {}
         self._taken: defaultdict[str, set[int]] = defaultdict(set)
         for process in earlier.processes() if earlier else ():
@@ -45,39 +49,61 @@ class _Planner:
             self._taken[process.host].update(ports.values())
 
     def site(self, name: str, site: Site) -> SiteConfig:
-        gateways = self._place(GatewayConfig, f"{name}-gateway", site.gateways)
+        gateways = self._place(GatewayConfig, name, "gateway", site.gateways)
         if len(site.nodes) < site.copies:
             raise BadRequest(f"{name} has {len(site.nodes)} nodes for {site.copies} copies")
         if not site.catalog and len({gateway.host for gateway in gateways}) > 1:
             raise BadRequest(f"{name} has gateways on several hosts, so it needs `catalog` hosts")
         return SiteConfig(
             gateways=gateways,
-            nodes=self._place(NodeConfig, f"{name}-node", site.nodes),
-            members=self._place(MemberConfig, f"{name}-catalog", site.catalog),
+            nodes=self._place(NodeConfig, name, "node", site.nodes),
+            members=self._place(MemberConfig, name, "catalog", site.catalog),
             sqlite=None if site.catalog else f"{self._description.data}/{name}-catalog.sqlite",
             copies=site.copies,
         )
 
-    def _place(self, kind: type, prefix: str, entries: list[str | Host]) -> list:
+    def _place(self, kind: type, site: str, role: str, entries: list[str | Host]) -> list:
+        wishes = _named(f"{site}-{role}", entries)
+        inherited = self._folders_to_keep(site, wishes) if kind is NodeConfig else {}
         placed = []
-        seen: Counter[str] = Counter()
-        for entry in entries:
-            wish = Host(host=entry) if isinstance(entry, str) else entry
-            seen[wish.host] += 1
-            repeat = f"-{seen[wish.host]}" if seen[wish.host] > 1 else ""
-            name = wish.name or f"{prefix}-{wish.host}{repeat}"
+        for name, wish in wishes:
             storage = {"domain": wish.domain or wish.host, "capacity": wish.capacity}
             placed.append(
                 kind(
                     name=name,
                     host=wish.host,
                     bind=wish.bind,
-                    data=wish.data or f"{self._description.data}/{name}",
+                    data=wish.data or inherited.get(name) or f"{self._description.data}/{name}",
                     **self._ports(kind, name, wish.host),
                     **(storage if kind is NodeConfig else {}),
                 )
             )
         return placed
+
+    def _folders_to_keep(self, site: str, wishes: list[tuple[str, Host]]) -> dict[str, str]:
+        """By default a folder is named after its node, but it stays when the node is renamed."""
+        earlier = self._earlier_nodes.get(site, [])
+        folders: dict[str, str] = {}
+        for host in dict.fromkeys(wish.host for _, wish in wishes):
+            here = {name: wish for name, wish in wishes if wish.host == host}
+            taken = {wish.data for wish in here.values()}
+            before = {
+                node.name: node.data
+                for node in earlier
+                if node.host == host
+                and node.data not in taken
+                and PurePath(node.data).parent == PurePath(self._description.data)
+            }
+            new = [name for name, wish in here.items() if name not in before and not wish.data]
+            left = [folder for name, folder in before.items() if name not in here]
+            if new and left and len(new) != len(left):
+                raise BadRequest(
+                    f"{host} gains the nodes {', '.join(new)} and loses those in {', '.join(left)}:"
+                    " give each new one its `data`, so that a renamed node keeps its disk"
+                )
+            folders |= {name: before[name] for name in here if name in before}
+            folders |= dict(zip(new, left, strict=False))
+        return folders
 
     def _ports(self, kind: type, name: str, host: str) -> dict[str, int]:
         kept = self._kept.get((name, host), {})
@@ -88,6 +114,17 @@ class _Planner:
         port = next(p for p in itertools.count(self._description.first_port) if p not in taken)
         taken.add(port)
         return port
+
+
+def _named(prefix: str, entries: list[str | Host]) -> list[tuple[str, Host]]:
+    named = []
+    seen: Counter[str] = Counter()
+    for entry in entries:
+        wish = Host(host=entry) if isinstance(entry, str) else entry
+        seen[wish.host] += 1
+        repeat = f"-{seen[wish.host]}" if seen[wish.host] > 1 else ""
+        named.append((wish.name or f"{prefix}-{wish.host}{repeat}", wish))
+    return named
 
 
 def _port_fields(kind: type[Process]) -> list[str]:
