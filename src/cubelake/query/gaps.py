@@ -12,9 +12,9 @@ from cubelake.model.arrays import Flags
 from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import Moments
 from cubelake.model.pieces import rows_of
-from cubelake.query.compact import boxes, merge_missing
+from cubelake.query.completeness.compact import boxes, merge_missing
+from cubelake.query.completeness.verdict import Verdict
 from cubelake.query.selection import column
-from cubelake.query.verdict import Verdict
 
 LOST, UNREACHABLE = "lost", "unreachable"
 Place = tuple[str, int]  # a site, and a series of its Share
