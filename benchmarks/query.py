@@ -8,7 +8,7 @@ import numpy as np
 from cubelake.model.answer import Series, Share
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
-from cubelake.query import Cadence, VariableIndex, judge, parse_request
+from cubelake.query import Cadence, Timing, VariableIndex, judge, parse_request
 
 SIMULATION = {"class": "d1", "dataset": "climate-dt", "activity": "baseline", "experiment": "hist"}
 SIMULATION |= {
@@ -61,7 +61,7 @@ def main():
     def main_job():
         request = parse_request(raw)
         for third in thirds:
-            index.match(request), index.alternatives(request), request.mask(AXES, third)
+            index.match(request), index.alternatives(request), request.mask(Timing(AXES), third)
         assert not judge(request, shares, {}).missing
 
     report("main job: parse", lambda: parse_request(raw), 500)

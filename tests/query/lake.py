@@ -62,7 +62,7 @@ class Site:
             at = len(share.timelines)
             for moments in (live, expired):
                 moments = moments[(moments.base >= low) & (moments.base <= high)]
-                mask = request.mask(variable.axes, moments)
+                mask = request.mask(request.timing(variable), moments)
                 share.timelines.append((moments if mask is None else moments[mask]).pack())
             share.series.append(Series(variable, f"s{number}", at, at + 1, at // 2, 0))
             share.cadences.append(cadence)

@@ -1,13 +1,18 @@
 """A parsed request: what crosses sites."""
 
+from typing import NamedTuple
+
 import msgspec
 
 from cubelake.geometry import Feature
 from cubelake.model.arrays import Flags
+from cubelake.model.dating import Dating, dating_of
+from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import Period, Reduction
 from cubelake.query.selection import Axis, Values, column, days_of_years
 from cubelake.query.spelling import DAY, FIRST_DAY, LAST_DAY
+from cubelake.query.window import Window
 
 SURFACE_LEVEL_TYPES = ("sfc", "o2d")
 
@@ -19,6 +24,13 @@ class Part(msgspec.Struct, frozen=True, array_like=True):
     step: Axis | None = None  # None: the request's
 
 
+class Timing(NamedTuple):
+    """Of variables with equal timings, a request asks the same moments."""
+
+    axes: tuple[str, ...]
+    dating: Dating | None = None  # only where the request asks by valid time
+
+
 class Request(msgspec.Struct, omit_defaults=True):
     keys: dict[str, Values] = {}
     axes: dict[str, Axis] = {}
@@ -28,14 +40,20 @@ class Request(msgspec.Struct, omit_defaults=True):
     streams: list[str] | None = None
     reduce: Reduction | None = None
     format: str | None = None
+    valid: Window | None = None
 
     @property
     def period(self) -> Period | None:
         return self.reduce.period if self.reduce else None
 
-    def mask(self, axes: tuple[str, ...], moments: Moments) -> Flags | None:
+    def timing(self, variable: Variable) -> Timing:
+        return Timing(variable.axes, dating_of(variable) if self.valid else None)
+
+    def mask(self, timing: Timing, moments: Moments) -> Flags | None:
         """Which moments of a matching variable are asked for; None for all of them."""
-        mask = None
+        (axes, dating), mask = timing, None
+        if self.valid and dating:
+            mask = self.valid.contains(dating.valid_times(moments))
         for name, axis in self.axes.items():
             if axis.every or (name in ("time", "step") and name not in axes):
                 continue
@@ -79,4 +97,6 @@ class Request(msgspec.Struct, omit_defaults=True):
         key = {name: "/".join(values.terms) for name, values in self.keys.items()}
         if part.timespan:
             key["timespan"] = part.timespan
+        if self.valid:
+            key["valid"] = self.valid.text()
         return key | {name: axis.text(name) for name, axis in self.axes_of(part).items()}

@@ -118,6 +118,17 @@ def distinct(values: Ints) -> Ints:
     return values[np.concatenate([[True], values[1:] != values[:-1]])]
 
 
+def joined_spans(spans: list[tuple[int, int]]) -> tuple[tuple[int, int], ...]:
+    """Ascending and disjoint."""
+    joined: list[tuple[int, int]] = []
+    for low, high in sorted(spans):
+        if joined and low <= joined[-1][1]:
+            joined[-1] = (joined[-1][0], max(high, joined[-1][1]))
+        else:
+            joined.append((low, high))
+    return tuple(joined)
+
+
 def months_of(days: Ints) -> Ints:
     """Months since January 1970."""
     return days.view("M8[D]").astype("M8[M]").view(np.int64)

@@ -35,6 +35,9 @@ class OpenShare(Call[Opened]):
     request_id: str
     tolerated: list[str] = []  # reasons for a gap. Any other makes the call fail
 
+    def needs_format(self) -> int:
+        return 2 if self.request.valid else 1
+
 
 class HoldShare(Call[None]):
     """Lasts until it is cancelled, and the snapshot with it."""

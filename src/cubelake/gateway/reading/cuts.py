@@ -15,10 +15,9 @@ from cubelake.errors import TooLarge
 from cubelake.model.arrays import Ints, ramps
 from cubelake.model.moments import Moments
 from cubelake.model.pieces import POSITION, ROW, VOLUME, gather, table_of
-from cubelake.query import Request
+from cubelake.query import Request, Timing
 
 MANY_STREAMS, SHORT_STREAM = 4, 512
-Axes = tuple[str, ...]
 
 
 class Cut(NamedTuple):
@@ -50,24 +49,24 @@ def check_size(fields: int, most: int) -> None:
 
 
 class Cutter:
-    def __init__(self, request: Request, most_fields: int) -> None:
+    def __init__(self, request: Request, bounds: tuple[int, int], most_fields: int) -> None:
         self.timelines: dict[bytes, int] = {b"": 0}
         self._request = request
         self._most_fields = most_fields
-        self._bounds = request.base_bounds()
+        self._bounds = bounds  # of the bases that can be asked for
         self._windows: dict[str, tuple[int, int]] = {}
-        self._tracks: dict[tuple[str, int, Axes], tuple[bytes, Cut]] = {}
-        self._cuts: dict[tuple[str, bytes, Axes], Cut] = {}
+        self._tracks: dict[tuple[str, int, Timing], tuple[bytes, Cut]] = {}
+        self._cuts: dict[tuple[str, bytes, Timing], Cut] = {}
         self._clipped: dict[tuple[bytes, int, int], Clipped] = {}
-        self._choices: dict[tuple[str, bytes, Axes], Choice] = {}
-        self._surveyed: set[tuple[int, Axes]] = set()
-        self._whole: dict[tuple[str, Axes], bytes] = {}  # timelines
+        self._choices: dict[tuple[str, bytes, Timing], Choice] = {}
+        self._surveyed: set[tuple[int, Timing]] = set()
+        self._whole: dict[tuple[str, Timing], bytes] = {}  # timelines
 
-    def survey(self, streams: list[Stream], axes: Axes) -> None:
+    def survey(self, streams: list[Stream], timing: Timing) -> None:
         """Finds all at once the short, regular streams of which every step is taken."""
-        if len(streams) < MANY_STREAMS or (id(streams), axes) in self._surveyed:
+        if len(streams) < MANY_STREAMS or (id(streams), timing) in self._surveyed:
             return
-        self._surveyed.add((id(streams), axes))
+        self._surveyed.add((id(streams), timing))
         short = [s for s in streams if s.last <= SHORT_STREAM and s.first_kept == 1]
         if not (short := [s for s in short if len(s.stretches) == STRETCH.size]):
             return
@@ -75,27 +74,27 @@ class Cutter:
         counts = np.array([stream.last for stream in short])
         timelines = np.column_stack([counts, stretches[:, [1, 3, 2, 4]]])
         taken = np.frombuffer(b"".join(stream.expiries for stream in short), "<f8") != EXPIRED
-        if (asked := self._request.mask(axes, Moments.unpack(timelines.tobytes()))) is not None:
+        if (asked := self._request.mask(timing, Moments.unpack(timelines.tobytes()))) is not None:
             taken &= asked
         for at in np.flatnonzero(np.logical_and.reduceat(taken, counts.cumsum() - counts)).tolist():
-            self._whole[short[at].name, axes] = timelines[at].tobytes()
+            self._whole[short[at].name, timing] = timelines[at].tobytes()
             self._windows[short[at].name] = 1, short[at].last + 1
 
-    def cut(self, stream: Stream, track: int, axes: Axes) -> tuple[bytes, Cut]:
+    def cut(self, stream: Stream, track: int, timing: Timing) -> tuple[bytes, Cut]:
         """With the runs that its pieces number."""
-        if found := self._tracks.get((stream.name, track, axes)):
+        if found := self._tracks.get((stream.name, track, timing)):
             return found
         start, stop = self._window(stream)
         runs = around(stream.tracks[track], start, stop - 1) if start < stop else b""
         pattern = table_of(runs)[:, :IN_VOLUME].tobytes()
-        if (stream.name, pattern, axes) not in self._cuts:
+        if (stream.name, pattern, timing) not in self._cuts:
             if (pattern, start, stop) not in self._clipped:
                 self._clipped[pattern, start, stop] = _clip(pattern, start, stop)
             clipped = self._clipped[pattern, start, stop]
-            self._cuts[stream.name, pattern, axes] = self._take(stream, clipped, axes)
-        found = self._tracks[stream.name, track, axes] = (
+            self._cuts[stream.name, pattern, timing] = self._take(stream, clipped, timing)
+        found = self._tracks[stream.name, track, timing] = (
             runs,
-            self._cuts[stream.name, pattern, axes],
+            self._cuts[stream.name, pattern, timing],
         )
         return found
 
@@ -106,15 +105,17 @@ class Cutter:
             self._windows[stream.name] = window
         return self._windows[stream.name]
 
-    def _take(self, stream: Stream, clipped: Clipped, axes: Axes) -> Cut:
+    def _take(self, stream: Stream, clipped: Clipped, timing: Timing) -> Cut:
         if not clipped.rows:
             return Cut(b"", 0, 0, 0)
-        if clipped.rows == stream.last and (whole := self._whole.get((stream.name, axes))):
+        if clipped.rows == stream.last and (whole := self._whole.get((stream.name, timing))):
             return Cut(clipped.pieces, clipped.rows, self._timeline(whole), 0)
-        if (stream.name, clipped.steps, axes) not in self._choices:
+        if (stream.name, clipped.steps, timing) not in self._choices:
             check_size(clipped.rows, self._most_fields)
-            self._choices[stream.name, clipped.steps, axes] = self._choose(stream, clipped, axes)
-        taken, *timelines = self._choices[stream.name, clipped.steps, axes]
+            self._choices[stream.name, clipped.steps, timing] = self._choose(
+                stream, clipped, timing
+            )
+        taken, *timelines = self._choices[stream.name, clipped.steps, timing]
         if taken is None:
             return Cut(clipped.pieces, clipped.rows, *timelines)
         if not len(taken):
@@ -125,11 +126,11 @@ class Cutter:
         pieces = gather(np.stack([run, run, offset, np.arange(len(taken))]))
         return Cut(pieces.tobytes(), len(taken), *timelines)
 
-    def _choose(self, stream: Stream, clipped: Clipped, axes: Axes) -> Choice:
+    def _choose(self, stream: Stream, clipped: Clipped, timing: Timing) -> Choice:
         first, counts, spacing = table_of(clipped.steps, 3).T
         sequences = first.repeat(counts) + ramps(counts) * spacing.repeat(counts)
         moments = stream.moments(sequences)
-        asked, live = self._request.mask(axes, moments), stream.are_live(sequences)
+        asked, live = self._request.mask(timing, moments), stream.are_live(sequences)
         if asked is None and live.all():
             return Choice(None, self._timeline(moments.pack()), 0)
         taken = np.flatnonzero(live if asked is None else live & asked)

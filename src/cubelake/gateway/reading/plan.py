@@ -2,7 +2,7 @@
 
 import copy
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,9 +14,11 @@ from cubelake.catalog.tables import Known
 from cubelake.gateway.reading.cuts import Cutter, check_size
 from cubelake.model.answer import Series, Share
 from cubelake.model.arrays import Ints
+from cubelake.model.dating import dating_of
 from cubelake.model.pieces import COLUMN, COUNT, POSITION, ROW, VOLUME, table_of
 from cubelake.process import Pacer
-from cubelake.query import Request
+from cubelake.query import Cadence, Request
+from cubelake.query.window import Window
 
 BYTES_A_TURN = 400_000  # of pieces and runs
 ROW_BYTES = 6 * 8  # of a piece, and of a run
@@ -38,16 +40,17 @@ class Planner:
         self._most_fields = most_fields
         self._share = Share(site)
         self._plan = Plan(self._share, {})
-        self._bounds = request.base_bounds()
-        self._cutter = Cutter(request, most_fields)
+        knowns = {n: state.tables.variables[n] for n in state.searchable.match(request)}
+        self._bounds = _base_bounds(request, knowns.values())
+        self._cutter = Cutter(request, self._bounds, most_fields)
         self._candidates: dict[int, tuple[str | None, list[Stream]]] = {}
         self._takers: defaultdict[str, list[Taker]] = defaultdict(list)  # by grid, in row order
         self._cadences: dict[bytes, int] = {}
         self._fields = 0
         self._share.alternatives = state.searchable.alternatives(request)
         self._matches = [
-            (number, state.tables.variables[number], self._narrow(state.streams_of[number]))
-            for number in state.searchable.match(request)
+            (number, known, self._narrow(state.streams_of[number]))
+            for number, known in knowns.items()
         ]
 
     def plan(self) -> Plan:
@@ -82,11 +85,12 @@ class Planner:
         share, variable = self._share, known.variable
         cadence = self._cadences.setdefault(known.cadence, len(self._cadences))
         grid, announced = variable.key["gridspec"], len(share.series)
-        self._cutter.survey(streams, variable.axes)
+        timing = self._request.timing(variable)
+        self._cutter.survey(streams, timing)
         for stream in streams:
             seat = stream.roster.seat(number)
             assert seat
-            runs, cut = self._cutter.cut(stream, seat[0], variable.axes)
+            runs, cut = self._cutter.cut(stream, seat[0], timing)
             if cut.rows or cut.expired:
                 row = share.rows.get(grid, 0)
                 share.rows[grid] = row + cut.rows
@@ -110,6 +114,20 @@ class Planner:
             near = [copy.copy(s) for s in allowed if s.begins[0] <= high and low <= s.ends[0]]
             self._candidates[id(streams)] = allowed[0].name if allowed else None, near
         return self._candidates[id(streams)]
+
+
+def _base_bounds(request: Request, knowns: Iterable[Known]) -> tuple[int, int]:
+    """Which runs can reach a valid time depends on the steps that they have."""
+    low, high = request.base_bounds()
+    if not request.valid:
+        return low, high
+    whole = Window((request.valid.bounds,))
+    kinds = dict.fromkeys((dating_of(known.variable), known.cadence) for known in knowns)
+    spans = [
+        whole.base_spans(dating, Cadence.unpack(cadence).leads)[0] for dating, cadence in kinds
+    ]
+    firsts, lasts = zip(*spans or [(low, high)], strict=True)
+    return max(low, min(firsts)), min(high, max(lasts))
 
 
 def _turns(takers: list[Taker]) -> Iterator[list[Taker]]:

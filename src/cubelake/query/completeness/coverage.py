@@ -14,8 +14,11 @@ from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Moments
 from cubelake.query.completeness.cadence import Cadence
 from cubelake.query.completeness.compact import Box, boxes, spell_product
+from cubelake.query.completeness.history import History
+from cubelake.query.completeness.valid_times import ValidTimes
 from cubelake.query.limits import MAX_MOMENTS, check_limit
 from cubelake.query.match.timelines import Timelines
+from cubelake.query.request import Timing
 from cubelake.query.selection import (
     ALL,
     Axis,
@@ -27,6 +30,7 @@ from cubelake.query.selection import (
     months_of,
 )
 from cubelake.query.spelling import DAY, shorten
+from cubelake.query.window import Window, time_text
 
 # Of one stream's part of a series: packed timeline, expired and cadence, and if its site is silent.
 Times = tuple[bytes, bytes, bytes, bool]
@@ -40,34 +44,28 @@ class Coverage:
     spelled: bool = True  # nothing stored elsewhere could have added to the times due
 
 
-@dataclass(frozen=True, slots=True)
-class History:
-    """All that is known of one series' times."""
-
-    axes: tuple[str, ...]
-    delivered: Moments
-    expired: Moments
-    held: Cadence  # at the sites that answered
-    cadence: Cadence  # with what the silent sites held when last heard
-
-
 class Coverages:
     """Of many series against the same times. Those written together are worked out once."""
 
-    def __init__(self, asked: dict[str, Axis], timelines: Timelines) -> None:
-        self._asked, self._timelines = asked, timelines
+    def __init__(
+        self, asked: dict[str, Axis], timelines: Timelines, window: Window | None = None
+    ) -> None:
+        self._asked, self._timelines, self._window = asked, timelines, window
         self._known: dict[object, Coverage] = {}
 
-    def of(self, axes: tuple[str, ...], held: tuple[Times, ...]) -> Coverage:
-        coverage = self._known.get((axes, held))
+    def of(self, timing: Timing, held: tuple[Times, ...]) -> Coverage:
+        coverage = self._known.get((timing, held))
         if coverage is None:
             delivered, expired, cadences, _ = zip(*held, strict=True)
             answering = tuple(cadence for _, _, cadence, silent in held if not silent)
             union, merged = self._timelines.union, self._timelines.cadence
-            history = History(
-                axes, union(delivered), union(expired), merged(answering), merged(cadences)
-            )
-            coverage = self._known[axes, held] = _cover(self._asked, history)
+            times = union(delivered), union(expired), merged(answering), merged(cadences)
+            history = History(timing.axes, *times, timing.dating)
+            if self._window:
+                coverage = _cover_window(self._asked, self._window, history)
+            else:
+                coverage = _cover(self._asked, history)
+            self._known[timing, held] = coverage
         return coverage
 
     def is_whole_once(self, axes: tuple[str, ...], held: tuple[Times, ...]) -> bool:
@@ -75,11 +73,27 @@ class Coverages:
         delivered = tuple(timeline for timeline, *_ in held if timeline)
         if not delivered or (len(delivered) > 1 and self._timelines.overlaps(delivered)):
             return False
-        coverage = self.of(axes, held)
+        coverage = self.of(Timing(axes), held)
         return not (coverage.lacking or coverage.expired)
 
 
-def _cover(asked: dict[str, Axis], history: History) -> Coverage:
+def _cover_window(asked: dict[str, Axis], window: Window, history: History) -> Coverage:
+    valid = ValidTimes(asked, window, history)
+    if axes := valid.axes():
+        coverage = _cover(axes, history, valid)
+    else:
+        coverage = Coverage(len(history.delivered) > 0)
+        if len(history.expired) and not coverage.delivers:
+            columns = {name: column(name, history.expired) for name in history.axes}
+            coverage.expired = _spell(columns, history)
+    coverage.spelled = valid.spelled
+    if instants := valid.lacking_instants():
+        given = {name: axis.text(name) for name, axis in asked.items() if not axis.every}
+        coverage.lacking.append(Box(given | {"valid": "/".join(map(time_text, instants))}, None))
+    return coverage
+
+
+def _cover(asked: dict[str, Axis], history: History, valid: ValidTimes | None = None) -> Coverage:
     """Raises BadRequest if a time axis was left out and has several values."""
     coverage = Coverage(len(history.delivered) > 0)
     dimensions = {
@@ -95,6 +109,8 @@ def _cover(asked: dict[str, Axis], history: History) -> Coverage:
     lacking[places if inside is None else places[inside]] = False
     if not lacking.any():
         return coverage
+    if valid:
+        valid.excuse_not_asked(lacking.reshape(shape), due)
     _excuse_off_beat(lacking.reshape(shape), due, asked, history.cadence)
 
     places, inside = _locate(due, history.expired)
@@ -103,6 +119,8 @@ def _cover(asked: dict[str, Axis], history: History) -> Coverage:
         moments = history.expired[gone]
         coverage.expired = _spell({name: column(name, moments) for name in dimensions}, history)
         lacking[places[gone]] = False
+    if valid:
+        valid.excuse_beyond_ends(lacking, due)
     if lacking.all() and ("date" not in due or "date" in history.axes):
         coverage.lacking = spell_product(due)
     elif lacking.any():

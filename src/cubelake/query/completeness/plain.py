@@ -23,7 +23,9 @@ Columns = dict[str, Sequence[str]]  # by key, its value in each series
 def is_plainly_whole(request: Request, shares: list[Share], coverages: Coverages) -> bool:
     """For an answer from which no site is missing."""
     variables = [series.variable for share in shares for series in share.series]
-    if not variables or request.parts != (Part(),) or not (columns := _columns(variables)):
+    if not variables or request.parts != (Part(),) or request.valid:
+        return False
+    if not (columns := _columns(variables)):
         return False
     axes = variables[0].axes
     varying = {name: own for name, own in columns.items() if own.count(own[0]) < len(own)}

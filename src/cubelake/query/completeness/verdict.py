@@ -48,7 +48,9 @@ def judge(
     if not unreachable:
         check_keys_known(request, shares)
     timelines = Timelines()
-    coverages = [Coverages(request.axes_of(part), timelines) for part in request.parts]
+    coverages = [
+        Coverages(request.axes_of(part), timelines, request.valid) for part in request.parts
+    ]
     if not (unreachable or listing) and is_plainly_whole(request, shares, coverages[0]):
         return Verdict([], [], [])
     ledger = RowLedger(timelines)
@@ -167,7 +169,7 @@ class _Hearing:
             holdings = settle_soft_keys(holdings, self.request, self.part, self.timelines)
         self.ledger.keep(holdings)
         times = tuple([(h.timeline, h.expired, h.cadence, h.series < 0) for h in holdings])
-        coverage = self.coverages.of(candidate.variable.axes, times)
+        coverage = self.coverages.of(self.request.timing(candidate.variable), times)
         if not (coverage.spelled and candidate.layout.spelled):
             self.spelled = False
         if not (coverage.lacking or coverage.expired):
@@ -215,7 +217,7 @@ class _Hearing:
         """How many fields a combination stands for, if the request alone says so."""
         axes = self.axes
         asked: list[Axis | Values] = [*axes.values(), *self.request.keys.values()]
-        unfixed = any(values.every or values.spans for values in asked)
+        unfixed = self.request.valid or any(values.every or values.spans for values in asked)
         if unfixed or axes.keys() & {"date", "year", "month"} not in ({"date"}, {"year", "month"}):
             return None
         return prod(len(axis.listed) for axis in axes.values())

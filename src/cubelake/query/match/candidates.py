@@ -53,6 +53,11 @@ def _getter(names: list[str]) -> Callable[[dict[str, str]], tuple[str, ...]]:
     return (lambda key: (key[names[0]],)) if names else lambda key: ()
 
 
+def _is_all(request: Request, name: str) -> bool:
+    asked = request.keys.get(name) or request.axes.get(name)
+    return asked is not None and asked.every
+
+
 class Layout:
     """How variables that have one set of key names and axes stand to the request."""
 
@@ -62,11 +67,12 @@ class Layout:
         hard = sorted(name for name in names if name not in SOFT_KEYS)
         own = {canonical_key(name) for name in hard} | set(axes)
         given = (request.keys.keys() | request.axes.keys()) - set(SOFT_KEYS)
+        given |= set(axes if request.valid else ())
         self.shape = (tuple(hard), axes)
         self.hard_values = _getter(hard)
         self.fits = request.fits(axes)
         self.spelled = {canonical_key(name) for name in hard} <= given
-        self.exact = own == given
+        self.exact = own <= given and all(k in own or _is_all(request, k) for k in given)
         self.lacking = [name for name in asked if name not in stored]
         present = [name for name in asked if name in stored]
         self.asked_values = _getter([stored[name] for name in present])

@@ -10,7 +10,7 @@ from typing import Any
 
 from cubelake.query.limits import MAX_PERIODS, MAX_SPANS, MAX_VALUES, check_limit
 from cubelake.query.parse.native import plain_value
-from cubelake.query.selection import ALL, Axis, Values
+from cubelake.query.selection import ALL, Axis, Values, joined_spans
 from cubelake.query.spelling import (
     AXIS_PARSERS,
     DAY,
@@ -156,13 +156,7 @@ def read_axis(name: str, terms: list[Term], today: date | None = None) -> Axis:
             runs.append((first, first, 1))
         else:
             spans.append((min(first, last), max(first, last)))
-    merged: list[tuple[int, int]] = []
-    for low, high in sorted(spans):
-        if merged and low <= merged[-1][1]:
-            merged[-1] = (merged[-1][0], max(high, merged[-1][1]))
-        else:
-            merged.append((low, high))
-    return Axis(tuple(sorted(set(runs))), tuple(merged))
+    return Axis(tuple(sorted(set(runs))), joined_spans(spans))
 
 
 def _read_stride(name: str, term: Term) -> int:

@@ -39,6 +39,20 @@ def plain_value(raw: Any, depth: int = 0) -> Any:
     return _scalar(raw)
 
 
+def plain_times(raw: Any) -> Any:
+    """For `valid`, where a date is a whole day, and so a time at midnight must stay a time."""
+    if isinstance(raw, slice):
+        ends = [".." if end is None else plain_times(end) for end in (raw.start, raw.stop)]
+        return slice(ends[0], ends[1], raw.step)
+    if isinstance(raw, datetime) or (isinstance(raw, np.datetime64) and raw.dtype > "M8[D]"):
+        text = _scalar(raw)
+        return text if "T" in text else text + "T00:00:00"
+    if isinstance(raw, list | tuple) or (hasattr(raw, "__array__") and np.ndim(raw)):
+        flat = raw if isinstance(raw, list | tuple) else np.asarray(raw)
+        return [item if isinstance(item, list | tuple) else plain_times(item) for item in flat]
+    return raw
+
+
 def _scalar(raw: Any) -> Any:
     if isinstance(raw, np.datetime64):
         return str(raw.astype("M8[s]")).removesuffix("T00:00:00")

@@ -20,9 +20,10 @@ from cubelake.query.parse.lists import (
     split_items,
     split_periods,
 )
-from cubelake.query.parse.native import plain_value
+from cubelake.query.parse.native import plain_times, plain_value
 from cubelake.query.parse.reduce import read_reduction
 from cubelake.query.parse.text import read_structure, read_text
+from cubelake.query.parse.valid import read_window
 from cubelake.query.request import Part, Request
 from cubelake.query.selection import ALL, Values
 from cubelake.query.spelling import bad_value, canonical_key, shorten, timespan_text
@@ -50,6 +51,8 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
     request.reduce = read_reduction(given.pop("reduce", None), request.feature)
     if request.sites:
         request.sites = list(dict.fromkeys(site.lower() for site in request.sites))
+    if "valid" in given:
+        request.valid = read_window(given.pop("valid"), today)
     if "format" in given:
         request.format = "/".join(split_items("format", given.pop("format"))).lower()
 
@@ -92,7 +95,7 @@ def _read_keys(raw: Mapping[str, Any] | str) -> dict[str, Any]:
             raise bad_value("", value, "the key is empty")
         if key in given:
             raise BadRequest(f"the key {shorten(key)} is given twice")
-        given[key] = value
+        given[key] = plain_times(value) if key == "valid" else value
     return given
 
 

@@ -1,0 +1,40 @@
+"""The key `valid`, read into a Window."""
+
+from datetime import UTC, date, datetime, timedelta
+from typing import Any
+
+from cubelake.model.moments import EPOCH
+from cubelake.query.parse.lists import read_terms
+from cubelake.query.selection import joined_spans
+from cubelake.query.spelling import DAY, bad_value, parse_date
+from cubelake.query.window import EARLIEST, LATEST, OPEN, Window
+
+LONGEST_DATE = len("2020-01-31")
+
+
+def read_window(value: Any, today: date | None) -> Window | None:
+    spans = []
+    for term in read_terms("valid", value):
+        if term.by:
+            raise bad_value("valid", term, "a range of valid times has no `by`: add time or step")
+        first, last = _span_of(term.first, today)[0], _span_of(term.last or term.first, today)[1]
+        if first > last:
+            raise bad_value("valid", term, "the range ends before it starts")
+        spans.append((first, last))
+    return Window(joined_spans(spans)) if spans else None
+
+
+def _span_of(text: str, today: date | None) -> tuple[int, int]:
+    """A bare date is that whole day."""
+    if text == OPEN:
+        return EARLIEST, LATEST
+    if len(text) <= LONGEST_DATE:
+        midnight = parse_date(text, today) * DAY
+        return midnight, midnight + DAY - 1
+    try:
+        when = datetime.fromisoformat(text.upper())
+        when = when.astimezone(UTC).replace(tzinfo=None) if when.tzinfo else when
+    except (ValueError, OverflowError):
+        raise bad_value("valid", text, "write an ISO 8601 time, as 2020-01-31T06:00") from None
+    seconds = (when - EPOCH) // timedelta(seconds=1)
+    return seconds, seconds
