@@ -6,6 +6,7 @@ from pathlib import Path
 
 from cubelake.gateway.access import Access
 from cubelake.gateway.federation import Federation
+from cubelake.gateway.listing.directory import Directory
 from cubelake.gateway.reading.admission import Admission
 from cubelake.gateway.reading.shares import Shares
 from cubelake.gateway.site import Site
@@ -26,6 +27,7 @@ class Gateway:
         self.site = site = Site(config_path, name)
         self.access = Access(site)
         self.federation = Federation(site)
+        self.directory = Directory(site, self.federation)
         self.admission = Admission()
         self.ingest = Ingest(site)
         self._shares = Shares(site)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import time
 import weakref
 import zlib
@@ -11,6 +12,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from cubelake.catalog.extents import Extent, extents_of, is_uniform, pack_members, unpack_members
 from cubelake.catalog.listing import Shape, describe_shape, list_stream
 from cubelake.catalog.roster import Roster
 from cubelake.catalog.state import State
@@ -19,8 +21,8 @@ from cubelake.catalog.tables import VARIABLES_A_PAGE
 from cubelake.errors import Unavailable
 from cubelake.gateway.doors import ask_site
 from cubelake.gateway.site import Site
+from cubelake.grib.naming.streams import is_operational_forecast
 from cubelake.model.api import Listing, Sighting, SiteListing, StreamListing
-from cubelake.model.arrays import Ints
 from cubelake.process import Pacer
 from cubelake.query import Request, VariableIndex
 from cubelake.transport import Call
@@ -37,6 +39,21 @@ class PackedSightings(NamedTuple):
     pages: tuple[bytes, ...]
 
 
+class StreamSummary(NamedTuple):
+    listing: StreamListing
+    sightings: PackedSightings
+    extents: list[Extent]  # none where the listing says it all
+
+
+class Shaped(NamedTuple):
+    """What all streams of the same variables share."""
+
+    shape: Shape
+    members: bytes
+    by_run: bool  # each run is a simulation of its own
+    same_axes: bool
+
+
 class Summary(msgspec.Struct):
     generation: int
     index: int  # it has every change up to here
@@ -44,6 +61,7 @@ class Summary(msgspec.Struct):
     streams: list[StreamListing] = []
     members: dict[str, bytes] = {}  # the numbers of each stream's variables
     sightings: dict[int, bytes] = {}  # compressed, by page of variables
+    extents: dict[str, list[Extent]] = {}  # by stream, unless it is uniform
 
 
 class Summarize(Call[Summary]):
@@ -61,17 +79,19 @@ class Heard:
     streams: dict[str, StreamListing] = field(default_factory=dict)
     members: dict[str, bytes] = field(default_factory=dict)
     sightings: dict[int, bytes] = field(default_factory=dict)
+    extents: dict[str, list[Extent]] = field(default_factory=dict)
     searchable: asyncio.Future[tuple[VariableIndex, list[Sighting]]] | None = None
 
     def take(self, call: Summarize, summary: Summary) -> None:
         if summary.generation not in (self.generation, call.generation):
             # It starts from the beginning, and a rescued catalog may lack what the last one had.
             self.generation, self.index, self.searchable = summary.generation, 0, None
-            self.streams, self.members, self.sightings = {}, {}, {}
+            self.streams, self.members, self.sightings, self.extents = {}, {}, {}, {}
         if summary.generation == self.generation and summary.index >= self.index:
             self.index = summary.index
             self.streams |= {stream.name: stream for stream in summary.streams}
             self.members |= summary.members
+            self.extents |= {s.name: summary.extents.get(s.name, []) for s in summary.streams}
             self.sightings |= summary.sightings
             if summary.sightings:
                 self.searchable = None
@@ -83,7 +103,7 @@ class Federation:
         self._heard: dict[str, Heard] = {}
         # Of this site, worked out once for all who ask.
         self._described: State | None = None
-        self._shapes: weakref.WeakKeyDictionary[Roster, tuple[Shape, bytes]]
+        self._shapes: weakref.WeakKeyDictionary[Roster, Shaped]
         self._shapes = weakref.WeakKeyDictionary()
         self._pages: dict[int, tuple[int, bytes]] = {}
         site.handlers[Summarize] = self._summarize
@@ -110,12 +130,20 @@ class Federation:
         index, sightings = await asyncio.shield(heard.searchable)
         return [sightings[number] for number in index.match(request)]
 
-    def packed_sightings(self, name: str, stream: str) -> PackedSightings:
+    def live_streams(self, name: str) -> list[StreamSummary]:
+        """As last heard."""
         heard = self._heard[name]
-        numbers = _numbers(heard.members[stream])
-        pages = np.flatnonzero(np.bincount(numbers // VARIABLES_A_PAGE)).tolist()
-        found = (heard.sightings[page] for page in pages if page in heard.sightings)
-        return PackedSightings(heard.members[stream], tuple(found))
+
+        @functools.cache
+        def packed(members: bytes) -> PackedSightings:
+            pages = np.unique(unpack_members(members) // VARIABLES_A_PAGE).tolist()
+            return PackedSightings(members, tuple(filter(None, map(heard.sightings.get, pages))))
+
+        return [
+            StreamSummary(stream, packed(heard.members[stream.name]), heard.extents[stream.name])
+            for stream in heard.streams.values()
+            if stream.steps
+        ]
 
     async def _refresh(self, name: str) -> bool:
         """Whether the site answered."""
@@ -146,8 +174,10 @@ class Federation:
         pacer = Pacer()
         for index, stream in streams:
             if index <= summary.index:
-                shape, summary.members[stream.name] = self._shape(state, stream)
-                summary.streams.append(list_stream(stream, *shape))
+                shape, summary.members[stream.name], by_run, same_axes = self._shape(state, stream)
+                summary.streams.append(listed := list_stream(stream, *shape))
+                if listed.steps and not (same_axes and is_uniform(stream, listed.steps)):
+                    summary.extents[stream.name] = extents_of(stream, by_run)
                 await pacer.rest()
         for index, page in pages:
             if index <= summary.index:
@@ -155,11 +185,16 @@ class Federation:
                 await pacer.rest()
         return summary
 
-    def _shape(self, state: State, stream: Stream) -> tuple[Shape, bytes]:
+    def _shape(self, state: State, stream: Stream) -> Shaped:
         if stream.roster not in self._shapes:
-            gaps = np.diff(stream.roster.variables, prepend=0).astype("<i4")
-            members = zlib.compress(gaps.tobytes(), 1)
-            self._shapes[stream.roster] = describe_shape(state, stream), members
+            numbers = stream.roster.variables
+            variables = [state.tables.variables[number].variable for number in numbers.tolist()]
+            self._shapes[stream.roster] = Shaped(
+                describe_shape(state, stream),
+                pack_members(numbers),
+                by_run=any(map(is_operational_forecast, variables)),
+                same_axes=len({variable.axes for variable in variables}) == 1,
+            )
         return self._shapes[stream.roster]
 
     def _page(self, state: State, page: int) -> bytes:
@@ -174,11 +209,7 @@ class Federation:
 
 def unpack_sightings(packed: PackedSightings) -> list[Sighting]:
     near = {n: s for page in packed.pages for n, s in _decode_page(zlib.decompress(page)).items()}
-    return [near[number] for number in _numbers(packed.members).tolist() if number in near]
-
-
-def _numbers(members: bytes) -> Ints:
-    return np.cumsum(np.frombuffer(zlib.decompress(members), "<i4"))
+    return [near[number] for number in unpack_members(packed.members).tolist() if number in near]
 
 
 def _search_index(pages: list[bytes]) -> tuple[VariableIndex, list[Sighting]]:

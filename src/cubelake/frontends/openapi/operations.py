@@ -7,9 +7,11 @@ from cubelake.frontends.conversion.orders import MEDIA
 from cubelake.frontends.formats import FORMATS
 from cubelake.gateway.http.events import EventsQuery
 from cubelake.gateway.http.operations import DrainOrder, Revocation, TokenOrder
+from cubelake.gateway.http.simulations import SimulationsQuery
 from cubelake.gateway.http.writes import AtSite, IngestQuery
 from cubelake.model import api
 from cubelake.model.answer import CONTENT_TYPE
+from cubelake.model.simulations import Simulations
 from cubelake.model.status import SiteStatus
 
 GRIB = "application/octet-stream"
@@ -80,8 +82,10 @@ OPERATIONS = [
     Operation("cost", "POST", "/v1/cost", "read",
               "Tell what a request would move, without reading values", api.Cost, api.Query,
               example={"request": _SERIES}),
+    Operation("simulations", "GET", "/v1/simulations", "read",
+              "List the simulations, or the keys of one", Simulations, query=SimulationsQuery),
     Operation("streams", "GET", "/v1/streams", "read",
-              "List what exists, where, and until when", api.Listing),
+              "List each site's streams", api.Listing),
     Operation("events", "GET", "/v1/events", "read",
               "Wait for a stream's next steps", api.Events,
               query=EventsQuery, media=("text/event-stream",)),

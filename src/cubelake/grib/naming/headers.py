@@ -11,13 +11,12 @@ from cubelake.grib.isolation import Children
 from cubelake.grib.messages.sections import Sections, only_field, without_values
 from cubelake.grib.naming.keys import Reading, read_identity, read_time_only
 from cubelake.grib.naming.overrides import Overrides
-from cubelake.grib.naming.streams import is_operational_forecast, simulation_name
+from cubelake.grib.naming.streams import is_operational_forecast, run_name, simulation_name
 from cubelake.grib.naming.time_octets import Layout
 from cubelake.grib.naming.times import base_of
 from cubelake.grib.values.packing import read_packing
 from cubelake.model.answer import Buffer
 from cubelake.model.field import FieldHeader, GridSpec, Variable
-from cubelake.model.moments import time_key
 
 Value = TypeVar("Value")
 Pairs = tuple[tuple[str, str], ...]  # overrides
@@ -40,9 +39,7 @@ class _Series(NamedTuple):
     def at(self, base: int, lead: int) -> "_Named":
         if self.overrides.times:
             base, lead = self.overrides.moment(base, lead)
-        stream = self.simulation
-        if self.named_by_run:
-            stream += "_" + "-".join(time_key(("date", "time"), base, 0).values())
+        stream = run_name(self.simulation, base) if self.named_by_run else self.simulation
         return self, stream, base, lead
 
 

@@ -3,6 +3,7 @@
 import re
 
 from cubelake.model.field import Variable
+from cubelake.model.moments import time_key
 
 _SIMULATION_KEYS = {
     "class": "{}",
@@ -35,6 +36,14 @@ def is_operational_forecast(variable: Variable) -> bool:
         and variable.key.get("type") not in _ANALYSES
         and variable.axes == ("date", "time", "step")
     )
+
+
+def simulation_keys(variable: Variable) -> dict[str, str]:
+    return {name: variable.key[name] for name in _SIMULATION_KEYS if name in variable.key}
+
+
+def run_name(simulation: str, base: int) -> str:
+    return simulation + "_" + "-".join(time_key(("date", "time"), base, 0).values())
 
 
 def simulation_name(variable: Variable) -> str:

@@ -1,0 +1,69 @@
+"""Which of a stream's variables hold which of its live steps. Listings rest on this."""
+
+import zlib
+
+import msgspec
+import numpy as np
+
+from cubelake.catalog.runs import LENGTH, sequences_of
+from cubelake.catalog.stream import EXPIRED, Stream
+from cubelake.model.arrays import Ints
+from cubelake.model.moments import Moment, Moments
+from cubelake.model.pieces import table_of
+
+
+class Extent(msgspec.Struct, frozen=True, array_like=True):
+    """Variables that have the same live steps, within one stream and one operational run."""
+
+    members: bytes  # their numbers, packed
+    corners: tuple[Moment, ...]  # among which are the earliest and latest, by any reckoning
+    steps: int
+    first_expiry: float
+    last_expiry: float
+
+
+def pack_members(numbers: Ints) -> bytes:
+    return zlib.compress(np.diff(numbers, prepend=0).astype("<i4").tobytes(), 1)
+
+
+def unpack_members(members: bytes) -> Ints:
+    return np.cumsum(np.frombuffer(zlib.decompress(members), "<i4"))
+
+
+def is_uniform(stream: Stream, live_steps: int) -> bool:
+    """Whether every variable has every step, and the first and last are also the extremes."""
+    is_full = stream.live_fields == live_steps * len(stream.roster.variables)
+    return is_full and ("step" not in stream.axes or stream.begins[0] == stream.ends[0])
+
+
+def extents_of(stream: Stream, by_run: bool) -> list[Extent]:
+    expiries = stream.expiry_array()
+    is_live = expiries != EXPIRED
+    live, expiries = np.flatnonzero(is_live) + stream.first_kept, expiries[is_live]
+    moments, extents = stream.moments(live), []
+    for packed, tracks in _tracks_by_steps(stream, live).items():
+        held = np.frombuffer(packed, np.int64) if packed is not None else np.arange(len(live))
+        members = pack_members(stream.roster.variables[np.isin(stream.roster.tracks, tracks)])
+        runs = np.split(held, np.flatnonzero(np.diff(moments.base[held])) + 1) if by_run else [held]
+        for steps in filter(len, runs):
+            ends = float(expiries[steps].min()), float(expiries[steps].max())
+            extents.append(Extent(members, _corners(moments[steps]), len(steps), *ends))
+    return extents
+
+
+def _tracks_by_steps(stream: Stream, live: Ints) -> dict[bytes | None, list[int]]:
+    """By the places in `live` of the steps that they hold; None for all."""
+    alike: dict[bytes | None, list[int]] = {}
+    for number, track in enumerate(stream.tracks):
+        runs, held = table_of(track), None
+        if runs[:, LENGTH].sum() < stream.last:
+            held = np.flatnonzero(np.isin(live, sequences_of(runs))).tobytes()
+        alike.setdefault(held, []).append(number)
+    return alike
+
+
+def _corners(moments: Moments) -> tuple[Moment, ...]:
+    valid = moments.base + moments.lead
+    extremes = [int(pick(own)) for own in (valid, moments.lead) for pick in (np.argmin, np.argmax)]
+    rows = [0, -1, *extremes]
+    return tuple(dict.fromkeys((moments.base.item(row), moments.lead.item(row)) for row in rows))

@@ -1,0 +1,26 @@
+"""Routes that list simulations."""
+
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+
+from cubelake.gateway.http.common import GATEWAY, authorize, read_query, reply
+
+routes = web.RouteTableDef()
+
+
+class SimulationsQuery(msgspec.Struct, forbid_unknown_fields=True):
+    name: str | None = None  # one simulation, with the keys of each parameter
+    search: Annotated[str, msgspec.Meta(max_length=500)] = ""
+    limit: Annotated[int, msgspec.Meta(ge=0)] | None = None
+
+
+@routes.get("/v1/simulations")
+async def simulations(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    asked, gateway = read_query(request, SimulationsQuery), request.app[GATEWAY]
+    survey = await gateway.directory.survey()
+    if asked.name is not None:
+        return reply(await gateway.site.compute(survey.one, asked.name))
+    return reply(await gateway.site.compute(survey.listing, asked.search, asked.limit))

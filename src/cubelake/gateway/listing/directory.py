@@ -1,0 +1,78 @@
+"""Asks every site what it holds, and answers with simulations."""
+
+from dataclasses import dataclass
+
+from cubelake.errors import CubelakeError, Incomplete, Missing, NotFound
+from cubelake.gateway.federation import Federation, StreamSummary
+from cubelake.gateway.listing.parts import Part, parts_of
+from cubelake.gateway.listing.search import matches
+from cubelake.gateway.listing.summaries import grouped, summarize
+from cubelake.gateway.site import Site
+from cubelake.model.simulations import Simulations, SiteState
+
+
+@dataclass(frozen=True)
+class Survey:
+    """All live fields: as of now at the sites that answered, and as last heard at the others."""
+
+    sites: list[SiteState]
+    simulations: dict[str, list[Part]]  # in the order of their names
+
+    @property
+    def silent(self) -> list[str]:
+        return [each.site for each in self.sites if not each.reachable]
+
+    @property
+    def missing(self) -> list[Missing]:
+        return [Missing({}, "unreachable", None, site) for site in self.silent]
+
+    def not_found(self, what: str) -> CubelakeError:
+        """Only if every site has answered is a thing known to be absent."""
+        if not self.silent:
+            return NotFound(f"there is no {what}")
+        message = f"no site that answered has a {what}, but {', '.join(self.silent)} is unreachable"
+        return Incomplete(message, missing=self.missing)
+
+    def listing(self, search: str, limit: int | None) -> Simulations:
+        found = [parts for parts in self.simulations.values() if matches(parts, search)]
+        return self._listed(found, limit, in_detail=False)
+
+    def one(self, name: str) -> Simulations:
+        if name not in self.simulations:
+            raise self.not_found(f"simulation named {name[:200]!r}")
+        return self._listed([self.simulations[name]], None, in_detail=True)
+
+    def _listed(self, found: list[list[Part]], limit: int | None, in_detail: bool) -> Simulations:
+        return Simulations(
+            partial=bool(self.silent),
+            sites=self.sites,
+            count=len(found),
+            fields=sum(part.fields for parts in found for part in parts),
+            bytes=sum(part.bytes for parts in found for part in parts),
+            simulations=[summarize(own, self.silent, in_detail=in_detail) for own in found[:limit]],
+        )
+
+
+class Directory:
+    def __init__(self, site: Site, federation: Federation) -> None:
+        self._site, self._federation = site, federation
+        self._divided: dict[tuple[str, str], tuple[StreamSummary, list[Part]]] = {}
+
+    async def survey(self) -> Survey:
+        listing = await self._federation.listing()
+        sites = [SiteState(each.site, each.reachable, each.heard) for each in listing.sites]
+        streams = {each.site: self._federation.live_streams(each.site) for each in sites}
+        return Survey(sites, await self._site.compute(self._gather, streams))
+
+    def _gather(self, streams: dict[str, list[StreamSummary]]) -> dict[str, list[Part]]:
+        """Only streams that have changed are divided again."""
+        before, divided = self._divided, {}
+        for site, summaries in streams.items():
+            for summary in summaries:
+                known = before.get((site, summary.listing.name))
+                if known is None or known[0] != summary:
+                    known = summary, parts_of(site, summary)
+                divided[site, summary.listing.name] = known
+        self._divided = divided
+        parts = (part for _, own in divided.values() for part in own)
+        return dict(sorted(grouped(parts, lambda part: part.simulation).items()))

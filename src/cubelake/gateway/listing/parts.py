@@ -1,0 +1,121 @@
+"""A stream's summary, divided among the simulations that it holds. No I/O."""
+
+import functools
+from dataclasses import dataclass
+from datetime import date
+
+import numpy as np
+
+from cubelake.catalog.extents import Extent
+from cubelake.gateway.federation import PackedSightings, StreamSummary, unpack_sightings
+from cubelake.grib.naming.streams import (
+    is_operational_forecast,
+    run_name,
+    simulation_keys,
+    simulation_name,
+)
+from cubelake.model.dating import Dating, dating_of
+from cubelake.model.field import GRID_FILE_KEY, SOFT_KEYS, Variable
+from cubelake.model.moments import Moment, Moments, time_key
+from cubelake.query.spelling import DAY, EPOCH_DAY, parse_step, parse_time
+
+
+@dataclass(frozen=True, eq=False)
+class Group:
+    """Variables of one simulation with equal times. A forecast's thousand runs share theirs."""
+
+    name: str  # of the simulation, without its run
+    by_run: bool
+    dating: Dating
+    variables: tuple[Variable, ...]
+
+    @functools.cached_property
+    def keys(self) -> list[dict[str, str]]:
+        """Those that name the simulation. There are several for a control and its members."""
+        distinct = {tuple(simulation_keys(variable).items()) for variable in self.variables}
+        return list(map(dict, sorted(distinct)))
+
+    @functools.cached_property
+    def params(self) -> dict[str, Variable]:
+        return {variable.key["param"]: variable for variable in self.variables}
+
+    @functools.cached_property
+    def series(self) -> list[frozenset[tuple[str, str]]]:
+        """The variables without their soft keys, which may change along a series."""
+        keys = (variable.key.items() for variable in self.variables)
+        return list({frozenset(pair for pair in key if pair[0] not in SOFT_KEYS) for key in keys})
+
+    @functools.cached_property
+    def pairs(self) -> frozenset[tuple[str, str]]:
+        """Every key and value, with the names of parameters as values of `param`."""
+        names = (name for v in self.params.values() for name in (v.short_name, v.long_name))
+        own = (pair for variable in self.variables for pair in variable.key.items())
+        return frozenset([*own, *(("param", name) for name in names)])
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Part:
+    """The live steps of one group in one stream."""
+
+    simulation: str
+    run: dict[str, str]  # the date and time of an operational forecast
+    site: str
+    stream: str
+    group: Group
+    first: int  # valid time
+    last: int
+    steps: int
+    bytes: int
+    first_expiry: float
+    last_expiry: float
+
+    @property
+    def fields(self) -> int:
+        return self.steps * len(self.group.variables)
+
+
+def parts_of(site: str, summary: StreamSummary) -> list[Part]:
+    stream, parts = summary.listing, []
+    for extent in summary.extents or [_whole(summary)]:
+        corners = Moments(*np.array(extent.corners, np.int64).T.copy())
+        for group in _groups(PackedSightings(extent.members, summary.sightings.pages)):
+            base, valid = extent.corners[0][0], group.dating.valid_times(corners)
+            parts.append(
+                Part(
+                    run_name(group.name, base) if group.by_run else group.name,
+                    time_key(("date", "time"), base, 0) if group.by_run else {},
+                    site,
+                    stream.name,
+                    group,
+                    int(valid.min()),
+                    int(valid.max()),
+                    extent.steps,
+                    stream.bytes * extent.steps * len(group.variables) // stream.fields,
+                    extent.first_expiry,
+                    extent.last_expiry,
+                )
+            )
+    return parts
+
+
+def _whole(summary: StreamSummary) -> Extent:
+    stream = summary.listing
+    corners = _moment(stream.first), _moment(stream.last)
+    expiries = stream.first_expiry or 0.0, stream.last_expiry or 0.0
+    return Extent(summary.sightings.members, corners, stream.steps, *expiries)
+
+
+def _moment(key: dict[str, str]) -> Moment:
+    day = key.get("date") or f"{int(key.get('year', 1970)):04}{int(key.get('month', 1)):02}01"
+    base = (date.fromisoformat(day).toordinal() - EPOCH_DAY) * DAY
+    return base + parse_time(key.get("time", "0000")), parse_step(key.get("step", "0"))
+
+
+@functools.lru_cache(4096)
+def _groups(packed: PackedSightings) -> list[Group]:
+    alike: dict[tuple[str, bool, Dating, tuple[str, ...]], list[Variable]] = {}
+    for variable in (sighting.variable for sighting in unpack_sightings(packed)):
+        if GRID_FILE_KEY not in variable.key:
+            kind = simulation_name(variable), is_operational_forecast(variable), dating_of(variable)
+            alike.setdefault((*kind, variable.axes), []).append(variable)
+    return [Group(*kind[:3], tuple(variables)) for kind, variables in alike.items()]

@@ -1,0 +1,108 @@
+"""A simulation's parts, put together as the listing shows it. No I/O."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Hashable, Iterable
+from typing import TypeVar
+
+from cubelake.gateway.listing.parts import Group, Part
+from cubelake.model.field import Variable
+from cubelake.model.simulations import Holding, Parameter, Simulation
+from cubelake.query.spelling import parse_number
+
+K = TypeVar("K", bound=Hashable)
+T = TypeVar("T")
+UNNAMED = ("", "unknown", "~")
+
+
+def grouped(items: Iterable[T], key: Callable[[T], K]) -> dict[K, list[T]]:
+    groups = defaultdict(list)
+    for item in items:
+        groups[key(item)].append(item)
+    return dict(groups)
+
+
+def natural(value: str) -> tuple[float, str]:
+    return float(parse_number(value) or 0), value
+
+
+def names_of(params: dict[str, Variable]) -> dict[str, str]:
+    """By id: a name that a request can use for that parameter alone."""
+    uses = Counter(variable.short_name for variable in params.values())
+    return {
+        id: id if own.short_name in UNNAMED or uses[own.short_name] > 1 else own.short_name
+        for id, own in params.items()
+    }
+
+
+def summarize(parts: list[Part], silent: list[str], *, in_detail: bool = False) -> Simulation:
+    groups = list(dict.fromkeys(part.group for part in parts))
+    keys = [key for group in groups for key in group.keys]
+    shared = [name for name in keys[0] if all(name in key for key in keys)]
+    values = {name: sorted({key[name] for key in keys}) for name in shared}
+    fixed = [name for name in shared if len(values[name]) == 1]
+    names = names_of({id: own for group in groups for id, own in group.params.items()})
+    holdings = [_holding(own, silent) for own in grouped(parts, lambda part: part.site).values()]
+    return Simulation(
+        name=parts[0].simulation,
+        keys={name: "/".join(own) for name, own in values.items()} | parts[0].run,
+        dated=any({"date", "year"} & set(group.variables[0].axes) for group in groups),
+        first=min(part.first for part in parts),
+        last=max(part.last for part in parts),
+        fields=sum(part.fields for part in parts),
+        bytes=sum(part.bytes for part in parts),
+        first_expiry=min(part.first_expiry for part in parts),
+        last_expiry=max(part.last_expiry for part in parts),
+        sites=sorted(holdings, key=lambda holding: holding.first),
+        params=sorted(names.values()),
+        parameters=_parameters(parts, names, fixed) if in_detail else [],
+    )
+
+
+def _holding(parts: list[Part], silent: list[str]) -> Holding:
+    by_group = grouped(parts, lambda part: part.group)
+    totals = {group: sum(part.steps for part in own) for group, own in by_group.items()}
+    steps: Counter[Hashable] = Counter()
+    for group, total in totals.items():
+        for series in group.series if len(totals) > 1 else [()]:
+            steps[series] += total
+    return Holding(
+        site=parts[0].site,
+        reachable=parts[0].site not in silent,
+        streams=sorted({part.stream for part in parts}),
+        first=min(part.first for part in parts),
+        last=max(part.last for part in parts),
+        steps=max(steps.values()),
+        fields=sum(part.fields for part in parts),
+    )
+
+
+def _parameters(parts: list[Part], names: dict[str, str], fixed: list[str]) -> list[Parameter]:
+    by_group: dict[Group, list[Part]] = grouped(parts, lambda part: part.group)
+    held = [(variable, group) for group in by_group for variable in group.variables]
+    parameters = []
+    for (param, axes), own in grouped(held, lambda x: (x[0].key["param"], x[0].axes)).items():
+        within = [part for group in dict.fromkeys(g for _, g in own) for part in by_group[group]]
+        keys = [{k: v for k, v in x.key.items() if k not in ("param", *fixed)} for x, _ in own]
+        about = names[param], own[0][0].long_name, own[0][0].units
+        ends = min(part.first for part in within), max(part.last for part in within)
+        parameters.append(Parameter(param, *about, axes, *ends, cross_products(keys)))
+    return sorted(parameters, key=lambda each: (each.long_name.lower(), each.name))
+
+
+def cross_products(keys: list[dict[str, str]]) -> list[dict[str, list[str]]]:
+    """Few products that together hold exactly these keys."""
+    products = []
+    for names, alike in grouped(keys, lambda key: tuple(sorted(key))).items():
+        rows = list(dict.fromkeys(tuple((key[name],) for name in names) for key in alike))
+        for at in range(len(names)):
+            rows = _joined_along(rows, at)
+        products += [dict(zip(names, map(list, row), strict=True)) for row in rows]
+    return products
+
+
+def _joined_along(rows: list[tuple], at: int) -> list[tuple]:
+    """Rows that differ only in one column become one."""
+    return [
+        (*rest[:at], tuple(sorted((v for row in own for v in row[at]), key=natural)), *rest[at:])
+        for rest, own in grouped(rows, lambda row: row[:at] + row[at + 1 :]).items()
+    ]

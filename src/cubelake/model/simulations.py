@@ -1,0 +1,66 @@
+"""The listing of simulations, as JSON. Times are seconds since 1970, UTC.
+
+`first` and `last` are the valid times of fields that have not expired.
+"""
+
+import msgspec
+
+
+class Holding(msgspec.Struct):
+    """What one site has of a simulation."""
+
+    site: str
+    reachable: bool  # if not, this is what was last heard
+    streams: list[str]
+    first: int
+    last: int
+    steps: int  # of the variable that has most
+    fields: int
+
+
+class Parameter(msgspec.Struct):
+    """The variables of a simulation that share their `param` and their time axes."""
+
+    param: str
+    name: str  # the short name; or the id, where that is unknown or names another too
+    long_name: str
+    units: str
+    axes: tuple[str, ...]
+    first: int
+    last: int
+    # The further keys. Each entry is a cross product, of which every combination is stored.
+    keys: list[dict[str, list[str]]]
+
+
+class Simulation(msgspec.Struct, omit_defaults=True):
+    """The fields whose keys give one default stream name, in whatever streams and sites."""
+
+    name: str
+    keys: dict[str, str]  # a selector for it, with the date and time of an operational run
+    dated: bool  # a climatology is not: its times are in a year that means nothing
+    first: int
+    last: int
+    fields: int
+    bytes: int  # an estimate, where a stream holds several simulations or has partly expired
+    first_expiry: float
+    last_expiry: float
+    sites: list[Holding]
+    params: list[str]  # by name
+    parameters: list[Parameter] = []  # only where one simulation was asked for
+
+
+class SiteState(msgspec.Struct):
+    site: str
+    reachable: bool
+    heard: float | None
+
+
+class Simulations(msgspec.Struct):
+    """While a site is not reachable, it may hold more than is listed."""
+
+    partial: bool
+    sites: list[SiteState]
+    count: int  # of those that match, which `limit` may have cut
+    fields: int
+    bytes: int
+    simulations: list[Simulation]
