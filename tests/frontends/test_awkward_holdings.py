@@ -143,7 +143,7 @@ def test_a_path_through_a_time_that_no_run_has_is_refused(cluster, http):
     [collection] = collections(http, "0025")
     line = "LINESTRINGM(0 0 1577836800,10 10 1577847600)"  # 00:00 and 03:00
     got = http.get(f"/edr/collections/{collection}/trajectory", params={"coords": line})
-    assert got.status_code == 404 and "03:00" in got.json()["description"]
+    assert got.status_code == 409 and "03:00" in got.json()["description"]
 
 
 def test_a_repeated_parameter_is_not_dropped(cluster, http):
@@ -152,3 +152,15 @@ def test_a_repeated_parameter_is_not_dropped(cluster, http):
     path = f"/edr/collections/{collection}/position?coords=POINT(10 50)"
     got = http.get(path + "&parameter-name=2t&parameter-name=10u")
     assert got.status_code == 400 and "twice" in got.json()["description"]
+
+
+def test_gaps_among_analyses_that_have_a_step_key_are_refused(cluster, http):
+    hours = [hour for hour in range(0, 72, 6) if hour not in (30, 36, 42)]
+    keys = [{"dataDate": 20200101 + hour // 24, "dataTime": hour % 24 * 100} for hour in hours]
+    cluster.connect().ingest([field("0027", step=0, **own, **{"class": "rd"}) for own in keys])
+    [collection] = collections(http, "0027")
+    path = f"/edr/collections/{collection}/position?coords=POINT(10 50)&datetime="
+    for asked, lacking in (("2020-01-01/2020-01-03", 3), ("2020-01-03/2020-01-04T06:00Z", 2)):
+        got = http.get(path + asked)
+        assert got.status_code == 409 and got.json()["missing"][0]["count"] == lacking
+    assert len(valid_times(http, collection, "datetime=2020-01-03/..")) == 4

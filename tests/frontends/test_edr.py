@@ -8,6 +8,7 @@ from datetime import UTC
 import numpy as np
 import pandas
 import pytest
+import schemathesis
 from covjson_pydantic.coverage import CoverageCollection
 from owslib.ogcapi.edr import EnvironmentalDataRetrieval
 
@@ -197,6 +198,12 @@ def test_a_step_lost_from_the_middle_of_a_day_is_missing(http, cluster):
         ("position", {"coords": PARIS, "datetime": "1991-01-01/1990-01-01"}, "before it starts"),
         ("position", {"coords": PARIS, "z": "500"}, "no levels"),
         ("position", {"coords": PARIS, "crs": "EPSG:3857"}, "CRS84"),
+        (
+            "position",
+            {"coords": PARIS, "crs": "http://www.opengis.net/def/crs/EPSG/0/4326"},
+            "first",
+        ),
+        ("area", {"coords": "POLYGON((0 0,9 0,9 9,0 0))", "resolution-x": 5}, "own grid"),
         ("position", {"coords": PARIS, "f": "GeoTIFF"}, "CoverageJSON"),
         ("position", {"coords": PARIS, "colour": "red"}, "colour"),
         ("radius", {"coords": PARIS, "within": "nan"}, "finite"),
@@ -207,6 +214,38 @@ def test_a_step_lost_from_the_middle_of_a_day_is_missing(http, cluster):
 def test_bad_queries_name_their_cause(http, kind, query, words):
     got = http.get(f"/edr/collections/{DAILY}/{kind}", params=query)
     assert got.status_code == 400 and words in got.json()["description"]
+
+
+def test_an_interval_that_starts_before_a_forecast_lacks_that_part(http):
+    path = f"/edr/collections/{FORECAST}/position"
+    query = {"coords": PARIS, "z": 500, "datetime": "2019-12-31T12:00Z/2020-01-01T06:00Z"}
+    assert http.get(path, params=query).status_code == 409
+    got = http.get(path, params=query | {"partial": "true"}).json()
+    assert got["cubelake:missing"][0]["count"] == 4 and len(axis(got["coverages"][0], "t")) == 2
+
+
+def test_each_line_of_a_trajectory_is_a_coverage(ask):
+    lines = "MULTILINESTRING((2 48,10 50,20 50),(-77 -12,-70 -20))"
+    got = ask(DAILY, "trajectory", coords=lines, datetime_="1990-01-06")
+    assert [len(axis(each, "composite")) for each in got] == [3, 2]
+    _, x, y = zip(*axis(got[1], "composite"), strict=True)
+    assert_exact(got[1]["ranges"]["2t"]["values"], values_at([ICON[5]], y, x))
+
+
+def test_the_service_describes_itself_as_its_conformance_classes_say(http, cluster):
+    for link in http.get("/edr").json()["links"]:
+        got = http.get(link["href"].removeprefix(cluster.url()))
+        assert got.ok and got.headers["Content-Type"].startswith(link["type"])
+    definition = schemathesis.openapi.from_dict(http.get("/edr/api").json())
+    definition.validate()
+    for path in ("", "/conformance", "/api", "/collections", f"/collections/{DAILY}"):
+        assert http.get(f"/edr{path}?f=json").ok
+        for bad in ("colour=red", "f=xml"):
+            assert http.get(f"/edr{path}?{bad}").json()["code"] == "bad_request"
+    assert "position" in http.get(f"/edr/collections/{DAILY}/corridor").json()["description"]
+    later = http.get("/edr/collections?datetime=2019-01-01/..&bbox=0,0,9,9").json()
+    assert [each["id"] for each in later["collections"]] == [FORECAST]
+    assert http.head(f"/edr/collections/{DAILY}/position?coords={PARIS}").ok
 
 
 def test_a_client_that_waits_to_be_asked_for_its_password_gets_in(cluster):

@@ -17,7 +17,7 @@ def attach_frontends(app: web.Application) -> None:
     gateway = app[GATEWAY]
     app[CONVERTER] = converter = Converter(gateway.site)
     app[polytope.JOBS] = Jobs(gateway.site, converter)
-    app[edr.COLLECTIONS] = Collections(gateway.federation)
+    app[edr.COLLECTIONS] = Collections(gateway)
     app.middlewares.extend([answer_in_format, edr.refuse_as_ogc])
     for module in (polytope, edr, openapi, page):
         app.add_routes(module.routes)

@@ -70,10 +70,6 @@ class Extraction:
         for series in self._series:
             yield from series.fields()
 
-    def keep_times(self, first: int, last: int) -> None:
-        """Drop the fields whose valid time, in seconds since 1970, is outside these."""
-        self._series = [own for each in self._series if (own := each.between(first, last))]
-
     @cached_property
     def _series(self) -> list[Series]:
         return merge(self._ledger.pieces(), self._path_through_fields())

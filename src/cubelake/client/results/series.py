@@ -1,7 +1,7 @@
 """One variable of an answer, merged over streams and sites and sorted by time."""
 
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from itertools import pairwise
 from typing import TYPE_CHECKING
@@ -171,21 +171,6 @@ class Series:
         place = self._path, self.latitude, self.longitude
         swept = [on_path(*place, levelist=None if kind else level, step=s / 3600) for s in leads]
         return np.array(swept)[which]
-
-    def between(self, first: int, last: int) -> "Series | None":
-        """The part whose `times`, in seconds since 1970, are from `first` to `last`."""
-        kept, reduced = [], self.reduced
-        for piece in self.pieces:
-            valid = self._dating.valid_times(piece.moments)
-            if (inside := (first <= valid) & (valid <= last)).any():
-                kept.append(replace(piece, moments=piece.moments[inside], rows=piece.rows[inside]))
-        if reduced and self.steps is not None and self.whole is not None:  # periods are one piece
-            reduced = replace(reduced, steps=self.steps[inside], whole=self.whole[inside])
-        if not kept:
-            return None
-        part = Series(kept, self._path, reduced)
-        part.sites = self.sites
-        return part
 
     def keys(self) -> Iterator[dict[str, str]]:
         for base, lead in zip(self.moments.base.tolist(), self.moments.lead.tolist(), strict=True):

@@ -23,9 +23,7 @@ MEDIA: dict[Format, tuple[str, str]] = {  # content type and suffix
 class Crop(msgspec.Struct):
     """What EDR can ask for and MARS keys, being a cross product, cannot."""
 
-    first: int | None = None  # valid times to keep, both included
-    last: int | None = None
-    path: bool = False  # the points are a trajectory's vertices
+    lines: list[int] = []  # for a trajectory, whose vertices the points are: how many each has
     times: list[int] | None = None  # of each vertex
     levels: list[str] | None = None
 

@@ -10,7 +10,6 @@ from cubelake.client.lake import Lake
 from cubelake.client.read.download import Download
 from cubelake.client.result import Result
 from cubelake.errors import BadRequest, StorageFull
-from cubelake.frontends.conversion.cropping import check_times, crop_times
 from cubelake.frontends.conversion.orders import MEDIA, Assignment, Format, Order, Product
 from cubelake.frontends.covjson import polytope, standard
 from cubelake.frontends.polytope.requests import read_submission
@@ -29,7 +28,7 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
             saved = lake.download(query, path)
             assert isinstance(saved, Download)
             return Product(str(path), form, saved.bytes, saved.fields, saved.missing, saved.bytes)
-        result = _extract(lake, query, assignment)
+        result = lake.extract(query, most_values=assignment.most_bytes // BYTES_A_VALUE)
         _write(result, form, assignment.order, path)
     except (OSError, BadRequest) as error:
         cause = error if isinstance(error, OSError) else error.__cause__
@@ -39,18 +38,6 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
     moved = result.whole_bytes, result.site_bytes, result.read_bytes
     fields = sum(len(s) if s.steps is None else int(s.steps.sum()) for s in result.series())
     return Product(str(path), form, path.stat().st_size, fields, result.missing, *moved)
-
-
-def _extract(lake: Lake, query: Query, assignment: Assignment) -> Result:
-    crop, most_values = assignment.order.crop, assignment.most_bytes // BYTES_A_VALUE
-    if crop.first is None or crop.last is None:
-        result = lake.extract(query, most_values=most_values)
-        if crop.times:
-            check_times(result, crop.times)
-        return result
-    result = lake.extract(Query(query.request, partial=True), most_values=most_values)
-    crop_times(result, crop.first, crop.last, query.partial)
-    return result
 
 
 def _read(order: Order) -> tuple[Query, Format]:

@@ -1,6 +1,7 @@
 """CoverageJSON as the OGC standard has it: x is longitude, from -180 to 180."""
 
 from collections.abc import Iterator
+from itertools import accumulate, pairwise
 from typing import Any
 
 import msgspec
@@ -39,7 +40,7 @@ def collection(result: Result, crop: Crop) -> Json:
     writer = _Coverages(result)
     layout = writer.layout
     levels = {layer.level for layer in layout.layers} - {""}
-    if crop.path:
+    if crop.lines:
         kind, coverages = "Trajectory", writer.trajectories(crop)
     elif result.feature is None or not is_points(result.feature):
         kind = "MultiPoint" if layout.time.size == 1 else "MultiPointSeries"
@@ -131,6 +132,7 @@ class _Coverages:
     def trajectories(self, crop: Crop) -> Iterator[Json]:
         """A path without times of its own is repeated for each time, and likewise for levels."""
         layout = self.layout
+        lines = [slice(*ends) for ends in pairwise(accumulate(crop.lines, initial=0))]
         by_grid = list(map(layout.layers_of, layout.grids))
         groups = by_grid if crop.levels else [[layer] for layer in layout.layers]
         for number, layers, names in self._parts(groups):
@@ -158,15 +160,15 @@ class _Coverages:
                     tuples = list(
                         zip(stamps, *places.T[: len(coordinates) - 1].tolist(), strict=True)
                     )
-                    axes = {"composite": describe_tuples(coordinates, tuples)}
-                    ranges = {
-                        name: _along("composite", np.where(held, block[rows, vertices], np.nan))
+                    values = {
+                        name: np.where(held, block[rows, vertices], np.nan)
                         for name, block in blocks.items()
                     }
-                    z = {} if crop.levels else _z(layers)
-                    yield _coverage(
-                        "Trajectory", self._about(number, layers, run), axes | z, ranges
-                    )
+                    about, z = self._about(number, layers, run), {} if crop.levels else _z(layers)
+                    for line in lines:
+                        axes = {"composite": describe_tuples(coordinates, tuples[line])}
+                        ranges = {n: _along("composite", own[line]) for n, own in values.items()}
+                        yield _coverage("Trajectory", about, axes | z, ranges)
 
     def _parts(self, groups: list[list[Layer]]) -> Iterator[tuple[str, list[Layer], list[str]]]:
         """Each member and group of layers that holds something, with its parameters."""

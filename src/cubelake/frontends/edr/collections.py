@@ -1,22 +1,18 @@
-"""EDR collections: one for each simulation and kind of level, over all sites and streams.
+"""EDR collections: one for each simulation and kind of level.
 
 OWSLib cannot send MARS keys, so a collection's id stands for all but those that EDR has words for.
 """
 
-import asyncio
 import functools
 import re
 import time
 from dataclasses import dataclass, field
-from datetime import date
 
-from cubelake.errors import NotFound
-from cubelake.gateway.federation import Federation, PackedSightings, unpack_sightings
-from cubelake.grib.naming.streams import is_operational_forecast, simulation_name
-from cubelake.model.api import StreamListing
+from cubelake.gateway.assembly import Gateway
+from cubelake.gateway.listing.directory import Survey
+from cubelake.gateway.listing.parts import Group, Part
+from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.field import SOFT_KEYS, Variable
-from cubelake.model.moments import Moment
-from cubelake.query.spelling import DAY, parse_step, parse_time
 
 FREE_KEYS = ("param", "levelist", "number", *SOFT_KEYS)
 USUAL = (("domain", "g"), ("type", "fc"))  # left out of ids
@@ -28,76 +24,61 @@ class Collection:
     id: str
     keys: dict[str, str]
     axes: tuple[str, ...]
-    parameters: dict[str, Variable] = field(default_factory=dict)
+    parameters: dict[str, Variable] = field(default_factory=dict)  # by id
     levels: set[str] = field(default_factory=set)
     members: set[str] = field(default_factory=set)
-    sites: dict[str, bool] = field(default_factory=dict)  # whether each is reachable
-    ends: list[Moment] = field(default_factory=list)  # the first and last of each stream
-    longest_lead: int = 0
+    parts: list[Part] = field(default_factory=list)
 
     @property
-    def has_many_runs(self) -> bool:
-        return "step" in self.axes and "date" not in self.keys
+    def dated(self) -> bool:
+        return "date" in self.axes or "year" in self.axes
 
     @property
     def interval(self) -> tuple[int, int]:
-        """Valid times. Runs overlap, so for many of them these are only bounds."""
-        if self.has_many_runs:
-            return min(self.ends)[0], max(self.ends)[0] + self.longest_lead
-        valid = [base + lead for base, lead in self.ends]
-        return min(valid), max(valid)
+        return min(part.first for part in self.parts), max(part.last for part in self.parts)
+
+
+@dataclass(frozen=True)
+class Listed:
+    survey: Survey
+    collections: dict[str, Collection]
+
+    def find(self, id: str) -> Collection:
+        if id not in self.collections:
+            raise self.survey.not_found(f"collection named {id[:200]!r}")
+        return self.collections[id]
 
 
 class Collections:
-    def __init__(self, federation: Federation) -> None:
-        self._federation = federation
+    def __init__(self, gateway: Gateway) -> None:
+        self._gateway = gateway
         self._known: dict[str, Collection] = {}
         self._read_at = -REUSE_FOR
 
-    async def all(self) -> list[Collection]:
-        listing = await self._federation.listing()
-        streams = [
-            (site.site, site.reachable, own, self._federation.packed_sightings(site.site, own.name))
-            for site in listing.sites
-            for own in site.streams
-            if own.steps
-        ]
-        self._known, self._read_at = await asyncio.to_thread(_gather, streams), time.monotonic()
-        return list(self._known.values())
+    async def list(self) -> Listed:
+        survey = await self._gateway.directory.survey()
+        self._known = await self._gateway.site.compute(_gather, survey)
+        self._read_at = time.monotonic()
+        return Listed(survey, self._known)
 
-    async def find(self, id: str, *, fresh: bool) -> Collection:
-        """Its keys never change, so only a caller that needs its extent has to ask the sites.
-
-        Which of many runs a time lies in always depends on the extent.
-        """
-        known, old = self._known.get(id), time.monotonic() > self._read_at + REUSE_FOR
-        if fresh or old or known is None or known.has_many_runs:
-            await self.all()
-        if id not in self._known:
-            raise NotFound(f"no collection is named {id[:200]!r}: see /edr/collections")
-        return self._known[id]
+    async def for_query(self, id: str) -> Collection:
+        """A query uses only its keys, which never change. The judge says what it holds."""
+        if id in self._known and time.monotonic() < self._read_at + REUSE_FOR:
+            return self._known[id]
+        return (await self.list()).find(id)
 
 
-def _gather(
-    streams: list[tuple[str, bool, StreamListing, PackedSightings]],
-) -> dict[str, Collection]:
+def _gather(survey: Survey) -> dict[str, Collection]:
     found: dict[tuple, Collection] = {}
-    for site, reachable, stream, packed in streams:
-        first, last = _moment(stream.first), _moment(stream.last)
-        for part in _parts(packed):
-            name, keys = part.id, part.keys
-            one_run = first[0] == last[0]  # A stream that its writer named may hold many.
-            if one_run and is_operational_forecast(next(iter(part.parameters.values()))):
-                run = {axis: stream.first[axis] for axis in ("date", "time")}
-                name, keys = "_".join([name, *run.values()]), keys | run
-            identity = name, tuple(sorted(keys.items())), part.axes
-            whole = found.setdefault(identity, Collection(name, keys, part.axes))
-            whole.parameters |= part.parameters
-            whole.levels |= part.levels
-            whole.members |= part.members
-            whole.sites[site] = reachable
-            whole.ends += [first, last]
-            whole.longest_lead = max(whole.longest_lead, stream.longest_lead, first[1], last[1])
+    for part in (part for parts in survey.simulations.values() for part in parts):
+        for share in _shares(part.group):
+            name, keys = "_".join([share.id, *part.run.values()]), share.keys | part.run
+            identity = name, tuple(sorted(keys.items())), share.axes
+            whole = found.setdefault(identity, Collection(name, keys, share.axes))
+            whole.parameters |= share.parameters
+            whole.levels |= share.levels
+            whole.members |= share.members
+            whole.parts.append(part)
     named: dict[str, Collection] = {}
     for _, collection in sorted(found.items()):
         while collection.id in named:  # Keys that differ only in unsafe characters, or in name.
@@ -107,20 +88,19 @@ def _gather(
 
 
 @functools.lru_cache(4096)
-def _parts(packed: PackedSightings) -> list[Collection]:
-    """One stream's share of each collection. Shared between calls, so never changed."""
-    parts: dict[tuple, Collection] = {}
-    for sighting in unpack_sightings(packed):
-        variable = sighting.variable
+def _shares(group: Group) -> list[Collection]:
+    """What a group adds to each collection. Shared between calls, so never changed."""
+    shares: dict[tuple, Collection] = {}
+    for variable in group.variables:
         keys = {name: value for name, value in variable.key.items() if name not in FREE_KEYS}
-        identity = tuple(sorted(keys.items())), variable.axes
-        if identity not in parts:
-            parts[identity] = Collection(_name(variable, keys), keys, variable.axes)
-        part, named = parts[identity], variable.short_name not in ("", "unknown", "~")
-        part.parameters[variable.short_name if named else variable.key["param"]] = variable
-        part.levels.update(filter(None, [variable.key.get("levelist")]))
-        part.members.update(filter(None, [variable.key.get("number")]))
-    return list(parts.values())
+        identity = tuple(sorted(keys.items()))
+        if identity not in shares:
+            shares[identity] = Collection(_name(variable, keys), keys, variable.axes)
+        share = shares[identity]
+        share.parameters[variable.key["param"]] = variable
+        share.levels.update(filter(None, [variable.key.get("levelist")]))
+        share.members.update(filter(None, [variable.key.get("number")]))
+    return list(shares.values())
 
 
 def _name(variable: Variable, keys: dict[str, str]) -> str:
@@ -132,9 +112,3 @@ def _name(variable: Variable, keys: dict[str, str]) -> str:
 
     rest = [v for k, v in sorted(keys.items()) if (k, v) not in USUAL and not is_in_stem(k)]
     return re.sub(r"[^A-Za-z0-9._-]+", "-", "_".join([stem, *rest]))
-
-
-def _moment(key: dict[str, str]) -> Moment:
-    day = key.get("date") or f"{int(key['year']):04}{int(key['month']):02}01"
-    base = (date.fromisoformat(day) - date(1970, 1, 1)).days * DAY
-    return base + parse_time(key.get("time", "0000")), parse_step(key.get("step", "0"))

@@ -1,17 +1,25 @@
-"""EDR's metadata, with the members that OWSLib and QGIS insist on."""
+"""EDR's metadata, with the members that the standard, OWSLib and QGIS insist on."""
 
 from typing import Any
 
+from cubelake.frontends.conversion.orders import MEDIA
 from cubelake.frontends.edr.collections import Collection
-from cubelake.frontends.edr.queries import EXTRA_KEYS, FEATURES, KILOMETRES, OUTPUT_FORMATS
-from cubelake.frontends.edr.times import iso
+from cubelake.frontends.edr.definition import OPENAPI
+from cubelake.frontends.edr.queries import FEATURES, KILOMETRES, OUTPUT_FORMATS
+from cubelake.gateway.listing.directory import Survey
+from cubelake.gateway.listing.summaries import names_of, natural
 from cubelake.model.field import Variable, key_text
-from cubelake.query.spelling import parse_number
+from cubelake.query.window import time_text
 
 Json = dict[str, Any]
 CRS84 = "http://www.opengis.net/def/crs/OGC/1.3/CRS84"
+CRS84_WKT = (
+    'GEOGCS["WGS 84",DATUM["WGS_1984",SPHEROID["WGS 84",6378137,298.257223563]],'
+    'PRIMEM["Greenwich",0],UNIT["degree",0.0174532925199433],'
+    'AXIS["Longitude",EAST],AXIS["Latitude",NORTH]]'
+)
 GREGORIAN = "http://www.opengis.net/def/uom/ISO-8601/0/Gregorian"
-OPENAPI = "application/vnd.oai.openapi+json;version=3.0"
+RELATION = "http://www.opengis.net/def/rel/ogc/1.0/"
 CONFORMANCE = [
     "http://www.opengis.net/spec/ogcapi-common-1/1.0/conf/core",
     "http://www.opengis.net/spec/ogcapi-common-2/1.0/conf/collections",
@@ -20,8 +28,6 @@ CONFORMANCE = [
         for name in ("core", "collections", "json", "covjson", "queries", "oas30")
     ),
 ]
-_PLACES = {"radius": ["coords", "within"], "cube": ["bbox"]}
-_OPTIONS = ("datetime", "z", "parameter-name", "crs", "f", "partial", *EXTRA_KEYS)
 
 
 def _link(href: str, rel: str, kind: str = "application/json") -> Json:
@@ -32,95 +38,70 @@ def landing(root: str) -> Json:
     links = [
         _link(root, "self"),
         _link(f"{root}/api", "service-desc", OPENAPI),
-        _link(f"{root}/conformance", "conformance"),
-        _link(f"{root}/collections", "data"),
+        _link(f"{root}/api?f=html", "service-doc", "text/html"),
     ]
-    return {
-        "title": "cubelake",
-        "description": "Climate model output at every site",
-        "links": links,
-    }
+    for prefix in ("", RELATION):  # as EDR names them, and as OGC API - Common does
+        links.append(_link(f"{root}/conformance", prefix + "conformance"))
+        links.append(_link(f"{root}/collections", prefix + "data"))
+    about = {"title": "cubelake", "description": "Climate model output at every site"}
+    return about | {"links": links}
 
 
-def listing(root: str, collections: list[Collection]) -> Json:
-    described = [describe(root, collection) for collection in collections]
-    return {"links": [_link(f"{root}/collections", "self")], "collections": described}
+def listing(root: str, collections: list[Collection], survey: Survey) -> Json:
+    described = [describe(root, collection, survey) for collection in collections]
+    links = [_link(f"{root}/collections", "self")]
+    return {"links": links, **_partial_mark(survey), "collections": described}
 
 
-def describe(root: str, collection: Collection) -> Json:
+def describe(root: str, collection: Collection, survey: Survey) -> Json:
     url = f"{root}/collections/{collection.id}"
-    sites = [site + " (unreachable)" * (not up) for site, up in collection.sites.items()]
-    queries = {kind: {"link": _query_link(url, kind)} for kind in FEATURES}
+    sites = ", ".join(dict.fromkeys(part.site for part in collection.parts))
+    # EDR's clients show a title and a description, and nothing of our own members.
+    silent = f"{', '.join(survey.silent)} unreachable" if survey.silent else ""
+    description = f"{key_text(collection.keys)}, held at {sites}"
+    names, data = names_of(collection.parameters), MEDIA["covjson"][0]
     return {
         "id": collection.id,
-        "title": collection.id.replace("_", " "),
-        "description": f"{key_text(collection.keys)}, held at {', '.join(sites)}",
+        "title": collection.id.replace("_", " ") + f" (partial: {silent})" * bool(silent),
+        "description": description + f". There may be more, with {silent}" * bool(silent),
+        **_partial_mark(survey),
         "keywords": list(collection.keys.values()),
-        "links": [_link(url, "self"), *(_link(f"{url}/{kind}", "data") for kind in FEATURES)],
+        "links": [_link(url, "self"), *(_link(f"{url}/{kind}", "data", data) for kind in FEATURES)],
         "extent": _extent(collection),
-        "data_queries": queries,
+        "data_queries": {kind: {"link": _query_link(url, kind)} for kind in FEATURES},
         "crs": ["CRS84"],
+        "within_units": list(KILOMETRES),
         "output_formats": list(OUTPUT_FORMATS),
         "parameter_names": {
-            name: _parameter(name, variable) for name, variable in collection.parameters.items()
+            names[id]: _parameter(names[id], own) for id, own in collection.parameters.items()
         },
     }
 
 
-def api(root: str) -> Json:
-    def operation(summary: str, needed: list[str], optional: tuple[str, ...] = ()) -> Json:
-        parameters = [
-            {
-                "name": name,
-                "in": "path" if name == "id" else "query",
-                "required": name in needed,
-                "schema": {"type": "string"},
-            }
-            for name in (*needed, *optional)
-        ]
-        responses = {"200": {"description": summary}, "default": {"description": "A refusal"}}
-        return {"get": {"summary": summary, "parameters": parameters, "responses": responses}}
-
-    paths = {
-        "/": operation("The landing page", []),
-        "/conformance": operation("The conformance classes", []),
-        "/collections": operation("Every collection", []),
-        "/collections/{id}": operation("One collection", ["id"]),
-    }
-    for kind in FEATURES:
-        needed = ["id", *_PLACES.get(kind, ["coords"])]
-        optional = _OPTIONS + ("within-units",) * (kind == "radius")
-        paths[f"/collections/{{id}}/{kind}"] = operation(f"Values by {kind}", needed, optional)
-    return {
-        "openapi": "3.0.3",
-        "info": {"title": "cubelake EDR", "version": "1"},
-        "servers": [{"url": root}],
-        "paths": paths,
-        "security": [{"token": []}],
-        "components": {"securitySchemes": {"token": {"type": "http", "scheme": "bearer"}}},
-    }
+def _partial_mark(survey: Survey) -> Json:
+    return {"cubelake:partial": bool(survey.silent), "cubelake:missing": survey.missing}
 
 
 def _query_link(url: str, kind: str) -> Json:
     variables = {
         "title": f"{kind.capitalize()} query",
+        "description": f"Stored values by {kind}, never interpolated",
         "query_type": kind,
         "output_formats": list(OUTPUT_FORMATS),
         "default_output_format": "CoverageJSON",
+        "crs_details": [{"crs": "CRS84", "wkt": CRS84_WKT}],
         **({"within_units": list(KILOMETRES)} if kind == "radius" else {}),
         **({"height_units": ["levelist"]} if kind == "cube" else {}),
     }
-    return _link(f"{url}/{kind}", "data", "application/prs.coverage+json") | {
-        "variables": variables
-    }
+    return _link(f"{url}/{kind}", "data", MEDIA["covjson"][0]) | {"variables": variables}
 
 
 def _extent(collection: Collection) -> Json:
-    interval = list(map(iso, collection.interval))
-    extent: Json = {
-        "spatial": {"bbox": [[-180, -90, 180, 90]], "crs": CRS84},
-        "temporal": {"interval": [interval], "values": ["/".join(interval)], "trs": GREGORIAN},
-    }
+    extent: Json = {"spatial": {"bbox": [[-180, -90, 180, 90]], "crs": CRS84}}
+    if collection.dated:
+        interval = [time_text(end) + "Z" for end in collection.interval]
+        times = {"interval": [interval], "values": ["/".join(interval)]}
+        extent["temporal"] = times | {"trs": GREGORIAN}
     if collection.levels:
         levtype = collection.keys.get("levtype", "")
         extent["vertical"] = _axis(collection.levels) | {"vrs": f"MARS levelist of {levtype}"}
@@ -131,7 +112,7 @@ def _extent(collection: Collection) -> Json:
 
 
 def _axis(values: set[str]) -> Json:
-    ordered = sorted(values, key=lambda value: (float(parse_number(value) or 0), value))
+    ordered = sorted(values, key=natural)
     return {"interval": [[ordered[0], ordered[-1]]], "values": ordered}
 
 
@@ -142,6 +123,6 @@ def _parameter(name: str, variable: Variable) -> Json:
         "id": name,
         "label": label,
         "description": f"{label} (param {variable.key['param']})",
-        "observedProperty": {"label": label},
-        "unit": {"label": units, "symbol": units},
+        "observedProperty": {"id": variable.standard_name or name, "label": label},
+        **({"unit": {"label": units, "symbol": units}} if units else {}),
     }

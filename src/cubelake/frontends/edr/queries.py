@@ -1,6 +1,7 @@
 """An EDR query as an order: MARS keys, a feature, and what to crop."""
 
 import math
+import re
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -10,9 +11,9 @@ import shapely
 
 from cubelake.errors import BadRequest
 from cubelake.frontends.conversion.orders import Crop, Format, Order
-from cubelake.frontends.edr import times
 from cubelake.frontends.edr.collections import Collection
 from cubelake.model.api import Query
+from cubelake.query.window import EARLIEST, LATEST, OPEN, time_text
 
 Given = dict[str, str]
 Json = dict[str, Any]
@@ -24,6 +25,7 @@ OUTPUT_FORMATS: dict[str, Format] = {
 }
 KILOMETRES = {"km": 1.0, "m": 0.001, "mi": 1.609344}
 EXTRA_KEYS = ("number", "gridspec", "timespan", "site")
+_TIME = re.compile(r"|\.\.|[0-9]{4}-?[0-9]{2}-?[0-9]{2}([Tt+].+)?")
 _SPELLINGS = {"parameter-names": "parameter-name", "cube-z": "z"}  # OWSLib's
 
 
@@ -46,8 +48,10 @@ def read_order(kind: str, given: Given, within: Collection, token: str) -> Order
     request: Json = within.keys | {"feature": FEATURES[kind](given, crop)}
     request["param"] = given.pop("parameter-name", "all").replace(",", "/")
     request |= _levels(given, crop, within) | _times(given, crop, within)
-    request |= {"number": "all"} if within.members else {}
-    request |= {key: given.pop(key).replace(",", "/") for key in EXTRA_KEYS if key in given}
+    request |= {key: given.pop(key, "all").replace(",", "/") for key in EXTRA_KEYS}
+    given.pop("limit", None)  # Answers are not paged.
+    if any(name.startswith("resolution-") for name in given):
+        raise BadRequest("values come on their own grid and levels: leave the resolution out")
     if given:
         raise BadRequest(f"a {kind} query has no parameter {next(iter(given))[:40]!r}")
     if form != "covjson" and (crop.times or crop.levels):
@@ -76,7 +80,7 @@ def _area(given: Given, crop: Crop) -> Json:
 
 
 def _cube(given: Given, crop: Crop) -> Json:
-    edges = _numbers(_take(given, "bbox"), "bbox", 4, 6)
+    edges = read_box(_take(given, "bbox"))
     if len(edges) == 6:
         top, bottom = edges.pop(5), edges.pop(2)
         given.setdefault("z", f"{_level(bottom)}/{_level(top)}")
@@ -85,14 +89,21 @@ def _cube(given: Given, crop: Crop) -> Json:
     return {"type": "boundingbox", "points": [[south, west], [north, east]]}
 
 
+def read_box(text: str) -> list[float]:
+    edges = _numbers(text, "bbox", 4, 6)
+    if edges[1] > edges[len(edges) // 2 + 1]:
+        raise BadRequest("`bbox` is west, south, east, north, and its south is past its north")
+    return edges
+
+
 def _trajectory(given: Given, crop: Crop) -> Json:
-    line = _geometry(given, "LineString")
+    line = _geometry(given, "LineString", "MultiLineString")
     x, y, z, m = shapely.get_coordinates(line, include_z=True, include_m=True).T
-    crop.path = True
+    crop.lines = list(filter(None, shapely.get_num_coordinates(shapely.get_parts(line)).tolist()))
     if shapely.has_z(line):
         crop.levels = list(map(_level, z))
     if shapely.has_m(line):
-        if not ((m >= times.FIRST) & (m <= times.LAST)).all():
+        if not ((m > EARLIEST) & (m < LATEST)).all():
             raise BadRequest("a trajectory's M values are seconds since 1970")
         crop.times = m.astype(np.int64).tolist()
     return {"type": "position", "points": np.column_stack([y, x]).tolist()}
@@ -136,7 +147,7 @@ def _levels(given: Given, crop: Crop, within: Collection) -> Given:
     if not within.levels:
         if crop.levels or (asked or "all").lower() not in ("all", "0"):
             raise BadRequest("this collection has no levels: leave `z` out")
-        return {}
+        return {"levelist": "all"}
     if crop.levels:
         return {"levelist": "/".join(dict.fromkeys(crop.levels))}
     if asked is None or asked.lower() == "all":
@@ -156,11 +167,20 @@ def _times(given: Given, crop: Crop, within: Collection) -> Given:
     if crop.times:
         if asked:
             raise BadRequest("give times in `coords` or in `datetime`, not both")
-        return times.covering_instants(crop.times, within)
-    if asked is None:
-        return times.covering_all(within)
-    crop.first, crop.last = times.read_interval(asked, within)
-    return times.covering_interval(crop.first, crop.last, within)
+        return {"valid": "/".join(map(time_text, dict.fromkeys(crop.times)))}
+    if asked is None or not within.dated:  # The standard has any time match what has none.
+        return {axis: "all" for axis in within.axes if axis not in within.keys}
+    return {"valid": valid_times(asked)}
+
+
+def valid_times(text: str) -> str:
+    """`datetime`, as the key `valid` has it."""
+    terms = [term.split("/") for term in text.replace(" ", "+").split(",")]  # A URL's + is a space.
+    if any(len(ends) > 2 or not all(map(_TIME.fullmatch, ends)) for ends in terms):
+        raise BadRequest(
+            f"`datetime` takes ISO 8601 times, as TIME or START/END, not {text[:80]!r}"
+        )
+    return "/".join("/to/".join(end or OPEN for end in ends) for ends in terms)
 
 
 def _format(name: str) -> Format:
@@ -173,8 +193,11 @@ def _format(name: str) -> Format:
 
 
 def _check_crs(name: str) -> None:
-    if not name.upper().endswith(("CRS84", "4326", "WGS84")):
-        raise BadRequest("`crs` can only be CRS84: longitude and latitude in degrees")
+    if not name.upper().endswith("CRS84"):
+        raise BadRequest(
+            "`crs` can only be CRS84: longitude, then latitude, in degrees."
+            " EPSG:4326 is not offered, since it has latitude first"
+        )
 
 
 def _take(given: Given, name: str) -> str:

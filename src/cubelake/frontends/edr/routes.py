@@ -1,17 +1,23 @@
 """EDR's routes, under /edr. Queries are answered at once, since its clients never poll."""
 
-import asyncio
-
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from cubelake.errors import CubelakeError, Unauthorized
+from cubelake.errors import BadRequest, CubelakeError, NotFound, Unauthorized
 from cubelake.frontends.delivery import caller, convert_and_send
-from cubelake.frontends.edr import documents, times
-from cubelake.frontends.edr.collections import Collections
-from cubelake.frontends.edr.queries import FEATURES, read_order, read_parameters
-from cubelake.gateway.http.common import refusal, reply
+from cubelake.frontends.edr import definition, documents
+from cubelake.frontends.edr.collections import Collection, Collections, Listed
+from cubelake.frontends.edr.queries import (
+    FEATURES,
+    Given,
+    read_box,
+    read_order,
+    read_parameters,
+    valid_times,
+)
+from cubelake.gateway.http.common import GATEWAY, refusal, reply
+from cubelake.query.parse.valid import read_window
 
 COLLECTIONS = web.AppKey("edr_collections", Collections)
 routes = web.RouteTableDef()
@@ -19,58 +25,101 @@ routes = web.RouteTableDef()
 
 @web.middleware
 async def refuse_as_ogc(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if request.path != "/edr" and not request.path.startswith("/edr/"):
+        return await handler(request)
     try:
         return await handler(request)
+    except web.HTTPNotFound:
+        return _refusal(NotFound(f"no such path. The queries are {', '.join(FEATURES)}"))
     except CubelakeError as error:
-        if not request.path.startswith("/edr/"):
-            raise
-        response = refusal(error)
-        body = {"code": error.code, "description": str(error), "missing": error.missing}
-        if isinstance(error, Unauthorized):  # Some clients send a password only once asked to.
-            response.headers["WWW-Authenticate"] = 'Basic realm="cubelake"'
-        response.body = msgspec.json.encode(body)
-        return response
+        return _refusal(error)
+
+
+def _refusal(error: CubelakeError) -> web.Response:
+    response = refusal(error)
+    body = {"code": error.code, "description": str(error), "missing": error.missing}
+    if isinstance(error, Unauthorized):  # Some clients send a password only once asked to.
+        response.headers["WWW-Authenticate"] = 'Basic realm="cubelake"'
+    response.body = msgspec.json.encode(body)
+    return response
 
 
 def _root(request: web.Request) -> str:
     return str(request.url.with_path("/edr"))
 
 
+def _options(request: web.Request, *known: str, formats: tuple[str, ...] = ("json",)) -> Given:
+    """Of a document that describes the service. An unknown one is an error, not a no-op."""
+    given = read_parameters(request.query.items())
+    if unknown := [name for name in given if name not in ("f", *known)]:
+        raise BadRequest(f"this resource has no parameter {unknown[0][:40]!r}")
+    if given.get("f", "json").lower().removeprefix("application/") not in formats:
+        raise BadRequest(f"`f` must be {' or '.join(formats)}")
+    return given
+
+
+def _marked(document: documents.Json, listed: Listed) -> web.Response:
+    response = reply(document)
+    response.headers["X-Partial"] = "true" if listed.survey.silent else "false"
+    return response
+
+
 @routes.get("/edr")
 @routes.get("/edr/")
 async def landing(request: web.Request) -> web.Response:
+    _options(request)
     return reply(documents.landing(_root(request)))
 
 
 @routes.get("/edr/conformance")
 async def conformance(request: web.Request) -> web.Response:
+    _options(request)
     return reply({"conformsTo": documents.CONFORMANCE})
 
 
 @routes.get("/edr/api")
 async def api(request: web.Request) -> web.Response:
-    return reply(documents.api(_root(request)))
+    usual = "html" if request.headers.get("Accept", "").startswith("text/html") else "json"
+    if _options(request, formats=("json", "html")).get("f", usual).lower() == "html":
+        return web.Response(text=definition.page(_root(request)), content_type="text/html")
+    body = msgspec.json.encode(definition.openapi(_root(request)))
+    return web.Response(body=body, headers={"Content-Type": definition.OPENAPI})
 
 
 @routes.get("/edr/collections")
 async def collections(request: web.Request) -> web.Response:
     caller(request)
-    found = await request.app[COLLECTIONS].all()
-    return reply(await asyncio.to_thread(documents.listing, _root(request), found))
+    given = _options(request, "bbox", "datetime", "limit")
+    if "bbox" in given:
+        read_box(given["bbox"])  # Every collection's extent is given as the globe.
+    window = read_window(valid_times(given.get("datetime", "..")), None)
+
+    def is_within(each: Collection) -> bool:
+        first, last = each.interval
+        spans = window.spans if window and each.dated else [each.interval]
+        return any(start <= last and first <= end for start, end in spans)
+
+    def describe(listed: Listed) -> documents.Json:
+        found = list(filter(is_within, listed.collections.values()))
+        return documents.listing(_root(request), found, listed.survey)
+
+    listed = await request.app[COLLECTIONS].list()
+    return _marked(await request.app[GATEWAY].site.compute(describe, listed), listed)
 
 
 @routes.get("/edr/collections/{id}")
 async def collection(request: web.Request) -> web.Response:
     caller(request)
-    found = await request.app[COLLECTIONS].find(request.match_info["id"], fresh=True)
-    return reply(documents.describe(_root(request), found))
+    _options(request)
+    listed = await request.app[COLLECTIONS].list()
+    found = listed.find(request.match_info["id"])
+    return _marked(documents.describe(_root(request), found, listed.survey), listed)
 
 
-@routes.get(f"/edr/collections/{{id}}/{{kind:{'|'.join(FEATURES)}}}", allow_head=False)
+@routes.get(f"/edr/collections/{{id}}/{{kind:{'|'.join(FEATURES)}}}")
 async def query(request: web.Request) -> web.StreamResponse:
     subject, token = caller(request)
-    given = read_parameters(request.query.items())
-    needs_extent = times.is_open(given.get("datetime", ""))
-    within = await request.app[COLLECTIONS].find(request.match_info["id"], fresh=needs_extent)
-    order = await asyncio.to_thread(read_order, request.match_info["kind"], given, within, token)
+    kind, given = request.match_info["kind"], read_parameters(request.query.items())
+    within = await request.app[COLLECTIONS].for_query(request.match_info["id"])
+    order = await request.app[GATEWAY].site.compute(read_order, kind, given, within, token)
     return await convert_and_send(request, subject, order)
