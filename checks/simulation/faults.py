@@ -1,0 +1,34 @@
+"""The faults that only a simulated machine can have. The others are those of the promise check."""
+
+from checks.promises.faults.blow import (
+    GATEWAY,
+    NODE,
+    NODES,
+    ONE_OF_EACH,
+    SITE,
+    TWO_NODES,
+    Blow,
+    Kind,
+)
+from checks.promises.faults.kinds import LAST_FAULTS, LINK_FAULTS, SITE_FAULTS
+from checks.simulation.rig import SimulatedRig
+
+
+def power_cut(blow: Blow) -> None:
+    """Unsynced writes are dropped or torn, and no connection is closed."""
+    assert isinstance(blow.rig, SimulatedRig)
+    for name in blow.victims:
+        blow.rig.servers.cut_power(name)
+    blow.hold()
+    blow.rig.start(*blow.victims)
+
+
+SITE_FAULTS += [
+    Kind("power-cut", power_cut, [NODE, GATEWAY, ONE_OF_EACH, TWO_NODES]),
+    Kind("power-cut-site", power_cut, [NODES, SITE]),
+]
+KINDS = [kind.name for kind in SITE_FAULTS + LINK_FAULTS + LAST_FAULTS if kind.catalog != "etcd"]
+DESTROYING = {kind.name for kind in SITE_FAULTS if kind.destroys}
+WRITING_TO_DISKS = DESTROYING | {"swap-disks", "power-cut", "power-cut-site"}
+# After these, a field's bytes may be on a disk without the record that names them.
+STOPPING_WRITES = WRITING_TO_DISKS | {"kill", "kill-two-nodes", "kill-site", "restart", "full-disk"}

@@ -1,0 +1,143 @@
+"""Disks that take time, hang, fill up, and forget what was not synced.
+
+The files are real. Each sync notes what the file or folder then held. A power cut keeps or drops
+each sector and each name that has changed since, at random. SQLite syncs its files by itself, so
+they keep all that they held.
+"""
+
+import errno
+import os
+import shutil
+import stat
+from collections import defaultdict
+from pathlib import Path
+
+from checks.simulation.machine.scheduler import Process, Thread, current, wait_until, wake, world
+
+SYNC_TIME = 1e-3  # the mean
+SECTOR = 512
+SIZE = 1 << 40
+SYNCED_BY_SQLITE = ("*.sqlite", "*.sqlite-*")
+
+
+class Disk:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.room = SIZE  # bytes that may still be written
+        self.failing = False
+        self._hung = False
+        self._waiters: list[Thread] = []
+        self._contents: dict[int, bytes] = {}  # as last synced, by inode
+        self._names: dict[int, dict[str, tuple[int, bool]]] = {}  # inode, and if it is a folder
+
+    def hang(self, hung: bool) -> None:
+        self._hung = hung
+        wake(self._waiters)
+
+    def wait_if_hung(self) -> None:
+        if self._hung:
+            wait_until(lambda: not self._hung, self._waiters, None)
+
+    def touch(self) -> None:
+        self.wait_if_hung()
+        if self.failing:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    def take_room(self, size: int) -> None:
+        self.touch()
+        if size > self.room:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        self.room -= size
+
+    def sync(self, fd: int) -> None:
+        """It covers what was written before the call, and only once it returns."""
+        path, status = Path(f"/proc/self/fd/{fd}"), os.fstat(fd)
+        held = _listing(path) if stat.S_ISDIR(status.st_mode) else path.read_bytes()
+        self.touch()
+        if isinstance(held, dict):
+            current().sleep(world.jitter(SYNC_TIME))
+            self._names[status.st_ino] = held
+        else:
+            self.take_room(min(1, len(held)) * (held != self._contents.get(status.st_ino)))
+            current().sleep(world.jitter(SYNC_TIME))
+            self._contents[status.st_ino] = held
+
+    def settle(self) -> None:
+        """All that it holds now is safe, as after a clean shutdown or an operator's copy."""
+        self._contents.clear()
+        self._names.clear()
+        for path in [self.folder, *self.folder.rglob("*")]:
+            if path.is_dir():
+                self._names[path.stat().st_ino] = _listing(path)
+            else:
+                self._contents[path.stat().st_ino] = path.read_bytes()
+
+    def cut_power(self) -> None:
+        # Decided by inode, so that a move between folders is undone whole or not at all.
+        self._forget_in(self.folder, defaultdict(lambda: world.dice.random() < 0.5))
+        self.settle()
+
+    def _forget_in(self, folder: Path, undone: dict[int, bool]) -> None:
+        synced, present = self._names.get(folder.stat().st_ino, {}), _listing(folder)
+        for name in sorted(synced | present):
+            path = folder / name
+            if any(map(path.match, SYNCED_BY_SQLITE)):
+                continue
+            if synced.get(name) != present.get(name) and undone[(synced | present)[name][0]]:
+                _remove(path)
+                if name in synced:
+                    self._bring_back(path, *synced[name])
+            elif path.is_dir():
+                self._forget_in(path, undone)
+            elif name in present:
+                self._tear(path)
+
+    def _bring_back(self, path: Path, inode: int, is_folder: bool) -> None:
+        if is_folder:
+            path.mkdir()
+            for name, entry in self._names.get(inode, {}).items():
+                self._bring_back(path / name, *entry)
+        else:
+            _write_sparsely(path, self._contents.get(inode, b""))
+
+    def _tear(self, path: Path) -> None:
+        old, new = self._contents.get(path.stat().st_ino, b""), path.read_bytes()
+        if old != new:
+            dice = world.dice
+            size = dice.choice([len(old), len(new), dice.randint(*sorted((len(old), len(new))))])
+            old, new, kept = old.ljust(size, b"\0"), new.ljust(size, b"\0"), dice.random()
+            sectors = (
+                (new if dice.random() < kept else old)[at : at + SECTOR]
+                for at in range(0, size, SECTOR)
+            )
+            _write_sparsely(path, b"".join(sectors)[:size])
+
+
+def _listing(folder: Path) -> dict[str, tuple[int, bool]]:
+    return {entry.name: (entry.inode(), entry.is_dir()) for entry in os.scandir(folder)}
+
+
+def _remove(path: Path) -> None:
+    shutil.rmtree(path) if path.is_dir() else path.unlink(missing_ok=True)
+
+
+def _write_sparsely(path: Path, content: bytes, page: int = 4096) -> None:
+    with path.open("wb") as file:
+        file.truncate(len(content))
+        for at in range(0, len(content), page):
+            if content[at : at + page].strip(b"\0"):
+                file.seek(at)
+                file.write(content[at : at + page])
+
+
+mounted: dict[Process, Disk] = {}
+
+
+def own_disk() -> Disk | None:
+    """That of the running process. Clients have none that can fail."""
+    return mounted.get(world.thread.process) if world.thread else None
+
+
+def wait_if_hung() -> None:
+    if disk := own_disk():
+        disk.wait_if_hung()

@@ -1,0 +1,87 @@
+"""What the faults act on: `checks.promises.faults.rig`, with simulated processes and links."""
+
+import contextlib
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from checks.promises.faults.disks import DiskState
+from checks.promises.faults.rig import Rig
+from checks.simulation.machine.network import network
+from checks.simulation.servers import Logs, Servers
+from cubelake.local import LocalCluster
+
+
+class Links:
+    """In place of `local.links`. A delay is a round trip."""
+
+    def set(self, a: str, b: str, *, delay: float, loss: float) -> None:
+        for path in (network.path(a, b), network.path(b, a)):
+            path.delay, path.loss = delay / 2, loss
+
+    def cut(self, a: str, b: str, *, one_way: bool = False) -> None:
+        network.path(a, b).cut = True
+        network.path(b, a).cut |= not one_way
+
+    def heal(self, a: str, b: str) -> None:
+        network.path(a, b).cut = network.path(b, a).cut = False
+
+    def restore(self, conditions: dict[str, Any]) -> None:
+        pass
+
+    def specs(self) -> list[Any]:
+        return []
+
+
+class Cluster(LocalCluster):
+    processes: Any
+    links: Any
+
+    def __init__(self, folder: Path, logs: Logs) -> None:
+        super().__init__(folder)
+        self.processes, self.links = Servers(self.config_path, logs), Links()
+
+    def pid(self, name: str) -> int | None:
+        return 1 if self.processes.find(name) else None
+
+
+class SimulatedRig(Rig):
+    network: Any
+
+    def __init__(self, folder: Path, logs: Logs) -> None:
+        self.cluster = Cluster(folder, logs)
+        self.cluster.folder.mkdir(parents=True)
+        self.servers: Servers = self.cluster.processes
+        self.network = network
+        self._another_lake = Cluster(folder.with_name("another-lake"), logs)
+        self._configuring = threading.Lock()
+        self._handled: set[Path] = set()  # disks that a fault or an operator may have written to
+
+    def start(self, *names: str) -> None:
+        for folder in map(self.cluster.data, names):
+            if folder in self._handled:
+                self._handled.remove(folder)
+                self.servers.disk(folder).settle()
+        self.cluster.start(*names, wait=False)
+
+    def disk(self, name: str) -> Path:
+        self._handled.add(folder := super().disk(name))
+        return folder
+
+    def set_clock(self, name: str, shift: int) -> None:
+        self.servers.set_clock(name, shift)
+
+    def leave_room(self, folder: Path, room: int) -> None:
+        self.servers.disk(folder).room = room
+
+    @contextlib.contextmanager
+    def ailing_disk(self, name: str, state: DiskState) -> Iterator[None]:
+        disk = self.servers.disk(self.cluster.data(name))
+        disk.failing = state is DiskState.FAILING
+        disk.hang(not disk.failing)
+        try:
+            yield
+        finally:
+            disk.failing = False
+            disk.hang(False)

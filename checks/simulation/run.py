@@ -1,0 +1,129 @@
+"""One seed: starts a federation, loads it, breaks it and judges it."""
+
+import gc
+import logging
+import random
+import tempfile
+import threading
+import time
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+import xxhash
+
+from checks.promises import record
+from checks.promises.faults import Schedule, disks
+from checks.promises.health import RECOVERY
+from checks.promises.judge import History, Verdict, judge
+from checks.promises.local import (
+    ANOTHER_LAKE_SECONDS,
+    HEAD_START,
+    SETTINGS,
+    SHORT_TIMERS,
+    add_censuses,
+)
+from checks.promises.workload import run_workload
+from checks.promises.workload.clients import Target
+from checks.promises.workload.sweep import sweep
+from checks.simulation.copies import Watch
+from checks.simulation.faults import KINDS
+from checks.simulation.machine.scheduler import Process, Thread, world
+from checks.simulation.rig import SimulatedRig
+from checks.simulation.servers import Logs
+from cubelake.local import LocalCluster
+
+SLOWNESS = 4.0  # of the workload, beside the promise check's
+ANALYSTS = 2
+COLLECT_EVERY = 20.0  # seconds between collections of garbage
+
+
+@dataclass
+class Outcome:
+    seed: int
+    report: str
+    broken: list[str]  # the rules
+    faults: Counter[str] = field(default_factory=Counter)
+    calls: int = 0
+    seconds: float = 0.0  # simulated
+    digest: str = ""  # of all that clients saw and servers logged, with its times
+
+
+def simulate(seed: int, seconds: float, kinds: Sequence[str], folder: Path) -> Outcome:
+    """Once in a process. Leaves the record, the disks and the logs in `folder`."""
+    world.dice.seed(seed)
+    random.seed(seed)
+    tempfile.tempdir = str(folder)
+    logs, began = Logs(), world.now
+    logging.basicConfig(level=logging.INFO, handlers=[logs], force=True)
+    rig = SimulatedRig(folder / "lake", logs)
+    disks.leave_room = rig.leave_room
+    _collect_garbage()
+    watches: list[Watch] = []
+    world.run(
+        Thread(Process("operator"), lambda: watches.append(_operate(rig, seed, seconds, kinds)))
+    )
+    logs.save(folder / "logs")
+    if world.crashes:
+        return Outcome(seed, "\n".join(world.crashes), ["a thread crashed"])
+    verdict = judge(History(record.load(folder / "record")))
+    verdict.findings += watches[0].judge(verdict.history)
+    return _conclude(seed, verdict, folder, world.now - began)
+
+
+def _operate(rig: SimulatedRig, seed: int, seconds: float, kinds: Sequence[str]) -> Watch:
+    dice = random.Random(f"{seed}/plan")
+    # With few kinds, one meets another often. With all, any can follow any.
+    kinds = kinds or dice.sample(KINDS, dice.choice([6, 12, len(KINDS)]))
+    settings = SETTINGS | SHORT_TIMERS
+    shape = {"catalog": "embedded", "nodes": dice.choice([4, 4, 5]), "settings": settings}
+    records, target = rig.cluster.folder.with_name("record"), Target(str(rig.cluster.folder))
+
+    def load(target: Target, folder: Path, seed: int, seconds: float) -> None:
+        options = {"large_fields": False, "formats": False}
+        run_workload(target, folder, seed, seconds, ANALYSTS, slowness=SLOWNESS, **options)
+
+    def fill(another: LocalCluster) -> None:
+        load(Target(str(another.folder)), another.folder, seed + 1, ANOTHER_LAKE_SECONDS)
+
+    if any(kind.startswith("foreign") for kind in kinds):
+        rig.make_another_lake(fill, **shape)
+    rig.up(**shape)
+    watch = Watch(rig.cluster)
+    workload = threading.Thread(target=load, args=(target, records, seed, seconds))
+    workload.start()
+    time.sleep(HEAD_START)
+    schedule = Schedule(rig, record.Recorder(records, "faults"), seed, kinds)
+    schedule.run(seconds - 2 * HEAD_START)
+    workload.join()
+    sweep(target, records)
+    nodes = rig.cluster.names(role="node")
+    add_censuses(records, {name: rig.disk(name) for name in nodes}, RECOVERY)
+    watch.stop()
+    schedule.run_last()
+    return watch
+
+
+def _collect_garbage() -> None:
+    gc.collect()
+    world.after(COLLECT_EVERY, _collect_garbage)
+
+
+def _conclude(seed: int, verdict: Verdict, folder: Path, seconds: float) -> Outcome:
+    history, digest = verdict.history, xxhash.xxh3_128()
+    for entry in record.load(folder / "record"):
+        if not isinstance(entry, record.Census):  # File systems differ in their sizes.
+            digest.update(msgspec.json.encode(entry).replace(bytes(folder), b""))
+    for path in sorted(folder.glob("logs/*")):
+        digest.update(path.read_bytes().replace(bytes(folder), b""))
+    return Outcome(
+        seed=seed,
+        report=str(verdict),
+        broken=sorted({f"{finding.promise}: {finding.rule}" for finding in verdict.findings}),
+        faults=Counter(fault.kind for fault in history.all(record.Fault)),
+        calls=len(history.calls()),
+        seconds=seconds,
+        digest=digest.hexdigest(),
+    )

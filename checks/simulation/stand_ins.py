@@ -1,0 +1,44 @@
+"""Replaces the few parts of the lake that need a real machine, once all of it is loaded."""
+
+import datetime
+import importlib
+import itertools
+import pkgutil
+import sys
+from collections.abc import Callable
+from typing import Any
+
+import cubelake
+from checks.simulation.machine.install import Datetime, rebind
+from checks.simulation.machine.network import network
+from checks.simulation.machine.scheduler import numbered_hash
+from cubelake import process
+from cubelake.grib.isolation import Children
+from cubelake.local import ports
+
+NOT_RUN = ("__main__", "bench", "cli", "demo", "frontends", "verify")
+
+
+def put_in_place() -> None:
+    for module in pkgutil.walk_packages(cubelake.__path__, "cubelake."):
+        if module.name.split(".")[1] not in NOT_RUN:
+            importlib.import_module(module.name)
+    rebind(datetime.datetime, Datetime)
+    rebind(ports.reserve_port, itertools.count(ports.PORTS.start).__next__)
+    rebind(ports.is_listening, network.listeners.__contains__)
+    rebind(process.log_as, lambda name: None)
+    Children.call = _call_in_this_process  # type: ignore[method-assign]
+    _number_objects()
+
+
+def _call_in_this_process(self: Children, function: Callable[..., Any], *arguments: Any) -> Any:
+    return function(*arguments)
+
+
+def _number_objects() -> None:
+    """So that a set of connections, say, is in the same order in each run."""
+    for name, module in list(sys.modules.items()):
+        for kind in vars(module).values() if name.startswith("cubelake") else ():
+            ours = isinstance(kind, type) and kind.__module__ == name
+            if ours and kind.__hash__ is object.__hash__ and kind.__dictoffset__:
+                kind.__hash__ = numbered_hash
