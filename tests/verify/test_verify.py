@@ -1,13 +1,19 @@
 """`cubelake verify` on generated files of every kind, and proof that it can fail."""
 
+import gzip
 import json
+import os
+from functools import partial
 
 import numpy as np
 import pytest
 import shapely
 
+from cubelake.grib.messages.sections import only_field
+from cubelake.model.dating import Dating
 from cubelake.verify import reference
 from cubelake.verify.cuts import cuts
+from cubelake.verify.folder import verify
 from cubelake.verify.trial import Trial
 from tests import gribs
 
@@ -53,6 +59,12 @@ def files():
     yield "ranges", [gribs.message(keys, seed=n) for n, keys in enumerate(spans)]
     yield "multi", [gribs.multi_field([gribs.message({"step": n}, seed=n) for n in range(3)])]
     yield "bulletin", [gribs.bulletin(gribs.message(mars=False))]
+    hindcast = {"localDefinitionNumber": 30, "stream": "enfh", "referenceDate": 20230101}
+    yield "hindcast", [gribs.message(hindcast | {"step": 6})]
+    yield "packed.grib2.gz", [gzip.compress(gribs.message())]
+    unknown = bytearray(gribs.message(mars=False))
+    only_field(unknown).grid[12:14] = b"\x80\x01"
+    yield "unknown-grid", [bytes(unknown)]
     yield "spectral", [gribs.spectral()]
 
 
@@ -67,6 +79,7 @@ def test_every_kind_of_file_is_clean(shared_cluster, run_cli, tmp_path):
     reports = {line.split()[1].rstrip(":"): line for line in lines if line.startswith("ok ")}
     assert set(reports) == set(made)
     assert "5 fields on healpix, reduced_gg, regular_ll, 35 cuts" in reports["changing"]
+    assert "only stored and downloaded" in reports["unknown-grid"]
     assert "refused by name" in reports["spectral"]
 
 
@@ -88,6 +101,29 @@ def test_one_wrong_bit_is_noticed(shared_cluster, tmp_path, monkeypatch):
     (path := tmp_path / "a.grib").write_bytes(gribs.message())
     report = Trial(shared_cluster.connect(), path, "nudged", {}).run("orca")
     assert "differs from ecCodes" in report.failure
+
+
+def test_a_wrong_period_is_noticed(shared_cluster, tmp_path, monkeypatch):
+    def longer(self, moments, exact=Dating.periods):
+        start, end = exact(self, moments)
+        return start - 3600, end
+
+    monkeypatch.setattr(Dating, "periods", longer)
+    (path := tmp_path / "a.grib").write_bytes(
+        gribs.message({"stepType": "max", "stepRange": "6-12"})
+    )
+    report = Trial(shared_cluster.connect(), path, "longer", {}).run("orca")
+    assert "start is 2020-01-01 05:00:00, and ecCodes gives 2020-01-01 06:00:00" in report.failure
+
+
+def test_every_file_is_reported_though_its_process_dies(tmp_path):
+    for name in ("a.grib", "b.grib"):
+        (tmp_path / name).write_bytes(gribs.message())
+    reports = list(verify(partial(os._exit, 1), tmp_path, 1))
+    assert [(r.file, "crashed" in r.failure) for r in reports] == [
+        ("a.grib", True),
+        ("b.grib", True),
+    ]
 
 
 @pytest.mark.parametrize("name", ["points", "box", "triangle", "circle", "ring"])

@@ -24,8 +24,9 @@ def verify(ctx: click.Context, places: tuple[str, ...], jobs: int | None) -> Non
     """Check a lake against ecCodes and shapely.
 
     Ingests each GRIB file under FOLDER, downloads its fields, and cuts points, a box, a
-    circle and every .geojson polygon there from them. Values must agree bit for bit. The
-    fields get a key `verify` and expire in two hours. Without LAKE, it starts its own.
+    circle and every .geojson polygon there from them. Values must agree bit for bit, and
+    times to the minute. The fields get a key `verify` and expire in two hours.
+    Without LAKE, it starts its own.
     """
     from cubelake.verify.folder import verify as verify_folder
 
@@ -43,7 +44,8 @@ def verify(ctx: click.Context, places: tuple[str, ...], jobs: int | None) -> Non
         connect = partial(cubelake.connect, lake, None, ctx.meta["token"], ctx.meta["ca"])
         for report in verify_folder(connect, Path(places[-1]), jobs or min(4, os.cpu_count() or 1)):
             reports.append(report)
-            done = f"{counted(report.fields, 'field')} on {', '.join(sorted(report.grids))}"
+            grids = ", ".join(sorted(report.grids)) or "an unknown grid"
+            done = f"{counted(report.fields, 'field')} on {grids}"
             done = "; ".join([f"{done}, {counted(report.cuts, 'cut')}", *sorted(report.notes)])
             status = "FAILED" if report.failure else "ok"
             click.echo(printable(f"{status:6} {report.file}: {report.failure or done}"))
@@ -52,5 +54,6 @@ def verify(ctx: click.Context, places: tuple[str, ...], jobs: int | None) -> Non
     fields, values = sum(r.fields for r in reports), sum(r.values for r in reports)
     click.echo(
         f"{counted(len(reports), 'file')}, {counted(fields, 'field')}:"
-        f" {counted(values, 'value')} agree with ecCodes bit for bit."
+        f" {counted(values, 'value')} agree with ecCodes bit for bit,"
+        f" and the times of {counted(sum(r.times for r in reports), 'field')} to the minute."
     )

@@ -15,9 +15,10 @@ STEP_MONTH, STEP_YEAR = 30 * DAY, 365 * DAY
 # MARS files these means under the first day of their month, whatever their messages' steps say.
 MONTHLY_STREAMS = frozenset({"moda", "mnth", "edmo", "edmm", "wamd", "wamo", "ewmo", "ewmm"})
 
+_DATED_BY_START = ("avgfc", "avgua", "avgia")  # GRIB1's means of N fields, as in ecCodes
 _CLIMATOLOGY_YEAR = 1972  # the first since 1970 with a 29 February
 _LAST_FCMONTH = 2**16  # as in GRIB; `--set` takes any number
-_SECONDS = {"h": 3600, "m": 60, "s": 1}
+_SECONDS = {"h": 3600, "m": 60, "s": 1, "mo": STEP_MONTH, "y": STEP_YEAR}
 _MONTHS = {"mo": 1, "y": 12}
 _KEYS = ("timespan", "hdate", "fcmonth", "climdate", "startoffset", "endoffset", "stream", "class")
 
@@ -28,7 +29,7 @@ class Dating:
 
     run_day: int | None = None  # the day on which the run began, where `date` is another
     start_offset: int = 0  # from the keys' date and time to the run's real start
-    length: int | None = None  # of each period
+    length: int | None = None  # of each period, as the key `step` counts it
     months: int = 0  # the length of each period, where it follows the calendar
     from_start: bool = False  # each period begins where its run does
     step_ends: bool = True  # the step is the period's end; else its start
@@ -38,8 +39,7 @@ class Dating:
 
     @property
     def has_period(self) -> bool:
-        lengths = self.length, self.calendar_month
-        return self.from_start or bool(self.months) or lengths != (None, None)
+        return self.from_start or self.length is not None or self.calendar_month is not None
 
     @property
     def is_plain(self) -> bool:
@@ -68,11 +68,11 @@ class Dating:
             # The first `fcmonth` is the first whole month: the second before the run is in 0.
             first = _month_start(run - bool(self.calendar_month), self.calendar_month)
             return first, add_months(first, 1)
-        if self.months:
-            start = _after(run, lead - self.step_ends * step_length(self.months), self.months)
-            end = add_months(start, self.months)
-        elif self.length is None:
+        if self.length is None:
             start, end = np.minimum(run, run + lead), np.maximum(run, run + lead)
+        elif self.months:
+            start = _after(run, lead - self.step_ends * self.length, self.length)
+            end = add_months(start, self.months)
         else:
             start = run + lead - self.step_ends * self.length
             end = start + self.length
@@ -110,7 +110,7 @@ def _dating(axes: tuple[str, ...], step_type: str, *values: str | None) -> Datin
         from_start=span == FROM_START,
         step_ends=step_ends or span == FROM_START,
         end_offset=_seconds(key["endoffset"]) or 0,
-        dated_by_start=not has_step,
+        dated_by_start=not has_step or step_type.startswith(_DATED_BY_START),
     )
 
 
@@ -121,11 +121,6 @@ def _span_of_total(span: str, mars_class: str, stream: str) -> str:
     if mars_class == "ea":  # ERA5
         return span or ("3h" if stream == "enda" else "1h")
     return span or FROM_START
-
-
-def step_length(months: int) -> int:
-    """What a period of so many calendar months adds to the key `step`."""
-    return months * STEP_MONTH if months % 12 else months // 12 * STEP_YEAR
 
 
 def add_months(times: Ints, months: int | Ints) -> Ints:
@@ -140,9 +135,9 @@ def _month_start(times: Ints, later: int | Ints) -> Ints:
     return months.view("M8[M]").astype("M8[s]").view(np.int64)
 
 
-def _after(run: Ints, step: Ints, months: int) -> Ints:
+def _after(run: Ints, step: Ints, length: int) -> Ints:
     """The start of a calendar period, whose step may be counted in months or years as well."""
-    in_years = (step % STEP_YEAR == 0) & ((months % 12 == 0) | (step % STEP_MONTH != 0))
+    in_years = (step % STEP_YEAR == 0) & ((length % STEP_YEAR == 0) | (step % STEP_MONTH != 0))
     count = np.where(in_years, 12 * (step // STEP_YEAR), step // STEP_MONTH)
     return np.where(in_years | (step % STEP_MONTH == 0), add_months(run, count), run + step)
 

@@ -3,15 +3,18 @@
 import multiprocessing
 import secrets
 from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
 from functools import partial
 from pathlib import Path
+from queue import SimpleQueue
 
 import shapely
 
 from cubelake.client import Lake
 from cubelake.client.inputs.features import read_text
 from cubelake.errors import BadRequest
+from cubelake.grib import is_compressed
 from cubelake.verify.trial import Report, Trial
 
 HEAD_BYTES = 4096  # room for a bulletin header
@@ -26,11 +29,40 @@ def verify(connect: Callable[[], Lake], folder: Path, jobs: int) -> Iterator[Rep
         raise BadRequest(f"{folder} holds no GRIB file")
     shapes = {path.name: _shape(path) for path in paths if path.suffix.lower() == ".geojson"}
     attempt = partial(_attempt, connect, secrets.token_hex(4), shapes)
-    pool = ProcessPoolExecutor(min(jobs, len(files)), multiprocessing.get_context("spawn"))
+    workers = _Workers(min(jobs, len(files)))
+    threads = ThreadPoolExecutor(jobs)
     try:
-        yield from pool.map(attempt, range(len(files)), files)
+        yield from threads.map(partial(workers.run, attempt), range(len(files)), files)
     finally:
-        pool.shutdown(cancel_futures=True)
+        threads.shutdown(cancel_futures=True)
+        workers.close()
+
+
+class _Workers:
+    """Each is a pool of one process, so a file that crashes ecCodes takes no other with it."""
+
+    def __init__(self, count: int) -> None:
+        self._idle: SimpleQueue[ProcessPoolExecutor] = SimpleQueue()
+        for _ in range(count):
+            self._idle.put(self._start())
+
+    def run(self, attempt: Callable[[int, Path], Report], number: int, path: Path) -> Report:
+        worker = self._idle.get()
+        try:
+            return worker.submit(attempt, number, path).result()
+        except BrokenProcessPool:
+            worker = self._start()
+            return Report(path.name, failure="the process that checked it crashed or was killed")
+        finally:
+            self._idle.put(worker)
+
+    def close(self) -> None:
+        while not self._idle.empty():
+            self._idle.get().shutdown()
+
+    @staticmethod
+    def _start() -> ProcessPoolExecutor:
+        return ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
 
 
 def _attempt(
@@ -46,10 +78,13 @@ def _attempt(
 
 
 def _is_grib(path: Path) -> bool:
-    if path.suffix.lower() in GRIB_SUFFIXES:
+    if (path.with_suffix("") if is_compressed(path) else path).suffix.lower() in GRIB_SUFFIXES:
         return True
-    with path.open("rb") as file:
-        _, mark, rest = file.read(HEAD_BYTES).partition(b"GRIB")
+    try:
+        with path.open("rb") as file:
+            _, mark, rest = file.read(HEAD_BYTES).partition(b"GRIB")
+    except OSError:
+        return True  # Its report will give the cause.
     return bool(mark) and rest[3:4] in (b"\1", b"\2")
 
 

@@ -1,7 +1,7 @@
 """What ecCodes says a file holds. Nothing here uses the lake's own GRIB or geometry code."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -19,7 +19,48 @@ class Centres(NamedTuple):
 
 
 class NoReferee(Exception):
-    """ecCodes gives no coordinates for this grid, or is known to give wrong ones."""
+    """ecCodes gives no answer for this field, or is known to give a wrong one."""
+
+
+class Keys:
+    """One message's. What ecCodes lacks or cannot work out reads as None."""
+
+    def __init__(self, message: bytes, handle: Any) -> None:
+        self._message, self._handle = message, handle
+
+    def has(self, key: str) -> bool:
+        return bool(eccodes.codes_is_defined(self._handle, key))
+
+    def text(self, key: str) -> str | None:
+        with suppress(eccodes.CodesInternalError):
+            return str(eccodes.codes_get_string(self._handle, key))
+        return None
+
+    def integer(self, key: str, default: Any = None) -> Any:
+        with suppress(eccodes.CodesInternalError, IndexError):
+            value = int(eccodes.codes_get_long_array(self._handle, key)[0])
+            return default if value == eccodes.CODES_MISSING_LONG else value
+        return default
+
+    def seconds(self, step: str) -> int | None:
+        """In whole hours if it is longer than the 32 bits in which ecCodes keeps some steps."""
+        hours = self._step_in(step, "h")
+        if hours is not None and abs(hours) * 3600 >= 2**31:
+            return hours * 3600
+        return self._step_in(step, "s")
+
+    def _step_in(self, step: str, unit: str) -> int | None:
+        # Setting the unit rewrites the end of the period, so it is done to a copy.
+        with _opened(self._message) as copy, suppress(eccodes.CodesInternalError):
+            eccodes.codes_set(copy, "stepUnits", unit)
+            return int(eccodes.codes_get_long(copy, step))
+        return None
+
+
+@contextmanager
+def keys_of(message: bytes) -> Iterator[Keys]:
+    with _opened(message) as handle:
+        yield Keys(message, handle)
 
 
 def messages(path: Path) -> list[bytes]:
@@ -31,6 +72,8 @@ def messages(path: Path) -> list[bytes]:
             while (handle := eccodes.codes_grib_new_from_file(file)) is not None:
                 found.append(eccodes.codes_get_message(handle))
                 eccodes.codes_release(handle)
+        except eccodes.CodesInternalError as error:
+            raise NoReferee(f"ecCodes cannot read the file ({error})") from None
         finally:
             eccodes.codes_grib_multi_support_reset_file(file)
             eccodes.codes_grib_multi_support_off()
@@ -40,12 +83,15 @@ def messages(path: Path) -> list[bytes]:
 def values(message: bytes) -> Floats:
     with _opened(message) as handle:
         eccodes.codes_set(handle, "missingValue", float("nan"))
-        return eccodes.codes_get_double_array(handle, "values")
+        try:
+            return eccodes.codes_get_double_array(handle, "values")
+        except eccodes.CodesInternalError as error:
+            raise NoReferee(f"ecCodes cannot decode the values ({error})") from None
 
 
-def text(message: bytes, key: str) -> str:
-    with _opened(message) as handle:
-        return eccodes.codes_get_string(handle, key)
+def grid_type(message: bytes) -> str:
+    with keys_of(message) as keys:
+        return keys.text("gridType") or "an unknown grid"
 
 
 def centres(message: bytes) -> Centres:
@@ -67,6 +113,8 @@ def centres(message: bytes) -> Centres:
             pair = [eccodes.codes_get_array(handle, name) for name in ("latitudes", "longitudes")]
         except eccodes.CodesInternalError:
             raise NoReferee(f"ecCodes gives no coordinates for {kind}") from None
+        if len(pair[0]) != eccodes.codes_get_size(handle, "values"):
+            raise NoReferee(f"ecCodes gives no coordinates for the values of this {kind}")
         if flag("alternativeRowScanning"):  # which ecCodes' coordinates ignore
             width = flag("Nj" if flag("jPointsAreConsecutive") else "Ni")
             for rows in (column.reshape(-1, width) for column in pair):

@@ -1,8 +1,11 @@
 """One file's way through the lake: ingest, keys, download, then every cut of every field."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 
 import numpy as np
 import shapely
@@ -10,12 +13,14 @@ import shapely
 from cubelake.client import Lake
 from cubelake.client.results.series import Series
 from cubelake.errors import BadRequest, CubelakeError
+from cubelake.grib.messages.files import file_chunks, is_compressed
+from cubelake.model.arrays import Floats
 from cubelake.model.field import key_text
-from cubelake.verify import reference
+from cubelake.verify import reference, times
 from cubelake.verify.cuts import Cut, arc, cuts
 from cubelake.verify.reference import Centres, NoReferee
 
-WORLD = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
+BAND_CELLS = 8_000_000  # A larger grid is fetched in bands of latitude, to keep within limits.
 EXPIRY = "2h"
 HEADER_ROUNDING = 1e-3  # degrees: all that GRIB1 keeps of a grid's corners and steps
 EDGE = 1e-8
@@ -34,6 +39,7 @@ class Report:
     fields: int = 0
     cuts: int = 0
     values: int = 0
+    times: int = 0
     grids: set[str] = field(default_factory=set)
     notes: set[str] = field(default_factory=set)
     failure: str = ""
@@ -54,12 +60,24 @@ class Trial:
             marks = {"verify": self._label}
             self._lake.ingest(self._path, site, EXPIRY, f"verify-{self._label}", marks)
             keys = list(self._lake.keys(marks))
-            self._download(keys)
-            for name in sorted({key["gridspec"] for key in keys}):
-                self._check_grid([key for key in keys if key["gridspec"] == name])
+            with self._noting("only stored and downloaded"):
+                self._download(keys)
+                for name in sorted({key["gridspec"] for key in keys}):
+                    with self._noting("only stored and downloaded"):
+                        self._check_grid([key for key in keys if key["gridspec"] == name])
         except (Mismatch, CubelakeError) as error:
             self._report.failure = str(error)
+        except Exception as error:  # Whatever one file does, the others are still tried.
+            self._report.failure = f"{type(error).__name__}: {error}"
         return self._report
+
+    @contextmanager
+    def _noting(self, consequence: str) -> Iterator[None]:
+        """Skips what ecCodes cannot judge, and says so."""
+        try:
+            yield
+        except NoReferee as reason:
+            self._report.notes.add(f"{consequence}: {reason}")
 
     def _download(self, keys: list[Key]) -> None:
         for key in keys:
@@ -67,7 +85,14 @@ class Trial:
             assert isinstance(whole, bytes)
             self._messages[frozenset(key.items())] = bytes(whole)
         self._report.fields = len(keys)
-        written = set(reference.messages(self._path))
+        with _uncompressed(self._path) as path:
+            try:
+                written = set(reference.messages(path))
+            except NoReferee:
+                content = path.read_bytes()
+                if any(only not in content for only in self._messages.values()):
+                    raise Mismatch("a field did not download with the bytes ingested") from None
+                raise
         if len(keys) != len(written):
             raise Mismatch(f"{len(keys)} keys are listed for {len(written)} distinct fields")
         if lost := written - set(self._messages.values()):
@@ -75,21 +100,23 @@ class Trial:
 
     def _check_grid(self, keys: list[Key]) -> None:
         message = self._messages[frozenset(keys[0].items())]
-        self._report.grids.add(kind := reference.text(message, "gridType"))
+        self._report.grids.add(kind := reference.grid_type(message))
+        size = len(reference.values(message))
+        theirs = _centres(message)
+        bands = _bands(size, theirs.latitude if isinstance(theirs, Centres) else None)
+        whole = [Cut("the whole field", band, lambda cells: 0) for band in bands]
         try:
-            [world] = self._lake.extract(keys[0], feature=WORLD).series()
-        except BadRequest as error:
+            own = self._own_centres(keys[0], whole, size)
+        except Mismatch as error:
             if kind.endswith("sh") and "spectral" in str(error):
                 return self._report.notes.add("spectral, so extraction is refused by name")
             if kind == "unstructured_grid" and "grid file" in str(error):
                 return self._report.notes.add("no grid file, so extraction is refused by name")
+            if isinstance(theirs, NoReferee) and "cannot be placed" in str(error):
+                raise theirs from None
             raise
-        if not np.array_equal(world.index, np.arange(len(reference.values(message)))):
-            raise Mismatch(f"a box around the world lacks cells of {keys[0]['gridspec']}")
-        own = Centres(world.latitude, world.longitude)
-        grid, slack = self._referee(message, own)
-        tried = list(cuts(grid, slack, self._shapes))
-        tried.append(Cut("the whole field", WORLD, lambda cells: len(own[0]) - len(cells)))
+        grid, slack = self._referee(theirs, own)
+        tried = [*cuts(grid, slack, self._shapes), *whole]
         every = {name: "all" for key in keys for name in key}
         request = every | {"verify": self._label, "gridspec": keys[0]["gridspec"]}
         taken = [(cut, found) for cut in tried if (found := self._extract(request, cut))]
@@ -99,12 +126,21 @@ class Trial:
                 raise Mismatch(f"{cut.name} has {sum(map(len, found))} of {len(keys)} fields")
         for parts in zip(*(found for _, found in taken), strict=True):
             self._compare(parts, [cut.name for cut, _ in taken])
+            self._compare_times(parts[0])
 
-    def _referee(self, message: bytes, own: Centres) -> tuple[Centres, float]:
-        try:
-            grid = reference.centres(message)
-        except NoReferee as reason:
-            self._report.notes.add(f"cut by the lake's own coordinates: {reason}")
+    def _own_centres(self, key: Key, bands: list[Cut], size: int) -> Centres:
+        own = Centres(np.full(size, np.nan), np.full(size, np.nan))
+        for band in bands:
+            for series in self._extract(key, band):
+                own.latitude[series.index] = series.latitude
+                own.longitude[series.index] = series.longitude
+        if np.isnan(own.latitude).any():
+            raise Mismatch(f"a box around the world lacks cells of {key['gridspec']}")
+        return own
+
+    def _referee(self, grid: Centres | NoReferee, own: Centres) -> tuple[Centres, float]:
+        if isinstance(grid, NoReferee):
+            self._report.notes.add(f"cut by the lake's own coordinates: {grid}")
             return own, EDGE
         apart = float(arc(grid, own).max())
         if not apart <= HEADER_ROUNDING:
@@ -129,6 +165,46 @@ class Trial:
                     raise Mismatch(f"{name} of {key_text(key)} differs from ecCodes")
                 self._report.cuts += 1
                 self._report.values += len(got.values)
+
+    def _compare_times(self, series: Series) -> None:
+        bounds = series.meaning.dating.periods(series.moments)
+        periods = np.stack(bounds, 1).astype("M8[s]").tolist() if bounds else [None] * len(series)
+        for key, valid, period in zip(series.keys(), series.times.tolist(), periods, strict=True):
+            with self._noting("times not compared"):
+                expected = times.times(self._messages[frozenset(key.items())])
+                if wrong := expected.disagreement(valid, period):
+                    raise Mismatch(f"{key_text(key)}: {wrong}")
+                self._report.notes |= {expected.note} - {""}
+                self._report.times += 1
+
+
+@contextmanager
+def _uncompressed(path: Path) -> Iterator[Path]:
+    if not is_compressed(path):
+        yield path
+        return
+    with NamedTemporaryFile(prefix="cubelake-verify-") as plain:
+        for chunk in file_chunks(path):
+            plain.write(chunk)
+        plain.flush()
+        yield Path(plain.name)
+
+
+def _centres(message: bytes) -> Centres | NoReferee:
+    try:
+        return reference.centres(message)
+    except NoReferee as reason:
+        return reason
+
+
+def _bands(size: int, latitudes: Floats | None) -> list[dict[str, object]]:
+    """Boxes that together hold the globe."""
+    count = -(-size // BAND_CELLS)
+    if latitudes is None:
+        edges = np.linspace(-90, 90, 1 + (180 if count > 1 else 1)).tolist()
+    else:
+        edges = [-90, *np.quantile(latitudes, np.arange(1, count) / count).tolist(), 90]
+    return [{"type": "boundingbox", "points": [[s, 0], [n, 360]]} for s, n in pairwise(edges)]
 
 
 def _check_cells(cut: Cut, found: list[Series], own: Centres) -> None:

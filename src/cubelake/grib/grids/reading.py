@@ -13,6 +13,8 @@ from cubelake.grib.messages.sections import Sections, cells_told_by_data
 from cubelake.model.answer import Buffer
 from cubelake.model.field import GridSpec
 
+_PADDING = 16  # values that the spare bits of a data section may seem to hold
+
 
 def short_hash(content: Buffer) -> str:
     return sha256(content).hexdigest()[:8]
@@ -26,6 +28,11 @@ def read_grid(handle: Handle, field: Sections) -> GridSpec:
         kind = "sh" if kind == "unknown" else kind  # GRIB1 tells it by the data that we left out
         return GridSpec(f"sh{handle.integer('J') or ''}-{short_hash(_encoding(field))}", kind, 0)
     size = handle.integer("numberOfDataPoints")
+    told = 0 if field.grid else cells_told_by_data(field)
+    if told and not (size and 0 <= told - size < _PADDING):
+        # A centre's numbered grid that ecCodes lacks, or whose pole is one point and not a row.
+        digest = short_hash(bytes(_encoding(field)) + b"%d" % told)
+        return GridSpec(f"predefined{field.product[6]}-{digest}", "predefined", told)
     if not size or size < 0:
         raise BadGrib(f"the {kind} grid has no cells, or the message does not describe it")
     parameters = grid_parameters(kind, handle.raw)

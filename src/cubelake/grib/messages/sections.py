@@ -121,12 +121,14 @@ def without_values(field: Sections) -> bytes:
 
 
 def cells_told_by_data(field: Sections) -> int:
-    """The size of a reduced Gaussian grid in GRIB1, else 0. Also 0 if the data do not show it.
+    """The size of a reduced Gaussian or predefined grid in GRIB1, if the data show it. Else 0.
 
     That edition states no size, and producers differ on which cells lie at a sub-area's edge.
     """
     grid, bitmap, data = field.grid, field.bitmap, field.data
-    if field.edition != 1 or not grid or grid[5] not in _GRIB1_GAUSSIAN or grid[6:8] != b"\xff\xff":
+    if field.edition != 1:
+        return 0
+    if grid and (grid[5] not in _GRIB1_GAUSSIAN or grid[6:8] != b"\xff\xff"):
         return 0
     if bitmap:
         cells = 8 * (len(bitmap) - 6) - bitmap[3]
@@ -134,8 +136,9 @@ def cells_told_by_data(field: Sections) -> int:
         cells = (8 * (len(data) - 11) - (data[3] & 15)) // data[10]
     else:
         return 0
-    circles = grid[grid[4] - 1 + 4 * grid[3] :][: 2 * unsigned(grid[8:10])]
-    cells = min(cells, int(np.frombuffer(circles, ">u2", len(circles) // 2).sum()))
+    if grid:
+        circles = grid[grid[4] - 1 + 4 * grid[3] :][: 2 * unsigned(grid[8:10])]
+        cells = min(cells, int(np.frombuffer(circles, ">u2", len(circles) // 2).sum()))
     return cells if 0 < cells < 7 * _LARGE else 0
 
 

@@ -16,6 +16,7 @@ from cubelake.grib.naming.time_octets import Layout
 from cubelake.grib.naming.times import base_of
 from cubelake.grib.values.packing import read_packing
 from cubelake.model.answer import Buffer
+from cubelake.model.dating import dating_of
 from cubelake.model.field import FieldHeader, GridSpec, Variable
 
 Value = TypeVar("Value")
@@ -208,6 +209,8 @@ def _follows_clock(field: Sections, reading: Reading) -> bool:
     They do not for hindcasts or seasonal forecasts, whose MARS keys are worked out from the date.
     """
     layout, now, axes = reading.layout, reading.timing, reading.variable.axes
+    if dating_of(reading.variable).months and not layout.read(field).whole_months:
+        return False  # How far its stated end is from the calendar's depends on the month.
     try:
         moved = layout.at_another_time(field)
         then, dated = read_time_only(moved)

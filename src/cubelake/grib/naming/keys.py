@@ -3,13 +3,16 @@
 import re
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from cubelake.grib.codes import Handle, opened
 from cubelake.grib.grids.reading import read_grid
 from cubelake.grib.messages.sections import Sections, without_values
 from cubelake.grib.naming.levels import level_keys
-from cubelake.grib.naming.products import param_id, product_keys
+from cubelake.grib.naming.parameters import is_along_grid, names_along_grid, param_names
+from cubelake.grib.naming.products import param_id, product_keys, step_type
 from cubelake.grib.naming.time_octets import Layout
-from cubelake.grib.naming.times import Timing, read_timing
+from cubelake.grib.naming.times import Timing, end_offset, read_timing
 from cubelake.model.field import ACROSS_RUNS, GridSpec, Variable
 from cubelake.model.moments import TIME_AXES
 
@@ -31,17 +34,21 @@ class Reading(NamedTuple):
 def read_identity(field: Sections) -> Reading:
     with opened(without_values(field)) as handle:
         mars = _mars_keys(handle)
-        timing = read_timing(handle, mars)
+        timing = read_timing(handle, field.product, mars)
         grid = read_grid(handle, field)
         key = {name: value for name, value in mars.items() if name not in _READ_APART}
         key |= product_keys(handle, field, mars) | level_keys(handle, mars)
         key |= {"param": param_id(handle, field), **timing.keys, "gridspec": grid.name}
+        names = param_names(handle, key["param"])
+        if is_along_grid(handle, grid.kind, names["long_name"]):
+            key["components"], names = "grid", names_along_grid(names)
         variable = Variable(
             {name: _plain(value) for name, value in key.items()},
             timing.axes,
-            **param_names(handle, key["param"]),
-            step_type=(handle.text("stepType") or "instant") + ACROSS_RUNS * timing.across_runs,
+            **names,
+            step_type=step_type(handle, field, mars) + ACROSS_RUNS * timing.across_runs,
         )
+        variable = replace(variable, key=variable.key | end_offset(variable, timing))
         dated, layout = _dated_keys(handle, mars, timing), Layout.of(handle, field)
         members = Layout.spans(handle, field, {"perturbationNumber": 1})
         return Reading(variable, timing, dated, grid, layout, members[0][0] if members else None)
@@ -51,26 +58,13 @@ def read_time_only(field: Sections) -> tuple[Timing, tuple[object, ...]]:
     """A Reading's `timing` and `dated`, for a fraction of the cost."""
     with opened(without_values(field)) as handle:
         mars = _mars_keys(handle)
-        timing = read_timing(handle, mars)
+        timing = read_timing(handle, field.product, mars)
         return timing, _dated_keys(handle, mars, timing)
 
 
 def _dated_keys(handle: Handle, mars: dict[str, str], timing: Timing) -> tuple[object, ...]:
     others = {name: value for name, value in mars.items() if name not in TIME_AXES}
     return others, handle.param, timing.axes, timing.keys
-
-
-def param_names(handle: Handle, param: str) -> dict[str, str]:
-    def known(key: str) -> str:
-        text = handle.text(key) or ""
-        return "" if text in ("unknown", "~") else text
-
-    return {
-        "short_name": known("shortName") or param,
-        "long_name": known("name"),
-        "units": known("units"),
-        "standard_name": known("cfName"),
-    }
 
 
 def _mars_keys(handle: Handle) -> dict[str, str]:

@@ -3,14 +3,13 @@
 import re
 from collections.abc import Iterable
 from datetime import timedelta
-from functools import lru_cache
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from cubelake.errors import BadRequest
-from cubelake.grib.codes import library, new_message
-from cubelake.grib.naming.keys import RESERVED_KEYS, param_names
+from cubelake.grib.naming.keys import RESERVED_KEYS
+from cubelake.grib.naming.parameters import look_up, names_along_grid
 from cubelake.model.field import Variable
 from cubelake.model.moments import EPOCH, TIME_AXES
 from cubelake.query.spelling import AXIS_PARSERS, DAY, bad_value, canonical_key, canonical_value
@@ -49,7 +48,8 @@ class Overrides(NamedTuple):
             axes -= {"year", "month"}
         names: dict[str, str] = {}
         if key["param"] != variable.key["param"]:
-            key["param"], names = _look_up(key["param"])
+            key["param"], names = look_up(key["param"])
+            names = names_along_grid(names) if key.get("components") == "grid" else names
         ordered = tuple(axis for axis in TIME_AXES if axis in axes)
         return replace(variable, key=key, axes=ordered, **names)
 
@@ -64,20 +64,3 @@ class Overrides(NamedTuple):
                 raise BadRequest(f"{year}-{month:02} has no day {when.day}") from None
         day, time = self.times.get("date", day), self.times.get("time", time)
         return day * DAY + time, self.times.get("step", lead)
-
-
-@lru_cache(maxsize=256)
-def _look_up(param: str) -> tuple[str, dict[str, str]]:
-    """The id and names of a parameter given by id or short name. An unknown one names itself."""
-    codes = library()
-    with new_message() as handle:
-        handle.set("tablesVersion", handle.integer("tablesVersionLatest") or 4)
-        try:
-            if param.isascii() and param.isdigit():
-                handle.set("paramId", int(param))
-            else:
-                handle.set("shortName", param)
-        except (codes.CodesInternalError, OverflowError, UnicodeError):
-            return param, {"short_name": param, "long_name": "", "standard_name": ""}
-        found = param if param.isdigit() else str(handle.param)
-        return found, param_names(handle, found)

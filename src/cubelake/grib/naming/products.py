@@ -2,11 +2,20 @@
 
 from collections.abc import Iterator
 
-from cubelake.grib.codes import Handle
+from cubelake.grib.codes import Handle, library
 from cubelake.grib.grids.reading import short_hash
 from cubelake.grib.messages.sections import Sections
+from cubelake.grib.naming.parameters import is_total
+from cubelake.grib.naming.steps import (
+    GRIB1_INSTANTS,
+    GRIB1_MEANS,
+    GRIB1_PERIODS,
+    GRIB1_TOTALS,
+    seconds,
+    time_ranges,
+)
+from cubelake.grib.naming.streams import ANALYSES
 from cubelake.grib.naming.time_octets import Layout, blanked
-from cubelake.grib.naming.times import GRIB1_INSTANTS, GRIB1_PERIODS, seconds, time_ranges
 from cubelake.query.spelling import number_text, timespan_text
 
 Pairs = Iterator[tuple[str, object]]
@@ -57,6 +66,26 @@ def product_keys(handle: Handle, field: Sections, mars: dict[str, str]) -> dict[
     if number is not None and (not filed or (number and str(number) != mars.get("realization"))):
         pairs.append(("number", number))
     return {key: str(value) for key, value in pairs if key not in mars}
+
+
+def step_type(handle: Handle, field: Sections, mars: dict[str, str]) -> str:
+    """ecCodes' `stepType`, unless that is lacking or misleads."""
+    if len(ranges := time_ranges(handle)) > 1:
+        return _statistic(ranges[0].process)
+    try:
+        named = handle.text("stepType") or "instant"
+    except library().CodesInternalError:
+        return _statistic(ranges[0].process) if ranges else "instant"
+    if field.edition == 1 and named.isdigit():
+        code = int(named)
+        return "avg" if code in GRIB1_MEANS else "accum" if code in GRIB1_TOTALS else named
+    # ECMWF's forecasts in GRIB1 code their totals since the start as plain steps.
+    forecast = "step" in mars and mars.get("type") not in ANALYSES and not ranges
+    return "accum" if named == "instant" and forecast and is_total(handle.param) else named
+
+
+def _statistic(process: int) -> str:
+    return _STATISTICS.get(process, f"process{process}")
 
 
 def _param_code(field: Sections) -> str:
@@ -128,9 +157,11 @@ def _unfiled(handle: Handle, field: Sections) -> Pairs:
 
 def _statistics(handle: Handle) -> Pairs:
     ranges = time_ranges(handle)
-    names = [_STATISTICS.get(process, f"process{process}") for process, _, _ in ranges]
+    names = [_statistic(each.process) for each in ranges]
     if len(ranges) > 1:
-        inner = (f"{n}{timespan_text(r[2])}" for n, r in zip(names[1:], ranges[1:], strict=True))
+        inner = (
+            f"{n}{timespan_text(r.length)}" for n, r in zip(names[1:], ranges[1:], strict=True)
+        )
         yield "steptype", "-".join([names[0], *inner])
     elif ranges and not handle.param_fixes("typeOfStatisticalProcessing"):
         yield "steptype", names[0]

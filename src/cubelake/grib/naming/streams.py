@@ -25,7 +25,7 @@ _SIMULATION_KEYS = {
     "expver": "{}",
 }
 _OPERATIONAL_CLASSES = ("od", "ai")
-_ANALYSES = ("an", "4v", "ia", "oi", "3v", "ea", "cl", "ob")
+ANALYSES = ("an", "4v", "ia", "oi", "3v", "ea", "cl", "ob")
 _UNSAFE = re.compile(r"[^A-Za-z0-9.-]+")
 
 
@@ -33,7 +33,7 @@ def is_operational_forecast(variable: Variable) -> bool:
     """Each run of one is a simulation of its own, named by its date and time."""
     return (
         variable.key.get("class") in _OPERATIONAL_CLASSES
-        and variable.key.get("type") not in _ANALYSES
+        and variable.key.get("type") not in ANALYSES
         and variable.axes == ("date", "time", "step")
     )
 

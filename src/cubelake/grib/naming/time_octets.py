@@ -13,7 +13,8 @@ from cubelake.grib.messages.sections import (
     signed,
     without_values,
 )
-from cubelake.grib.naming.times import GRIB1_INSTANTS, grib1_steps, seconds
+from cubelake.grib.naming.steps import GRIB1_INSTANTS, GRIB1_PERIODS, forecast_time, grib1_steps
+from cubelake.grib.naming.times import is_stale, valid_timestamp
 from cubelake.model.answer import Buffer
 
 Span = tuple[int, int]  # offset and length
@@ -33,6 +34,7 @@ class Clock(NamedTuple):
     when: tuple[int, ...]  # year, month, day, hour, minute, second
     start: int  # the step, or the start of the period, in seconds
     signature: bytes  # equal for fields that differ only in their time and values
+    whole_months: bool = False  # the message states an end so many months after `when`
 
 
 class Layout(NamedTuple):
@@ -40,6 +42,7 @@ class Layout(NamedTuple):
 
     blanks: tuple[Span, ...]
     step_at: int | None = None  # of GRIB2's unit of time, which the amount follows
+    end_at: int | None = None  # of the end of its period
 
     @classmethod
     def of(cls, handle: Handle, field: Sections) -> "Layout":
@@ -49,7 +52,8 @@ class Layout(NamedTuple):
         if handle.integer("productDefinitionTemplateNumber") == _TWO_OCTET_STEP:
             del widths["indicatorOfUnitForForecastTime"]
         blanks = cls.spans(handle, field, widths)
-        return cls(blanks, next((at for at, width in blanks if width == 5), None))
+        starts = {width: at for at, width in blanks}
+        return cls(blanks, starts.get(5), starts.get(7))
 
     @staticmethod
     def spans(handle: Handle, field: Sections, widths: dict[str, int]) -> tuple[Span, ...]:
@@ -59,25 +63,29 @@ class Layout(NamedTuple):
         return tuple((at, width) for at, width in found if 9 <= at <= len(field.product) - width)
 
     def read(self, field: Sections) -> Clock:
-        product = field.product
+        product, whole_months = field.product, False
         if field.edition == 1:
             when = (100 * (product[24] - 1) + product[12], *product[13:17], 0)
             unit, _, second, indicator = product[17:21]
-            start, end, length = grib1_steps(*product[17:21])
-            plain = length is not None or indicator in GRIB1_INSTANTS
-            period = end - start if plain else seconds(1, second, unit)
-            traits = period, product[12] == 255, cells_told_by_data(field)
+            steps = grib1_steps(product)
+            plain = indicator in GRIB1_PERIODS or indicator in GRIB1_INSTANTS
+            start, spacing = steps.start, None if plain else (second, unit)
+            traits = steps[2:], spacing, product[12] == 255, cells_told_by_data(field)
             header: tuple[Buffer, ...] = (repr(traits).encode(),)
         else:
             when = _REFERENCE_TIME.unpack_from(field.identification, 12)
-            at, start = self.step_at, 0
-            if at is not None and product[at + 1 : at + 5] != b"\xff\xff\xff\xff":
-                start = seconds(2, signed(product[at + 1 : at + 5]), product[at])
+            at, start, period = self.step_at, 0, b""
+            if at is not None:
+                start = forecast_time(signed(product[at + 1 : at + 5]), product[at])
+            if self.end_at is not None:
+                end = _REFERENCE_TIME.unpack_from(product, self.end_at)
+                whole_months = end[2:] == when[2:] and when[2] <= 28 and not start
+                period = repr((_stated_length(when, start, end), whole_months)).encode()
             rest = field.identification
             yearless = b"y" if when[0] in (0, 65535) else b"-"
-            header = (yearless, field.indicator[6:8], rest[:12], rest[19:], field.local)
+            header = (yearless, period, field.indicator[6:8], rest[:12], rest[19:], field.local)
         parts = (b"+" if start else b"0", *header, blanked(product, self.blanks), field.grid)
-        return Clock(when, start, sha256(b"".join(parts)).digest())
+        return Clock(when, start, sha256(b"".join(parts)).digest(), whole_months)
 
     def at_another_time(self, field: Sections) -> Sections:
         """The field's header with every part of its date changed, and its step unless that is 0."""
@@ -90,12 +98,19 @@ class Layout(NamedTuple):
             product[12:17] = bytes([year % 99 + 1, *other])
             if clock.start and max(product[18:20]) < 255:
                 product[18] += product[20] != 10
-                product[19] += product[20] in (2, 3, 4, 5, 10)
+                product[19] += product[20] in (*GRIB1_PERIODS, 10)
         else:
             _REFERENCE_TIME.pack_into(moved.identification, 12, year % 9000 + 1, *other, 11)
             if clock.start and self.step_at is not None:
                 product[self.step_at + 4] = product[self.step_at + 4] % 255 + 1
         return moved
+
+
+def _stated_length(when: tuple[int, ...], start: int, end: tuple[int, ...]) -> int | None:
+    reference, stated = valid_timestamp(when), valid_timestamp(end)
+    if reference is None or stated is None or is_stale(stated, reference, start):
+        return None
+    return stated - reference - start
 
 
 def blanked(section: Buffer, spans: Iterable[Span]) -> bytearray:

@@ -3,52 +3,27 @@
 from datetime import date
 from typing import NamedTuple
 
+import numpy as np
+
 from cubelake.errors import BadGrib
 from cubelake.grib.codes import Handle
-from cubelake.model.field import FROM_START
-from cubelake.model.moments import TIME_AXES
-from cubelake.query.spelling import DAY, EPOCH_DAY, timespan_text
+from cubelake.grib.naming.steps import Steps, read_steps, time_ranges
+from cubelake.model.dating import MONTHLY_STREAMS, STEP_YEAR, dating_of
+from cubelake.model.field import FROM_START, Variable
+from cubelake.model.moments import DAY, TIME_AXES, Moments
+from cubelake.query.spelling import EPOCH_DAY, timespan_text
 
-_YEAR = 365 * DAY
-_COMMON_UNITS = {0: 60, 1: 3600, 2: DAY, 3: 30 * DAY, 10: 3 * 3600, 11: 6 * 3600, 12: 12 * 3600}
-_COMMON_UNITS |= {4: _YEAR, 5: 10 * _YEAR, 6: 30 * _YEAR, 7: 100 * _YEAR}
-_UNITS = {
-    1: _COMMON_UNITS | {13: 900, 14: 1800, 15: 1, 254: 1},
-    2: _COMMON_UNITS | {13: 1, 14: 900, 15: 1800},
-}
-_LONGEST_STEP = 2000 * _YEAR
-_SUCCESSIVE_RUNS = 1  # typeOfTimeIncrement: the reference time advances and the step does not
-_WITHIN_ONE_RUN = 2
-
-GRIB1_INSTANTS = (0, 1, 10)
-GRIB1_PERIODS = (2, 3, 4, 5)
-
-
-class Steps(NamedTuple):
-    """In seconds. `length` is None for an instant."""
-
-    start: int
-    end: int
-    length: int | None = None
+_PARTS = "year", "month", "day", "hour", "minute", "second"
+_FURTHEST_END = 7 * DAY  # beyond a period's own length
 
 
 class Timing(NamedTuple):
     axes: tuple[str, ...]
     base: int
     lead: int
-    keys: dict[str, str]  # what belongs to the variable: `timespan` and `climdate`
+    keys: dict[str, str]  # what belongs to the variable: `timespan`, `climdate` and `startoffset`
     across_runs: bool  # the period starts at the step, where others end
-
-
-def seconds(edition: int, amount: int, unit: int | None) -> int:
-    if not amount:
-        return 0
-    if unit not in _UNITS[edition]:
-        raise BadGrib(f"the step is in an unknown unit of time ({unit})")
-    total = amount * _UNITS[edition][unit]
-    if abs(total) > _LONGEST_STEP:
-        raise BadGrib(f"a step of {total // _YEAR} years is impossible")
-    return total
+    stated_end: int | None  # of the period
 
 
 def _timestamp(
@@ -72,68 +47,84 @@ def base_of(axes: tuple[str, ...], when: tuple[int, ...]) -> int:
     return _timestamp(*day, *(when[3:] if "time" in axes else ()))
 
 
-def grib1_steps(unit: int, first: int, second: int, indicator: int) -> Steps:
-    start = seconds(1, first * 256 + second if indicator == 10 else first, unit)
-    if indicator not in GRIB1_PERIODS:
-        return Steps(start, start)
-    end = seconds(1, second, unit)
-    return Steps(start, end, end - start)
+def valid_timestamp(when: tuple[int, ...]) -> int | None:
+    try:
+        return _timestamp(*when)
+    except BadGrib:
+        return None
 
 
-def read_timing(handle: Handle, mars: dict[str, str]) -> Timing:
-    steps = _steps(handle)
-    when = _reference_time(handle, mars)
+def is_stale(stated_end: int, reference: int, start: int) -> bool:
+    """Tools that change a message's date or step leave the end of its period as it was."""
+    return start >= 0 and stated_end <= reference
+
+
+def read_timing(handle: Handle, product: memoryview, mars: dict[str, str]) -> Timing:
+    steps = read_steps(handle, product)
+    own = tuple(handle.integer(name) or 0 for name in _PARTS)
     axes, keys = {axis for axis in TIME_AXES if axis in mars}, {}
     if not axes & {"date", "year"}:
         axes |= {"date", "time"}
     if "date" in axes:
         axes -= {"year", "month"}
-    if _is_yearless(handle):
+    if yearless := _is_yearless(handle):
         axes -= {"date", "year", "month"}
-        keys["climdate"] = "".join(f"{part:02}" for part in when[1:3] if 0 < part < 255)
+        keys["climdate"] = "".join(f"{part:02}" for part in own[1:3] if 0 < part < 255)
     elif axes == {"date", "time"} and steps.start and "fcmonth" not in mars:
         axes.add("step")  # MARS expects no step here, so nothing else would tell two apart
+    ordered = tuple(axis for axis in TIME_AXES if axis in axes)
+    base = base_of(ordered, _filed_time(handle, mars, own))
+    lead = steps.end if "step" in axes else 0
+    by_month = mars.get("stream") in MONTHLY_STREAMS or ("fcmonth" in mars and "step" not in axes)
+    if by_month and handle.integer("edition") == 1 and steps.start == steps.end and steps.length:
+        steps = Steps(steps.start, steps.end)  # The keys give the month.
     if steps.length is not None:
         keys["timespan"] = _timespan(steps, steps.length, "step" in axes)
-    ordered = tuple(axis for axis in TIME_AXES if axis in axes)
-    lead = steps.end if "step" in axes else 0
+    reference = None if yearless or by_month else valid_timestamp(own)
+    if reference is not None and axes == {"date", "time", "step"} and "hdate" not in mars:
+        # In a product for a local time, the reference time is the valid time.
+        real = reference - lead * bool(handle.integer("is_localtime")) - steps.earlier
+        keys |= {"startoffset": timespan_text(real - base)} if real != base else {}
     across_runs = "step" in axes and bool(steps.length) and steps.start == steps.end
-    return Timing(ordered, base_of(ordered, when), lead, keys, across_runs)
+    stated_end = None if reference is None else _stated_end(handle, steps, reference)
+    return Timing(ordered, base, lead, keys, across_runs, stated_end)
+
+
+def end_offset(variable: Variable, timing: Timing) -> dict[str, str]:
+    """The key `endoffset`, if the message states another end than its other keys give."""
+    if timing.stated_end is None:
+        return {}
+    periods = dating_of(variable).periods(Moments(np.array([timing.base]), np.array([timing.lead])))
+    offset = timing.stated_end - int(periods[1][0]) if periods else 0
+    return {"endoffset": timespan_text(offset)} if offset else {}
+
+
+def _stated_end(handle: Handle, steps: Steps, reference: int) -> int | None:
+    """None where the message has none, or none that can be believed."""
+    if steps.length is None:
+        return None
+    counted = reference + steps.start + steps.length - steps.earlier
+    if handle.integer("edition") == 1:
+        return None if steps.calendar else counted
+    end = valid_timestamp(
+        tuple(handle.integer(f"{name}OfEndOfOverallTimeInterval") or 0 for name in _PARTS)
+    )
+    if end is None or is_stale(end, reference, steps.start):
+        return None
+    reach = sum(each.length for each in time_ranges(handle)) + _FURTHEST_END
+    # Months that are counted as 30 days fall behind the calendar by one part in seventy.
+    return end if abs(end - counted) <= reach + abs(steps.start) // 50 else None
 
 
 def _timespan(steps: Steps, length: int, has_step: bool) -> str:
+    if steps.calendar:
+        return steps.calendar
     if has_step and steps.end - steps.start == length:
         return timespan_text(length) if steps.start else FROM_START
     # Calendar periods differ in length along one series.
     if length % DAY == 0 and 28 <= length // DAY <= 31:
         return "1mo"
-    return "1y" if length in (_YEAR, _YEAR + DAY) else timespan_text(length)
-
-
-def _steps(handle: Handle) -> Steps:
-    if handle.integer("edition") == 1:
-        names = "unitOfTimeRange", "P1", "P2", "timeRangeIndicator"
-        return grib1_steps(*(handle.integers(name)[0] for name in names))
-    amount = handle.integer("forecastTime") or 0
-    start = seconds(2, amount, handle.integer("indicatorOfUnitForForecastTime"))
-    ranges = time_ranges(handle)
-    if not ranges:
-        return Steps(start, start)
-    _, increment, length = next((r for r in ranges if r[1] == _WITHIN_ONE_RUN), ranges[0])
-    return Steps(start, start if increment == _SUCCESSIVE_RUNS else start + length, length)
-
-
-def time_ranges(handle: Handle) -> list[tuple[int, int, int]]:
-    """GRIB2's nested periods, outermost first: (process, type of increment, seconds)."""
-    if not handle.integer("numberOfTimeRanges"):
-        return []
-    names = ["typeOfStatisticalProcessing", "typeOfTimeIncrement"]
-    names += ["lengthOfTimeRange", "indicatorOfUnitForTimeRange"]
-    rows = zip(*map(handle.integers, names), strict=False)
-    return [
-        (process, increment, 0 if unit == 255 else seconds(2, length, unit))
-        for process, increment, length, unit in rows
-    ]
+    return "1y" if length in (STEP_YEAR, STEP_YEAR + DAY) else timespan_text(length)
 
 
 def _is_yearless(handle: Handle) -> bool:
@@ -142,10 +133,9 @@ def _is_yearless(handle: Handle) -> bool:
     return handle.integer("year") in (None, 0, 65535)
 
 
-def _reference_time(handle: Handle, mars: dict[str, str]) -> tuple[int, ...]:
+def _filed_time(handle: Handle, mars: dict[str, str], own: tuple[int, ...]) -> tuple[int, ...]:
     """MARS files hindcasts and lagged ensembles under another date than their own."""
-    names = "year", "month", "day", "hour", "minute", "second"
-    year, month, day, hour, minute, second = (handle.integer(name) or 0 for name in names)
+    year, month, day, hour, minute, second = own
     if "date" in mars and not _is_yearless(handle):
         filed = handle.integer("mars.date") or 0
         year, month, day = filed // 10000, filed // 100 % 100, filed % 100
