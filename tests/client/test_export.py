@@ -123,7 +123,9 @@ def test_netcdf_and_zarr_read_back_the_same(partial, tmp_path, suffix):
     for result in (partial, overlapping_periods(), changing_grid(), result_of([], missing=[GAP])):
         path = result.save(tmp_path / f"out.{suffix}")
         with xr.open_dataset(path, decode_times=SECONDS, decode_timedelta=True) as saved:
-            xr.testing.assert_equal(saved.load(), result.to_xarray())
+            dataset = result.to_xarray()
+            parts = [name for name, own in saved.items() if "part_of" in own.attrs]
+            xr.testing.assert_equal(saved.drop_vars(parts).load(), dataset, check_dim_order=False)
             assert saved.attrs == result.to_xarray().attrs
     assert [path.name for path in tmp_path.iterdir()] == [f"out.{suffix}"]
 

@@ -20,7 +20,7 @@ def check_suffix(path: Path) -> str:
 def save(result: Extraction, path: Path, progress: Progress | None) -> Path:
     match check_suffix(path):
         case ".nc":
-            from cubelake.client.export.dataset import write_netcdf as write
+            from cubelake.client.export.netcdf import write_netcdf as write
         case ".zarr":
             from cubelake.client.export.dataset import write_zarr as write
         case ".csv":

@@ -1,5 +1,6 @@
 """Lays series out on shared axes: the keys that vary, time, and cells."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -7,12 +8,14 @@ from numpy.typing import NDArray
 
 from cubelake.client.export.labels import ABSENT, by_quantity, is_forecast, varying_keys
 from cubelake.client.results.series import Series, natural
+from cubelake.errors import BadRequest
 from cubelake.model.arrays import Ints
-from cubelake.model.field import SOFT_KEYS
 
 # These are always dimensions when they vary, in this order. Any other key that
 # follows from one of the dimensions, as `activity` does from `experiment`, only labels it.
 PRINCIPAL_KEYS = ("model", "experiment", "realization", "number", "levelist")
+# These are told by the time axis, and are dimensions only where two fields would share a place.
+DATING_KEYS = ("startoffset", "endoffset", "hdate", "fcmonth", "climdate", "timespan")
 
 
 @dataclass(frozen=True)
@@ -28,23 +31,33 @@ class KeyAxis:
 class TimeAxes:
     """One axis of valid times, or for several runs with several steps, one for each."""
 
-    def __init__(self, series: list[Series]) -> None:
+    def __init__(self, series: list[Series], runs_apart: bool) -> None:
         self.forecast = is_forecast(series)
-        self.bases = np.unique(np.concatenate([each.forecast.base for each in series]))
-        self.leads = np.unique(np.concatenate([each.forecast.lead for each in series]))
-        square = len(self.bases) > 1 and len(self.leads) > 1
-        self.dimensions = ("reference_time", "step") if square else ("time",)
-        self.size = len(self.bases) * len(self.leads)
-        self.shape = (len(self.bases), len(self.leads)) if square else (self.size,)
+        bases = np.concatenate([each.forecast.base for each in series])
+        leads = np.concatenate([each.forecast.lead for each in series])
+        self.bases, self.leads = np.unique(bases), np.unique(leads)
+        self._times, first, position = np.unique(bases + leads, True, True)
+        # Monthly means have steps of 28 to 31 days, and yet one each.
+        one_a_run = len(self._times) == len(self.bases) and (bases[first][position] == bases).all()
+        self._square = len(self.bases) > 1 and len(self.leads) > 1 and (runs_apart or not one_a_run)
+        self.dimensions = ("reference_time", "step") if self._square else ("time",)
+        self.shape = (len(self.bases), len(self.leads)) if self._square else (len(self._times),)
+        self.size = math.prod(self.shape)
+        self.starts = self.bases if self._square else bases[first]  # along their dimension
+        self.steps = self.leads if self._square else leads[first]
 
     @property
     def valid(self) -> NDArray[np.datetime64]:
-        return np.add.outer(self.bases, self.leads).reshape(self.shape).astype("datetime64[s]")
+        seconds = np.add.outer(self.bases, self.leads) if self._square else self._times
+        return seconds.astype("datetime64[s]")
 
     def positions(self, series: Series) -> Ints:
         """In the flattened axes."""
-        runs = np.searchsorted(self.bases, series.forecast.base)
-        return runs * len(self.leads) + np.searchsorted(self.leads, series.forecast.lead)
+        own = series.forecast
+        if not self._square:
+            return np.searchsorted(self._times, own.base + own.lead)
+        runs = np.searchsorted(self.bases, own.base)
+        return runs * len(self.leads) + np.searchsorted(self.leads, own.lead)
 
 
 class CellAxis:
@@ -69,8 +82,9 @@ class CellAxis:
 
 
 class Cube:
-    def __init__(self, series: list[Series]) -> None:
-        self.time, self.cells = TimeAxes(series), CellAxis(series)
+    def __init__(self, series: list[Series], runs_apart: bool = False) -> None:
+        """With `runs_apart`, the time axes always hold every step of every run."""
+        self.time, self.cells = TimeAxes(series, runs_apart), CellAxis(series)
         self.variables = by_quantity(series)
         self.key_axes = self._key_axes()
 
@@ -78,9 +92,18 @@ class Cube:
         return [axis for axis in self.key_axes if _has(variable, axis.name)]
 
     def _key_axes(self) -> list[KeyAxis]:
-        names = {name for own in self.variables for name in varying_keys(own)} - set(SOFT_KEYS)
-        if any(self.overlap(own, "timespan") for own in self.variables):
-            names.add("timespan")
+        names = {name for own in self.variables for name in varying_keys(own)} - {"gridspec"}
+        told: list[str] = []
+        for key in filter(names.__contains__, DATING_KEYS):
+            if not any(self.overlap(own, *told, key) for own in self.variables):
+                told.append(key)
+        names -= set(told)
+        for each in (each for own in self.variables for each in own if "hdate" in each.key):
+            if len(np.unique(self.time.positions(each))) < len(each):
+                raise BadRequest(
+                    f"several values of `date` have a hindcast of {each.key['hdate']}, and a cube "
+                    "has one place for it; ask for one date at a time"
+                )
         axes: list[KeyAxis] = []
         for name in [
             *filter(names.__contains__, PRINCIPAL_KEYS),
@@ -88,12 +111,12 @@ class Cube:
         ]:
             if name in PRINCIPAL_KEYS or not any(self._follows(name, axis) for axis in axes):
                 labels = sorted(
-                    {each.key.get(name, ABSENT) for each in self._with(name)}, key=natural
+                    {each.key.get(name, ABSENT) for each in self.having(name)}, key=natural
                 )
                 axes.append(KeyAxis(name, {label: at for at, label in enumerate(labels)}, {}))
         return sorted(axes, key=lambda axis: axis.name == "levelist")
 
-    def _with(self, name: str) -> list[Series]:
+    def having(self, name: str) -> list[Series]:
         """The series of every variable that has this key."""
         return [each for own in self.variables if _has(own, name) for each in own]
 
@@ -101,17 +124,17 @@ class Cube:
         """If the axis decides the key, the key is added to its followers."""
         if any(_has(own, name) and not _has(own, axis.name) for own in self.variables):
             return False
-        pairs = {(axis.position(s), s.key.get(name, ABSENT)) for s in self._with(axis.name)}
+        pairs = {(axis.position(s), s.key.get(name, ABSENT)) for s in self.having(axis.name)}
         if len(pairs) > len(axis.labels):
             return False
         axis.followers[name] = [label for _, label in sorted(pairs)]
         return True
 
-    def overlap(self, variable: list[Series], key: str) -> bool:
-        """Whether two fields differ in nothing but this key."""
+    def overlap(self, variable: list[Series], *keys: str) -> bool:
+        """Whether two fields differ in nothing but these keys."""
         moments: dict[frozenset, list[Ints]] = {}
         for each in variable:
-            rest = frozenset((each.key | {key: ABSENT}).items())
+            rest = frozenset((each.key | dict.fromkeys(keys, ABSENT)).items())
             moments.setdefault(rest, []).append(self.time.positions(each))
         joined = (np.concatenate(own) for own in moments.values() if len(own) > 1)
         return any(len(np.unique(positions)) < len(positions) for positions in joined)

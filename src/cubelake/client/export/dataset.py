@@ -1,4 +1,4 @@
-"""A Result as a CF-labelled xarray Dataset, and as NetCDF and Zarr."""
+"""A Result as a CF-labelled xarray Dataset, and as Zarr."""
 
 import math
 import warnings
@@ -9,6 +9,7 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
+from cubelake.client.export import cf
 from cubelake.client.export.cube import Cube, KeyAxis
 from cubelake.client.export.labels import Tally, cell_methods, partial_mark, shared_keys
 from cubelake.client.export.periods import period_bounds
@@ -25,6 +26,9 @@ SPARSEST, MOST_PADDING = 100, 1 << 26  # a cube that is both this sparse and thi
 CHUNK_VALUES = 1 << 19
 PERIOD_FACTS = {"steps": "fields in the period", "whole": "whether the period has all its steps"}
 NOT_A_TIME = np.datetime64("NaT", "s")
+# The same units everywhere, as CF asks of bounds.
+TIME_ENCODING = {"units": "seconds since 1970-01-01", "dtype": "int64"}
+A_TIME = {"units_metadata": "leap_seconds: none"}
 
 Coordinates = dict[str, tuple[Any, ...]]
 
@@ -33,7 +37,7 @@ def to_dataset(
     result: Extraction, budget: Budget | None = None, tally: Tally | None = None
 ) -> xr.Dataset:
     series = result.series()
-    attributes = {"Conventions": "CF-1.11"} | shared_keys(series) | partial_mark(result)
+    attributes = _about_the_file(series) | shared_keys(series) | partial_mark(result)
     if not series:
         return xr.Dataset(attrs=attributes)
     cube = Cube(series)
@@ -63,7 +67,9 @@ def to_dataset(
                     {"long_name": meaning_of},
                 )
         if own[0].on_path is not None:
-            coordinates[f"{name}_on_path"] = ((*dimensions, across), _on_path(cube, axes, own))
+            meaning = {"long_name": "whether the path sweeps the cell at this level and step"}
+            swept = _on_path(cube, axes, own)
+            coordinates[f"{name}_on_path"] = ((*dimensions, across), swept, meaning)
         if (bounds := _bounds(cube, axes, own)) is not None:
             along = dimensions[len(dimensions) + 1 - bounds.ndim :]
             coordinates[f"{name}_bounds"] = ((*along, "bounds"), bounds)
@@ -76,12 +82,8 @@ def to_dataset(
     return dataset.squeeze(across) if cube.cells.size == 1 else dataset
 
 
-def write_netcdf(result: Extraction, path: Path, progress: Progress | None) -> None:
-    _for_saving(result, progress).to_netcdf(path, engine="netcdf4")
-
-
 def write_zarr(result: Extraction, path: Path, progress: Progress | None) -> None:
-    dataset = _for_saving(result, progress)
+    dataset = for_saving(result, progress)
     for variable in dataset.data_vars.values():
         room, chunks = CHUNK_VALUES, []
         for size in reversed(variable.shape):
@@ -93,12 +95,12 @@ def write_zarr(result: Extraction, path: Path, progress: Progress | None) -> Non
         dataset.to_zarr(path)
 
 
-def _for_saving(result: Extraction, progress: Progress | None) -> xr.Dataset:
+def for_saving(result: Extraction, progress: Progress | None) -> xr.Dataset:
     limit = WHILE_SAVING if result.memory_limit is None else min(WHILE_SAVING, result.memory_limit)
     dataset = to_dataset(result, Budget(limit), Tally(result, progress))
     for variable in dataset.variables.values():
-        if variable.dtype.kind == "M":  # the same units everywhere, as CF asks of bounds
-            variable.encoding |= {"units": "seconds since 1970-01-01", "dtype": "int64"}
+        if variable.dtype.kind == "M":
+            variable.encoding |= TIME_ENCODING
             if np.isnat(variable.values).any():
                 variable.encoding["_FillValue"] = np.iinfo(np.int64).min
     return dataset
@@ -175,11 +177,11 @@ def _with_shared_bounds(dataset: xr.Dataset) -> xr.Dataset:
     """CF gives a time axis one set of bounds, which fits when all variables have the same."""
     names = [variable.attrs.get("time_bounds") for variable in dataset.data_vars.values()]
     if None in names:
-        return dataset
+        return _with_own_times(dataset)
     bounds = dataset[names[0]].variable
     by_time_alone = bounds.ndim == dataset["time"].ndim + 1
     if not by_time_alone or not all(bounds.equals(dataset[name].variable) for name in names):
-        return dataset
+        return _with_own_times(dataset)
     dataset = dataset.drop_vars(names).assign_coords(time_bounds=bounds)
     dataset["time"].attrs["bounds"] = "time_bounds"
     for variable in dataset.data_vars.values():
@@ -187,12 +189,30 @@ def _with_shared_bounds(dataset: xr.Dataset) -> xr.Dataset:
     return dataset
 
 
+def _with_own_times(dataset: xr.Dataset) -> xr.Dataset:
+    """In CF only a coordinate has bounds, so each variable with its own gets one."""
+    for name, variable in list(dataset.data_vars.items()):
+        bounds = variable.attrs.get("time_bounds")
+        if bounds and dataset[bounds].dims == ("time", "bounds"):
+            valid, periods = dataset["time"].values, dataset[bounds].values
+            # Bounds cannot be missing, so a field that is absent has an empty period.
+            dataset[bounds].values = np.where(np.isnat(periods), valid[:, None], periods)
+            labels = {"long_name": f"valid time of {name}", "bounds": bounds} | A_TIME
+            dataset.coords[f"{name}_time"] = ("time", valid, labels)
+    return dataset
+
+
+def _about_the_file(series: list[Series]) -> dict[str, str]:
+    names = dict.fromkeys(each.variable.long_name or each.name for each in series)
+    title = ", ".join(names) or "No fields"
+    return {"Conventions": cf.CONVENTIONS, "title": title, "history": "Extracted by cubelake"}
+
+
 def _attributes(variable: list[Series]) -> dict[str, str]:
     about = variable[0].variable
     labels = {
-        "long_name": about.long_name,
-        "standard_name": about.standard_name,
-        "units": about.units.replace("**", ""),
+        "long_name": about.long_name or variable[0].name,
+        **cf.quantity_attributes(about.units, about.standard_name),
         "cell_methods": cell_methods(variable[0]),
     }
     return shared_keys(variable) | {name: text for name, text in labels.items() if text}
@@ -202,7 +222,12 @@ def _key_coordinates(cube: Cube) -> Coordinates:
     coordinates: Coordinates = {}
     for axis in cube.key_axes:
         for name, labels in {axis.name: list(axis.labels), **axis.followers}.items():
-            coordinates[name] = (axis.name, _typed(labels))
+            values, about = _typed(labels), {"long_name": name}
+            if name == axis.name == "levelist" and values.dtype != object:
+                about = cf.level_attributes({s.key.get("levtype", "") for s in cube.having(name)})
+            elif name in ("number", "realization") and values.dtype != object:
+                about |= {"standard_name": "realization", "units": "1"}
+            coordinates[name] = (axis.name, values, about)
     return coordinates
 
 
@@ -215,16 +240,18 @@ def _typed(labels: list[str]) -> NDArray:
 
 def _time_coordinates(cube: Cube) -> Coordinates:
     time = cube.time
-    coordinates: Coordinates = {"time": (time.dimensions, time.valid, {"standard_name": "time"})}
+    coordinates: Coordinates = {
+        "time": (time.dimensions, time.valid, {"standard_name": "time"} | A_TIME)
+    }
     if time.forecast:
-        for name, seconds, dtype, standard_name in (
-            ("reference_time", time.bases, "datetime64[s]", "forecast_reference_time"),
-            ("step", time.leads, "timedelta64[s]", "forecast_period"),
+        for name, seconds, dtype, standard_name, more in (
+            ("reference_time", time.starts, "datetime64[s]", "forecast_reference_time", A_TIME),
+            ("step", time.steps, "timedelta64[s]", "forecast_period", {}),
         ):
             along = name if name in time.dimensions else "time"
             values = seconds.astype(dtype)
-            placed = (along, values) if len(values) > 1 else ((), values[0])
-            coordinates[name] = (*placed, {"standard_name": standard_name})
+            placed = (along, values) if len(np.unique(values)) > 1 else ((), values[0])
+            coordinates[name] = (*placed, {"standard_name": standard_name} | more)
     return coordinates
 
 
@@ -237,8 +264,13 @@ def _cell_coordinates(cube: Cube, across: str, stations: list[str] | None) -> Co
     place = {"long_name": "the cell's place in the whole field"}
     coordinates["cell_index"] = (across, cells.joined("index"), place)
     if stations:
-        coordinates["station"] = (across, np.array(stations * len(cells.grids), object))
+        coordinates["station"] = (
+            across,
+            np.array(stations * len(cells.grids), object),
+            {"long_name": "station"},
+        )
     if len(cells.grids) > 1:
         grids = np.array(list(cells.grids), object)
-        coordinates |= {"grid": ("grid", grids), "gridspec": (across, grids.repeat(cells.counts))}
+        coordinates["grid"] = ("grid", grids, {"long_name": "grid"})
+        coordinates["gridspec"] = (across, grids.repeat(cells.counts), {"long_name": "cell's grid"})
     return coordinates

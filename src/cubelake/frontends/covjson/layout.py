@@ -40,7 +40,7 @@ class Layout:
 
     def __init__(self, result: Result) -> None:
         series = result.series()
-        self._cube = Cube(series)
+        self._cube = Cube(series, runs_apart=True)
         self.time = self._cube.time
         self.keys = {k: v for k, v in shared_keys(series).items() if k not in ("param", *OWN_AXES)}
         self.numbers = sorted({each.key.get("number", "") for each in series}, key=natural)

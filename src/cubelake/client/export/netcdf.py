@@ -1,0 +1,168 @@
+"""A Dataset as a NetCDF file that both xarray and CDO read whole.
+
+CDO knows one time, one vertical and one horizontal axis. A variable with more is hidden from it,
+and written again as a variable for each model, member and so on.
+"""
+
+import itertools
+import math
+import re
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import netCDF4
+import numpy as np
+import xarray as xr
+
+from cubelake.client.export.dataset import A_TIME, TIME_ENCODING, for_saving
+from cubelake.client.progress import Progress
+from cubelake.client.results.extraction import Extraction
+from cubelake.model.arrays import Ints
+from cubelake.model.moments import duration_text
+
+BLOCK_VALUES = 1 << 21
+CHUNK_VALUES = 1 << 16
+HORIZONTAL = ("point", "cell", "region")
+RUNS_AND_STEPS = ("reference_time", "step")
+VALID = "valid_time"  # CDO's time axis, where the Dataset's has two dimensions
+HIDDEN = {"cdi": "ignore"}  # CDI is the library that CDO reads with
+_FOR_CF = ("latitude", "longitude", "station", "time", *RUNS_AND_STEPS)
+
+
+class _Stored(NamedTuple):
+    """A variable of the file. Its values are read from `source` a block at a time."""
+
+    name: str
+    source: xr.Variable
+    attributes: dict[str, str]
+    rows: Ints | None = None  # for each valid time, its place in runs times steps, or -1
+
+    @property
+    def dimensions(self) -> tuple:
+        return self.source.dims if self.rows is None else (VALID, *self.source.dims[2:])
+
+    def block(self, some: slice) -> np.ndarray:
+        if self.rows is None:
+            return self.source.values[some]
+        rows = self.rows[some]
+        block = self.source.values[np.divmod(rows, self.source.shape[1])]
+        block[rows < 0] = np.nan
+        return block
+
+
+def write_netcdf(result: Extraction, path: Path, progress: Progress | None) -> None:
+    dataset = for_saving(result, progress)
+    times = RUNS_AND_STEPS if "step" in dataset.dims else ("time",)
+    dataset = dataset.transpose(*times, ..., missing_dims="ignore")
+    if times == RUNS_AND_STEPS:
+        dataset = _with_valid_times(dataset)
+    stored = [each for name in dataset.data_vars for each in _stored(dataset, str(name))]
+    _write_coordinates(dataset, path)
+    with netCDF4.Dataset(path, "a") as file:
+        for name, size in dataset.sizes.items():
+            if name not in file.dimensions:
+                file.createDimension(str(name), size)
+        for each in stored:
+            _write_values(file, each)
+
+
+def _with_valid_times(dataset: xr.Dataset) -> xr.Dataset:
+    valid, position = np.unique(dataset["time"].values, return_inverse=True)
+    labels = {"standard_name": "time", "axis": "T"} | A_TIME
+    added = {VALID: xr.Variable(VALID, valid, labels, TIME_ENCODING)}
+    if "time_bounds" in dataset:
+        each = dataset["time_bounds"].values
+        shared = np.empty((len(valid), 2), each.dtype)
+        shared[position] = each
+        if (shared[position] == each).all():
+            added[VALID].attrs["bounds"] = f"{VALID}_bounds"
+            added[f"{VALID}_bounds"] = xr.Variable((VALID, "bounds"), shared, {}, TIME_ENCODING)
+    return dataset.assign_coords(added)
+
+
+def _stored(dataset: xr.Dataset, name: str) -> Iterator[_Stored]:
+    whole = dataset[name]
+    plain = {"time", *RUNS_AND_STEPS, *HORIZONTAL}
+    plain |= {str(axis) for axis in whole.dims if whole[axis].attrs.get("axis") == "Z"}
+    further = [str(axis) for axis in whole.dims if axis not in plain]
+    by_valid_time = VALID in dataset.dims
+    if by_valid_time and dataset.sizes[VALID] < dataset["time"].size:  # the runs overlap
+        further.append(min(RUNS_AND_STEPS, key=dataset.sizes.__getitem__))
+    labels = whole.attrs | {"coordinates": _coordinates_of(whole, name)}
+    if not further and not by_valid_time:
+        yield _Stored(name, whole.variable, labels)
+        return
+    yield _Stored(name, whole.variable, labels | HIDDEN)
+    taken = set(map(str, dataset.variables))
+    for places in itertools.product(*(range(dataset.sizes[axis]) for axis in further)):
+        chosen = dict(zip(further, places, strict=True))
+        part = whole.isel(
+            {k: slice(at, at + 1) if k in RUNS_AND_STEPS else at for k, at in chosen.items()}
+        )
+        if f"{name}_present" in part.coords and not part[f"{name}_present"].any():
+            continue
+        keys = {axis: _label(dataset[axis].values[at]) for axis, at in chosen.items()}
+        words = [axis * text[:1].isdigit() + text for axis, text in keys.items()] or ["by_time"]
+        own = re.sub(r"[^A-Za-z0-9]", "_", "_".join([name, *words]))[:200]
+        while own in taken:
+            own += "_"
+        taken.add(own)
+        located = [each for each in ("latitude", "longitude") if each in part.coords]
+        labels = whole.attrs | keys | {"part_of": name, "coordinates": " ".join(located)}
+        rows = None
+        if by_valid_time:
+            labels["cell_methods"] = labels.get("cell_methods", "").replace("time:", f"{VALID}:")
+            rows = np.full(dataset.sizes[VALID], -1)
+            valid = part["time"].values.ravel()
+            rows[dataset[VALID].values.searchsorted(valid)] = np.arange(len(valid))
+        yield _Stored(own, part.variable, labels, rows)
+
+
+def _coordinates_of(whole: xr.DataArray, name: str) -> str:
+    wanted = (*_FOR_CF, f"{name}_time")
+    return " ".join(each for each in wanted if each in whole.coords and each not in whole.dims)
+
+
+def _label(value: object) -> str:
+    if isinstance(value, np.timedelta64):
+        return duration_text(int(value / np.timedelta64(1, "s")))
+    return str(value)
+
+
+def _write_coordinates(dataset: xr.Dataset, path: Path) -> None:
+    frame = dataset.drop_vars(list(dataset.data_vars)).copy()
+    time = VALID if VALID in frame.dims else "time"
+    for_cdo = ("latitude", "longitude", time, f"{time}_bounds")
+    bounds = {v.attrs.get("bounds") for v in frame.variables.values() if v.ndim == 1}
+    for name, variable in frame.variables.items():
+        if variable.dtype.kind == "O":
+            variable.encoding["dtype"] = "S1"  # compliance-checker fails on a string coordinate
+        if variable.ndim > 1:
+            variable.attrs.pop("bounds", None)  # CF would take them for a polygon's corners
+        if variable.dtype.kind == "f":
+            variable.encoding["_FillValue"] = None
+        if "bounds" in variable.dims and name not in bounds:
+            variable.attrs |= {"long_name": "start and end of each field's period"} | A_TIME
+        if name not in for_cdo and "axis" not in variable.attrs:
+            variable.attrs |= HIDDEN
+    # Of several time axes, CDO takes the one that can grow.
+    frame.to_netcdf(path, engine="netcdf4", unlimited_dims=[VALID] if VALID in frame.dims else [])
+
+
+def _write_values(file: netCDF4.Dataset, stored: _Stored) -> None:
+    length, *rest = (len(file.dimensions[axis]) for axis in stored.dimensions)
+    row = math.prod(rest)
+    chunks = None
+    if stored.rows is not None:
+        rows = min(length, max(1, CHUNK_VALUES // row))
+        chunks = (rows, *(min(size, CHUNK_VALUES) for size in rest))
+    variable = file.createVariable(
+        stored.name, "f8", stored.dimensions, fill_value=np.nan, chunksizes=chunks
+    )
+    variable.set_auto_maskandscale(False)
+    variable.setncatts({name: text for name, text in stored.attributes.items() if text})
+    stride = max(1, BLOCK_VALUES // row)
+    for start in range(0, length, stride):
+        some = slice(start, min(start + stride, length))
+        variable[some] = stored.block(some)
