@@ -181,3 +181,11 @@ def test_a_bug_in_a_handler_is_told_from_a_failing_disk():
 def test_half_a_surrogate_pair_is_a_bad_request(shared_cluster, text):
     with pytest.raises(cubelake.BadRequest, match="not a character"):
         shared_cluster.connect().call("POST", "/v1/cost", {"request": text})
+
+
+def test_a_name_that_is_not_unicode_is_a_bad_request(shared_cluster):
+    lake = shared_cluster.connect()
+    with pytest.raises(cubelake.BadRequest, match="Unicode"):
+        lake.issue_token("\udcfc", "read")
+    with pytest.raises(cubelake.BadRequest, match="UTF-8"):
+        lake.call("GET", "/v1/events?stream=m%FCnchen&wait=0")

@@ -150,7 +150,7 @@ def test_a_request_can_be_followed_to_another_site_s_node(lake, ask):
             path.write_bytes(path.with_name(f"{path.name}.whole").read_bytes())
     line = eventually(lambda: [e for e in logged(lake, KESTREL, answer.id) if "route" in e])[0]
     assert (line["subject"], line["status"], line["outcome"]) == ("ana", 409, "incomplete")
-    assert logged(lake, ORCA, answer.id)[0]["outcome"] == "unavailable"
+    assert logged(lake, ORCA, answer.id)[0]["message"] == "6 fields of a read are lost"
     assert "damaged" in logged(lake, "orca-node-2", answer.id)[-1]["message"]
 
 

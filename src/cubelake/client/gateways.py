@@ -1,5 +1,6 @@
 """Which gateway gets a call, and which one next when it fails."""
 
+import contextlib
 import copy
 import functools
 import itertools
@@ -7,7 +8,7 @@ import random
 import ssl
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urlencode
@@ -25,8 +26,18 @@ LONGEST_PAUSE = 1.0  # between rounds of tries
 RELAYED_ROUTES = ("/v1/events", "/v1/cursors")
 
 
+@contextlib.contextmanager
+def _refusing_non_characters() -> Iterator[None]:
+    """Such as those that stand for the bytes of a command line that are not UTF-8."""
+    try:
+        yield
+    except UnicodeEncodeError as error:
+        raise BadRequest(f"{error.object[:200]!a} is not valid Unicode text") from None
+
+
 def target(path: str, **parameters: Any) -> str:
-    query = urlencode({k: v for k, v in parameters.items() if v is not None}, doseq=True)
+    with _refusing_non_characters():
+        query = urlencode({k: v for k, v in parameters.items() if v is not None}, doseq=True)
     return f"{path}?{query}" if query else path
 
 
@@ -108,7 +119,8 @@ class Gateways:
     def json(
         self, kind: type[T], method: str, path: str, body: Any = None, site: str | None = None
     ) -> T:
-        encoded = b"" if body is None else msgspec.json.encode(body)
+        with _refusing_non_characters():
+            encoded = b"" if body is None else msgspec.json.encode(body)
 
         def attempt(endpoint: Endpoint) -> T:
             with self.open(endpoint, method, path, encoded) as exchange:

@@ -3,6 +3,7 @@
 import asyncio
 from contextvars import ContextVar
 from typing import TypeVar
+from urllib.parse import unquote
 
 import msgspec
 from aiohttp import web
@@ -75,6 +76,8 @@ async def read_body(request: web.Request, kind: type[T], most_bytes: int = MOST_
 
 def read_query(request: web.Request, kind: type[T]) -> T:
     """`set` may repeat."""
+    # aiohttp would replace bytes that are not UTF-8, and so spell different names alike.
+    unquote(request.rel_url.raw_query_string, errors="surrogateescape").encode()
     members: dict[str, object] = dict(request.query)
     if "set" in members:
         members["set"] = request.query.getall("set")

@@ -6,6 +6,7 @@ pinned while the asking gateway holds it, and is read only as fast as that asks.
 
 import asyncio
 import contextlib
+import logging
 from dataclasses import dataclass, field
 
 from cubelake.errors import NodesSilent, Unavailable
@@ -30,6 +31,7 @@ from cubelake.process import request_id
 from cubelake.query.gaps import Gap
 from cubelake.transport import Reply
 
+log = logging.getLogger(__name__)
 HOLD_WAIT = 15.0
 SMALL_TURNS, SMALL_WAIT = 24, 1.0
 BATCH_TURNS = 8
@@ -137,6 +139,7 @@ class Shares:
                 # Only a caller that knows of gaps can do better by asking again.
                 kind_of_failure = NodesSilent if snapshot.call.tolerated else Unavailable
                 raise kind_of_failure(f"fields at {self._site.name} are {reason}")
+            log.warning("%d fields of a read are %s", pieces[:, COUNT].sum(), reason)
             batch.gaps.append(Gap(part.grid, pieces[:, [ROW, COUNT]].tobytes(), reason))
         for reply in fetched.replies:
             batch.read_bytes += reply.value.read_bytes
