@@ -38,6 +38,7 @@ def main() -> None:
 @click.option("--fault", "faults", multiple=True, type=click.Choice(KINDS), help="Only these.")
 @click.option("--setting", "settings", multiple=True, metavar="NAME=VALUE")
 @click.option("--catalog", type=click.Choice(["etcd", "embedded"]), default="etcd")
+@click.option("--nodes", default=4, show_default=True, help="Of each site, at the start.")
 @click.option("--default-timers", is_flag=True, help="Instead of short ones.")
 @click.option("--tls", is_flag=True)
 @click.option("--isolate", is_flag=True, help="As root: also full disks and cuts inside a site.")
@@ -49,6 +50,7 @@ def run_command(
     faults: tuple[str, ...],
     settings: tuple[str, ...],
     catalog: str,
+    nodes: int,
     default_timers: bool,
     tls: bool,
     isolate: bool,
@@ -58,7 +60,7 @@ def run_command(
         command = ["unshare", "--net", "--mount", sys.executable, *sys.orig_argv[1:]]
         os.execvpe(command[0], command, os.environ | {INSIDE: "1"})
     changes = dict(setting.partition("=")[::2] for setting in settings)
-    shape = {"tls": tls, "catalog": catalog}
+    shape = {"tls": tls, "catalog": catalog, "nodes": nodes}
     plan = Plan(seed, seconds, analysts, faults or KINDS, isolate, shape, changes)
     plan.default_timers = default_timers
     _conclude(check_locally(folder, plan))

@@ -32,6 +32,7 @@ def site_complaint(lake: Lake, *, repaired: bool) -> str | None:
             counts["missing copies"] = status.missing_copies
             counts["repairs waiting"] = status.repairs_waiting
             counts["lost fields"] = document.get("lost_fields", 0)
+            counts["failing jobs"] = len(document.get("failing_jobs", []))
             counts["damaged volumes"] = sum(node.damaged_volumes for node in status.nodes)
         if any(counts.values()):
             return f"{status.gateway} reports " + ", ".join(

@@ -26,7 +26,8 @@ def rename_nodes(blow: Blow) -> None:
 
 
 def swap_disks(blow: Blow) -> None:
-    """Each node gets the next one's, as when a reboot renumbers mounts. Half the time for good."""
+    """Each node gets another's, as when a reboot renumbers mounts. Half the time for good."""
+    blow.dice.shuffle(blow.victims)
     _rotate(blow, 1)
     if blow.dice.random() < 0.5:
         _rotate(blow, -1)

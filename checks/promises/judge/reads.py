@@ -43,10 +43,12 @@ class _Answer:
         self.fields = history.delivered(read)
         self.keys = {key for key, _ in self.fields}
         self.gaps = [Gap.of(missing) for missing in read.missing]
-        self.a_site_is_silent = any(gap.reason == "unreachable" for gap in self.gaps)
         self.axes = read.selection.axes()
         self.spelled_out = read.verb != "keys" and all(self.axes)
         self.sent = history.asked(read.selection)
+        self.a_site_is_silent = any(
+            gap.reason == "unreachable" and not self._may_be_of_nodes(gap) for gap in self.gaps
+        )
         # Where the cell is indeed missing, a null may be the field or a filler. It proves nothing.
         blanks = [key for key in read.blanks if key in self.sent]
         right = history.right_digests(read, blanks) if blanks else []
@@ -70,6 +72,20 @@ class _Answer:
                 yield from self._undelivered(key, gaps)
             elif any(gap.counted for gap in gaps):
                 yield Promise.NEVER_SILENT, "a key is both delivered and listed as missing", key
+
+    def _may_be_of_nodes(self, gap: Gap) -> bool:
+        """A site that answers knows what it lacks, even if some of its nodes are out of reach.
+
+        Such an entry names that one site, during a fault in it, and only fields that it was sent.
+        """
+        site, *others = gap.sites
+        sent = {key[:4] for key, step in self.sent.items() if step.stream.site == site}
+        return (
+            not others
+            and gap.counted
+            and gap.size == sum(gap.covers(Key(*key)) for key in sent)
+            and not self.history.is_undisturbed(self.read, AFTERSHOCK, site)
+        )
 
     def _never_sent(self) -> list[Key]:
         spelled = product(*(axis or [] for axis in self.axes)) if self.spelled_out else []
