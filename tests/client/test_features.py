@@ -11,8 +11,10 @@ import shapefile
 import shapely
 
 from cubelake import BadRequest
+from cubelake.client.inputs.gridfiles import read_grid_file
 from cubelake.client.inputs.requests import encode_query
 from cubelake.geometry import parse_feature
+from cubelake.model.field import GridSpec
 
 WGS84 = pyproj.CRS(4326).to_wkt("WKT1_ESRI")
 HOLED = shapely.box(0, 40, 10, 50).difference(shapely.box(2, 42, 4, 44))
@@ -144,3 +146,17 @@ def test_requests_as_text_files_and_python_values(tmp_path):
 def test_two_features_are_refused():
     with pytest.raises(BadRequest, match="only one"):
         sent({"Feature": HOLED}, HOLED)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Cells,,\n,,\nlat,lon,area\n47.5,8.25,10\n  \n-12,0.1,20\n,,\n",
+        "\ufeffsep=;\r\nLat;Lon;Area\r\n47,5;8,25;10\r\n-12;0,1;20\r\n",
+        '"lat"\t"lon"\t"area"\n47.5\t8.25\t10\n-12\t0.1\t20',
+    ],
+)
+def test_a_grid_file_as_spreadsheets_save_it(tmp_path, text):
+    (tmp_path / "grid.csv").write_bytes(text.encode())
+    columns = read_grid_file(tmp_path / "grid.csv", GridSpec("g", "unstructured_grid", 2))
+    assert np.array(columns).tolist() == [[47.5, -12], [8.25, 0.1], [10, 20]]

@@ -93,7 +93,7 @@ def cdo(*words):
     return done.stdout
 
 
-def complaints(path):
+def complaints(path, declined=DECLINED):
     suite = CheckSuite()
     suite.load_all_available_checkers()
     with suite.load_dataset(str(path)) as file:
@@ -102,12 +102,15 @@ def complaints(path):
     assert not crashes
     failed = [check for check in checks if check.value[0] < check.value[1]]
     texts = [(check.weight, text) for check in failed for text in check.msgs or [check.name]]
-    return [text for weight, text in texts if weight > 2 or not DECLINED.search(text)]
+    return [
+        text for weight, text in texts if weight > 2 or not (declined and declined.search(text))
+    ]
 
 
 @pytest.fixture(params=CASES)
 def saved(request, tmp_path, monkeypatch):
     monkeypatch.setattr(netcdf, "BLOCK_VALUES", 3)
+    monkeypatch.setattr(netcdf, "CHUNK_VALUES", 3)
     result = CASES[request.param]()
     return result, result.save(tmp_path / "out.nc")
 
@@ -127,6 +130,10 @@ def test_cdo_finds_every_value_once_at_its_time_level_and_place(saved):
 
 def test_compliance_checker_passes_the_version_claimed(saved):
     assert not (found := complaints(saved[1])), "\n".join(found)
+
+
+def test_a_file_of_single_levels_draws_no_warning_at_all(tmp_path):
+    assert complaints(CASES["units"]().save(tmp_path / "out.nc"), declined=None) == []
 
 
 def test_xarray_finds_the_dataset(saved):

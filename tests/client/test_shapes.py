@@ -134,6 +134,15 @@ def test_a_geopackage_may_be_on_a_rotated_pole(tmp_path):
     assert parsed(tmp_path / "a.gpkg").coordinates[0] == pytest.approx([50.19, 11.79])
 
 
+def test_only_the_columns_that_are_needed_are_sent(tmp_path):
+    TOWNS.to_file(tmp_path / "towns.shp")
+    for form in (TOWNS, tmp_path / "towns.shp"):
+        features = sent({"reduce": {"by": "seen"}}, form)["feature"]["features"]
+        assert features[1]["properties"] == {"name": "Łódź", "seen": 1}
+        with pytest.raises(BadRequest, match="no column ID; it has admin_name, city, seen"):
+            sent({"reduce": [{"by": "ID"}]}, form)
+
+
 def test_a_frames_index_names_its_points():
     assert parsed(TOWNS.set_index("city")).names == ["Münchberg", "Łódź"]
     assert parsed(TOWNS.assign(city=["Hof", None])).names == ["Hof", ""]

@@ -113,7 +113,7 @@ def test_date_times_set_the_time():
 
 def test_a_period_is_a_step_with_a_timespan():
     assert selector("step=18-24") == {"timespan": "6h", "step": "24"}
-    assert selector("step=0-6/to/18-24") == {"timespan": "6h", "step": "6/to/24/by/6"}
+    assert selector("step=0-6/to/18-24/by/6") == {"timespan": "6h", "step": "6/to/24/by/6"}
 
 
 @pytest.mark.parametrize(
@@ -122,6 +122,7 @@ def test_a_period_is_a_step_with_a_timespan():
         ("date=20200230", "date=20200230.*day is out of range"),
         ("date=2019-366", "no day 366"),
         ("date=200101", "date=200101"),
+        ("date=03/02/1991", "date=03/02/1991.*year-month-day"),
         ("date=yesterday", "date=yesterday"),
         ("date=20200101/to/20200201/by/0", "by/0.*cannot be 0"),
         ("date=20200101/to/20200201/by/-1", "descending"),

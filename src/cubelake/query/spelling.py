@@ -10,6 +10,7 @@ from functools import lru_cache
 
 from cubelake.errors import BadRequest
 from cubelake.model.moments import DAY, duration_text, time_key
+from cubelake.query.synonyms import SYNONYMS
 
 EPOCH_DAY = date(1970, 1, 1).toordinal()
 FIRST_DAY, LAST_DAY = date.min.toordinal() - EPOCH_DAY, date.max.toordinal() - EPOCH_DAY
@@ -17,12 +18,14 @@ LONGEST_STEP = 2**36  # seconds; keeps all arithmetic on moments inside int64
 
 KEY_ALIASES = {
     "level": "levelist",
+    "leve": "levelist",
     "levels": "levelist",
     "levellist": "levelist",
     "parameter": "param",
     "parameters": "param",
     "paramid": "param",
     "shortname": "param",
+    "levtyp": "levtype",
     "leveltype": "levtype",
     "dates": "date",
     "times": "time",
@@ -130,6 +133,8 @@ def parse_time(text: str) -> int:
         hour, minute, second = (int(part or 0) for part in match.groups())
         if hour < 24 and minute < 60 and second < 60:
             return hour * 3600 + minute * 60 + second
+    if (seconds := _seconds_with_units(text)) is not None and seconds < DAY and not seconds % 1:
+        return int(seconds)
     raise bad_value("time", text, "not a time of day: write 6, 0600 or 06:00, up to 2359")
 
 
@@ -142,7 +147,8 @@ def _seconds_with_units(text: str) -> Decimal | None:
 
 
 def parse_duration(text: str) -> int | None:
-    """Whole seconds, from hours (`6`, `1.5`) or units (`1h30m`, `28d`); None if it is neither."""
+    """Whole seconds, from hours (`6`, `1.5`) or units (`1h30m`, `1:30`, `28d`); else None."""
+    text = re.sub(r"^([0-9]+):([0-5][0-9])$", r"\1h\2m", text)
     seconds = _seconds_with_units(text + "h" if re.fullmatch(_AMOUNT, text) else text)
     return None if seconds is None or seconds % 1 else int(seconds)
 
@@ -220,7 +226,9 @@ def fold(key: str, stored: str) -> str:
     if not stored.strip():
         return stored
     value = canonical_value(key, stored)
-    return value if key == "expver" else value.lower()
+    if key == "expver":
+        return value.rjust(4, "0")
+    return SYNONYMS.get((key, value.lower()), value.lower())
 
 
 def parse_expiry(text: str, now: float) -> float:

@@ -2,6 +2,7 @@
 
 import math
 import warnings
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -85,14 +86,19 @@ def to_dataset(
 def write_zarr(result: Extraction, path: Path, progress: Progress | None) -> None:
     dataset = for_saving(result, progress)
     for variable in dataset.data_vars.values():
-        room, chunks = CHUNK_VALUES, []
-        for size in reversed(variable.shape):
-            chunks.append(max(1, min(size, room)))
-            room //= chunks[-1]
-        variable.encoding["chunks"] = tuple(reversed(chunks))
+        variable.encoding["chunks"] = chunk_shape(variable.shape, CHUNK_VALUES)
     with warnings.catch_warnings():  # about parts of format 3 that are still settling
         warnings.filterwarnings("ignore", message=".*(Zarr V3|Zarr format 3).*")
         dataset.to_zarr(path)
+
+
+def chunk_shape(shape: Sequence[int], room: int) -> tuple[int, ...]:
+    """Whole along the last dimensions, as far as `room` values allow."""
+    chunks: list[int] = []
+    for size in reversed(shape):
+        chunks.append(max(1, min(size, room)))
+        room //= chunks[-1]
+    return tuple(reversed(chunks))
 
 
 def for_saving(result: Extraction, progress: Progress | None) -> xr.Dataset:

@@ -7,7 +7,7 @@ and written again as a variable for each model, member and so on.
 import itertools
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,7 +15,7 @@ import netCDF4
 import numpy as np
 import xarray as xr
 
-from cubelake.client.export.dataset import A_TIME, TIME_ENCODING, for_saving
+from cubelake.client.export.dataset import A_TIME, TIME_ENCODING, chunk_shape, for_saving
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.model.arrays import Ints
@@ -146,23 +146,27 @@ def _write_coordinates(dataset: xr.Dataset, path: Path) -> None:
             variable.attrs |= {"long_name": "start and end of each field's period"} | A_TIME
         if name not in for_cdo and "axis" not in variable.attrs:
             variable.attrs |= HIDDEN
+        if time in variable.dims and variable.dtype.kind != "O":
+            variable.encoding["chunksizes"] = _chunks(variable.shape)
     # Of several time axes, CDO takes the one that can grow.
-    frame.to_netcdf(path, engine="netcdf4", unlimited_dims=[VALID] if VALID in frame.dims else [])
+    frame.to_netcdf(path, engine="netcdf4", unlimited_dims=[time] if time in frame.dims else [])
+
+
+def _chunks(shape: Sequence[int]) -> tuple[int, ...]:
+    """Along a dimension that can grow, the library's own choice is a chunk for each time."""
+    return chunk_shape(shape, CHUNK_VALUES)
 
 
 def _write_values(file: netCDF4.Dataset, stored: _Stored) -> None:
     length, *rest = (len(file.dimensions[axis]) for axis in stored.dimensions)
     row = math.prod(rest)
-    chunks = None
-    if stored.rows is not None:
-        rows = min(length, max(1, CHUNK_VALUES // row))
-        chunks = (rows, *(min(size, CHUNK_VALUES) for size in rest))
+    chunks = _chunks((length, *rest))
     variable = file.createVariable(
         stored.name, "f8", stored.dimensions, fill_value=np.nan, chunksizes=chunks
     )
     variable.set_auto_maskandscale(False)
     variable.setncatts({name: text for name, text in stored.attributes.items() if text})
-    stride = max(1, BLOCK_VALUES // row)
+    stride = chunks[0] * max(1, BLOCK_VALUES // (row * chunks[0]))
     for start in range(0, length, stride):
         some = slice(start, min(start + stride, length))
         variable[some] = stored.block(some)

@@ -3,7 +3,7 @@
 import json
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -12,29 +12,32 @@ from cubelake.errors import BadRequest
 _WITH_LAYER = re.compile(r"(?is)(.*\.(?:gpkg|zip))(?::|\|layername=)(.+)")
 
 
-def load_feature(feature: Any) -> Any:
-    """A mapping in Polytope's vocabulary or GeoJSON, from that, a geometry or a file's path."""
+def load_feature(feature: Any, columns: Sequence[str] = ()) -> Any:
+    """A mapping in Polytope's vocabulary or GeoJSON, from that, a geometry or a file's path.
+
+    `columns` are the attributes that the gateway will need, if the shapes come with a table.
+    """
     if hasattr(feature, "crs") and hasattr(feature, "geometry") and hasattr(feature, "index"):
         from cubelake.client.inputs.layers import Layer
 
-        return Layer.of_frame(feature).geojson(f"the {type(feature).__name__}")
+        return Layer.of_frame(feature).geojson(f"the {type(feature).__name__}", columns)
     if (geojson := getattr(feature, "__geo_interface__", None)) is not None:
         return _in_degrees(geojson, "the geometry", getattr(feature, "crs", None))
     if isinstance(feature, str) and feature.lstrip().startswith("{"):
         return _document(feature, "the feature")
     if isinstance(feature, str | os.PathLike):
-        return _read_file(os.fspath(feature))
+        return _read_file(os.fspath(feature), columns)
     if not isinstance(feature, Mapping):
         return feature
     given = {str(name).lower(): value for name, value in feature.items()}
     if str(given.get("type")).lower() == "shapefile":
         if not isinstance(given.get("file"), str | os.PathLike):
             raise BadRequest("a shapefile feature needs `file`, a path on this machine")
-        return load_feature(given["file"])
+        return load_feature(given["file"], columns)
     for name in ("points", "center", "shape", "geojson"):
         held = given.get(name)
         if isinstance(held, str | os.PathLike | Mapping) or hasattr(held, "__geo_interface__"):
-            inner = load_feature(held)
+            inner = load_feature(held, columns)
             if inner.get("type") == "timeseries":  # stations, for another kind of feature
                 kind = str(given.get("type")).lower()
                 named = kind in ("timeseries", "position", "verticalprofile")
@@ -54,7 +57,7 @@ def read_text(path: Path) -> str:
         raise BadRequest(f"cannot read {path}: {error.strerror}") from error
 
 
-def _read_file(name: str) -> Any:
+def _read_file(name: str, columns: Sequence[str]) -> Any:
     parts = None if os.path.exists(name) else _WITH_LAYER.fullmatch(name)
     path, layer = Path(parts[1] if parts else name).expanduser(), parts[2] if parts else None
     suffix = path.suffix.lower()
@@ -63,11 +66,11 @@ def _read_file(name: str) -> Any:
     if suffix in (".shp", ".zip"):
         from cubelake.client.inputs.shapefiles import read_shapefile
 
-        return read_shapefile(path, layer).geojson(str(path))
+        return read_shapefile(path, layer).geojson(str(path), columns)
     if suffix == ".gpkg":
         from cubelake.client.inputs.geopackages import read_geopackage
 
-        return read_geopackage(path, layer).geojson(str(path))
+        return read_geopackage(path, layer).geojson(str(path), columns)
     if suffix in (".csv", ".tsv", ".txt"):
         from cubelake.client.inputs.stations import read_stations
 

@@ -1,6 +1,7 @@
 """Reads the cell centres of an unstructured grid from ICON, ORCA or CF NetCDF, or from CSV."""
 
 from collections.abc import Mapping
+from itertools import islice, product
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +24,7 @@ _PLAIN: list[Layout] = [
     for north, east in (("lat", "lon"), ("latitude", "longitude"), ("nav_lat", "nav_lon"))
     for area in ("cell_area", "area", "areacello")
 ]
+_HEAD_LINES = 100
 _ORCA_POINTS = {2: "u", 3: "v", 5: "f"}  # by numberOfGridInReference; others lie on T points
 
 
@@ -38,10 +40,21 @@ def read_grid_file(path: Path, grid: GridSpec) -> list[Floats]:
 
 
 def _read_csv(path: Path) -> dict[str, Any]:
-    import pyarrow.csv
+    """By a library, and not as stations are read, since a grid has millions of rows."""
+    import pandas as pd
 
-    table = pyarrow.csv.read_csv(path)
-    return {name.strip().lower(): table[name].to_numpy() for name in table.column_names}
+    with path.open(encoding="utf-8-sig") as file:
+        head = list(islice(file, _HEAD_LINES))
+    for (at, line), separator in product(enumerate(head), ",;\t"):
+        titles = {cell.strip().strip('"').lower() for cell in line.split(separator)}
+        if any({*layout[:2]} <= titles for layout in _ICON + _PLAIN):
+            decimal = "," if separator != "," and "," in "".join(head[at + 1 :]) else "."
+            table = pd.read_csv(
+                path, sep=separator, skiprows=at, decimal=decimal, float_precision="round_trip",
+                index_col=False, low_memory=False,
+            ).dropna(how="all")  # fmt: skip
+            return {name.strip().lower(): table[name].to_numpy() for name in table.columns}
+    raise BadRequest("it has no header row that names latitude and longitude")
 
 
 def _read_netcdf(path: Path, grid: GridSpec) -> list[Floats]:

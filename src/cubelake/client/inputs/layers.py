@@ -36,17 +36,16 @@ class Layer(NamedTuple):
             columns.setdefault(str(title), frame.index.get_level_values(title))
         return cls(shapes, frame.crs, list(columns), lambda title: columns[title].tolist())
 
-    def geojson(self, source: str) -> dict[str, Any]:
-        """In WGS 84. Of the attributes, only the names of points are kept."""
+    def geojson(self, source: str, wanted: Sequence[str] = ()) -> dict[str, Any]:
+        """In WGS 84. Of the attributes, only those `wanted` and the names of points are kept."""
         has_points = any("Point" in each["type"] for each in self.geometries if each)
         named = name_column(self.titles) if has_points else None
-        properties: list[dict[str, Any]] = [{}] * len(self.geometries)
+        columns = {title: self._plain(title, source) for title in wanted}
         if named is not None:
-            properties = [{"name": _text(name)} for name in self.column(self.titles[named])]
-        if len(properties) != len(self.geometries):
-            raise BadRequest(
-                f"{source} has {len(self.geometries)} shapes and {len(properties)} records"
-            )
+            names = self._plain(self.titles[named], source)
+            columns["name"] = [None if name is None else str(name) for name in names]
+        rows = range(len(self.geometries))
+        properties = [{title: own[row] for title, own in columns.items()} for row in rows]
         features = [
             {"type": "Feature", "geometry": geometry, "properties": own}
             for geometry, own in zip(self.geometries, properties, strict=True)
@@ -54,8 +53,21 @@ class Layer(NamedTuple):
         collection = {"type": "FeatureCollection", "features": features}
         return collection if self.system is None else to_wgs84(collection, self.system, source)
 
+    def _plain(self, title: str, source: str) -> list[Any]:
+        alike = [each for each in self.titles if each.lower() == title.lower()]
+        if not alike:
+            raise BadRequest(f"{source} has no column {title}; it has {', '.join(self.titles)}")
+        values = self.column(title if title in alike else alike[0])
+        if len(values) != len(self.geometries):
+            raise BadRequest(
+                f"{source} has {len(self.geometries)} shapes and {len(values)} records"
+            )
+        return list(map(_scalar, values))
 
-def _text(value: Any) -> str | None:
-    if isinstance(value, float):
-        return None if value != value else f"{value:.15g}"
-    return None if value is None or str(value) == "<NA>" else str(value)
+
+def _scalar(value: Any) -> str | int | float | None:
+    if isinstance(value, float):  # a .dbf holds whole numbers so too
+        return None if value != value else int(value) if value.is_integer() else value
+    if value is None or isinstance(value, str | int):
+        return value
+    return None if str(value) in ("<NA>", "NaT") else str(value)

@@ -34,8 +34,15 @@ def encode_query(
     if reduce is not None and keys.setdefault("reduce", reduce) is not reduce:
         raise BadRequest("the request has a `reduce` already; give only one")
     if feature is not None:
-        keys["feature"] = load_feature(feature)  # its many vertices are left to the encoder
+        # Its many vertices are left to the encoder.
+        keys["feature"] = load_feature(feature, _columns_named(keys.get("reduce")))
     try:
         return msgspec.json.encode(Query(keys, bool(partial)), enc_hook=plain_value)
     except (TypeError, ValueError, RecursionError) as error:
         raise BadRequest(f"the request cannot be sent as JSON: {error}") from error
+
+
+def _columns_named(reduce: Any) -> list[str]:
+    stages = reduce if isinstance(reduce, list | tuple) else [reduce]
+    named = (stage.get("by") for stage in stages if isinstance(stage, Mapping))
+    return [column for column in named if isinstance(column, str)]

@@ -29,6 +29,11 @@ from cubelake.query.spelling import (
 
 # Numbered one by one, so a range without `by` names each number, stored or not.
 COUNTED_KEYS = ("number", "realization", "generation", "param", "expver", "fcmonth")
+DATE_KEYS = ("date", "hdate", "valid")
+PERIODS_APART = "12"  # hours, in a range of periods without `by`, as in MARS
+# No date is a bare year, so this is no list.
+_SLASHED_DATE = re.compile(r"(?<![^/])([0-9]{4})/([0-9]{1,2})/([0-9]{1,2})(?![0-9-])")
+_YEAR_LAST = re.compile(r"(?<![^/])[0-9]{1,2}/[0-9]{1,2}/[0-9]{4}(?![0-9-])")
 _DATE_TIME = re.compile(r"[0-9]{4}-?[0-9]{2}-?[0-9]{2}[t ][0-9].*", re.I)
 
 
@@ -50,6 +55,11 @@ def split_items(key: str, value: Any) -> list[str]:
     check_limit(len(items), MAX_VALUES, f"or more values of {key}")
     if not items or not all(items):
         raise bad_value(key, "/".join(items), "a value is empty")
+    if key in DATE_KEYS:
+        text = _SLASHED_DATE.sub(r"\1-\2-\3", "/".join(items))
+        if found := _YEAR_LAST.search(text):
+            raise bad_value(key, found[0], "day and month could be either; write year-month-day")
+        return text.split("/")
     return items
 
 
@@ -111,6 +121,12 @@ def _read_values(key: str, value: Any) -> Values:
     listed: list[str] = []
     spans = []
     for term in read_terms(key, value):
+        if key == "hdate":
+            days = read_axis("date", [term])
+            check_limit(len(listed) + days.listed_count, MAX_VALUES, f"values of {key}")
+            listed += [axis_text("date", day) for day in days.listed.tolist()]
+            spans += [(axis_text("date", a), axis_text("date", b)) for a, b in days.spans]
+            continue
         if term.last is None:
             listed.append(fold(key, canonical_value(key, term.first)))
             continue
@@ -209,26 +225,36 @@ def split_periods(terms: list[Term]) -> tuple[list[Term], dict[int, list[Term]]]
     periods: dict[int, list[Term]] = {}
     expanded = 0
     for term in terms:
-        if "-" not in term.first[1:]:
+        if "-" not in term.first[1:] + (term.last or "")[1:]:
             plain.append(term)
             continue
         start, end = _read_period(term.first)
         last_start, last_end = _read_period(term.last or term.first)
-        ends = Term(f"{end}s", f"{last_end}s", term.by or f"{end - start or 1}s")
-        if last_end - last_start == end - start:
+        if last_start != start or last_end == end:
+            ends = _period_ends(term, (start, end), (last_start, last_end))
             periods.setdefault(end - start, []).append(ends)
-        elif last_start == start:
+        else:  # MARS would stop after the first, which nobody who writes 0-24/to/0-72 wants
+            ends = Term(f"{end}s", f"{last_end}s", term.by or f"{end - start or 1}s")
             axis = read_axis("step", [ends])
             expanded += axis.listed_count
             check_limit(expanded, MAX_PERIODS, "periods of different lengths")
             for lead in axis.listed.tolist():
                 periods.setdefault(lead - start, []).append(Term(f"{lead}s"))
-        else:
-            raise bad_value("step", term, "the periods of a range share a start or a length")
     return plain + periods.pop(0, []), periods
 
 
+def _period_ends(term: Term, first: tuple[int, int], last: tuple[int, int]) -> Term:
+    """The first period moves by `by` until it would pass the last: by its start, then its end."""
+    by = term.by or PERIODS_APART
+    way = 1 if last >= first else -1
+    reach = abs(last[0] - first[0])
+    passes = way * (first[1] + way * reach - last[1]) > 0
+    return Term(f"{first[1]}s", f"{first[1] + way * (reach - passes)}s", by)
+
+
 def _read_period(text: str) -> tuple[int, int]:
+    if "-" not in text[1:]:
+        return parse_step(text.lower()), parse_step(text.lower())
     start, _, end = text.lower().partition("-")
     if not start or not end or parse_step(start) > parse_step(end):
         raise bad_value("step", text, "write a period as start-end, as in 0-24")

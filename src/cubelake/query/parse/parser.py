@@ -28,15 +28,20 @@ from cubelake.query.request import Part, Request
 from cubelake.query.selection import ALL, Values
 from cubelake.query.spelling import bad_value, canonical_key, shorten, timespan_text
 
-_IGNORED_KEYS = ("target", "expect")  # they speak to a MARS client
+# These speak to a MARS client.
+_IGNORED_KEYS = ("target", "expect", "fieldset", "database", "optimise", "duplicates", "padding")
 _VERTICES = ("points", "shape", "coordinates", "geometry", "features")  # read as whole arrays
 _COMBINATIONS = "combinations of keys other than time"
 _REFUSED_KEYS = ("grid", "interpolation", "rotation", "resol", "truncation")
+_PACKING_KEYS = ("accuracy", "packing")
+_AS_STORED = ("av", "archived value")
+_WORLD, _EUROPE = "90/0/-90/360", "73.5/-27/33/45"
+_NAMED_AREAS = {"g": _WORLD, "global": _WORLD, "e": _EUROPE, "europe": _EUROPE}
 
 
 def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) -> Request:
     """`today` is what relative dates count from; by default the date in UTC."""
-    given = _read_keys(raw)
+    given = {key: own for key, own in _read_keys(raw).items() if not _is_unset(key, own)}
     for key in _REFUSED_KEYS:
         if key in given:
             why = "values are never interpolated; they come on the stored grid (see `gridspec`)"
@@ -99,6 +104,15 @@ def _read_keys(raw: Mapping[str, Any] | str) -> dict[str, Any]:
     return given
 
 
+def _is_unset(key: str, value: Any) -> bool:
+    """In MARS, `off` takes a key back, and `av` asks for values as they were archived."""
+    word = value[0] if type(value) is list and len(value) == 1 else value
+    if not isinstance(word, str) or len(word) > 20 or key in ("site", "source"):
+        return False
+    word = word.strip().lower()
+    return word == "off" or (word in _AS_STORED and key in _REFUSED_KEYS + _PACKING_KEYS)
+
+
 def _take_names(given: dict[str, Any], key: str) -> list[str] | None:
     value = given.pop(key, None)
     names = [ALL] if value is None else list(dict.fromkeys(split_items(key, value)))
@@ -130,6 +144,8 @@ def _take_feature(given: dict[str, Any]) -> Feature | None:
 
 
 def _bounding_box(edges: list[str]) -> dict[str, Any]:
+    if named := _NAMED_AREAS.get("/".join(edges).lower()):
+        edges = named.split("/")
     try:
         north, west, south, east = map(float, edges)
     except ValueError:
