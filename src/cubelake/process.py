@@ -3,6 +3,7 @@
 import asyncio
 import json
 import logging
+import math
 import os
 import re
 import signal
@@ -17,7 +18,7 @@ log = logging.getLogger(__name__)
 request_id: ContextVar[str] = ContextVar("request_id", default="")
 # A token or the start of one. Libraries quote a header that they cannot parse.
 TOKEN = re.compile(r"eyJ[\w-]{8,}(\.[\w-]*)*", re.IGNORECASE)
-FAILURE_SHOWN_FOR = 3600.0
+ONE_OFF_SHOWN_FOR = 60.0  # nothing else would clear the failure of a job that is not run again
 
 
 class JsonLines(logging.Formatter):
@@ -75,22 +76,23 @@ class Pacer:
 
 
 class Failures:
-    """Jobs that have failed, for status. Each stays until it succeeds, or for an hour."""
+    """Jobs that have failed, for status. Each stays until it succeeds."""
 
     def __init__(self) -> None:
         self._latest: dict[Hashable, tuple[str, str, float]] = {}
 
-    def note(self, key: Hashable, job: str, error: Exception) -> None:
+    def note(self, key: Hashable, job: str, error: Exception, shown_for: float = math.inf) -> None:
         log.error("%s failed", job, exc_info=error)
-        self._latest[key] = job, f"{type(error).__name__}: {error}"[:300], time.monotonic()
+        text = f"{type(error).__name__}: {error}"[:300]
+        self._latest[key] = job, text, time.monotonic() + shown_for
 
     def clear(self, key: Hashable) -> None:
         self._latest.pop(key, None)
 
     def current(self) -> dict[str, str]:
         """The last error of each kind of job."""
-        since = time.monotonic() - FAILURE_SHOWN_FOR
-        return {job: error for job, error, when in list(self._latest.values()) if when > since}
+        now = time.monotonic()
+        return {job: error for job, error, until in list(self._latest.values()) if until > now}
 
 
 class Background:
@@ -126,7 +128,9 @@ class Background:
             await work
         except Exception as error:
             if isinstance(error, PeerBug) or not isinstance(error, Unavailable):
-                self.failures.note(key, _name(work), error)
+                self.failures.note(
+                    key, _name(work), error, math.inf if repeats else ONE_OFF_SHOWN_FOR
+                )
         else:
             if repeats:
                 self.failures.clear(key)
