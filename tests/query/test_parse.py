@@ -107,8 +107,24 @@ def test_date_times_set_the_time():
     assert selector({"date": paris}) == {"date": "20191231", "time": "2330"}
     hours = np.arange("2020-01-01", "2020-01-03", 12, "M8[h]")
     assert selector({"date": hours}) == {"date": "20200101/20200102", "time": "0000/1200"}
-    with pytest.raises(BadRequest, match="same times of day"):
-        parse_request({"date": hours[:3]})
+    assert selector({"date": "2020-01-01T06:00/to/2020-01-03T06:00/by/1"})["time"] == "0600"
+
+
+@pytest.mark.parametrize(
+    ("asked", "valid"),
+    [
+        (slice(datetime(2020, 1, 1, 6), datetime(2020, 1, 3, 6)), "01T06:00/to/2020-01-03T06:00"),
+        (slice(datetime(2020, 1, 1, 6), datetime(2020, 1, 3)), "01T06:00/to/2020-01-03T00:00"),
+        (slice(datetime(2020, 1, 1, 6), date(2020, 1, 3)), "01T06:00/to/2020-01-03"),
+        ("2020-01-01T18:00/to/2020-01-02T03:00/by/6h", "01T18:00/2020-01-02T00:00"),
+        ([datetime(2020, 1, 1, 18), datetime(2020, 1, 2)], "01T18:00/2020-01-02T00:00"),
+    ],
+)
+def test_date_times_that_are_no_cross_product_are_valid_times(asked, valid):
+    expected = parse_request({"valid": f"2020-01-{valid}"})
+    assert parse_request({"date": asked}) == parse_request(jsonable({"date": asked})) == expected
+    with pytest.raises(BadRequest, match="those of runs, or valid times"):
+        parse_request({"date": asked, "step": 24})
 
 
 def test_a_period_is_a_step_with_a_timespan():

@@ -9,7 +9,7 @@ from cubelake.model.moments import time_key
 
 # Keys that tell fields apart but may change along one series, so a request may
 # leave them out unless two of their values are stored for the same moment.
-SOFT_KEYS = ("gridspec", "timespan", "startoffset", "endoffset")
+SOFT_KEYS = ("gridspec", "timespan", "startoffset", "endoffset", "components")
 # Fields with this key hold a grid file. Only a request that gives the key sees them.
 GRID_FILE_KEY = "gridfile"
 # Ends the `step_type` of a statistic over successive runs, whose period starts at its step.

@@ -31,15 +31,18 @@ class KeyAxis:
 class TimeAxes:
     """One axis of valid times, or for several runs with several steps, one for each."""
 
-    def __init__(self, series: list[Series], runs_apart: bool) -> None:
+    def __init__(self, series: list[Series], runs_apart: bool, by_valid_time: bool) -> None:
         self.forecast = is_forecast(series)
         bases = np.concatenate([each.forecast.base for each in series])
         leads = np.concatenate([each.forecast.lead for each in series])
         self.bases, self.leads = np.unique(bases), np.unique(leads)
         self._times, first, position = np.unique(bases + leads, True, True)
         # Monthly means have steps of 28 to 31 days, and yet one each.
-        one_a_run = len(self._times) == len(self.bases) and (bases[first][position] == bases).all()
-        self._square = len(self.bases) > 1 and len(self.leads) > 1 and (runs_apart or not one_a_run)
+        one_run_a_time = bool((bases[first][position] == bases).all())
+        in_line = one_run_a_time and len(self._times) == len(self.bases)
+        if by_valid_time and not runs_apart and all(map(_runs_share_no_time, by_quantity(series))):
+            in_line, self.forecast = True, self.forecast and one_run_a_time
+        self._square = len(self.bases) > 1 and len(self.leads) > 1 and (runs_apart or not in_line)
         self.dimensions = ("reference_time", "step") if self._square else ("time",)
         self.shape = (len(self.bases), len(self.leads)) if self._square else (len(self._times),)
         self.size = math.prod(self.shape)
@@ -82,9 +85,14 @@ class CellAxis:
 
 
 class Cube:
-    def __init__(self, series: list[Series], runs_apart: bool = False) -> None:
-        """With `runs_apart`, the time axes always hold every step of every run."""
-        self.time, self.cells = TimeAxes(series, runs_apart), CellAxis(series)
+    def __init__(
+        self, series: list[Series], runs_apart: bool = False, by_valid_time: bool = False
+    ) -> None:
+        """With `runs_apart`, the time axes always hold every step of every run.
+
+        With `by_valid_time`, runs that share no time follow each other along one axis.
+        """
+        self.time, self.cells = TimeAxes(series, runs_apart, by_valid_time), CellAxis(series)
         self.variables = by_quantity(series)
         self.key_axes = self._key_axes()
 
@@ -138,6 +146,13 @@ class Cube:
             moments.setdefault(rest, []).append(self.time.positions(each))
         joined = (np.concatenate(own) for own in moments.values() if len(own) > 1)
         return any(len(np.unique(positions)) < len(positions) for positions in joined)
+
+
+def _runs_share_no_time(variable: list[Series]) -> bool:
+    bases = np.concatenate([each.forecast.base for each in variable])
+    times = bases + np.concatenate([each.forecast.lead for each in variable])
+    _, first, position = np.unique(times, True, True)
+    return bool((bases[first][position] == bases).all())
 
 
 def _has(variable: list[Series], name: str) -> bool:

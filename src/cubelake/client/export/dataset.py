@@ -41,7 +41,7 @@ def to_dataset(
     attributes = _about_the_file(series) | shared_keys(series) | partial_mark(result)
     if not series:
         return xr.Dataset(attrs=attributes)
-    cube = Cube(series)
+    cube = Cube(series, by_valid_time=result.by_valid_time)
     across = "point" if result.feature is not None and is_points(result.feature) else "cell"
     coordinates = _key_coordinates(cube) | _time_coordinates(cube)
     coordinates |= _cell_coordinates(cube, across, result.stations)

@@ -42,6 +42,14 @@ class Extraction:
     def request(self) -> dict[str, Any]:
         return msgspec.json.decode(self.query)["request"]
 
+    @property
+    def by_valid_time(self) -> bool:
+        """Whether the request picked times, and not runs."""
+        from cubelake.query import parse_request
+
+        asked = {name: own for name, own in self.request.items() if name in ("date", "valid")}
+        return parse_request(asked).valid is not None
+
     @cached_property
     def feature(self) -> "Feature | None":
         from cubelake.geometry import parse_feature

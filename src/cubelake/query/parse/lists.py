@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass
-from datetime import UTC, date, datetime
+from datetime import date
 from functools import lru_cache
 from itertools import islice
 from typing import Any
@@ -34,7 +34,6 @@ PERIODS_APART = "12"  # hours, in a range of periods without `by`, as in MARS
 # No date is a bare year, so this is no list.
 _SLASHED_DATE = re.compile(r"(?<![^/])([0-9]{4})/([0-9]{1,2})/([0-9]{1,2})(?![0-9-])")
 _YEAR_LAST = re.compile(r"(?<![^/])[0-9]{1,2}/[0-9]{1,2}/[0-9]{4}(?![0-9-])")
-_DATE_TIME = re.compile(r"[0-9]{4}-?[0-9]{2}-?[0-9]{2}[t ][0-9].*", re.I)
 
 
 @dataclass(frozen=True, slots=True)
@@ -191,32 +190,6 @@ def _read_stride(name: str, term: Term) -> int:
         unit = {"date": "whole days", "time": "hours or HHMM", "step": "hours, or as 30m"}
         raise bad_value(name, term, f"give `by` in {unit.get(name, f'whole {name}s')}")
     return stride if text == signed else -stride
-
-
-def split_date_times(terms: list[Term]) -> tuple[list[Term], list[Term]]:
-    """Dates, and the times of day that came with them unless all are midnight."""
-
-    def split(text: str) -> tuple[str, int]:
-        if not _DATE_TIME.fullmatch(text):
-            return text, 0
-        try:
-            when = datetime.fromisoformat(text.upper())
-            when = when.astimezone(UTC) if when.tzinfo else when
-        except (ValueError, OverflowError) as error:
-            raise bad_value("date", text, f"not a date: {error}") from None
-        return when.date().isoformat(), parse_time(when.time().isoformat())
-
-    times: dict[Term, set[int]] = {}
-    for term in terms:
-        (first, at), (last, last_at) = split(term.first), split(term.last or term.first)
-        if at != last_at:
-            raise bad_value("date", term, "the ends differ in time of day: use `time` for that")
-        times.setdefault(Term(first, term.last and last, term.by), set()).add(at)
-    shared = set().union(*times.values())
-    if any(own != shared for own in times.values()):
-        why = "every date needs the same times of day, as a request is a cross product"
-        raise bad_value("date", "/".join(map(str, terms[:4])), why)
-    return list(times), [Term(axis_text("time", at)) for at in shared if shared != {0}]
 
 
 def split_periods(terms: list[Term]) -> tuple[list[Term], dict[int, list[Term]]]:

@@ -11,12 +11,12 @@ from cubelake.geometry.parsing.geojson import as_mapping
 from cubelake.model.moments import TIME_AXES
 from cubelake.query import limits
 from cubelake.query.limits import check_limit
+from cubelake.query.parse.date_times import check_no_runs_are_meant, read_date_times
 from cubelake.query.parse.lists import (
     Term,
     read_axis,
     read_terms,
     read_values,
-    split_date_times,
     split_items,
     split_periods,
 )
@@ -69,7 +69,11 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
         check_limit(combinations, limits.MAX_COMBINATIONS, _COMBINATIONS)
     terms = {key: read_terms(key, value) for key, value in given.items()}
     if terms.get("date"):
-        terms["date"], times = split_date_times(terms["date"])
+        terms["date"], times, window = read_date_times(terms["date"], today)
+        if window:
+            check_no_runs_are_meant(terms.get("step", []), request.valid)
+            request.valid = window
+            del terms["date"]
         if times and "time" in terms:
             raise BadRequest("date holds a time of day, and so does `time`: give it once")
         if times:
@@ -100,8 +104,15 @@ def _read_keys(raw: Mapping[str, Any] | str) -> dict[str, Any]:
             raise bad_value("", value, "the key is empty")
         if key in given:
             raise BadRequest(f"the key {shorten(key)} is given twice")
-        given[key] = plain_times(value) if key == "valid" else value
+        given[key] = plain_times(value) if key == "valid" or _spans_times(key, value) else value
     return given
+
+
+def _spans_times(key: str, value: Any) -> bool:
+    """Whether an end at midnight is a time, since the other is one, and not a whole day."""
+    if key != "date" or not isinstance(value, slice):
+        return False
+    return any("T" in str(plain_value(end)) for end in (value.start, value.stop))
 
 
 def _is_unset(key: str, value: Any) -> bool:

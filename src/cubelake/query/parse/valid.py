@@ -17,14 +17,17 @@ def read_window(value: Any, today: date | None) -> Window | None:
     for term in read_terms("valid", value):
         if term.by:
             raise bad_value("valid", term, "a range of valid times has no `by`: add time or step")
-        first, last = _span_of(term.first, today)[0], _span_of(term.last or term.first, today)[1]
+        first, last = (
+            span_of("valid", term.first, today)[0],
+            span_of("valid", term.last or term.first, today)[1],
+        )
         if first > last:
             raise bad_value("valid", term, "the range ends before it starts")
         spans.append((first, last))
     return Window(joined_spans(spans)) if spans else None
 
 
-def _span_of(text: str, today: date | None) -> tuple[int, int]:
+def span_of(key: str, text: str, today: date | None) -> tuple[int, int]:
     """A bare date is that whole day."""
     if text == OPEN:
         return EARLIEST, LATEST
@@ -35,6 +38,6 @@ def _span_of(text: str, today: date | None) -> tuple[int, int]:
         when = datetime.fromisoformat(text.upper())
         when = when.astimezone(UTC).replace(tzinfo=None) if when.tzinfo else when
     except (ValueError, OverflowError):
-        raise bad_value("valid", text, "write an ISO 8601 time, as 2020-01-31T06:00") from None
+        raise bad_value(key, text, "write an ISO 8601 time, as 2020-01-31T06:00") from None
     seconds = (when - EPOCH) // timedelta(seconds=1)
     return seconds, seconds
