@@ -88,7 +88,7 @@ def test_plans_follow_the_model(seed):
                 (base, [v for v in range(3) if v == 0 or base % DAY or dice.random() < v / 2])
             )
         expires = now + dice.choice([3, 3, 10, 100])
-        snapshot, packed = site.state.tables.snapshot(), site.state.pack()
+        snapshot, packed = site.state.snapshot(), site.state.pack()
         added = site.commit(steps, expires)
         live |= added
         expiry |= dict.fromkeys(added, expires)

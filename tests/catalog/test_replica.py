@@ -10,7 +10,7 @@ from cubelake.catalog.records import Drain
 from cubelake.catalog.replica import Replica
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.catalog.stores.sqlite import SqliteStore
-from cubelake.errors import Unavailable
+from cubelake.errors import Conflict, Unavailable
 from cubelake.process import Background
 
 
@@ -25,17 +25,21 @@ class Witnesses:
     def common_format(self):
         return self.format
 
-    async def hear(self, *, enough):
+    async def hear(self, *, replicated):
         pass
 
-    async def save_entry(self, generation, index, entry):
-        self.entries[index] = entry
+    async def save_entry(self, generation, before, entry):
+        if self.entries.setdefault(before.entry + 1, entry) != entry:
+            raise Conflict("taken")
 
-    async def save_checkpoint(self, checkpoint):
+    def outside(self, state):
+        return []
+
+    async def save_checkpoint(self, checkpoint, before):
         self.checkpoint = checkpoint
 
     async def recover(self):
-        later = range(self.checkpoint.index + 1, self.highest() + 1)
+        later = range(self.checkpoint.index + 1, max(self.entries, default=0) + 1)
         return self.checkpoint, [self.entries[index] for index in later]
 
 
@@ -128,5 +132,67 @@ def test_a_lagging_gateway_does_not_write_over_what_an_old_store_forgot(tmp_path
             with contextlib.suppress(Unavailable):
                 await lagging.propose(Drain("b", True))
             assert "a" in (await lagging.sync()).tables.draining
+
+    asyncio.run(main())
+
+
+def test_an_index_is_not_given_out_twice_before_a_heartbeat_tells_of_the_first(tmp_path):
+    async def main():
+        path, witnesses = tmp_path / "catalog", Witnesses()
+        async with gateway(path, witnesses) as first, gateway(path, witnesses) as lagging:
+            await lagging.sync()
+            heard = witnesses.highest()
+            await first.propose(Drain("a", True))
+            set_back(
+                path,
+                "DELETE FROM entries WHERE number = (SELECT head FROM state)",
+                "UPDATE state SET head = head - 1, shown = shown - 1",
+            )
+            witnesses.highest = lambda: heard
+            with pytest.raises(Unavailable):
+                await lagging.propose(Drain("b", True))
+            assert (await lagging.sync()).tables.draining == {"a"}
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        "ALTER TABLE state RENAME COLUMN checkpoint TO checkpoinu",
+        "UPDATE entries SET entry = x'0278' || substr(entry, 9)",
+        "UPDATE chunks SET chunk = substr(chunk, 2)",
+        "UPDATE state SET head = head + 64",
+        "UPDATE state SET head = head + 1, shown = shown + 1",
+        "UPDATE state SET checkpoint = checkpoint + 2",
+        "UPDATE state SET shown = 'x'",
+        "DELETE FROM state",
+    ],
+)
+def test_a_damaged_store_is_rebuilt_from_the_nodes(tmp_path, damage):
+    async def main():
+        path, witnesses = tmp_path / "catalog", Witnesses()
+        async with gateway(path, witnesses) as replica:
+            await replica.propose(Drain("a", True))
+            await replica.propose(Drain("b", True))
+        set_back(path, damage)
+        async with gateway(path, witnesses) as replica:
+            assert (await replica.sync()).tables.draining == {"a", "b"}
+
+    asyncio.run(main())
+
+
+def test_gateways_do_not_part_ways_when_the_write_ahead_log_is_deleted(tmp_path):
+    async def main():
+        path, witnesses = tmp_path / "catalog", Witnesses()
+        async with gateway(path, witnesses) as first:
+            await first.propose(Drain("a", True))
+            for suffix in ("-wal", "-shm"):
+                (tmp_path / f"catalog{suffix}").unlink()
+            assert (await first.sync()).tables.draining == {"a"}
+            async with gateway(path, witnesses) as second:
+                await second.propose(Drain("b", True))
+                assert (await first.sync()).tables.draining == {"a", "b"}
+        assert list(tmp_path.glob("catalog.aside-*"))
 
     asyncio.run(main())

@@ -12,7 +12,7 @@ from cubelake.catalog.stores import Page
 from cubelake.catalog.stores.etcd.client import EtcdClient
 from cubelake.catalog.stores.etcd.store import EtcdStore
 from cubelake.catalog.stores.etcd.wire import Reply, logged_read
-from cubelake.catalog.supervisor.etcd_process import TUNING, EtcdProcess
+from cubelake.catalog.supervisor.etcd_process import TUNING, EtcdProcess, find_etcd
 from cubelake.catalog.supervisor.raft_log import read_raft_log
 from tests.catalog_stores.etcd_site import (
     NAMES,
@@ -175,6 +175,41 @@ async def test_a_member_that_cannot_run_keeps_its_data_and_is_waited_for(site):
             return "b: cannot listen" in (await answers(site, A))[0].note
 
         await eventually(says_why)
+    await every_member_holds(site, [b"first"])
+
+
+@pytest.mark.parametrize(
+    ("script", "reason"),
+    [
+        ('exec {etcd} "$@" --no-such-flag', "even on an empty directory"),
+        (
+            'case "$*" in --version) echo "etcd Version: 3.1.0";; *.etcd\\ *) exit 2;;'
+            ' *) exec {etcd} "$@";; esac',
+            "3.1.0 does not start on",
+        ),
+    ],
+    ids=["a bad flag", "an older etcd"],
+)
+@asynchronous
+async def test_an_etcd_that_cannot_start_condemns_no_directory(site, monkeypatch, script, reason):
+    await start_log(site, b"first")
+    await every_member_holds(site, [b"first"])
+    site.kill(*NAMES)
+    program = site.folder / "etcd"
+    program.write_text(f"#!/bin/sh\n{script.format(etcd=find_etcd())}\n")
+    program.chmod(0o755)
+    with monkeypatch.context() as patch:
+        patch.setenv("CUBELAKE_ETCD", str(program))
+        site.start(*NAMES)
+
+    async def says_why():
+        note = (await answers(site, A))[0].note
+        return "too few members can run" in note and reason in note
+
+    await eventually(says_why)
+    site.kill(*NAMES)
+    assert not list(site.folder.glob("data/*/aside.*"))
+    site.start(*NAMES)
     await every_member_holds(site, [b"first"])
 
 

@@ -18,7 +18,9 @@ def test_a_subscriber_that_comes_during_the_idle_pause_ends_it():
 
         catalog = SimpleNamespace(sync=sync, changed=asyncio.Event())
         settings = Settings(heartbeat=3600)
-        site = SimpleNamespace(catalog=catalog, state=state, settings=settings, handlers={})
+        site = SimpleNamespace(
+            name="orca", catalog=catalog, state=state, settings=settings, handlers={}
+        )
         following = asyncio.create_task(Subscriptions(site).follow_catalog())
         await synced.wait()
         call = AwaitEvents("run", 0, None, 3600)

@@ -19,6 +19,12 @@ class Upgrade(Record):
     format: int
 
 
+class BeginEra(Record):
+    """See eras.py."""
+
+    name: int
+
+
 class Anchor(Record):
     """The checkpoint that began this generation is synced on nodes."""
 
@@ -107,6 +113,13 @@ class MoveCursor(Record):
     stream: str
     name: str
     sequence: int
+    subject: str = ""  # whose it is. Format 1 knows only cursors that everyone shares.
+
+
+class DropCursor(Record):
+    stream: str
+    name: str
+    subject: str
 
 
 class Drain(Record):
@@ -122,6 +135,7 @@ class Revoke(Record):
 
 AnyRecord = (
     Upgrade
+    | BeginEra
     | Anchor
     | Define
     | Open
@@ -134,6 +148,7 @@ AnyRecord = (
     | Abandon
     | Expire
     | MoveCursor
+    | DropCursor
     | Drain
     | Revoke
 )

@@ -8,19 +8,25 @@ finishes an entry that another left halfway.
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 import time
+import zlib
 from collections import Counter
 from collections.abc import Iterator
+from typing import NoReturn
+
+import msgspec
 
 from cubelake.catalog import checkpoints, records
-from cubelake.catalog.entries import encode_entry, fits_format_1
+from cubelake.catalog.entries import decode_entry, encode_entry, fits_format_1
+from cubelake.catalog.eras import new_era
 from cubelake.catalog.records import Record
 from cubelake.catalog.rules import HalfApplied, apply_entry
 from cubelake.catalog.state import State
 from cubelake.catalog.stores.base import ENTRY_LIMIT, Checkpoint, LogStore, Page
 from cubelake.catalog.witnesses import Witnesses
-from cubelake.errors import CubelakeError, TooLarge, Unavailable
+from cubelake.errors import Conflict, CubelakeError, TooLarge, Unavailable
 from cubelake.membership.gateways import Memory, Recollect
 from cubelake.model.formats import NEWEST_FORMAT
 from cubelake.process import Background, halt
@@ -29,6 +35,7 @@ from cubelake.transport import Reply
 log = logging.getLogger(__name__)
 
 RETRY_PAUSE = 0.05
+FRESH_FOR = 1.0
 PRELOAD_WAIT = 0.5
 PROPOSAL_WAIT = 20.0
 BATCH_RECORDS = 64
@@ -49,6 +56,9 @@ class Replica:
         self._witnesses = witnesses
         self._read_wait = read_wait
         self._trusted = False  # until the store has been compared with the nodes
+        self._owes_era = True  # since it last came to be trusted
+        self._refuted = 0  # a generation in which the store is known to have lost entries
+        self._current_at = -math.inf  # when the last read that succeeded began
         self._readers: list[asyncio.Future[None]] = []
         self._proposals: list[Proposal] = []
         self._wanted = {"read": asyncio.Event(), "write": asyncio.Event()}
@@ -76,6 +86,12 @@ class Replica:
     def format(self) -> int:
         """That the site uses. It only rises, so a gateway that lags errs on the safe side."""
         return self.state.tables.format
+
+    @property
+    def fresh_index(self) -> int:
+        """How far the log had come a moment ago, or 0 if this gateway cannot tell."""
+        fresh = self.ready and time.monotonic() - self._current_at < FRESH_FOR
+        return self.state.index if fresh else 0
 
     async def require_format(self, needed: int, feature: str) -> None:
         if self.format < needed and (await self.sync()).tables.format < needed:
@@ -129,8 +145,7 @@ class Replica:
     async def checkpoint(self) -> int:
         """Lets the store and the nodes forget the entries so far. Returns the bytes it took."""
         # It makes an emptied node a witness again, so it must cover all that the node once held.
-        checkpoint = await self._snapshot(await self.sync())
-        await self._witnesses.save_checkpoint(checkpoint)
+        checkpoint = await self._witness_checkpoint(await self.sync())
         await self._store.save_checkpoint(checkpoint)
         return len(checkpoint.state)
 
@@ -145,7 +160,7 @@ class Replica:
         """One read of the store serves everyone who asked before it began."""
         await self._wanted["read"].wait()
         self._wanted["read"].clear()
-        readers, self._readers = self._readers, []
+        readers, self._readers, began = self._readers, [], time.monotonic()
         try:
             await self._catch_up()
         except BaseException as error:
@@ -154,6 +169,7 @@ class Replica:
                 self._wanted["read"].set()
             await self._note(error)
         else:
+            self._current_at = began
             for reader in readers:
                 if not reader.done():
                     reader.set_result(None)
@@ -165,10 +181,11 @@ class Replica:
         if not batch:
             self._wanted["write"].clear()
             return
-        entry = encode_entry([record for record, _ in batch], self.format)
+        opening = self._opening() if self._owes_era else []
+        entry = encode_entry([*opening, *(record for record, _ in batch)], self.format)
         while len(entry) > ENTRY_LIMIT and len(batch) > 1:
             batch = batch[: len(batch) // 2]
-            entry = encode_entry([record for record, _ in batch], self.format)
+            entry = encode_entry([*opening, *(record for record, _ in batch)], self.format)
         del self._proposals[: len(batch)]
         futures = [future for _, future in batch]
         try:
@@ -180,9 +197,13 @@ class Replica:
                 if not future.done():
                     future.set_exception(error)
         else:
-            for future, outcome in zip(futures, outcomes, strict=True):
+            self._owes_era &= not opening
+            for future, outcome in zip(futures, outcomes[len(opening) :], strict=True):
                 if not future.done():
                     future.set_result(outcome)
+
+    def _opening(self) -> list[Record]:
+        return [records.BeginEra(new_era())] if self.format >= 2 else []
 
     async def _decide(self, entry: bytes, waiting: list[asyncio.Future[int]]) -> list[int]:
         """An entry moves to a later index only once another has been seen at the earlier one."""
@@ -205,13 +226,19 @@ class Replica:
     async def _try_append(self, state: State, entry: bytes) -> None:
         index = state.index + 1
         taken = self._witnesses.highest() >= index  # even if the store has forgotten that
-        if not taken and await self._store.append(state.generation, index, entry):
+        if self.ready and not taken and await self._store.append(state.generation, index, entry):
             await self._show(state, index, entry)
         else:
             await self._finish_pending(await self._catch_up())
 
     async def _show(self, state: State, index: int, entry: bytes) -> None:
-        await self._witnesses.save_entry(state.generation, index, entry)
+        try:
+            await self._witnesses.save_entry(state.generation, state.mark(index - 1), entry)
+        except Conflict as error:
+            page = await self._store.read(index)
+            if page.generation == state.generation and page.shown < index:
+                self._refute(state.generation, str(error))
+            return  # Another gateway finished it long ago, and a checkpoint covers it.
         if await self._store.show(state.generation, index):
             self._apply(state, index, [entry])
 
@@ -219,33 +246,62 @@ class Replica:
         state = self.state
         pending = state.generation == page.generation and state.index == page.shown < page.head
         if pending and page.entries:
+            with self._reading_from(page.generation):
+                decode_entry(page.entries[-1])  # Nodes must never be given a damaged one.
             await self._show(state, page.head, page.entries[-1])
 
     async def _catch_up(self) -> Page:
         """Returns a page whose shown entries are all applied, and which ends with the head."""
         while True:
-            if not self._trusted:
-                await self._witnesses.hear(enough=not self._store.guards_against_rollback)
+            doubt = (
+                None
+                if self._trusted
+                else await self._witnesses.hear(replicated=self._store.guards_against_rollback)
+            )
             state, after, witnessed = self.state, self.state.index, self._witnesses.highest()
             page = await self._store.read(after)
             same = page.generation == state.generation
-            if not page.generation or page.head < max(witnessed, after if same else 0):
+            if same and page.head < after:
+                self._refuted = page.generation  # also after others have brought its head here
+            if page.head < witnessed or page.generation in (0, self._refuted):
                 await self._rebuild(page)
+            elif not page.is_coherent(after if same else None):
+                self._refute(page.generation, "its entries do not match its counts")
             elif not same or (page.head > after and not page.entries):
-                await self._load(state)
+                with self._reading_from(page.generation):
+                    await self._load(state)
+            elif doubt and page.head != state.tables.rescued:  # A rescue is the operator's word.
+                raise Unavailable(doubt)
             else:
                 if page.checkpoint > self.checkpointed:
                     self.checkpointed = page.checkpoint
                     self.logged_bytes, self.replay_seconds = 0, 0.0
-                self._apply(state, after + 1, page.entries[: max(page.shown - after, 0)])
+                with self._reading_from(page.generation):
+                    self._apply(state, after + 1, page.entries[: max(page.shown - after, 0)])
                 if after + len(page.entries) < page.head or self.state is not state:
                     continue
-                if not (self._trusted or self._store.guards_against_rollback):
+                if not self._trusted:
+                    self._owes_era = True
                     await self._finish_pending(page)  # An old copy may predate its showing.
                 self._trusted = True
                 if state.tables.anchored == state.generation:
                     return page
                 await self._anchor(state, page)
+
+    def _refute(self, generation: int, reason: str) -> NoReturn:
+        """The next read rebuilds the store from the nodes."""
+        self._refuted, self._trusted = generation, False
+        raise Unavailable(f"the store is damaged or has lost entries: {reason}")
+
+    @contextlib.contextmanager
+    def _reading_from(self, generation: int) -> Iterator[None]:
+        """Bytes of a newer format are on the nodes too, so for those the rebuild fails as well."""
+        try:
+            yield
+        except Unavailable:
+            raise
+        except (CubelakeError, ValueError, LookupError, zlib.error, msgspec.DecodeError) as error:
+            self._refute(generation, str(error))
 
     def _apply(self, state: State, first: int, entries: list[bytes]) -> None:
         for index, entry in enumerate(entries, first):
@@ -275,9 +331,8 @@ class Replica:
         if page.shown < page.head:
             await self._finish_pending(page)
         elif state.index == page.head:
-            checkpoint = await self._snapshot(state)
-            await self._witnesses.save_checkpoint(checkpoint)
-            entry = encode_entry([records.Anchor(state.generation)], state.tables.format)
+            checkpoint = await self._witness_checkpoint(state)
+            entry = encode_entry([*self._opening(), records.Anchor(state.generation)], self.format)
             if await self._store.append(state.generation, checkpoint.index + 1, entry):
                 await self._show(state, checkpoint.index + 1, entry)
 
@@ -285,8 +340,16 @@ class Replica:
         """The store is empty, or older than the nodes. A new site starts this way too."""
         checkpoint, entries = await self._witnesses.recover()
         state = await asyncio.to_thread(replay, checkpoint, entries)
-        if state.index < self.state.index:
-            raise Unavailable("the nodes recall less than this gateway has already shown")
+        if not state.has_passed(self.state.mark()):
+            raise Unavailable(
+                "the nodes recall less than this gateway has already shown."
+                " If the whole site was restored on purpose, restart the gateway"
+            )
+        if outside := self._witnesses.outside(state):
+            raise Unavailable(
+                f"the nodes hold two histories of the catalog, one of them on {', '.join(outside)}:"
+                " stop the nodes of the one that is not wanted"
+            )
         if not checkpoint.generation:
             state.tables.format = self._witnesses.common_format()
         # Two beyond, to pass an entry that was decided and reached only a silent node.
@@ -294,9 +357,14 @@ class Replica:
         if await self._store.restore(page.generation, await self._snapshot(state)) and entries:
             log.warning("rebuilt the catalog from the nodes, up to entry %d", state.index)
 
+    async def _witness_checkpoint(self, state: State) -> Checkpoint:
+        checkpoint = await self._snapshot(state)
+        await self._witnesses.save_checkpoint(checkpoint, state.mark(checkpoint.index - 1))
+        return checkpoint
+
     @staticmethod
     async def _snapshot(state: State) -> Checkpoint:
-        generation, index, tables = state.generation, state.index, state.tables.snapshot()
+        generation, index, tables = state.generation, state.index, state.snapshot()
         return Checkpoint(generation, index, await asyncio.to_thread(checkpoints.pack, tables))
 
     async def _note(self, error: BaseException) -> None:
@@ -315,6 +383,8 @@ def new_generation() -> int:
 
 def replay(checkpoint: Checkpoint, entries: list[bytes] | None = None) -> State:
     state = State(checkpoint.generation, checkpoint.index, checkpoint.state)
+    if state.tables.packed_at not in (0, checkpoint.index):
+        raise ValueError(f"the checkpoint is of entry {state.tables.packed_at}, not {state.index}")
     for entry in entries or []:
         apply_entry(state, entry)
     return state

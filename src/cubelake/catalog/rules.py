@@ -7,8 +7,10 @@ from sys import intern
 import numpy as np
 from msgspec.structs import replace
 
+from cubelake.catalog import cursors
 from cubelake.catalog import records as r
 from cubelake.catalog.entries import decode_entry
+from cubelake.catalog.eras import ERAS_KEPT, Era
 from cubelake.catalog.runs import IN_VOLUME, LENGTH
 from cubelake.catalog.state import State
 from cubelake.catalog.stream import Stream
@@ -62,8 +64,9 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.Lengthen():
             return _lengthen(state, record)
         case r.MoveCursor():
-            cursors = tables.cursors.setdefault(record.stream, {})
-            cursors[record.name] = max(cursors.get(record.name, 0), record.sequence)
+            return cursors.move(tables, record)
+        case r.DropCursor():
+            return cursors.drop(tables, record)
         case r.Drain():
             (tables.draining.add if record.drain else tables.draining.discard)(record.node)
         case r.Revoke():
@@ -71,8 +74,11 @@ def apply(state: State, record: r.AnyRecord) -> int:
                 tables.revoked[name] = max(tables.revoked.get(name, 0.0), when)
         case r.Anchor():
             tables.anchored = record.generation
+        case r.BeginEra():
+            tables.eras = [*tables.eras[1 - ERAS_KEPT :], Era(state.index, record.name)]
         case r.Upgrade():
             tables.format = max(tables.format, record.format)
+            cursors.drop_useless(tables)
     return True
 
 

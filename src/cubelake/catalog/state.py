@@ -5,8 +5,10 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.catalog import checkpoints
+from cubelake.catalog.eras import Mark, contradicts, mark_at
 from cubelake.catalog.ranking import Ranking
 from cubelake.catalog.roster import Roster
 from cubelake.catalog.runs import AT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
@@ -16,7 +18,7 @@ from cubelake.model.arrays import Ints, ramps
 from cubelake.model.field import Identity, Variable
 from cubelake.model.moments import Moment
 from cubelake.model.pieces import Address, gather, table_of
-from cubelake.node.calls import digest_volumes
+from cubelake.node.calls import Vitals, digest_volumes
 from cubelake.query import VariableIndex
 
 Streams = tuple[Stream, ...]
@@ -66,7 +68,25 @@ class State:
         self._index_volumes(tables.volumes)
 
     def pack(self) -> bytes:
-        return checkpoints.pack(self.tables)
+        return checkpoints.pack(self.snapshot())
+
+    def snapshot(self) -> Tables:
+        return replace(self.tables.snapshot(), packed_at=self.index)
+
+    def mark(self, index: int | None = None) -> Mark:
+        """Of this entry, or of an earlier one."""
+        return mark_at(self.tables.eras, self.index if index is None else index)
+
+    def has_passed(self, mark: Mark) -> bool:
+        """False if the mark was given out by a history that this one has lost."""
+        return mark.entry <= self.index and not contradicts(self.tables.eras, mark)
+
+    def disowns(self, vitals: Vitals) -> bool:
+        """Whether the node has witnessed entries of a history that parted from this one."""
+        # Its last entry may never have been shown. Those before it were.
+        reached = min(vitals.witnessed - 1, self.index)
+        comparable = reached >= max(vitals.era_seen, self.tables.rescued)
+        return comparable and not self.has_passed(Mark(reached, vitals.era))
 
     def index_variable(self, variable: Variable) -> None:
         pairs, axes = variable.identity

@@ -8,6 +8,7 @@ import copy
 import msgspec
 from msgspec.structs import replace
 
+from cubelake.catalog.eras import Era
 from cubelake.catalog.records import Stage
 from cubelake.catalog.stream import Stream
 from cubelake.model.field import GridSpec, Variable
@@ -16,6 +17,7 @@ from cubelake.model.moments import Moment
 
 Writer = tuple[str, int]  # gateway and incarnation
 Span = tuple[str, int, int]  # a stream, and the first and last of its steps
+Cursors = dict[tuple[str, str], int]  # by stream and name
 VARIABLES_A_PAGE = 256
 
 
@@ -46,6 +48,9 @@ class Staged(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
 class Tables(msgspec.Struct, forbid_unknown_fields=True):
     format: int = OLDEST_FORMAT  # that the site uses
     anchored: int = 0  # the generation last anchored
+    eras: list[Era] = []  # the latest
+    rescued: int = 0  # the index at which the last rescue began anew
+    packed_at: int = 0  # the index that a checkpoint is of, to hold a store to
     variables: list[Known] = []
     reshaped: dict[int, int] = {}  # by page of variables: the last entry worth telling other sites
     grids: dict[str, GridSpec] = {}
@@ -53,7 +58,8 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     volumes: dict[int, Volume] = {}
     next_volume: int = 1
     staged: dict[str, Staged] = {}
-    cursors: dict[str, dict[str, int]] = {}  # by stream, then name
+    cursors: dict[str, dict[str, int]] = {}  # of format 1, and so nobody's: by stream, then name
+    own_cursors: dict[str, Cursors] = {}  # by subject; each is replaced when it changes
     draining: set[str] = set()
     revoked: dict[str, float] = {}
 

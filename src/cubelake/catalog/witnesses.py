@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Container
 from typing import NamedTuple
 
+from cubelake.catalog.belief import Standing, doubt
+from cubelake.catalog.eras import Mark
+from cubelake.catalog.state import State
 from cubelake.catalog.stores.base import Checkpoint
-from cubelake.errors import Unavailable
+from cubelake.errors import Conflict, Unavailable
 from cubelake.membership.nodes import NodeLink, Nodes
 from cubelake.node.calls import Recall, Testify, Testimony, Trim, Witness
 
@@ -15,6 +18,7 @@ SAVE_WAIT = 10.0
 TESTIFY_WAIT = 30.0
 ENTRIES_A_TURN = 4096  # then other nodes take over
 WAY_ON = "If the catalog and those records are lost for good, see `cubelake rescue`"
+WAY_ON_WITHOUT = "To go on without a node that is lost for good, take it out of the config"
 
 
 class History(NamedTuple):
@@ -22,10 +26,15 @@ class History(NamedTuple):
     start: int  # the checkpoint's index
     entries: list[bytes]
     known: int  # the highest index that anyone has heard of
+    dissent: int  # the most nodes that hold some other entry in the place of one of these
 
 
 class Witnesses:
-    def __init__(self, nodes: Nodes, draining: Callable[[], Container[str]]) -> None:
+    def __init__(
+        self, nodes: Nodes, draining: Callable[[], Container[str]], patience: float = 0.0
+    ) -> None:
+        """`patience`: the seconds that a silent node is waited for, where the others may do."""
+        self._patience = patience
         self._nodes = nodes
         self._draining = draining
 
@@ -36,39 +45,53 @@ class Witnesses:
 
     def highest(self) -> int:
         """An index that the store must have reached, unless it has lost entries."""
-        return max((node.vitals.witnessed for node in self._nodes.up() if node.vitals), default=0)
+        heard = [node.vitals for node in self._nodes.up() if node.vitals]
+        return max((max(vitals.witnessed, vitals.told) for vitals in heard), default=0)
 
     def common_format(self) -> int:
         """The newest that every node reads."""
         return min(node.reads_format for node in self._nodes.all.values())
 
-    async def hear(self, *, enough: bool) -> None:
-        """From half the nodes, or with `enough`, from so many that none can hide an entry."""
+    async def hear(self, *, replicated: bool) -> str | None:
+        """Why `highest` may not cover every acknowledged entry, if so."""
         await self._nodes.look_for_restarts()
-        half = (len(self._nodes.all) + 1) // 2
-        self._require_enough(len(self._nodes.up()), None if enough else half)
+        return self._doubt(self._nodes.up(), replicated=replicated)
 
-    async def save_entry(self, generation: int, index: int, entry: bytes) -> None:
-        await self._spread(Witness(generation, index), entry)
+    async def save_entry(self, generation: int, before: Mark, entry: bytes) -> None:
+        """Raises Conflict if a node has another entry after that mark."""
+        await self._spread(Witness(generation, before.entry + 1, era=before.era), entry)
 
-    async def save_checkpoint(self, checkpoint: Checkpoint) -> None:
-        call = Witness(checkpoint.generation, checkpoint.index, checkpoint=True)
+    async def save_checkpoint(self, checkpoint: Checkpoint, before: Mark) -> None:
+        """`before`: the mark of the last entry but one that it covers."""
+        call = Witness(checkpoint.generation, checkpoint.index, checkpoint=True, era=before.era)
         await self._spread(call, checkpoint.state)
-        trims = [node.control.ask(Trim(checkpoint.index), SAVE_WAIT) for node in self._nodes.up()]
+        trim = Trim(checkpoint.index, before.era)
+        trims = [node.control.ask(trim, SAVE_WAIT) for node in self._nodes.up()]
         await asyncio.gather(*trims, return_exceptions=True)
 
     async def recover(self) -> tuple[Checkpoint, list[bytes]]:
         """The longest history that the nodes hold, if too few are silent to hide a longer one."""
-        await self.hear(enough=True)
-        heard = await self.testimonies()
+        await self._nodes.look_for_restarts()
+        reached, heard = self.highest(), await self.testimonies()
+        self._require_enough(len(heard))
         if not any(t.floor or t.checkpoints or t.entries or t.volumes for t in heard.values()):
             self._require_enough(len(heard), len(self._nodes.all))  # or the site may not be new
             return Checkpoint(0, 0, b""), []
         self._require_enough(sum(not testimony.is_blank for testimony in heard.values()))
+        if reason := self._doubt(heard, replicated=False):
+            raise Unavailable(reason)
         history = longest_history(list(heard.values()))
-        if not history.generation or history.start + len(history.entries) < history.known:
+        unheard = len(self._nodes.all) - len(heard)
+        if history.dissent and history.dissent + unheard >= self._nodes.least_copies:
+            raise Unavailable(f"the nodes' records of the catalog disagree. {WAY_ON}")
+        end = history.start + len(history.entries)
+        if not history.generation or end < max(history.known, reached):
             raise Unavailable(f"the nodes' records of the catalog have a gap. {WAY_ON}")
         return await self.recall(heard, history), history.entries
+
+    def outside(self, state: State) -> list[str]:
+        """The nodes that answer and hold entries of another history."""
+        return [n.name for n in self._nodes.up() if n.vitals and state.disowns(n.vitals)]
 
     async def testimonies(self) -> dict[NodeLink, Testimony]:
         nodes = self._nodes.up()
@@ -87,6 +110,22 @@ class Witnesses:
                     reply = await node.writes.call(Recall(*name), timeout=TESTIFY_WAIT)
                     return Checkpoint(*name, bytes(reply.body))
         raise Unavailable("no node gave up the catalog's checkpoint")
+
+    def _doubt(self, heard: Container[NodeLink], *, replicated: bool) -> str | None:
+        standings = [self._standing(node, node in heard) for node in self._nodes.all.values()]
+        reason = doubt(standings, self._nodes.least_copies, replicated=replicated)
+        return reason and f"{reason}. {WAY_ON_WITHOUT}"
+
+    def _standing(self, node: NodeLink, heard: bool) -> Standing:
+        if not (heard and (vitals := node.vitals)):
+            return Standing(node.name, up=False, overdue=node.silent_for() >= self._patience)
+        return Standing(
+            node.name,
+            up=True,
+            witnessed=vitals.witnessed,
+            restored=vitals.restored,
+            confirmed=vitals.told > 0,
+        )
 
     def _require_enough(self, heard: int, needed: int | None = None) -> None:
         needed = needed or self.enough
@@ -107,6 +146,8 @@ class Witnesses:
             results = await asyncio.gather(*calls, return_exceptions=True)
             for node, result in zip(chosen, results, strict=True):
                 candidates.remove(node)
+                if isinstance(result, Conflict):
+                    raise result
                 if not isinstance(result, BaseException):
                     saved.append(node)
         if len(saved) < self._nodes.least_copies:
@@ -123,10 +164,11 @@ class Witnesses:
 
 
 def longest_history(testimonies: list[Testimony]) -> History:
-    logs: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
+    """Where a store that was set back gave one index out twice, the commoner entry is taken."""
+    logs: defaultdict[int, dict[int, Counter[bytes]]] = defaultdict(dict)
     for testimony in testimonies:
         for generation, index, entry in testimony.entries:
-            logs[generation][index] = entry
+            logs[generation].setdefault(index, Counter())[entry] += 1
     histories = []
     for generation, start in {found for t in testimonies for found in t.checkpoints}:
         end = start
@@ -135,5 +177,6 @@ def longest_history(testimonies: list[Testimony]) -> History:
         histories.append((end, end > start, start, generation))
     known = max([t.floor for t in testimonies] + [max(log, default=0) for log in logs.values()])
     end, _, start, generation = max(histories, default=(-1, False, 0, 0))
-    entries = [logs[generation][index] for index in range(start + 1, end + 1)]
-    return History(generation, start, entries, known)
+    ranked = [logs[generation][index].most_common(2) for index in range(start + 1, end + 1)]
+    dissent = max((holders for versions in ranked for _, holders in versions[1:]), default=0)
+    return History(generation, start, [entry for (entry, _), *_ in ranked], known, dissent)

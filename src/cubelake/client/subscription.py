@@ -44,6 +44,7 @@ class Subscription(Iterator[StepEvent]):
         self._gateways, self._site, self._stream, self._cursor = gateways, site, stream, cursor
         self._timeout = math.inf if timeout is None else timeout
         self._waiting: deque[Event] = deque()
+        self._history: str | None = None
         self.after = after  # the last sequence yielded; None until the named cursor is read
 
     def __next__(self) -> StepEvent:
@@ -64,22 +65,26 @@ class Subscription(Iterator[StepEvent]):
 
     def _fetch(self, deadline: float) -> None:
         def poll(endpoint: Endpoint) -> Events:
-            start = {"cursor": self._cursor} if self.after is None else {"after": self.after}
+            start: dict[str, object] = (
+                {"cursor": self._cursor} if self.after is None else {"after": self.after}
+            )
             wait = round(min(LONG_POLL, max(0.0, deadline - time.monotonic())), 3)
-            path = target("/v1/events", site=self._site, stream=self._stream, wait=wait, **start)
+            start |= {"site": self._site, "stream": self._stream, "history": self._history}
+            path = target("/v1/events", wait=wait, **start)
             with self._gateways.open(endpoint, "GET", path, b"") as exchange:
                 return exchange.read_json(Events)
 
         try:
             batch = self._gateways.call(poll, retry=0, relayed=True)
         except (Unavailable, Overloaded) as error:
+            time.sleep(max(0.0, min(error.retry_after or PAUSE, deadline - time.monotonic())))
             # Ending quietly here would say that there is nothing new, which nobody knows.
             if time.monotonic() >= deadline:
                 raise
-            time.sleep(max(0.0, min(error.retry_after or PAUSE, deadline - time.monotonic())))
             return
         last = self.after = batch.after if self.after is None else self.after
         fresh = [event for event in batch.events if event.sequence > last]
         if [event.sequence for event in fresh] != list(range(last + 1, last + 1 + len(fresh))):
             raise CubelakeError(f"the events of {self._stream} skip a step after {last}")
+        self._history = batch.history
         self._waiting.extend(fresh)

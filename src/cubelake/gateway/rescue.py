@@ -15,6 +15,7 @@ from typing import BinaryIO, TypeVar
 import numpy as np
 
 from cubelake.catalog import records, rules
+from cubelake.catalog.eras import Era, new_era
 from cubelake.catalog.replica import new_generation, replay
 from cubelake.catalog.state import State
 from cubelake.catalog.stores import Checkpoint
@@ -100,7 +101,9 @@ async def survey(site: Site) -> Findings:
     forgetful = [
         g.name for g in gateways if g.name not in memories or not memories[g.name].value.ready
     ]
-    proven = len(heard) - len(blank) >= site.witnesses.enough and state.index >= history.known
+    restored = [node.name for node in heard if node.vitals and node.vitals.restored]
+    unsure = {*blank, *(restored if len(heard) < len(site.nodes.all) else [])}
+    proven = len(heard) - len(unsure) >= site.witnesses.enough and state.index >= history.known
     inventories = await asyncio.gather(*[n.control.ask(Inventory(), CALL_WAIT) for n in heard])
     findings = Findings(
         state,
@@ -139,7 +142,10 @@ async def save_unrecorded(findings: Findings, folder: Path) -> int:
 async def install(site: Site, findings: Findings) -> None:
     """Gateways load it as they would any rebuilt catalog."""
     state = findings.state
-    state.index = max(state.index, findings.known) + LEAP
+    lost_from, state.index = state.index + 1, max(state.index, findings.known) + LEAP
+    if state.tables.format >= 2:
+        state.tables.eras.append(Era(lost_from, new_era()))
+    state.tables.rescued = state.index  # A node that returns with lost entries is no stranger.
     if not findings.whole:
         _allow_for_lost_entries(state, findings.held)
     if not await site.store.restore(0, Checkpoint(new_generation(), state.index, state.pack())):

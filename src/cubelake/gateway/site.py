@@ -19,6 +19,7 @@ from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.racing import Hedges, Pace
 from cubelake.membership.gateways import Gateways, Greet
 from cubelake.membership.nodes import Nodes
+from cubelake.node.calls import Pulse
 from cubelake.process import Background
 from cubelake.transport import Credentials
 from cubelake.transport.server import Handler
@@ -40,9 +41,12 @@ class Site:
         self.metrics = Metrics()
         self.store = open_store(config, self.name, gateway)
         self.nodes = Nodes(self.credentials, self.settings, self.background)
-        self.witnesses = Witnesses(self.nodes, lambda: self.state.tables.draining)
+        self.witnesses = Witnesses(
+            self.nodes, lambda: self.state.tables.draining, self.settings.repair_after
+        )
         self.catalog: Replica = Replica(self.store, self.witnesses, self.settings.site_deadline)
-        self.nodes.site_format = lambda: self.catalog.format
+        self.nodes.pulse = lambda: Pulse(self.catalog.format, self.catalog.fresh_index)
+        self.nodes.disowned = lambda vitals: self.state.disowns(vitals)
         self.gateways = Gateways(
             gateway, self.credentials, self.background, lambda: Greet(gateway, self.state.index)
         )

@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import time
 
+from cubelake.catalog import cursors
+from cubelake.catalog.eras import Mark
 from cubelake.catalog.listing import sealed_notice, step_key
-from cubelake.catalog.records import MoveCursor
+from cubelake.catalog.records import DropCursor, MoveCursor
 from cubelake.catalog.stream import EXPIRED
-from cubelake.errors import BadRequest, Conflict
+from cubelake.errors import BadRequest, Conflict, NotFound, TooLarge
 from cubelake.gateway.site import Site
 from cubelake.model.api import Cursor, Event, Events
 from cubelake.transport import Call
@@ -21,17 +23,30 @@ class AwaitEvents(Call[Events]):
     after: int
     cursor: str | None
     wait: float
+    subject: str = ""
+    history: str | None = None  # as the reply that brought step `after` gave it
 
 
 class SaveCursor(Call[Cursor]):
     cursor: Cursor
+    subject: str = ""
+
+
+class ForgetCursor(Call[None]):
+    stream: str
+    name: str
+    subject: str
 
 
 class Subscriptions:
     def __init__(self, site: Site) -> None:
         self._site = site
         self._waiting = 0
-        site.handlers |= {AwaitEvents: self._events, SaveCursor: self._save_cursor}
+        site.handlers |= {
+            AwaitEvents: self._events,
+            SaveCursor: self._save_cursor,
+            ForgetCursor: self._forget_cursor,
+        }
 
     async def follow_catalog(self) -> None:
         """Keeps this gateway's catalog near the head, and nearer while subscribers wait."""
@@ -48,10 +63,13 @@ class Subscriptions:
         state = await site.catalog.sync()
         after = call.after
         if call.cursor is not None:
-            after = max(after, state.tables.cursors.get(call.stream, {}).get(call.cursor, 0))
+            after = max(
+                after, cursors.position(state.tables, call.subject, call.stream, call.cursor)
+            )
         known = state.tables.streams.get(call.stream)
         if known and known.sealed and after >= known.last:
             raise Conflict(sealed_notice(known))
+        self._check_history(call, after)
         self._waiting += 1
         try:
             while self._last(call.stream) <= after and time.monotonic() < until:
@@ -65,16 +83,48 @@ class Subscriptions:
             stream = site.state.tables.streams[call.stream]
             key, expired = step_key(stream, sequence), stream.expiry(sequence) == EXPIRED
             events.append(Event(sequence, key, stream.name, site.name, expired))
-        return Events(after, events)
+        if not events:
+            return Events(after, events, call.history)
+        return Events(after, events, str(site.state.mark(stream.changed)))
+
+    def _check_history(self, call: AwaitEvents, after: int) -> None:
+        """Waiting would pass over the steps that are given those sequences next."""
+        where = f"the stream {call.stream!r} at {self._site.name}"
+        if after > (last := self._last(call.stream)):
+            raise Conflict(
+                f"step {after} is past the head of {where}, which has {last} steps. Either the"
+                " position is of another stream or site, or this site was restored from an older"
+                " copy"
+            )
+        if call.history and not self._site.state.has_passed(Mark.parse(call.history)):
+            raise Conflict(
+                f"the site was restored from an older copy since step {after} of {where} was heard,"
+                " so sequences may now name other steps: subscribe again from an earlier one"
+            )
 
     async def _save_cursor(self, call: SaveCursor, body: memoryview) -> Cursor:
         cursor, catalog = call.cursor, self._site.catalog
-        await catalog.sync()
+        tables = (await catalog.sync()).tables
+        if cursor.stream not in tables.streams:
+            raise NotFound(f"{self._site.name} has no stream named {cursor.stream[:300]!r}")
         if not 0 <= cursor.sequence <= self._last(cursor.stream):
             raise BadRequest(f"the stream {cursor.stream!r} has no step {cursor.sequence}")
-        await catalog.propose(MoveCursor(cursor.stream, cursor.name, cursor.sequence))
-        cursor.sequence = catalog.state.tables.cursors[cursor.stream][cursor.name]
+        subject = call.subject if catalog.format >= 2 else ""
+        move = MoveCursor(cursor.stream, cursor.name, cursor.sequence, subject)
+        if not (cursors.has_room(tables, move) and await catalog.propose(move)):
+            raise TooLarge(
+                f"a site keeps {cursors.MOST_CURSORS:,} cursors for each subject:"
+                " use an earlier name again, or delete one with DELETE /v1/cursors"
+            )
+        cursor.sequence = cursors.position(catalog.state.tables, subject, move.stream, move.name)
         return cursor
+
+    async def _forget_cursor(self, call: ForgetCursor, body: memoryview) -> None:
+        catalog = self._site.catalog
+        if (call.stream, call.name) in (await catalog.sync()).tables.own_cursors.get(
+            call.subject, {}
+        ):
+            await catalog.propose(DropCursor(call.stream, call.name, call.subject))
 
     def _last(self, name: str) -> int:
         stream = self._site.state.tables.streams.get(name)

@@ -18,6 +18,10 @@ SHUN_FOR = 5.0
 FORGIVE_IN = 10.0  # the half-life of a slow read's mark against a node
 CALL_COST = 0.005
 LAG_SECONDS, LAG_RATIO, AVOID_FOR = 0.25, 10, 60.0  # of a write, against its fastest copy
+FORKED = (
+    "its disk is of another history of the catalog, which parted from this one at a restore."
+    " It is left as it is, and may hold acknowledged steps that the site lacks"
+)
 T = TypeVar("T")
 
 
@@ -32,13 +36,16 @@ class NodeLink(Link):
         self.section = section
         self.domain = section.domain or section.name
         self.vitals: Vitals | None = None
-        self.site_format: Callable[[], int] = lambda: OLDEST_FORMAT
+        self.pulse: Callable[[], Pulse] = Pulse
+        self.disowned: Callable[[Vitals], bool] = lambda vitals: False
         self.reading = 0.0  # the cost of reads in flight
         self._shunned_until = self._lagging_until = 0.0
         self._slowness, self._observed = 1.0, 0.0
 
     async def beat(self, timeout: float) -> None:
-        vitals = await self.control.ask(Pulse(self.site_format()), timeout)
+        vitals = await self.control.ask(self.pulse(), timeout)
+        if self.disowned(vitals):
+            raise Unavailable(FORKED)
         if not (self.up and self.vitals and self.vitals.incarnation == vitals.incarnation):
             self._shunned_until = 0.0
         self.vitals = vitals
@@ -98,7 +105,8 @@ class Nodes:
     def __init__(self, credentials: Credentials, settings: Settings, background: Background):
         self.all: dict[str, NodeLink] = {}
         self.copies = self.least_copies = 1
-        self.site_format: Callable[[], int] = lambda: OLDEST_FORMAT
+        self.pulse: Callable[[], Pulse] = Pulse
+        self.disowned: Callable[[Vitals], bool] = lambda vitals: False
         self._credentials = credentials
         self._settings = settings
         self._background = background
@@ -113,7 +121,7 @@ class Nodes:
         for section in site.nodes:
             if section.name not in self.all:
                 node = self.all[section.name] = NodeLink(section, self._credentials, self._settings)
-                node.site_format = self.site_format
+                node.pulse, node.disowned = self.pulse, self.disowned
                 beating = self._background.repeat(node.check, self._settings.heartbeat)
                 self._heartbeats[section.name] = beating
 

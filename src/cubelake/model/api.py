@@ -80,10 +80,11 @@ class Event(msgspec.Struct):
 class Events(msgspec.Struct):
     after: int  # where this batch starts: the sequence given, or the named cursor's
     events: list[Event]
+    history: str | None = None  # to send back with the next `after`, so that a restore is noticed
 
 
 class Cursor(msgspec.Struct, forbid_unknown_fields=True):
-    """A named position that a site keeps. It only moves forward."""
+    """A named position that a site keeps for a token's subject. It only moves forward."""
 
     site: str
     stream: str

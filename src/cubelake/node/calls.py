@@ -29,6 +29,10 @@ class Vitals(msgspec.Struct):
     counters: dict[str, int]
     holdings: int | None = None  # the digest of its volumes
     reads_format: int = OLDEST_FORMAT  # the newest that its release does
+    told: int = 0  # the highest catalog index that a heartbeat has brought, since it started
+    restored: bool = False  # its journal is a copy, which no checkpoint has yet brought up to date
+    era: int = 0  # of the catalog, at the entry before `witnessed`
+    era_seen: int = 0  # the first index that it knows to be in that era
     failures: dict[str, str] = {}  # the last error of each background job that is failing
 
 
@@ -36,6 +40,7 @@ class Pulse(Call[Vitals]):
     """A node too old for the site's format cannot answer, and so counts as down."""
 
     format: int = OLDEST_FORMAT  # that the site uses
+    index: int = 0  # that the catalog had reached a moment ago, if the caller can tell
 
     def needs_format(self) -> int:
         return self.format
@@ -131,17 +136,19 @@ class Contents(Call[bytes]):
 
 
 class Witness(Call[None]):
-    """Sync a catalog entry or checkpoint, which is the body."""
+    """Sync a catalog entry or checkpoint, which is the body. Conflict if the index is taken."""
 
     generation: int
     index: int
     checkpoint: bool = False
+    era: int = 0  # of the entry before it
 
 
 class Trim(Call[None]):
     """Forget what the checkpoint at `index` covers: it is safe on other nodes."""
 
     index: int
+    era: int = 0  # of the entry before it
 
 
 class Testimony(msgspec.Struct):

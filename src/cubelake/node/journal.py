@@ -1,5 +1,6 @@
 """A node's copy of recent catalog entries and checkpoints, from which a lost catalog is rebuilt."""
 
+import contextlib
 import logging
 import os
 import sqlite3
@@ -8,7 +9,7 @@ import zlib
 from pathlib import Path
 from typing import Any
 
-from cubelake.errors import Unavailable
+from cubelake.errors import Conflict, Unavailable
 from cubelake.node.calls import Testimony
 
 log = logging.getLogger(__name__)
@@ -23,9 +24,11 @@ CREATE TABLE IF NOT EXISTS records (
     number INTEGER, generation INTEGER, kind TEXT, checksum INTEGER, body BLOB,
     PRIMARY KEY (number, generation, kind));
 CREATE INDEX IF NOT EXISTS fences ON records (generation, number) WHERE kind = 'fence';
+CREATE TABLE IF NOT EXISTS stamp (one INTEGER PRIMARY KEY, files TEXT);
 """
 # `floor` has no body. A `fence` is the catalog index at which a volume (its generation) came here.
-ENTRY, CHECKPOINT, FLOOR, FENCE = "entry", "checkpoint", "floor", "fence"
+# An `era` is the first index that is known here to lie in that era (its generation).
+ENTRY, CHECKPOINT, FLOOR, FENCE, ERA = "entry", "checkpoint", "floor", "fence", "era"
 FULL = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN)
 NO_DAMAGE = (*FULL, sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED, sqlite3.SQLITE_TOOBIG)
 
@@ -44,11 +47,31 @@ class Journal:
     def __init__(self, folder: Path) -> None:
         self._path = folder / "journal.sqlite"
         self._ballast = folder / "ballast"
+        self._stamp_path = folder / "stamp"
         self._lock = threading.RLock()
         self.highest = 0
+        self.floor = 0
+        self.era = 0, 0  # the latest: its first known index, and its name
         self.resets = 0
+        self.restored = False  # from a copy, and so perhaps older, until the next checkpoint
         self._database = self._connect()
         self.verify()
+        with contextlib.suppress(Unavailable, OSError):
+            stamps = self._run("SELECT files FROM stamp")
+            self.restored = any(files != self._files() for (files,) in stamps)
+            if not self.restored:
+                self._stamp()
+
+    def witness(self, generation: int, index: int, kind: str, body: bytes, era: int = 0) -> None:
+        """An entry or a checkpoint. `era` is that of the index before it."""
+        with self._lock:
+            if kind == ENTRY and index <= self.highest:
+                query = "SELECT body FROM records WHERE number = ? AND generation = ? AND kind = ?"
+                held = self._run(query, index, generation, kind)
+                if index <= self.floor or held not in ([], [(body,)]):
+                    raise Conflict(f"a node already has entry {index} of the catalog")
+            self._note_era(index, era)
+            self.save(generation, index, kind, body)
 
     def save(self, generation: int, index: int, kind: str, body: bytes = b"") -> None:
         row = (index, generation, kind, _checksum(index, generation, kind, body), body)
@@ -57,11 +80,18 @@ class Journal:
             if kind != FENCE:
                 self.highest = max(self.highest, index)
 
-    def trim(self, index: int) -> None:
-        self.save(0, index, FLOOR)
+    def trim(self, index: int, era: int = 0) -> None:
+        with self._lock:
+            self._note_era(index, era)
+            self.save(0, index, FLOOR)
+            self.floor = max(self.floor, index)
         self._run(
-            "DELETE FROM records WHERE kind != ? AND number < ? + (kind = ?)", FENCE, index, ENTRY
+            "DELETE FROM records WHERE kind != ? AND number < ? + (kind = ?)"
+            " AND NOT (kind = ? AND number = ?)",
+            *(FENCE, index, ENTRY, ERA, self.era[0]),
         )
+        if self.restored:
+            self._stamp()
         self._keep_ballast()
 
     def fence(self, volume: int) -> int:
@@ -106,6 +136,8 @@ class Journal:
             except (sqlite3.DatabaseError, TypeError, ValueError) as error:
                 if self._made_room(error):
                     return self.verify()
+                if self._reconnected(error):
+                    return self.verify()
                 if _code(error) in NO_DAMAGE:
                     raise Unavailable(f"the node's journal failed: {error}") from error
                 intact = False
@@ -113,14 +145,34 @@ class Journal:
                 self._reset()
                 return []
             self.highest = max((row[0] for row in rows if row[2] != FENCE), default=0)
+            self.floor = max((row[0] for row in rows if row[2] == FLOOR), default=0)
+            self.era = max((r[:2] for r in rows if r[2] == ERA), default=(0, 0))
             return [row[:4] for row in rows]
+
+    def _note_era(self, index: int, era: int) -> None:
+        seen, latest = self.era
+        if era not in (0, latest) and index >= self.highest and index - 1 > seen:
+            self.save(era, index - 1, ERA)
+            self.era = index - 1, era
+
+    def _files(self) -> str:
+        """What no copy keeps: a file's number, and the time at which the system last changed it."""
+        stamp = self._stamp_path.stat() if self._stamp_path.exists() else None
+        return f"{self._path.stat().st_ino} {stamp and stamp.st_ctime_ns}"
+
+    def _stamp(self) -> None:
+        with contextlib.suppress(OSError), self._stamp_path.open("wb") as file:
+            os.utime(file.fileno())
+            os.fsync(file.fileno())
+        self._run("INSERT OR REPLACE INTO stamp VALUES (1, ?)", self._files())
+        self.restored = False
 
     def _run(self, query: str, *values: object) -> list[Any]:
         with self._lock:
             try:
                 return self._database.execute(query, values).fetchall()
             except sqlite3.DatabaseError as error:
-                if self._made_room(error):
+                if self._made_room(error) or self._reconnected(error):
                     return self._run(query, *values)
                 if _code(error) not in NO_DAMAGE:
                     self._reset()
@@ -131,17 +183,36 @@ class Journal:
             self._ballast.unlink()
         return helps
 
+    def _reconnected(self, error: Exception) -> bool:
+        """A failed reset may have left the connection closed."""
+        if not isinstance(error, sqlite3.ProgrammingError) or "closed" not in str(error):
+            return False
+        try:
+            self._database = self._connect()
+        except sqlite3.Error as failure:
+            raise Unavailable(f"the node's journal failed: {failure}") from failure
+        return True
+
     def _connect(self) -> sqlite3.Connection:
         return sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
 
     def _reset(self) -> None:
-        log.warning("the journal is damaged, and starts again empty")
-        self._database.close()
-        for path in self._path.parent.glob(f"{self._path.name}*"):
-            path.unlink()
-        self._database = self._connect()
-        self._database.executescript(SCHEMA)
-        self.highest = 0
+        """SQLite reports a read that the disk fails as damage, though the disk may recover."""
+        try:
+            self._database.close()
+            try:
+                paths = sorted(self._path.parent.glob(f"{self._path.name}*"))
+                for path in paths:
+                    path.read_bytes()
+                log.warning("the journal is damaged, and starts again empty")
+                for path in paths:
+                    path.replace(path.with_name(f"damaged-{path.name}"))
+            finally:
+                self._database = self._connect()
+            self._database.executescript(SCHEMA)
+        except (OSError, sqlite3.Error) as error:
+            raise Unavailable(f"the node's journal failed: {error}") from error
+        self.highest, self.floor, self.era = 0, 0, (0, 0)
         self.resets += 1
 
     def _keep_ballast(self) -> None:

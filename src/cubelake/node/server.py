@@ -56,6 +56,7 @@ class Node:
         self.mender = Mender(self.disk, self.credentials, config.settings)
         self.keeper = Keeper(self.disk, config.settings)
         self._incarnation = secrets.randbits(48)
+        self._told = 0
         # Apart, so that neither reads nor commits wait behind the other's disk work.
         self.watchdog = watchdog = Watchdog()
         threads, silence = config.settings.threads, config.settings.silence
@@ -80,7 +81,7 @@ class Node:
             calls.Inventory: threaded(self._inventory, None),
             calls.Contents: threaded(self._contents, None),
             calls.Witness: threaded(self._save, self._witness),
-            calls.Trim: threaded(lambda call, _: journal.trim(call.index), self._witness),
+            calls.Trim: threaded(lambda call, _: journal.trim(call.index, call.era), self._witness),
             calls.Testify: threaded(lambda *_: journal.testify(len(disk.numbers())), None),
             calls.Recall: threaded(
                 lambda call, _: Reply(None, [journal.recall(call.generation, call.index)]), None
@@ -96,16 +97,23 @@ class Node:
         self.watchdog.check()
         if call.format > self.disk.format:
             await asyncio.to_thread(self.disk.upgrade, call.format)
+        self._told = max(self._told, call.index)
+        # In this order, since the journal's thread notes a new era before the entry.
+        witnessed, (era_seen, era) = self.journal.highest, self.journal.era
         return calls.Vitals(
             incarnation=self._incarnation + self.journal.resets,
             clock=time.time(),
             free=self.disk.free(),
             used=self.disk.used,
-            witnessed=self.journal.highest,
+            witnessed=witnessed,
             damaged=list(self.disk.damage),
             counters=dict(self.disk.counters) | self.keeper.gauges(),
             holdings=self.disk.holdings,
             reads_format=NEWEST_FORMAT,
+            told=self._told,
+            restored=self.journal.restored,
+            era=era,
+            era_seen=era_seen,
             failures=self.background.failures.current() | self.keeper.failures.current(),
         )
 
@@ -158,7 +166,7 @@ class Node:
 
     def _save(self, call: calls.Witness, body: memoryview) -> None:
         kind = CHECKPOINT if call.checkpoint else ENTRY
-        self.journal.save(call.generation, call.index, kind, bytes(body))
+        self.journal.witness(call.generation, call.index, kind, bytes(body), call.era)
 
 
 async def serve(config_path: Path, name: str) -> None:

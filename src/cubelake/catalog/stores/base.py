@@ -29,6 +29,12 @@ class Page:
     # Empty if entry `after + 1` was trimmed: the reader then needs the checkpoint.
     entries: list[bytes] = field(default_factory=list)
 
+    def is_coherent(self, after: int | None) -> bool:
+        """False only for a damaged store. `after` is what was asked, if of this generation."""
+        untrimmed = after is not None and self.checkpoint <= after < self.head
+        counts_fit = self.checkpoint <= self.head and self.head - 1 <= self.shown <= self.head
+        return counts_fit and (bool(self.entries) or not untrimmed)
+
     def accepts(self, checkpoint: "Checkpoint") -> bool:
         """Whether a store in this state would keep the checkpoint."""
         newer = self.checkpoint < checkpoint.index <= self.head
@@ -43,7 +49,7 @@ class Checkpoint:
 
 
 class LogStore(ABC):
-    guards_against_rollback: bool  # whether it can never come back with an older state
+    guards_against_rollback: bool  # whether it takes more than one machine to set it back
 
     @abstractmethod
     async def read(self, after: int) -> Page: ...

@@ -1,10 +1,14 @@
 """The embedded catalog store: one SQLite file, shared by the gateways of one machine."""
 
 import asyncio
+import contextlib
+import fcntl
+import logging
+import operator
 import os
 import sqlite3
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
@@ -13,7 +17,17 @@ from typing import TypeVar
 from cubelake.catalog.stores.base import Checkpoint, LogStore, Page, check_entry
 from cubelake.errors import CubelakeError, Unavailable
 
+log = logging.getLogger(__name__)
+
 FORMAT_VERSION = 1
+SIDE_FILES = ("-wal", "-shm")
+SMALLEST_PAGE = 512  # a file of any other size than a multiple was never a database
+ODD_VALUES = (TypeError, ValueError, IndexError)  # from rows that are not as they were written
+NO_DAMAGE = (
+    *(sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED, sqlite3.SQLITE_PROTOCOL, sqlite3.SQLITE_NOMEM),
+    *(sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_PERM),
+    *(sqlite3.SQLITE_READONLY, sqlite3.SQLITE_TOOBIG),
+)
 PAGE_BYTES = 8 << 20  # a page stops short of the head at about this size
 CHUNK_BYTES = 8 << 20  # SQLite limits the size of one value
 SCHEMA = (
@@ -44,7 +58,7 @@ class SqliteStore(LogStore):
         try:
             if (db := self._glance.current()) and (page := _state(db)).head <= after:
                 return page
-        except (sqlite3.Error, OSError):
+        except (sqlite3.Error, OSError, *ODD_VALUES):
             pass  # the reader's thread can afford to wait, and to report what is wrong
 
         def work(db: sqlite3.Connection) -> Page:
@@ -115,7 +129,9 @@ class SqliteStore(LogStore):
 
 def _state(db: sqlite3.Connection) -> Page:
     # Fetching every row ends the statement, so that it holds no snapshot open.
-    return Page(*db.execute("SELECT generation, head, shown, checkpoint FROM state").fetchall()[0])
+    (row,) = db.execute("SELECT generation, head, shown, checkpoint FROM state").fetchall()
+    generation, head, shown, checkpoint = map(operator.index, row)
+    return Page(generation, head, shown, checkpoint)
 
 
 def _page(db: sqlite3.Connection, after: int) -> Page:
@@ -142,40 +158,72 @@ def _put_checkpoint(db: sqlite3.Connection, checkpoint: Checkpoint) -> None:
     db.execute("UPDATE state SET checkpoint = ?", (checkpoint.index,))
 
 
-class _Handle:
-    """A connection to whichever file has the path now.
+def _inode(path: str) -> int | None:
+    try:
+        return os.stat(path).st_ino
+    except FileNotFoundError:
+        return None
 
-    Staying with a deleted file would split the gateways between two catalogs.
+
+class _Handle:
+    """A connection to whichever files have the path now.
+
+    Staying with a deleted file or write-ahead log would split the gateways between two catalogs.
     """
 
     def __init__(self, path: Path, synced: bool = True) -> None:
         self._path = path
+        self._files = [str(path) + suffix for suffix in ("", *SIDE_FILES)]
         self._synced = synced
-        self._open: tuple[sqlite3.Connection, int] | None = None
+        self._tried: int | None = None  # the inode that was last opened
+        self._open: tuple[sqlite3.Connection, list[int | None]] | None = None
 
     def current(self) -> sqlite3.Connection | None:
-        if self._open is None:
-            return None
-        db, inode = self._open
-        try:
-            return db if os.stat(self._path).st_ino == inode else None
-        except FileNotFoundError:
-            return None
+        return self._open[0] if self._open and self._open[1] == self._inodes() else None
 
     def reopen_if_needed(self) -> sqlite3.Connection:
         if db := self.current():
             return db
-        self.close()
-        self._path.parent.mkdir(parents=True, exist_ok=True)
-        db = sqlite3.connect(self._path, timeout=0, isolation_level=None, check_same_thread=False)
-        try:
-            inode = os.stat(self._path).st_ino
-            self._prepare(db)
-        except BaseException:
-            db.close()
-            raise
-        self._open = db, inode
+        if self._open:
+            self.put_aside("its write-ahead log was removed or replaced")
+        with self._alone():
+            db = sqlite3.connect(
+                self._path, timeout=0, isolation_level=None, check_same_thread=False
+            )
+            try:
+                self._tried = _inode(self._files[0])
+                self._prepare(db)
+            except BaseException:
+                db.close()
+                raise
+            self._open = db, [self._tried, *self._inodes()[1:]]
         return db
+
+    def put_aside(self, reason: str) -> None:
+        """The file last opened, if it still has the path. Nodes then rebuild the catalog."""
+        with self._alone():
+            in_place = self._tried is not None and self._tried == _inode(self._files[0])
+            if in_place and not self._path.stat().st_size % SMALLEST_PAGE:
+                log.error("putting the catalog %s aside: %s", self._path, reason)
+                aside = f"{self._path}.aside-{time.time_ns()}"
+                for suffix in (*SIDE_FILES, ""):
+                    with contextlib.suppress(FileNotFoundError):
+                        os.rename(f"{self._path}{suffix}", aside + suffix)
+            self._tried = None
+            self.close()
+
+    def _inodes(self) -> list[int | None]:
+        return [*map(_inode, self._files)]
+
+    @contextlib.contextmanager
+    def _alone(self) -> Iterator[None]:
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        folder = os.open(self._path.parent, os.O_RDONLY)
+        try:
+            fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            yield
+        finally:
+            os.close(folder)
 
     def close(self) -> None:
         if self._open is not None:
@@ -232,8 +280,12 @@ class _Worker:
                 with (db := self._handle.reopen_if_needed()):
                     db.execute(self._begin)
                     return work(db)
-            except (sqlite3.DatabaseError, OSError) as error:
-                busy = getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_BUSY
+            except (sqlite3.DatabaseError, OSError, *ODD_VALUES) as error:
+                code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+                if code not in NO_DAMAGE and not isinstance(error, OSError):
+                    with contextlib.suppress(OSError):
+                        self._handle.put_aside(str(error))
+                busy = code == sqlite3.SQLITE_BUSY or isinstance(error, BlockingIOError)
                 if not busy or time.monotonic() > deadline:
                     raise Unavailable(f"cannot use the catalog {self._path}: {error}") from error
             time.sleep(0.001)

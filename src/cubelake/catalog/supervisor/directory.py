@@ -1,12 +1,16 @@
 """A member's data folder: etcd's directory, and the few that were put aside."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 import tempfile
 from pathlib import Path
 
+from cubelake.files import write_whole
+
 ASIDE_KEPT = 2
+RAN_WITH = "ran-with"
 ROOM_NEEDED = 80 << 20  # etcd sets aside 64 MB for its next log segment as it starts
 
 
@@ -27,6 +31,18 @@ class Directory:
         except OSError as error:
             return f"cannot write {ROOM_NEEDED >> 20} MB in {self.folder}: {error.strerror}"
         return None
+
+    def ran_with(self) -> str | None:
+        """The etcd that last served from the directory."""
+        try:
+            return (self.etcd / RAN_WITH).read_text()
+        except (OSError, UnicodeDecodeError):
+            return None
+
+    def note_run(self, version: str) -> None:
+        if self.ran_with() != version:
+            with contextlib.suppress(OSError):
+                write_whole(self.etcd / RAN_WITH, version.encode())
 
     def put_aside(self) -> None:
         self._rename("aside")

@@ -1,6 +1,7 @@
 """Finding etcd, its flags, and running it as a child that cannot outlive its supervisor."""
 
 import asyncio
+import contextlib
 import ctypes
 import os
 import shutil
@@ -8,7 +9,12 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
+import time
 from pathlib import Path
+from typing import IO
+
+from msgspec.structs import replace
 
 from cubelake.catalog.stores.etcd.client import derive_credential, member_url
 from cubelake.catalog.supervisor.directory import Directory
@@ -19,6 +25,8 @@ from cubelake.security import tls
 
 QUOTA_BYTES = 4 << 30
 PR_SET_PDEATHSIG = 1
+LOOPBACK = "127.0.0.1"
+TRIAL_WAIT = 20.0
 TUNING = {
     "pre-vote": "true",
     "heartbeat-interval": 100,
@@ -51,6 +59,11 @@ def find_etcd() -> Path:
     )
 
 
+def _spare_ports() -> tuple[int, int]:
+    with socket.create_server((LOOPBACK, 0)) as one, socket.create_server((LOOPBACK, 0)) as other:
+        return one.getsockname()[1], other.getsockname()[1]
+
+
 class EtcdProcess:
     def __init__(
         self, config: LakeConfig, site: str, member: MemberConfig, directory: Directory
@@ -81,12 +94,23 @@ class EtcdProcess:
 
     def command(self, members: list[MemberConfig], cluster_token: str | None = None) -> list[str]:
         """With a token, found a cluster. Without, resume the directory or join as was announced."""
-        config, me = self._config, self._member
+        place = self._member, self._address, self._directory.etcd
+        return self._command(*place, members, cluster_token)
+
+    def _command(
+        self,
+        me: MemberConfig,
+        address: str,
+        directory: Path,
+        members: list[MemberConfig],
+        cluster_token: str | None,
+    ) -> list[str]:
+        config = self._config
         flags = {
             "name": me.name,
-            "data-dir": self._directory.etcd,
-            "listen-client-urls": member_url(config, self._address, me.port),
-            "listen-peer-urls": member_url(config, self._address, me.peer_port),
+            "data-dir": directory,
+            "listen-client-urls": member_url(config, address, me.port),
+            "listen-peer-urls": member_url(config, address, me.peer_port),
             "advertise-client-urls": member_url(config, me.host, me.port),
             "initial-advertise-peer-urls": member_url(config, me.host, me.peer_port),
             "initial-cluster": ",".join(
@@ -99,7 +123,44 @@ class EtcdProcess:
         }
         return [str(self._program), *(f"--{flag}={value}" for flag, value in flags.items())]
 
+    def version(self) -> str:
+        """The first line that the program prints of itself. It may be replaced at any time."""
+        try:
+            command = [str(self._program), "--version"]
+            printed = subprocess.run(command, capture_output=True, text=True, timeout=TRIAL_WAIT)
+        except (OSError, subprocess.TimeoutExpired):
+            return ""
+        return printed.stdout.partition("\n")[0]
+
+    async def fault(self) -> str | None:
+        """Why it does not run even on an empty directory, apart from the cluster."""
+        self._directory.prepare()
+        with contextlib.ExitStack() as stack:
+            scratch = stack.enter_context(tempfile.TemporaryDirectory(dir=self._directory.folder))
+            port, peer_port = _spare_ports()
+            me = replace(self._member, host=LOOPBACK, port=port, peer_port=peer_port)
+            command = self._command(me, LOOPBACK, Path(scratch, "etcd"), [me], "trial")
+            output = stack.enter_context(Path(scratch, "output").open("w+", errors="replace"))
+            try:
+                child = self._spawn(command, output)
+            except OSError as error:
+                return f"{self._program} cannot be run: {error.strerror}"
+            stack.callback(child.wait)
+            stack.callback(child.kill)
+            give_up = time.monotonic() + TRIAL_WAIT
+            while child.poll() is None and time.monotonic() < give_up:
+                if any(Path(scratch, "etcd", "member", "wal").glob("*.wal")):
+                    return None
+                await asyncio.sleep(0.02)
+            output.seek(0)
+            said = output.readline().strip()[:300] or "it says nothing"
+            return f"{self._program} does not start, even on an empty directory: {said}"
+
     def start(self, members: list[MemberConfig], cluster_token: str | None = None) -> None:
+        self._directory.prepare()
+        self._child = self._spawn(self.command(members, cluster_token))
+
+    def _spawn(self, command: list[str], output: IO[str] | None = None) -> subprocess.Popen[bytes]:
         prctl, supervisor = ctypes.CDLL(None).prctl, os.getpid()
 
         def die_with_supervisor() -> None:
@@ -107,11 +168,12 @@ class EtcdProcess:
             if os.getppid() != supervisor:
                 os._exit(1)
 
-        self._directory.prepare()
         inherited = {k: v for k, v in os.environ.items() if not k.startswith("ETCD_")}
-        self._child = subprocess.Popen(
-            self.command(members, cluster_token),
+        return subprocess.Popen(
+            command,
             stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
             env={"GOMAXPROCS": str(self._config.settings.threads), **inherited},
             preexec_fn=die_with_supervisor,
         )

@@ -31,7 +31,8 @@ LAG_LIMIT = 20.0  # a voter that alone fails to serve for this long is replaced
 CATCH_UP_LIMIT = 180.0
 JOIN_PAUSE_LIMIT = 5.0
 HANDOVER_WAIT = 0.5
-FAILED_STARTS = 2  # on one directory, before it counts as damaged
+FAILED_STARTS = 2  # on one directory, before the cause is looked for
+HINDERED_FOR = 10.0  # then etcd is tried again, in case it was replaced
 DISAGREEMENTS = 3  # a member whose own checksums fail has time to stand down first
 
 
@@ -54,6 +55,10 @@ class Member:
         self._serving = self._audited = False
         self._on_trial = False  # etcd runs on a directory that it did not make, and is not audited
         self._failed_starts = 0
+        self._hindrance, self._hindered_until = (
+            "",
+            0.0,
+        )  # of etcd itself
 
     def status(self) -> Status:
         return Status(self._phase, self._serving, self._audited, self._etcd.pid, self._note)
@@ -74,7 +79,8 @@ class Member:
         turn = self._turn
         await self._etcd.exited()
         found = await asyncio.to_thread(read_raft_log, self._directory.etcd)
-        return Survey(turn, found, await asyncio.to_thread(self._etcd.obstacle))
+        hindrance = self._hindrance if time.monotonic() < self._hindered_until else None
+        return Survey(turn, found, hindrance or await asyncio.to_thread(self._etcd.obstacle))
 
     def resume(self, turn: str) -> None:
         self._check(turn)
@@ -137,6 +143,8 @@ class Member:
         return None
 
     async def _join(self, url: str) -> None:
+        if self._hindrance and (fault := await self._etcd.fault()):
+            raise Unavailable(fault)
         member_id, members = await self.membership.enrol_as_learner(url)
         await self._directory.discard()  # only now: until its id was retired, it might be needed
         self._failed_starts = 0
@@ -165,10 +173,25 @@ class Member:
         killed = -code in (signal.SIGKILL, signal.SIGTERM, signal.SIGINT)
         if self._on_trial and not killed and self._etcd.obstacle() is None:
             self._failed_starts += 1
-        if self._failed_starts >= FAILED_STARTS:
-            self._condemn("etcd cannot run on it")
-        else:
-            self.doubt()
+        if self._failed_starts < FAILED_STARTS:
+            return self.doubt()
+        if excuse := await self._excuse():
+            self.note(excuse, logging.ERROR)
+            self._hindrance, self._hindered_until = excuse, time.monotonic() + HINDERED_FOR
+            return self.doubt()
+        self._condemn("etcd cannot run on it")
+
+    async def _excuse(self) -> str | None:
+        """A directory is to blame only if this very etcd has served from it, and runs on others."""
+        if fault := await self._etcd.fault():
+            return fault
+        before, now = self._directory.ran_with(), await asyncio.to_thread(self._etcd.version)
+        if before != now:
+            return (
+                f"{now or 'this etcd'} does not start on {self._directory.etcd}, which was written"
+                f" by {before or 'an unknown one'}: use that one, or move the directory away"
+            )
+        return None
 
     async def _watch_service(self) -> None:
         membership = self.membership
@@ -187,11 +210,12 @@ class Member:
 
     async def _watch_database(self) -> None:
         client, url = self.membership.client, self.membership.own_url
-        disagreements = 0
+        disagreements, version = 0, await asyncio.to_thread(self._etcd.version)
         while True:
             await asyncio.sleep(POLL)
             if not self._serving:
                 continue
+            self._directory.note_run(version)
             with contextlib.suppress(Unavailable):
                 if await audit.holds_damaged_values(client, url):
                     return self._condemn("a value fails its checksum")
@@ -201,6 +225,7 @@ class Member:
                     return self._condemn("its keys differ from the other members'")
                 if not odd:
                     self._audited, self._on_trial, self._failed_starts = True, False, 0
+                    self._hindrance, self._hindered_until = "", 0.0
                     await self._directory.prune()
                     await asyncio.sleep(AUDIT_EVERY)
             await asyncio.sleep(PROBE_EVERY)

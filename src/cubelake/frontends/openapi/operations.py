@@ -5,7 +5,7 @@ from typing import Any, TypedDict
 
 from cubelake.frontends.conversion.orders import MEDIA
 from cubelake.frontends.formats import FORMATS
-from cubelake.gateway.http.events import EventsQuery
+from cubelake.gateway.http.events import CursorQuery, EventsQuery
 from cubelake.gateway.http.operations import DrainOrder, Revocation, TokenOrder
 from cubelake.gateway.http.writes import AtSite, IngestQuery
 from cubelake.model import api
@@ -87,6 +87,8 @@ OPERATIONS = [
               query=EventsQuery, media=("text/event-stream",)),
     Operation("saveCursor", "PUT", "/v1/cursors", "read",
               "Move a named subscriber's position forward", api.Cursor, api.Cursor),
+    Operation("forgetCursor", "DELETE", "/v1/cursors", "read",
+              "Delete a named subscriber's position", dict[str, Any], query=CursorQuery),
     Operation("sites", "GET", "/v1/sites", "read",
               "List every site's gateways", api.Sites),
     Operation("status", "GET", "/v1/status", "read",

@@ -15,7 +15,7 @@ from cubelake.gateway.http.common import (
     read_query,
     reply,
 )
-from cubelake.gateway.subscriptions import AwaitEvents, SaveCursor
+from cubelake.gateway.subscriptions import AwaitEvents, ForgetCursor, SaveCursor
 from cubelake.gateway.writing.ingest import check_name
 from cubelake.model.api import Cursor, Events
 
@@ -29,6 +29,13 @@ class EventsQuery(msgspec.Struct, forbid_unknown_fields=True):
     after: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)] = 0
     cursor: str | None = None
     wait: Annotated[float, msgspec.Meta(ge=0, le=60)] = 0.0
+    history: str | None = None
+
+
+class CursorQuery(msgspec.Struct, forbid_unknown_fields=True):
+    site: str
+    stream: str
+    name: str
 
 
 @routes.get("/v1/events")
@@ -37,9 +44,11 @@ async def events(request: web.Request) -> web.StreamResponse:
     site, query = request.app[GATEWAY].site, read_query(request, EventsQuery)
 
     async def poll(after: int, wait: float) -> Events:
-        authorize(request, "read")  # Each time, since a token can end while a stream is open.
-        call = AwaitEvents(query.stream, after, query.cursor, wait)
-        return await ask_site(site, site.check_site(query.site or site.name), call, wait + 1)
+        reader = authorize(request, "read")  # Each time: a token can end while a stream is open.
+        call = AwaitEvents(query.stream, after, query.cursor, wait, reader.subject, query.history)
+        batch = await ask_site(site, site.check_site(query.site or site.name), call, wait + 1)
+        query.history = batch.history
+        return batch
 
     if "text/event-stream" not in request.headers.get("Accept", ""):
         return reply(await poll(query.after, query.wait))
@@ -67,7 +76,17 @@ async def events(request: web.Request) -> web.StreamResponse:
 
 @routes.put("/v1/cursors")
 async def save_cursor(request: web.Request) -> web.Response:
-    authorize(request, "read")
+    subject = authorize(request, "read").subject
     site, cursor = request.app[GATEWAY].site, await read_body(request, Cursor)
     check_name("cursor", cursor.name)
-    return reply(await ask_site(site, site.check_site(cursor.site), SaveCursor(cursor), 1.0))
+    call = SaveCursor(cursor, subject)
+    return reply(await ask_site(site, site.check_site(cursor.site), call, 1.0))
+
+
+@routes.delete("/v1/cursors")
+async def forget_cursor(request: web.Request) -> web.Response:
+    subject = authorize(request, "read").subject
+    site, query = request.app[GATEWAY].site, read_query(request, CursorQuery)
+    call = ForgetCursor(query.stream, query.name, subject)
+    await ask_site(site, site.check_site(query.site), call, 1.0)
+    return reply({})

@@ -1,0 +1,46 @@
+"""Named positions of subscribers. Each belongs to the subject of the token that moved it."""
+
+from cubelake.catalog.records import DropCursor, MoveCursor
+from cubelake.catalog.tables import Tables
+
+MOST_CURSORS = 1000  # of one subject, at one site
+
+
+def position(tables: Tables, subject: str, stream: str, name: str) -> int:
+    """Whoever has not moved it starts from format 1's cursor of that name, which has no owner."""
+    shared = tables.cursors.get(stream, {}).get(name, 0)
+    return tables.own_cursors.get(subject, {}).get((stream, name), shared)
+
+
+def has_room(tables: Tables, record: MoveCursor) -> bool:
+    if not record.subject:
+        shared = tables.cursors.get(record.stream, {})
+        return record.name in shared or len(shared) < MOST_CURSORS
+    own = tables.own_cursors.get(record.subject, {})
+    return (record.stream, record.name) in own or len(own) < MOST_CURSORS
+
+
+def move(tables: Tables, record: MoveCursor) -> bool:
+    reached = max(position(tables, record.subject, record.stream, record.name), record.sequence)
+    if not record.subject:
+        tables.cursors.setdefault(record.stream, {})[record.name] = reached
+    elif has_room(tables, record):
+        own = tables.own_cursors.get(record.subject, {})
+        tables.own_cursors[record.subject] = own | {(record.stream, record.name): reached}
+    else:
+        return False
+    return True
+
+
+def drop(tables: Tables, record: DropCursor) -> bool:
+    own = dict(tables.own_cursors.pop(record.subject, {}))
+    found = own.pop((record.stream, record.name), None) is not None
+    if own:
+        tables.own_cursors[record.subject] = own
+    return found
+
+
+def drop_useless(tables: Tables) -> None:
+    """Format 1 took a cursor at 0 for any name at all, which says no more than having none."""
+    moved = {s: {n: at for n, at in named.items() if at} for s, named in tables.cursors.items()}
+    tables.cursors = {stream: named for stream, named in moved.items() if named}

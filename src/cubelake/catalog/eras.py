@@ -1,0 +1,54 @@
+"""Tells one history of a catalog from another that reached the same index.
+
+Whenever a gateway comes to believe the store, its next entry begins an era with a random name.
+Histories that part, as after a restore, therefore differ in their eras from there on.
+"""
+
+import bisect
+import secrets
+from operator import attrgetter
+from typing import NamedTuple
+
+from cubelake.errors import BadRequest
+
+ERAS_KEPT = 4096
+
+
+class Era(NamedTuple):
+    start: int  # the index of its first entry
+    name: int
+
+
+class Mark(NamedTuple):
+    """A place in one history."""
+
+    entry: int
+    era: int  # 0 if it is not known
+
+    def __str__(self) -> str:
+        return f"{self.entry}.{self.era:x}"
+
+    @classmethod
+    def parse(cls, text: str) -> "Mark":
+        entry, _, era = text.partition(".")
+        try:
+            if len(text) < 28 and entry.isdigit() and era.isalnum():
+                return cls(int(entry), int(era, 16))
+        except ValueError:
+            pass
+        raise BadRequest(f"{text[:40]!r} is not a mark that the lake gave out")
+
+
+def new_era() -> int:
+    return secrets.randbits(30) + 1
+
+
+def mark_at(eras: list[Era], index: int) -> Mark:
+    begun = bisect.bisect_right(eras, index, key=attrgetter("start"))
+    return Mark(index, eras[begun - 1].name if begun else 0)
+
+
+def contradicts(eras: list[Era], mark: Mark) -> bool:
+    """Whether the mark is surely of another history. This one must have reached it."""
+    own = mark_at(eras, mark.entry).era
+    return bool(own and mark.era and own != mark.era)

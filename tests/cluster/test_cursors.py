@@ -1,0 +1,50 @@
+"""Named cursors belong to their subject, and are bounded."""
+
+import pytest
+
+import cubelake
+from cubelake.catalog import cursors
+from cubelake.catalog.records import MoveCursor, Upgrade
+from cubelake.catalog.rules import apply
+from cubelake.catalog.state import State
+from tests.lake import Simulation
+
+
+def heard(lake):
+    events = list(lake.subscribe("cursors", site="orca", cursor="files", timeout=0))
+    for event in events:
+        event.ack()
+    return len(events)
+
+
+def test_two_analysts_with_one_name_each_hear_every_step(shared_cluster):
+    admin = shared_cluster.connect("orca")
+    admin.ingest(Simulation("cur1").steps(range(3)), stream="cursors")
+    ana, ben = (
+        admin.with_token(admin.call("POST", "/v1/admin/tokens", order)["token"])
+        for order in ({"subject": name, "role": "read"} for name in ("ana", "ben"))
+    )
+    assert [heard(ana), heard(ben), heard(ana)] == [3, 3, 0]
+    ana.call("DELETE", "/v1/cursors?site=orca&stream=cursors&name=files")
+    assert [heard(ana), heard(ben)] == [3, 0]
+    nowhere = {"site": "orca", "stream": "x" * 60_000, "name": "files", "sequence": 0}
+    with pytest.raises(cubelake.NotFound):
+        ana.call("PUT", "/v1/cursors", nowhere)
+
+
+def test_a_cursor_of_format_1_is_where_each_subject_starts():
+    state = State()
+    for record in MoveCursor("run", "files", 4), MoveCursor("junk", "x", 0), Upgrade(2):
+        apply(state, record)
+    apply(state, MoveCursor("run", "files", 6, "ana"))
+    tables = State(packed=state.pack()).tables
+    assert [cursors.position(tables, who, "run", "files") for who in ("ana", "ben")] == [6, 4]
+    assert list(tables.cursors) == ["run"]
+
+
+def test_a_subject_at_the_limit_moves_its_cursors_and_adds_none():
+    state = State()
+    assert all(apply(state, MoveCursor("run", f"{n}", 1, "ana")) for n in range(1000))
+    assert not apply(state, MoveCursor("run", "more", 1, "ana"))
+    assert apply(state, MoveCursor("run", "7", 2, "ana"))
+    assert apply(state, MoveCursor("run", "more", 1, "ben"))
