@@ -21,6 +21,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
+from types import SimpleNamespace
 from typing import Any, NoReturn
 
 from checks.simulation.machine import disks, sockets, threads
@@ -36,7 +37,8 @@ def install() -> None:
     _replace(time, thread_time=world.monotonic, process_time=world.monotonic, sleep=_sleep)
     _replace(time, strftime=lambda form, at=None: _strftime(form, at or time.gmtime(time.time())))
     _replace(threading, Lock=threads.Lock, _allocate_lock=threads.Lock, RLock=threads.RLock)
-    _replace(threading, Thread=threads.Thread)
+    _replace(threading, Thread=threads.Thread, current_thread=lambda: _ANY_THREAD)
+    _replace(threading, get_ident=lambda: world.thread.number if world.thread else _MAIN)
     _replace(concurrent.futures, ThreadPoolExecutor=threads.ThreadPool)
     _replace(socket, create_connection=sockets.Socket)
     _replace(select, poll=sockets.Poll)
@@ -89,6 +91,8 @@ exit_for_real, freeze_for_real = os._exit, gc.freeze
 _real_seed, _real_pwrite, _real_statvfs = random.Random.seed, os.pwrite, os.statvfs
 _scandir, _listdir, _strftime = os.scandir, os.listdir, time.strftime
 _real_connect = sqlite3.connect
+_MAIN = threading.get_ident()
+_ANY_THREAD = SimpleNamespace(name="simulated")
 _locks: dict[int, object] = {}  # the holder of each locked inode
 
 
