@@ -160,3 +160,9 @@ def test_a_grid_file_as_spreadsheets_save_it(tmp_path, text):
     (tmp_path / "grid.csv").write_bytes(text.encode())
     columns = read_grid_file(tmp_path / "grid.csv", GridSpec("g", "unstructured_grid", 2))
     assert np.array(columns).tolist() == [[47.5, -12], [8.25, 0.1], [10, 20]]
+
+
+def test_decimal_commas_between_commas_are_not_misread_as_a_grid(tmp_path):
+    (tmp_path / "grid.csv").write_text("lat,lon\n47,5,8,25\n-12,5,0,1\n")
+    with pytest.raises(BadRequest, match="more columns"):
+        read_grid_file(tmp_path / "grid.csv", GridSpec("g", "unstructured_grid", 2))

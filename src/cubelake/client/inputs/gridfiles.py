@@ -24,6 +24,7 @@ _PLAIN: list[Layout] = [
     for north, east in (("lat", "lon"), ("latitude", "longitude"), ("nav_lat", "nav_lon"))
     for area in ("cell_area", "area", "areacello")
 ]
+_NO_COORDINATES = "it has no clat and clon, gphit and glamt, or latitude and longitude"
 _HEAD_LINES = 100
 _ORCA_POINTS = {2: "u", 3: "v", 5: "f"}  # by numberOfGridInReference; others lie on T points
 
@@ -49,12 +50,13 @@ def _read_csv(path: Path) -> dict[str, Any]:
         titles = {cell.strip().strip('"').lower() for cell in line.split(separator)}
         if any({*layout[:2]} <= titles for layout in _ICON + _PLAIN):
             decimal = "," if separator != "," and "," in "".join(head[at + 1 :]) else "."
-            table = pd.read_csv(
-                path, sep=separator, skiprows=at, decimal=decimal, float_precision="round_trip",
-                index_col=False, low_memory=False,
-            ).dropna(how="all")  # fmt: skip
+            exactly = {"float_precision": "round_trip", "low_memory": False}
+            table = pd.read_csv(path, sep=separator, skiprows=at, decimal=decimal, **exactly)
+            if not table.index.equals(pd.RangeIndex(len(table))):  # pandas took them for labels
+                raise BadRequest("its rows have more columns than its header")
+            table = table.dropna(how="all")
             return {name.strip().lower(): table[name].to_numpy() for name in table.columns}
-    raise BadRequest("it has no header row that names latitude and longitude")
+    raise BadRequest(_NO_COORDINATES)
 
 
 def _read_netcdf(path: Path, grid: GridSpec) -> list[Floats]:
@@ -73,7 +75,7 @@ def _pick(variables: Mapping[str, Any], grid: GridSpec) -> list[Floats]:
     layouts = [*_ICON, (f"gphi{at}", f"glam{at}", (f"e1{at}", f"e2{at}")), *_PLAIN]
     present = [layout for layout in layouts if {*layout[:2]} <= variables.keys()]
     if not present:
-        raise BadRequest("it has no clat and clon, gphit and glamt, or latitude and longitude")
+        raise BadRequest(_NO_COORDINATES)
 
     def has_areas(layout: Layout) -> bool:
         return bool(layout[2]) and {*layout[2]} <= variables.keys()
