@@ -97,6 +97,10 @@ def test_months_hindcasts_and_seasonal_forecasts_go_by_their_own_times():
     lake = Lake().add(variable(fcmonth=3), monthly(2000, 1))
     keys, verdict = lake.ask("valid=2000-06-01/to/2000-07-15")
     assert len(keys) == 2 and not verdict.missing
+    assert outcome(Lake().add(variable(fcmonth=3), monthly(2000, 1)[:1]), "../to/..") == (1, {})
+    lake = Lake().add(variable(stream="moda"), monthly(2000, 1)[:1])
+    assert outcome(lake, "2000-01-01/to/2000-01-31") == (1, {})
+    assert outcome(lake, "2000-01-01/to/2000-03-31") == (1, {"absent": 2})
 
 
 def test_while_a_site_is_silent_only_instants_can_be_whole():

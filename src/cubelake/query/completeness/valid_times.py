@@ -5,6 +5,7 @@ them as it does any range. Of that cross product, only what is valid in the wind
 """
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Moments
@@ -27,6 +28,7 @@ class ValidTimes:
         self._window = _closed(window, self._delivered if len(self._delivered) else self._expired)
         self._instants = window.instants
         self._reported = np.zeros(0, np.int64)  # the valid times of fields found lacking
+        self._is_monthly = bool(self._dating.months) or self._dating.calendar_month is not None
         self._run = self._only_run()
         # A finer cadence, or another run, could add to any other window.
         one_run = self._run is not None and {"date", "time"} <= self._given.keys()
@@ -107,7 +109,13 @@ class ValidTimes:
         if self._dating.run_day is not None:
             return _listed(np.array([cadence.first // DAY]))
         spans = self._window.base_spans(self._dating, cadence.leads)
-        return Axis(spans=joined_spans([(first // DAY, last // DAY) for first, last in spans]))
+        days = joined_spans([(first // DAY, last // DAY) for first, last in spans])
+        if cadence.day_stride or not self._is_monthly:
+            return Axis(spans=days)
+        # One date shows no rhythm, but means over months do not come daily.
+        monthly = replace(cadence, month_stride=self._dating.months or 1)
+        due = [monthly.due("date", *span, self._history.axes) for span in days]
+        return _listed(distinct(np.concatenate([*due, [cadence.first // DAY]])))
 
     def _steps(self) -> Axis:
         """One run has to last through the window. Of many, each has the steps of the others."""
@@ -124,7 +132,8 @@ class ValidTimes:
         """One field shows no cadence, so a span's ends are due, unless they are its day's."""
         cadence = self._history.cadence
         has_rhythm = len(cadence.leads) > 1 or (cadence.stride and self._run is None)
-        if has_rhythm or self._any_will_do or "time" not in self._history.axes:
+        has_hours = "time" in self._history.axes and not self._is_monthly
+        if has_rhythm or self._any_will_do or not has_hours:
             return []
         days = self._delivered // DAY
         firsts = [
