@@ -41,6 +41,9 @@ def test_what_only_the_silent_site_holds_is_not_called_absent(http):
     for path in [*paths, "/v1/simulations?name=od_enfo_0001_20200101-0000"]:
         got = http.get(path)
         assert got.status_code == 409 and got.json()["missing"][0]["site"] == "orca"
+    got = http.get(paths[1] + "&z=500&datetime=2020-01-01&partial=true").json()
+    assert got["cubelake:partial"] and not got["coverages"]
+    assert {entry["site"] for entry in got["cubelake:missing"]} == {"orca"}
     assert http.get("/v1/simulations").json()["partial"]
 
 

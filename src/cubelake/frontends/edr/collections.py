@@ -61,11 +61,15 @@ class Collections:
         self._read_at = time.monotonic()
         return Listed(survey, self._known)
 
-    async def for_query(self, id: str) -> Collection:
+    async def for_query(self, id: str, partial: bool) -> Collection:
         """A query uses only its keys, which never change. The judge says what it holds."""
         if id in self._known and time.monotonic() < self._read_at + REUSE_FOR:
             return self._known[id]
-        return (await self.list()).find(id)
+        listed = await self.list()
+        if partial and listed.survey.silent and id not in listed.collections:
+            # No field has this key, so the answer is empty, and marked with the silent sites.
+            return Collection(id, {"collection": id}, (), levels={"unknown"})
+        return listed.find(id)
 
 
 def _gather(survey: Survey) -> dict[str, Collection]:

@@ -120,6 +120,7 @@ async def collection(request: web.Request) -> web.Response:
 async def query(request: web.Request) -> web.StreamResponse:
     subject, token = caller(request)
     kind, given = request.match_info["kind"], read_parameters(request.query.items())
-    within = await request.app[COLLECTIONS].for_query(request.match_info["id"])
+    partial = given.get("partial", "").lower() == "true"
+    within = await request.app[COLLECTIONS].for_query(request.match_info["id"], partial)
     order = await request.app[GATEWAY].site.compute(read_order, kind, given, within, token)
     return await convert_and_send(request, subject, order)
