@@ -55,6 +55,8 @@ def test_ingest_states_the_expiry_replays_and_side_streams(lake, run_cli, tmp_pa
 def test_ls_shows_streams_and_keys(lake, run_cli):
     table = run_cli("ls", lake, "expver=cli1").stdout
     assert all(text in table for text in ("orca", STREAM, "param=2t", "3 fields", "in 28 days"))
+    name = json.loads(run_cli("ls", lake, "expver=cli1", "--json").stdout)["simulations"][0]["name"]
+    assert name in table and "2 metre temperature (K)" in run_cli("ls", lake, name).stdout
     sites = json.loads(run_cli("ls", lake, "expver=cli1", "--json").stdout)["sites"]
     assert [(site["site"], s["name"]) for site in sites for s in site["streams"]] == [
         ("orca", STREAM)

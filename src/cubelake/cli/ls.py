@@ -1,5 +1,8 @@
 """`ls`: what exists, where, and until when."""
 
+import os
+import re
+
 import click
 import msgspec
 from rich.text import Text
@@ -7,15 +10,24 @@ from rich.text import Text
 from cubelake.cli.access import lake_options, open_lake
 from cubelake.cli.display import counted, print_table, printable, size_text, time_text, warn_missing
 from cubelake.cli.options import json_option, partial_option, request_text
-from cubelake.model.api import Listing, StreamListing
 from cubelake.model.field import key_text
+from cubelake.model.simulations import Parameter, Simulation, Simulations
+from cubelake.query.window import time_text as valid_text
 
 VALUES_SHOWN = 8
+NAME = re.compile(r"[\w.+-]+")
+
+
+def _name_or_request(
+    context: click.Context, option: click.Parameter, given: str | None
+) -> str | None:
+    is_name = given and given != "-" and NAME.fullmatch(given) and not os.path.isfile(given)
+    return given if is_name else request_text(context, option, given)
 
 
 @click.command()
 @lake_options
-@click.argument("selector", required=False, callback=request_text)
+@click.argument("selector", required=False, callback=_name_or_request)
 @click.option("--keys", is_flag=True, help="Print each matching field's key instead, one a line.")
 @json_option
 @partial_option
@@ -29,7 +41,8 @@ def ls(
 ) -> None:
     """List what exists, where, and until when.
 
-    SELECTOR, such as model=icon,param=2t, keeps the streams that hold such fields.
+    SELECTOR, such as model=icon,param=2t, keeps the simulations that hold such fields.
+    A simulation's name instead lists its parameters, with the keys that each is stored under.
     """
     with open_lake(lake, site) as connected:
         if keys:
@@ -38,46 +51,74 @@ def ls(
                 print(msgspec.json.encode(key).decode() if as_json else printable(key_text(key)))
             warn_missing(found.missing)
             return
-        listing = connected.ls()
+        name = selector if selector and NAME.fullmatch(selector) else None
+        listed = connected.simulations(name=name)
+        sites = connected.ls().sites if as_json else []
         if selector:
-            matching = connected.keys(selector, partial=True).streams
-            for each in listing.sites:
+            streams = _streams(listed) if name else connected.keys(selector, partial=True).streams
+            listed.simulations = [each for each in listed.simulations if _is_in(each, streams)]
+            for each in sites:
                 if each.reachable:  # of the others, nobody can say what matches
-                    each.streams = [s for s in each.streams if (each.site, s.name) in matching]
+                    each.streams = [s for s in each.streams if (each.site, s.name) in streams]
     if as_json:
-        click.echo(msgspec.json.encode(listing))
+        document = {"partial": listed.partial, "simulations": listed.simulations, "sites": sites}
+        click.echo(msgspec.json.encode(document))
     else:
-        _print_listing(listing)
+        _print_listing(listed)
 
 
-def _print_listing(listing: Listing) -> None:
-    rows: list[list[str | Text]] = [
-        [site.site if site.reachable else Text(f"{site.site}\nUNREACHABLE", "red"), *_row(stream)]
-        for site in listing.sites
-        for stream in site.streams
-    ]
-    if rows:
-        print_table(["site", "stream", "holds", "size", "expires"], rows)
+def _streams(listed: Simulations) -> set[tuple[str, str]]:
+    holdings = [held for simulation in listed.simulations for held in simulation.sites]
+    return {(held.site, stream) for held in holdings for stream in held.streams}
+
+
+def _is_in(simulation: Simulation, streams: set[tuple[str, str]]) -> bool:
+    return any(
+        not held.reachable or any((held.site, stream) in streams for stream in held.streams)
+        for held in simulation.sites
+    )
+
+
+def _print_listing(listed: Simulations) -> None:
+    if not listed.simulations:
+        click.echo("No simulations" + " at the sites that answered" * listed.partial + ".")
     else:
-        click.echo("No streams.")
-    for site in listing.sites:
+        print_table(["simulation", "sites", "size", "expires"], map(_row, listed.simulations))
+    for simulation in listed.simulations:
+        if simulation.parameters:
+            click.echo(printable(f"\nIts keys: {key_text(simulation.keys)}\n"))
+            rows = (_parameter_row(each, simulation.dated) for each in simulation.parameters)
+            print_table(["param", "name", "stored with", "valid"], rows)
+    for site in listed.sites:
         if not site.reachable:
             heard = f"last heard {time_text(site.heard)}" if site.heard else "never heard from"
-            click.secho(f"{site.site} is UNREACHABLE, {heard}.", err=True, fg="red")
+            message = f"{site.site} is UNREACHABLE, {heard}. It may hold more."
+            click.secho(message, err=True, fg="red")
 
 
-def _row(stream: StreamListing) -> list[str]:
-    params = [stream.names.get(param, param) for param in stream.keys.get("param", [])]
-    varying = {k: values for k, values in stream.keys.items() if len(values) > 1 and k != "param"}
-    holds = [f"{key}={_some(values)}" for key, values in {"param": params, **varying}.items()]
-    if stream.first:
-        holds += [f"from {key_text(stream.first)}", f"to   {key_text(stream.last)}"]
-    size = [counted(stream.steps, "step"), counted(stream.fields, "field"), size_text(stream.bytes)]
-    ends = (stream.first_expiry, stream.last_expiry)
-    expires = ["\nto ".join(dict.fromkeys(time_text(end) for end in ends if end))]
-    if stream.expired_steps:
-        expires.append(f"{counted(stream.expired_steps, 'step')} expired")
-    return [stream.name, *("\n".join(filter(None, lines)) for lines in (holds, size, expires))]
+def _row(simulation: Simulation) -> list[str | Text]:
+    names = [simulation.name, f"param={_some(simulation.params)}"]
+    sites = []
+    for held in simulation.sites:
+        where = held.site if held.reachable else f"{held.site} (UNREACHABLE)"
+        sites.append(Text(f"{where}: {counted(held.steps, 'step')}", "red" * (not held.reachable)))
+        sites += [Text(f"  {_times(held.first, held.last)}")] * simulation.dated
+        if held.streams != [simulation.name]:
+            sites.append(Text(printable(f"  in {_some(held.streams)}")))
+    size = [counted(simulation.fields, "field"), size_text(simulation.bytes)]
+    ends = dict.fromkeys(map(time_text, (simulation.first_expiry, simulation.last_expiry)))
+    return ["\n".join(names), Text("\n").join(sites), "\n".join(size), "\nto ".join(ends)]
+
+
+def _parameter_row(parameter: Parameter, dated: bool) -> list[str]:
+    keys = [key_text({k: _some(v) for k, v in product.items()}) for product in parameter.keys]
+    about = parameter.long_name + f" ({parameter.units})" * bool(parameter.units)
+    return [parameter.name, about, "\n".join(keys), _times(parameter.first, parameter.last) * dated]
+
+
+def _times(*ends: int) -> str:
+    texts = (valid_text(end).removesuffix(":00").removesuffix("T00:00") for end in ends)
+    return " to ".join(dict.fromkeys(texts))
 
 
 def _some(values: list[str]) -> str:

@@ -28,6 +28,7 @@ from cubelake.client.write.step import Step
 from cubelake.config import load_config
 from cubelake.errors import BadRequest, Unauthorized
 from cubelake.model.api import Cost, Extended, Extension, Listing, Receipt
+from cubelake.model.simulations import Simulations
 
 T = TypeVar("T")
 Expiry = str | date | timedelta
@@ -168,8 +169,16 @@ class Lake:
         """Every stored key that matches. A key left out of the selector matches anything."""
         return self._ask("/v1/keys", encode_query(selector or {}, partial), Keys)
 
+    def simulations(self, search: str | None = None, *, name: str | None = None) -> Simulations:
+        """What exists, where, and until when. `search` takes words, and key=value.
+
+        `name` gives that one simulation, with the keys that each parameter is stored under.
+        """
+        path = target("/v1/simulations", search=search, name=name)
+        return self._gateways.json(Simulations, "GET", path)
+
     def ls(self) -> Listing:
-        """What exists, where, and until when."""
+        """Each site's streams."""
         return self._gateways.json(Listing, "GET", "/v1/streams")
 
     def status(self, site: str | None = None) -> dict[str, Any]:
