@@ -30,10 +30,13 @@ if TYPE_CHECKING:
 TEXT = pa.dictionary(pa.int32(), pa.string())
 TIME = pa.timestamp("s")
 ROW_GROUP = 1 << 18
+ALWAYS_IN_CSV = ("model", "experiment", "levelist", "number")  # It has no place for attributes.
 
 
 class _Table:
-    def __init__(self, result: Extraction, spell: Callable[[str], str] = str) -> None:
+    def __init__(
+        self, result: Extraction, spell: Callable[[str], str] = str, always: tuple[str, ...] = ()
+    ) -> None:
         self._result, self._spell = result, spell
         series = result.series()
         self._keys = varying_keys(series)
@@ -49,7 +52,9 @@ class _Table:
         if result.stations:
             columns["station"] = TEXT
         columns |= dict.fromkeys(["latitude", "longitude", "value"], pa.float64()) | {"units": TEXT}
-        self.schema = pa.schema(columns)
+        same = [name for name in always if name in shared_keys(series)]
+        self._keys += same
+        self.schema = pa.schema(columns | dict.fromkeys(same, TEXT))
         self.attributes = shared_keys(series) | partial_mark(result)
 
     def batches(self, progress: Progress | None = None) -> Iterator[pa.RecordBatch]:
@@ -121,7 +126,7 @@ def write_parquet(result: Extraction, path: Path, progress: Progress | None) -> 
 
 def write_csv(result: Extraction, path: Path, progress: Progress | None) -> None:
     """A partial result has two more columns, and ends with a row for each missing range."""
-    table = _Table(result, inert)
+    table = _Table(result, inert, ALWAYS_IN_CSV)
     marks = {"partial": pa.bool_(), "missing": pa.string()} if result.partial else {}
     schema = pa.schema([*table.schema, *marks.items()])
     titles = [inert(name) for name in schema.names]
