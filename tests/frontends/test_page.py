@@ -1,27 +1,39 @@
-"""The web page in a real Chromium."""
+"""The web page: signing in, places, dates, downloads, phones and outages."""
 
 import json
 import os
 import re
-import shutil
 import subprocess
 import sys
+from datetime import datetime
 from pathlib import Path
 
 import pandas
 import pytest
 import xarray
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
+from cubelake.grib.synthetic import climate_field
 from tests import gribs
+from tests.frontends.browser import (
+    PHONE,
+    browser,  # noqa: F401
+    card,
+    choose_only,
+    copied,
+    download,
+    drop,
+    plotted,
+    sign_in,
+    type_place,
+    visiting,
+)
 from tests.frontends.conftest import SHAPE
 from tests.frontends.holdings import DAYS, assert_exact, climate, load, values_at
 
-BROWSERS = ("chromium", "chromium-browser", "google-chrome")
-QUIET = ["--disable-background-networking", "--disable-component-update", "--disable-quic"]
 ICON = [climate("icon", "2t", day) for day in DAYS]
 MARKUP = "<img src=x onerror=alert(1)>'\"$(x)"
-expect.set_options(timeout=60_000)
+DAILY = ("icon", "clte", "0001")
 
 
 @pytest.fixture(scope="module")
@@ -31,80 +43,17 @@ def cluster(make_module_cluster):
     return cluster
 
 
-@pytest.fixture(scope="module")
-def browser():
-    found = next(filter(None, map(shutil.which, BROWSERS)), None)
-    assert found, "no Chromium on PATH: run scripts/install-chromium"
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=found, args=QUIET)
-
-
 @pytest.fixture
-def visitor(browser, cluster):
-    """Fails on any script error, breach of the page's policy, or call to another host."""
-    faults, url = [], cluster.url()
-    with browser.new_context(viewport={"width": 1400, "height": 900}) as context:
-        context.grant_permissions(["clipboard-read", "clipboard-write"])
-        page = context.new_page()
-        page.on("pageerror", faults.append)
-        page.on("dialog", faults.append)
-        page.on("console", lambda said: "Policy" in said.text and faults.append(said.text))
-        page.on("request", lambda call: url in call.url or faults.append(call.url))
-        page.goto(url)
+def visitor(browser, cluster):  # noqa: F811
+    with visiting(browser, cluster.url()) as page:
         yield page
-    assert not faults
 
 
 @pytest.fixture
 def page(visitor, cluster):
     sign_in(visitor, cluster.token)
-    card(visitor, "icon", "clte").get_by_role("checkbox").check()
+    choose_only(visitor, *DAILY)
     return visitor
-
-
-def sign_in(page, token):
-    page.get_by_label("Token").fill(token)
-    page.get_by_role("button", name="Sign in").click()
-
-
-def card(page, *words):
-    found = page.locator("#simulations li")
-    for word in words:
-        found = found.filter(has_text=word)
-    return found
-
-
-def choose_only(page, *words):
-    """The forecast shares a request with nothing, so choosing it drops all others."""
-    card(page, "enfo").get_by_role("checkbox").check()
-    card(page, *words).get_by_role("checkbox").check()
-
-
-def type_place(page, text="48.86, 2.35"):
-    page.get_by_label("Latitude, longitude").fill(text)
-    page.keyboard.press("Enter")
-
-
-def drop(page, name, text):
-    transfer = page.evaluate_handle(
-        "([name, text]) => { const t = new DataTransfer(); t.items.add(new File([text], name));"
-        " return t; }",
-        [name, text],
-    )
-    page.dispatch_event("#map", "drop", {"dataTransfer": transfer})
-
-
-def download(page, label):
-    with page.expect_download() as started:
-        page.get_by_role("button", name=label).click()
-    return started.value
-
-
-def copied(page, label):
-    page.get_by_role("button", name=label).click()
-    expect(page.locator("#code-title")).to_contain_text("copied")
-    page.get_by_role("button", name="Close").click()
-    return page.evaluate("navigator.clipboard.readText()")
 
 
 def run(cluster, folder, *command):
@@ -115,12 +64,24 @@ def run(cluster, folder, *command):
     return done.stdout
 
 
+def coarse(day, expver):
+    return climate_field("icon", "2t", day, nside=2, keys={"expver": expver})
+
+
+def feature(page):
+    return json.loads(re.search(r'"feature": (.*),', copied(page, "Python"))[1])
+
+
+def in_module(page, name, expression):
+    return page.evaluate(f"import('/static/{name}.js').then(async (it) => {expression})")
+
+
 def test_signing_in_and_out(visitor, cluster):
     sign_in(visitor, "dummy")
     expect(visitor.locator("#sign-in-error")).to_contain_text("malformed")
     token = cluster.connect().issue_token("visitor", "read")
     sign_in(visitor, token["token"])
-    daily = card(visitor, "icon", "clte")
+    daily = card(visitor, *DAILY)
     for words in ("kestrel1990-01-01 to 1990-01-06", "orca1990-01-07 to 1990-01-12", "kept until"):
         expect(daily).to_contain_text(words)
     visitor.get_by_label("Filter simulations").fill("fesom")
@@ -136,39 +97,110 @@ def test_signing_in_and_out(visitor, cluster):
 
 
 def test_a_click_plots_a_series_that_can_be_downloaded_and_copied(page, cluster, tmp_path):
-    choose_only(page, "icon", "clte")
     page.locator("#map").click()
-    expect(page.locator("#title")).to_contain_text("2 metre temperature (K) at 2")
+    expect(page.locator("#title")).to_contain_text(
+        re.compile(r"temperature \(K\), at .*cell.*icon")
+    )
     expect(page.locator("#facts")).to_contain_text(
         re.compile(r"Fields12.*\d m?s.*B.*kB.*more", re.S)
     )
-    page.locator("#chart").hover()
-    table = pandas.read_csv(download(page, "CSV").path(), float_precision="round_trip")
+    saved = download(page, "CSV")
+    assert re.fullmatch(r"2t_icon-ssp3-7.0_[\d.]+-N-[\d.]+-E\.csv", saved.suggested_filename)
+    table = pandas.read_csv(saved.path(), float_precision="round_trip")
     assert_exact(table.value, values_at(ICON, table.latitude[0], table.longitude[0]))
-    page.locator("#chart").hover(position={"x": 62, "y": 40})
-    expect(page.locator("#tooltip")).to_contain_text(f"1990-01-01: {table.value[0]:.5g}")
+    values = {f"{day:%F}": f"{value:.6g}" for day, value in zip(DAYS, table.value, strict=True)}
+    assert plotted(page) == {"icon": values}
     python = copied(page, "Python")
     assert cluster.token not in python and "time: 12" in run(
         cluster, tmp_path, sys.executable, "-c", python
     )
+
+
+def test_typed_dates_stay_as_typed_and_a_link_shares_every_choice(page, cluster, browser):  # noqa: F811
+    type_place(page, "Paris")
+    expect(page.locator("#fields")).to_have_text("12")
+    page.get_by_label("From").fill("1990-01-03")
+    page.get_by_label("To", exact=True).fill("1990-01-31")
+    expect(page.locator("#notice")).to_contain_text("absent, 19 fields")
+    page.get_by_label("To", exact=True).blur()
+    page.get_by_label("To", exact=True).press_sequentially("11301989", delay=700)  # by 31 November
+    expect(page.get_by_label("To", exact=True)).to_have_value("1989-11-30")
+    expect(page.locator("#notice")).to_contain_text("From is later than To")
+    page.get_by_label("To", exact=True).fill("1990-01-05")
     card(page, "ifs-nemo").get_by_role("checkbox").check()
     expect(page.locator("#legend")).to_have_text("iconifs-nemo")
+    expect(page.locator("#fields")).to_have_text("6")
+    page.get_by_label("Variable").select_option("235055")
+    curves, title = plotted(page), page.locator("#title").text_content()
+    assert list(curves["icon"]) == ["1990-01-03", "1990-01-04", "1990-01-05"]
+    with visiting(browser, copied(page, "Link")) as other:
+        sign_in(other, cluster.token)
+        page.reload()
+        for each in (other, page):
+            assert plotted(each) == curves and each.locator("#title").text_content() == title
 
 
-def test_a_drawn_polygon_plots_its_mean(page):
-    choose_only(page, "icon", "clte")
+def test_models_on_different_grids_each_name_their_cell(page, cluster):
+    cluster.connect().ingest([coarse(day, "0002") for day in DAYS])
+    type_place(page, "Paris")
+    card(page, "0002").get_by_role("checkbox").check()
+    expect(page.locator("#legend li")).to_have_count(2)
+    cells = [label.partition(" · ")[2] for label in plotted(page)]
+    assert len(set(cells)) == 2 and all("°N" in cell for cell in cells)
+    expect(page.locator("#title")).to_have_text("2 metre temperature (K), at Paris, FR")
+
+
+def test_the_running_mean_of_a_steady_climate_is_flat(page):
+    months = [f"{datetime(1990 + n // 12, n % 12 + 1, 1):%FT%TZ}" for n in range(121)]
+    series = {"key": {}, "times": months[:-1], "latitude": [0], "longitude": [0]}
+    series["periods"] = [months[n : n + 2] for n in range(120)]
+    series["values"] = [[280 + 4 * abs(n % 12 - 6)] for n in range(120)]
+    answer = json.dumps({"series": [series]})
+    means = in_module(page, "curves", f"it.curvesOf({answer}, true, 9).curves[0].means")
+    assert None not in means[7:-7] and max(means[7:-7]) - min(means[7:-7]) < 0.1  # 29 February
+
+
+def test_places_are_read_as_people_type_them(page):
+    paris = [2.35, 48.86]
+    typed = dict.fromkeys(["48.86°N, 2.35°E", "2.35E 48.86N", "N48.86 E2.35", "48,86 2,35"], paris)
+    typed |= dict.fromkeys(["48.86,2.35", "(48.86, 2.35)", "48°51'36\"N 2°21'E"], paris)
+    typed |= {"-12.05, -77.04": [-77.04, -12.05], "12:03 S 77:30 W": [-77.5, -12.05]}
+    typed |= {"paris": [2.35, 48.85], "Zurich": [8.55, 47.37], "London, CA": [-81.23, 42.98]}
+    typed |= dict.fromkeys(["Atlantis", "95, 10", "48N 2N", "-48S 2E", "48.86"])
+    for text, expected in typed.items():
+        got = in_module(page, "gazetteer", f"it.locate({text!r}).then((x) => x.at, () => null)")
+        assert got == (expected and pytest.approx(expected)), text
+
+
+def test_a_drawn_polygon_plots_its_mean_and_a_part_period_is_marked(page):
     page.get_by_role("button", name="Polygon").click()
-    for x, y in ((400, 100), (600, 100), (600, 250)):
+    for x, y in ((400, 60), (600, 60), (600, 200), (596, 203)):
         page.locator("#map").click(position={"x": x, "y": y})
-    page.locator("#map").dblclick(position={"x": 400, "y": 250})
+    page.locator("#map").dblclick(position={"x": 400, "y": 200})
     expect(page.locator("#title")).to_contain_text("mean over the polygon")
-    assert len(json.loads(re.search(r'"feature": (.*),', copied(page, "Python"))[1])["shape"]) == 4
+    assert len(feature(page)["coordinates"][0]) == 6
     page.get_by_label("Show").select_option("monthly means")
     expect(page.locator("#notice")).to_contain_text("would be incomplete")
+    page.get_by_role("button", name="Show the rest").click()
+    expect(page.locator("#notes")).to_contain_text("Rings: periods that lack steps")
+    assert plotted(page)["icon"]["1990-01"].endswith("(part)")
+
+
+def test_the_keyboard_alone_makes_a_polygon(page):
+    type_place(page, "Paris; Moscow; 30N 20E")
+    expect(page.locator("#title")).to_contain_text("mean over the polygon")
+    assert feature(page)["coordinates"][0][2] == [20, 30]
+    page.get_by_role("button", name="Polygon").press("Enter")
+    for move in ("ArrowLeft", "ArrowUp", "ArrowRight"):
+        page.locator("#map").press(move)
+        page.wait_for_function("import('/static/map.js').then(({ view }) => !view.getAnimating())")
+        page.keyboard.press("Enter")
+    page.get_by_role("button", name="Finish").press("Enter")
+    [corners] = in_module(page, "state", "it.state.place.feature.coordinates")
+    assert len(corners) == 4 and [20, 30] not in corners
 
 
 def test_a_dropped_file_and_its_names_stay_text(page, cluster, tmp_path):
-    choose_only(page, "icon", "clte")
     drop(page, "notes.geojson", "{}")
     expect(page.locator("#notice")).to_contain_text("holds no geometry")
     stations = [
@@ -177,66 +209,119 @@ def test_a_dropped_file_and_its_names_stay_text(page, cluster, tmp_path):
             "properties": {"name": name},
             "geometry": {"type": "Point", "coordinates": at},
         }
-        for name, at in ((MARKUP, [2, 48]), ("Lima", [-77, -12]))
+        for name, at in ((MARKUP, [178, -18]), ("Lau", [-178.5, -17]))
     ]
-    name, text = (
-        f"{MARKUP}.geojson",
-        json.dumps({"type": "FeatureCollection", "features": stations}),
-    )
+    name = f"{MARKUP}.geojson"
+    text = json.dumps({"type": "FeatureCollection", "features": stations})
     drop(page, name, text)
-    expect(page.locator("#legend")).to_have_text(f"{MARKUP}Lima")
+    expect(page.locator("#legend")).to_have_text(f"{MARKUP}Lau")
     expect(page.locator("#title")).to_contain_text(name)
+    west, _, east, _ = in_module(page, "map", "it.view.calculateExtent()")
+    assert east - west < 30 and west % 360 < 178 and east % 360 > 181.5
     (tmp_path / name).write_text(text)
     run(cluster, tmp_path, "sh", "-c", copied(page, "Command line"))
     saved = xarray.load_dataset(tmp_path / "series.nc")
-    assert saved.station.values.tolist() == [MARKUP, "Lima"]
+    assert saved.station.values.tolist() == [MARKUP, "Lau"]
     assert saved.identical(xarray.load_dataset(download(page, "NetCDF").path(), engine="netcdf4"))
 
 
-def test_forecasts_months_and_hours_are_plotted(page):
-    type_place(page)
-    for words, fields in ((["enfo"], 18), (["clmn"], 3), (["fesom"], 12)):
-        choose_only(page, *words)
-        expect(page.locator("#fields")).to_have_text(str(fields))
-    choose_only(page, "enfo")
-    page.get_by_label("levelist").select_option("500")
-    expect(page.locator("#legend")).to_have_text("number 1number 2")
+def test_a_phone_shows_the_map_and_the_plot_and_takes_touches(browser, cluster):  # noqa: F811
+    with visiting(browser, cluster.url(), PHONE) as page:
+        sign_in(page, cluster.token)
+        page.locator("summary").tap()
+        choose_only(page, *DAILY)
+        page.locator("summary").tap()
+        page.locator("#map").tap()
+        expect(page.locator("#fields")).to_have_text("12")
+        for part in ("#map", "#title", "#chart"):
+            expect(page.locator(part)).to_be_in_viewport(ratio=1)
+        assert page.evaluate("document.documentElement.scrollWidth") <= 390
+        page.locator("#chart").tap()
+        expect(page.locator("#readout")).to_have_text(re.compile(r"1990-01-0\dicon: \d"))
+        zoom, box = in_module(page, "map", "it.view.getZoom()"), page.locator("#map").bounding_box()
+        touch = page.context.new_cdp_session(page)
+        for kind, apart in [("Start", 20), *(("Move", n) for n in range(30, 130, 10)), ("End", 0)]:
+            fingers = [{"x": 195 + side * apart, "y": box["y"] + 80} for side in (-1, 1) if apart]
+            touch.send("Input.dispatchTouchEvent", {"type": f"touch{kind}", "touchPoints": fingers})
+        assert in_module(page, "map", "it.view.getZoom()") > zoom + 1
+        type_place(page, "Atlantis")
+        expect(page.locator("#notice")).to_be_in_viewport(ratio=1)
 
 
-def test_a_simulation_grows_before_ones_eyes(page, cluster):
+def test_a_download_is_what_is_plotted_while_a_simulation_grows(page, cluster):
     lake = cluster.connect()
     steps = [
-        gribs.message({"dataDate": 20300101 + n}, grid="global_ll", mars=False) for n in range(3)
+        gribs.message({"dataDate": 20300101 + n}, grid="global_ll", mars=False) for n in range(4)
     ]
     lake.ingest(steps[:2])
-    choose_only(page, "2030-01-01")
+    choose_only(page, "kwbc")
     type_place(page)
     expect(page.locator("#fields")).to_have_text("2")
     lake.ingest(steps[2])
     expect(card(page, "2030-01-03")).to_contain_text("growing")
     expect(page.locator("#fields")).to_have_text("3")
+    held = []
+    page.route("**/v1/simulations*", held.append)  # The page is not to hear of the next step.
+    while not held:
+        page.wait_for_timeout(100)
+    lake.ingest(steps[3])
+    assert len(pandas.read_csv(download(page, "CSV").path())) == 3
+
+
+def test_a_slow_request_shows_progress_and_a_failed_one_recovers(page):
+    type_place(page)
+    expect(page.locator("#fields")).to_have_text("12")
+    held = []
+    page.route("**/v1/extract*", held.append)
+    page.get_by_label("Variable").select_option("235055")
+    expect(page.locator("#progress")).to_contain_text("Waiting for the lake")
+    expect(page.get_by_role("button", name="CSV")).to_be_disabled()
+    held.pop().abort()
+    page.get_by_role("button", name="Retry").click()
+    while not held:
+        page.wait_for_timeout(100)
+    held.pop().abort()
+    expect(page.locator("#notice")).to_contain_text("no answer came")
+    page.unroute("**/v1/extract*")
+    expect(page.locator("#title")).to_contain_text("precipitation")
+    expect(page.locator("#notice")).to_be_hidden()
+
+
+def test_a_simulation_that_expires_takes_its_plot_along(page, cluster):
+    lake = cluster.connect()
+    type_place(page)
+    lake.ingest(coarse(DAYS[0], "0003"), expires="12s")
+    choose_only(page, "0003")
+    expect(page.locator("#fields")).to_have_text("1")
+    expect(page.locator("#notice")).to_contain_text("no longer in the lake")
+    type_place(page, "Lima")
+    expect(page.locator("#notice")).to_contain_text("no longer in the lake")
+    expect(page.locator("#chart canvas")).to_have_count(0)
 
 
 def test_a_site_that_is_down_and_a_partial_answer_are_unmistakable(page, cluster):
-    choose_only(page, "icon", "clte")
     type_place(page)
     expect(page.locator("#fields")).to_have_text("12")
     cluster.kill(*cluster.names(site="orca"))
     expect(page.locator("#outage")).to_contain_text("orca is down")
-    expect(card(page, "icon", "clte")).to_contain_text("orca (down)")
-    expect(page.locator("#notice")).to_contain_text(re.compile("Refused.*unreachable.*19900107"))
+    expect(card(page, *DAILY)).to_contain_text("orca (down)")
+    expect(page.locator("#notice")).to_contain_text(re.compile("Refused.*orca is unreachable"))
     expect(page.locator("#facts")).to_be_hidden()
+    choose_only(page, "fesom")  # which is wholly at kestrel
     page.get_by_role("button", name="Show the rest").click()
-    expect(page.locator("#title")).to_contain_text("Partial:")
-    expect(page.locator("#notice")).to_contain_text(re.compile(r"Partial answer.*\(orca\)"))
-    assert download(page, "CSV").suggested_filename == "cubelake-partial.csv"
+    expect(page.locator("#title")).to_contain_text(re.compile("Partial:.*fesom"))
+    expect(page.locator("#notice li")).to_have_text(
+        "orca is unreachable, and may hold more of this"
+    )
+    assert download(page, "CSV").suggested_filename.endswith("-partial.csv")
+    cluster.kill("kestrel-gateway-1")
+    expect(page.locator("#outage")).to_contain_text("no answer came from the gateway")
+    cluster.start("kestrel-gateway-1")
+    page.get_by_label("Filter simulations").fill("enfo")
+    expect(card(page)).to_have_text(["Nothing matches, but orca may hold data."])
     cluster.start(*cluster.names(site="orca"))
-    expect(page.locator("#fields")).to_have_text("12")
     expect(page.locator("#outage")).to_be_hidden()
     expect(page.locator("#notice")).to_be_hidden()
-    cluster.kill("kestrel-gateway-1")
-    expect(page.locator("#outage")).to_contain_text("This gateway is not answering")
-    cluster.start("kestrel-gateway-1")
 
 
 def test_only_the_pages_own_files_are_served(http):
@@ -244,3 +329,5 @@ def test_only_the_pages_own_files_are_served(http):
     assert http.get("/static/..%2Froutes.py").status_code == 404
     tag = http.get("/static/main.js").headers["ETag"]
     assert http.get("/static/main.js", headers={"If-None-Match": tag}).status_code == 304
+    credits = http.get("/static/vendor/LICENSES.txt").text
+    assert all(name in credits for name in ("Natural Earth", "GeoNames", "OpenLayers", "uplot"))

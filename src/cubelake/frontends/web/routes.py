@@ -1,19 +1,23 @@
 """The page's files. It may load and call nothing but this gateway."""
 
 import functools
+import gzip
 import zlib
 from importlib import resources
 from pathlib import PurePath
+from typing import NamedTuple
 
 from aiohttp import web
 
 from cubelake.errors import NotFound
+from cubelake.gateway.http.common import GATEWAY
 
 TYPES = {
     ".html": "text/html; charset=utf-8",
     ".css": "text/css; charset=utf-8",
     ".js": "text/javascript; charset=utf-8",
     ".json": "application/json",
+    ".txt": "text/plain; charset=utf-8",
     ".svg": "image/svg+xml",
 }
 HEADERS = {
@@ -27,20 +31,33 @@ HEADERS = {
 routes = web.RouteTableDef()
 
 
+class File(NamedTuple):
+    body: bytes
+    gzipped: bytes
+    tag: str
+
+
 @functools.cache
-def _files() -> dict[str, bytes]:
-    folder = resources.files(__package__) / "static"
-    served = [file for file in folder.iterdir() if PurePath(file.name).suffix in TYPES]
-    return {file.name: file.read_bytes() for file in served}
+def _files() -> dict[str, File]:
+    static = resources.files(__package__) / "static"
+    return {
+        prefix + each.name: File(body, gzip.compress(body, 6), f'W/"{zlib.crc32(body):x}"')
+        for prefix, folder in (("", static), ("vendor/", static / "vendor"))
+        for each in folder.iterdir()
+        if PurePath(each.name).suffix in TYPES and (body := each.read_bytes())
+    }
 
 
 @routes.get("/")
-@routes.get("/static/{name}")
+@routes.get("/static/{name:.+}")
 async def page(request: web.Request) -> web.Response:
     name = request.match_info.get("name", "index.html")
-    if (body := _files().get(name)) is None:
+    if (file := (await request.app[GATEWAY].site.compute(_files)).get(name)) is None:
         raise NotFound("the page has no such file")
-    headers = HEADERS | {"ETag": f'"{zlib.crc32(body):x}"'}
-    if request.headers.get("If-None-Match") == headers["ETag"]:
+    headers = HEADERS | {"ETag": file.tag, "Vary": "Accept-Encoding"}
+    if request.headers.get("If-None-Match") == file.tag:
         return web.Response(status=304, headers=headers)
-    return web.Response(body=body, headers=headers | {"Content-Type": TYPES[PurePath(name).suffix]})
+    headers["Content-Type"] = TYPES[PurePath(name).suffix]
+    if "gzip" not in request.headers.get("Accept-Encoding", ""):
+        return web.Response(body=file.body, headers=headers)
+    return web.Response(body=file.gzipped, headers=headers | {"Content-Encoding": "gzip"})

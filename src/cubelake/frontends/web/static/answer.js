@@ -1,135 +1,182 @@
 // Asks for a series and shows it, with what it cost and what it lacks.
 
 import * as api from "./api.js";
-import { Chart } from "./chart.js";
+import { title as nameOf } from "./catalog.js";
+import * as chart from "./chart.js";
 import { curvesOf } from "./curves.js";
-import { $, element, swatch } from "./dom.js";
+import { $, element, render } from "./dom.js";
 import { snippet } from "./snippets.js";
+import { isLinkable, state } from "./state.js";
+import { STATISTICS } from "./statistics.js";
 import * as words from "./words.js";
 
-const MOST_IN_LEGEND = 8;
+const MOST_CURVES = 64;
 const MOST_MISSING = 100;
+const RETRY_AFTER = 4000;
+const PASSING = ["unavailable", "overloaded", "internal"]; // errors that may end by themselves
+const LASTING = ["absent", "expired", "incomplete"]; // reasons for missing keys that do not
+
+let last = {}; // the latest request: what was chosen, what was stored, and when to try again
+let asking = null;
+let shown = null;
+
+/** Asks if the choices have changed, or else the data, or if what went wrong may have passed. */
+export function follow(query, simulations, silent) {
+  const choice = JSON.stringify(state);
+  const data = JSON.stringify([query, simulations.map(({ fields }) => fields), silent]);
+  const isNew = choice !== last.choice;
+  if (!isNew && (asking || (data === last.data && !(Date.now() > last.retryAt)))) return;
+  last = { choice, data, job: { query, simulations, place: state.place, show: STATISTICS[state.show]?.length && state.show } };
+  ask(isNew);
+}
+
+async function ask(isNew) {
+  asking?.abort();
+  const [own, { job }, began] = [(asking = new AbortController()), last, Date.now()];
+  const timer = setInterval(() => {
+    $("progress").hidden = false;
+    $("waited").textContent = `Waiting for the lake: ${Math.round((Date.now() - began) / 1000)} s`;
+  }, 700);
+  own.signal.addEventListener("abort", () => clearInterval(timer));
+  if (isNew) setBusy(true);
+  const attempt = () => api.series(job.query, own.signal).catch((error) => error);
+  let outcome = await attempt();
+  // Whoever typed no dates asked for what is stored. Its gaps are marked, but are no reason to refuse.
+  if (outcome.code === "incomplete" && !state.from && !state.to && outcome.missing.every(({ reason }) => reason === "absent")) {
+    job.query = { ...job.query, partial: true };
+    outcome = await attempt();
+  }
+  if (own.signal.aborted) return;
+  stopAsking();
+  if (outcome instanceof Error) explain(outcome, job.query, { clear: true });
+  else present(outcome, job);
+  const mayPass = outcome instanceof Error && PASSING.includes(outcome.code ?? "unavailable");
+  if (mayPass || outcome.missing?.some(({ reason }) => !LASTING.includes(reason))) last.retryAt = Date.now() + RETRY_AFTER;
+  if (isNew) $("outcome").scrollIntoView({ block: "nearest" });
+}
+
+function stopAsking() {
+  asking?.abort();
+  asking = null;
+  $("progress").hidden = true;
+  setBusy(false);
+}
+
+function setBusy(isBusy) {
+  $("answer").setAttribute("aria-busy", isBusy);
+  $("actions").disabled = isBusy; // The dimmed plot is not what the form says.
+}
+
+function notify(kind, lead, missing = [], ...buttons) {
+  Object.assign($("notice"), { className: kind, hidden: false });
+  render($("notice"), [lead, missing, buttons.length], () => [
+    element("strong", {}, lead),
+    missing.length && element("ul", {}, ...missing.map((line) => element("li", {}, line))),
+    ...buttons,
+  ]);
+}
+
+function clear() {
+  shown = null;
+  chart.show([]);
+  $("title").textContent = $("notes").textContent = "";
+  $("facts").hidden = $("empty").hidden = true;
+}
+
+export function refuse(message, { clear: isPlotWrong = false } = {}) {
+  if (isPlotWrong) {
+    stopAsking();
+    clear();
+    last = {};
+  }
+  notify("refused", message);
+}
 
 /** Keys that only repeat the request are left out. */
-function missingList(missing, { request }) {
+function missingLines(missing, { request }) {
   const line = ({ key, reason, count, site }) => {
-    const keys = Object.entries(key).filter(([name, value]) => name === "date" || request[name] !== value).map((pair) => pair.join("=")).join(", ");
-    return element("li", {}, `${reason}${site ? ` (${site})` : ""}${count ? `, ${words.count(count)} fields` : ""}: ${keys}`);
+    if (reason === "unreachable" && !count) return `${site} is unreachable, and may hold more of this`;
+    const keys = Object.entries(key).filter(([name, value]) => request[name] !== value).map((pair) => pair.join("=")).join(", ");
+    return `${reason === "incomplete" ? "only in part" : reason}${site ? ` (${site})` : ""}${count ? `, ${words.fields(count)}` : ""}: ${keys}`;
   };
-  const more = missing.length - MOST_MISSING;
-  return element("ul", {}, ...missing.slice(0, MOST_MISSING).map(line), more > 0 && element("li", {}, `and ${more} more`));
+  const lines = [...new Set(missing.map(line))];
+  return lines.length > MOST_MISSING ? [...lines.slice(0, MOST_MISSING), `and ${lines.length - MOST_MISSING} more`] : lines;
 }
 
-function title({ series: [first] }, place) {
-  if (!first) return "";
-  const what = `${first.long_name || first.short_name}${first.units ? ` (${words.units(first.units)})` : ""}`;
-  if (!place.isPoints) return `${what}, mean over ${place.name}`;
-  return `${what} at ${place.name ?? words.place(first.latitude[0], first.longitude[0])}`;
+function explain(error, query, options = {}) {
+  if (options.clear) clear();
+  const retry = element("button", { onclick: () => ask(true) }, "Retry");
+  if (!error.missing?.length) return notify("refused", `Refused: ${error.message}`, [], retry);
+  const accept = element("button", { onclick: () => $("partial").click() }, "Show the rest, marked as partial");
+  notify("refused", "Refused, because the answer would be incomplete:", missingLines(error.missing, query), ...(query.partial ? [] : [accept]), retry);
 }
 
-export class Answer {
-  #chart = new Chart();
-  #asking = null;
-  #shown = null;
-
-  constructor() {
-    $("downloads").addEventListener("click", ({ target }) => target.dataset.format && this.#download(target));
-    $("snippets").addEventListener("click", ({ target }) => target.dataset.kind && this.#copy(target));
-  }
-
-  get isBusy() {
-    return this.#asking !== null;
-  }
-
-  async ask(query, place) {
-    this.#asking?.abort();
-    const asking = (this.#asking = new AbortController());
-    $("answer").setAttribute("aria-busy", true);
-    try {
-      this.#show(await api.series(query, asking.signal), query, place);
-    } catch (error) {
-      if (asking.signal.aborted) return;
-      this.#clear();
-      this.#explain(error, query);
-    }
-    this.#asking = null;
-    $("answer").setAttribute("aria-busy", false);
-  }
-
-  refuse(message) {
-    this.#notify("refused", element("p", {}, message));
-  }
-
-  #clear() {
-    this.#shown = null;
-    this.#chart.show([]);
-    $("title").textContent = "";
-    $("legend").replaceChildren();
-    $("facts").hidden = $("empty").hidden = true;
-  }
-
-  #show(answer, query, place) {
-    this.#clear();
-    this.#shown = { query, place };
-    const { curves, total } = curvesOf(answer);
-    const span = answer.partial ? ["from", "to"].map((id) => Date.parse($(id).value)).filter(Number.isFinite) : [];
-    $("title").textContent = (answer.partial ? "Partial: " : "") + title(answer, place);
-    const notes = [
-      curves.length > MOST_IN_LEGEND && `and ${curves.length - MOST_IN_LEGEND} more`,
-      total > curves.length && `only ${curves.length} of ${words.count(total)} curves are drawn`,
-      curves.some(({ means }) => means) && "bold: one-year running mean",
-      curves.length && curves.every(({ values }) => values.every((v) => v === null)) && "the fields have no values here",
-    ];
-    $("legend").append(
-      ...curves.slice(0, MOST_IN_LEGEND).map(({ colour, label }) => element("li", {}, swatch(colour), label)),
-      ...notes.filter(Boolean).map((note) => element("li", {}, note)),
-    );
-    $("fields").textContent = words.count(answer.fields);
-    $("seconds").textContent = words.duration(answer.ms);
-    $("moved").textContent = words.bytes(answer.moved);
-    const saving = Math.round(answer.whole / answer.moved);
-    $("whole").replaceChildren(words.bytes(answer.whole), saving > 1 ? element("small", {}, `${words.count(saving)}× more`) : "");
-    $("facts").hidden = false;
-    $("notice").hidden = true;
-    if (answer.partial) {
-      const lead = element("strong", {}, "Partial answer. The plot and its downloads lack these keys:");
-      this.#notify("partial", lead, missingList(answer.missing, query));
-    }
-    this.#chart.show(curves, { partial: answer.partial, span }); // last, once its size is settled
-  }
-
-  #explain(error, query) {
-    if (!(error instanceof api.Refusal)) return this.refuse(`No answer came from the gateway (${error.message}).`);
-    if (error.code !== "incomplete") return this.refuse(`Refused: ${error.message}`);
-    const accept = element("button", { onclick: () => $("partial").click() }, "Show the rest, marked as partial");
-    const lead = element("strong", {}, "Refused, because the answer would be incomplete. These keys are missing:");
-    this.#notify("refused", lead, missingList(error.missing, query), $("partial").checked ? "" : accept);
-  }
-
-  #notify(kind, ...content) {
-    Object.assign($("notice"), { className: kind, hidden: false }).replaceChildren(...content);
-  }
-
-  async #download(button) {
-    const { query } = this.#shown;
-    button.disabled = true;
-    try {
-      const response = await api.extract(query, button.dataset.format);
-      const [, download] = response.headers.get("Content-Disposition").match(/filename="(.*)"/);
-      const href = URL.createObjectURL(await response.blob());
-      element("a", { href, download }).click();
-      setTimeout(() => URL.revokeObjectURL(href), 60_000);
-    } catch (error) {
-      this.#explain(error, query);
-    }
-    button.disabled = false;
-  }
-
-  async #copy(button) {
-    const text = snippet(button.dataset.kind, this.#shown.query, this.#shown.place.fileName);
-    const copied = await navigator.clipboard?.writeText(text).then(() => true, () => false);
-    $("code-title").textContent = `${button.textContent}${copied ? ", copied to the clipboard" : ""}`;
-    $("code-text").textContent = text;
-    $("code").showModal();
-  }
+/** What every curve has in common, as parts of a title. */
+function describe({ series }, { simulations, place, show }, cell) {
+  const [{ key, long_name, short_name, units }] = series;
+  const named = new Set(simulations.flatMap(({ parameters }) => parameters.flatMap(({ keys }) => keys.flatMap(Object.keys))));
+  const isShared = (name) => key[name] && series.every((each) => each.key[name] === key[name]);
+  const isTelling = (name) => !["gridspec", "resolution"].includes(name) && !(name === "levtype" && ["pl", "sfc"].includes(key[name]));
+  const where = place.isPoints ? `at ${place.name}${cell && cell !== place.name ? ` (cell ${cell})` : ""}` : `mean over ${place.name}`;
+  const keys = [...named].filter((name) => isShared(name) && isTelling(name)).map((name) => words.key(name, key));
+  const models = simulations.map(nameOf);
+  return {
+    title: [`${long_name || short_name}${units ? ` (${words.units(units)})` : ""}`, ...keys, show, where, models.length === 1 && models[0]],
+    file: [short_name, ...keys, show, ...models.slice(0, 3), place.name.replace(/\.\w*json$/, "")],
+  };
 }
+
+function present(answer, job) {
+  clear();
+  $("notice").hidden = !answer.partial;
+  if (answer.partial) notify("partial", "Partial answer, in the plot and its downloads:", missingLines(answer.missing, job.query));
+  if (!answer.series.length) return;
+  const { curves, left, cell } = curvesOf(answer, job.place.isPoints, MOST_CURVES);
+  const { title, file } = describe(answer, job, cell);
+  shown = { ...job, fields: answer.fields, name: file.filter(Boolean).join("_").replace(/[^\p{L}\p{N}._-]+/gu, "-").slice(0, 180) };
+  $("title").textContent = (answer.partial ? "Partial: " : "") + title.filter(Boolean).join(", ");
+  $("notes").textContent = [
+    left && `${words.count(left)} more curves are not drawn: choose a level or a member, or download them.`,
+    curves.some(({ means }) => means) && "Bold: the running mean over a year.",
+    curves.some(({ points }) => points.some(({ whole }) => !whole)) && "Rings: periods that lack steps.",
+    curves.every(({ points }) => points.every(({ value }) => value === null)) && "The fields have no values here.",
+    !job.simulations[0].dated && "A climatology has no year: the one shown means nothing.",
+  ].filter(Boolean).join(" ");
+  const saving = Math.round(answer.whole / answer.moved);
+  $("fields").textContent = words.count(answer.fields);
+  $("seconds").textContent = words.duration(answer.ms);
+  $("moved").textContent = words.bytes(answer.moved);
+  $("whole").replaceChildren(words.bytes(answer.whole), saving > 1 ? element("small", {}, `${words.count(saving)}× more`) : "");
+  $("facts").hidden = false;
+  chart.show(curves);
+}
+
+$("downloads").addEventListener("click", async ({ target }) => {
+  if (!target.dataset.format) return;
+  const { query, fields, name } = shown;
+  target.disabled = true;
+  try {
+    const response = await api.extract(query, target.dataset.format);
+    if (Number(response.headers.get("X-Fields")) !== fields) {
+      await ask(true);
+      throw new Error("the data changed after it was plotted. The plot is now fresh, so download again");
+    }
+    const [, ending] = response.headers.get("Content-Disposition").match(/filename="cubelake(.*)"/);
+    const href = URL.createObjectURL(await response.blob());
+    element("a", { href, download: name + ending }).click();
+    setTimeout(() => URL.revokeObjectURL(href), 60_000);
+  } catch (error) {
+    explain(error, query);
+  }
+  target.disabled = false;
+});
+
+$("snippets").addEventListener("click", async ({ target }) => {
+  if (!target.dataset.kind) return;
+  const text = snippet(target.dataset.kind, shown.query, shown.place.fileName);
+  const copied = await navigator.clipboard?.writeText(text).then(() => true, () => false);
+  const lack = target.dataset.kind === "link" && !isLinkable(shown.place) ? ". It lacks the place, which is too large for a link" : "";
+  $("code-title").textContent = `${target.textContent}${copied ? ", copied to the clipboard" : ""}${lack}`;
+  $("code-text").textContent = text;
+  $("code").showModal();
+});

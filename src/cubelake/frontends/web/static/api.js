@@ -23,14 +23,16 @@ async function call(path, options = {}) {
     throw new Refusal({ error: "unauthorized", message: "that is not a token" });
   }
   const headers = { Authorization: `Bearer ${session.token}` };
-  const response = await fetch(path, { ...options, headers });
+  const response = await fetch(path, { ...options, headers }).catch(({ message }) => {
+    throw new Refusal({ error: "unavailable", message: `no answer came from the gateway (${message})` });
+  });
   if (response.ok) return response;
   const otherwise = { error: "unavailable", message: `the gateway answered ${response.status}` };
   throw new Refusal(await response.json().catch(() => otherwise));
 }
 
-export const listing = async () =>
-  (await call("v1/streams", { signal: AbortSignal.timeout(LISTING_PATIENCE) })).json();
+export const simulations = async (options) =>
+  (await call(`v1/simulations?${new URLSearchParams(options)}`, { signal: AbortSignal.timeout(LISTING_PATIENCE) })).json();
 
 export const extract = (query, format, signal) =>
   call(`v1/extract?format=${format}`, { method: "POST", body: JSON.stringify(query), signal });

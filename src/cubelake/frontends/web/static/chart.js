@@ -1,136 +1,105 @@
-// Curves over time, on a canvas.
+// The plot, by uPlot, with a legend that reads out the values under the pointer or the keyboard.
 
-import { $, element, freshContext, keepDrawn, swatch, themed } from "./dom.js";
-import { DAY } from "./simulations.js";
+import { followsGap } from "./curves.js";
+import { $, element, onTheme, swatch, themed } from "./dom.js";
+import { uPlot } from "./vendor/libraries.js";
 import * as words from "./words.js";
 
-const MARGIN = { left: 58, right: 10, top: 8, bottom: 22 };
-const HOUR = DAY / 24;
-const MOST_IN_TOOLTIP = 8;
+const COLOURS = ["#0b84ad", "#e0621a", "#2b9a66", "#9055d6", "#c2398a", "#a38400", "#5b6fe0", "#6b7c88"];
+// From which spacing of ticks, in ms; their label; and what is added at a new year, month and day.
+const TIME_LABELS = [
+  [365 * words.DAY, "{YYYY}", null, null, null, null, null, null, 1],
+  [28 * words.DAY, "{MMM}", "\n{YYYY}", null, null, null, null, null, 1],
+  [words.DAY, "{D} {MMM}", "\n{YYYY}", null, null, null, null, null, 1],
+  [1, "{HH}:{mm}", "\n{YYYY}-{MM}-{DD}", null, "\n{D} {MMM}", null, null, null, 1],
+];
 
-function roundStep(least) {
-  const power = 10 ** Math.floor(Math.log10(least));
-  return [1, 2, 5, 10].find((times) => times * power >= least) * power;
+let plot = null;
+let shown = [];
+
+const colourOf = (n, count) => (count > COLOURS.length ? `hsl(${(330 * n) / count} 70% ${n % 2 ? 58 : 38}%)` : COLOURS[n]);
+const size = () => ({ width: $("chart").clientWidth, height: $("chart").clientHeight });
+
+/** A point with a gap on both sides has no line to show it. */
+function dotsOf(u, series, isSparse) {
+  const held = u.data[series].flatMap((value, at) => (value === undefined ? [] : [at]));
+  const isGap = (n) => u.data[series][held[n]] == null;
+  return isSparse ? null : held.filter((_, n) => !isGap(n) && isGap(n - 1) && isGap(n + 1));
 }
 
-function multiples(low, high, step) {
-  const first = Math.ceil(low / step);
-  return Array.from({ length: Math.max(0, Math.floor(high / step) - first + 1) }, (_, n) => (first + n) * step);
+/** A curve is its line, its running mean, and the periods that lack steps. */
+function layersOf({ points, means }, stroke, curve) {
+  const table = (pick) => {
+    const rows = points.flatMap((point, n) => [...(followsGap(points, n) ? [[point.x - 1, null]] : []), [point.x, pick(point, n)]]);
+    return [rows.map(([x]) => x), rows.map(([, y]) => y)];
+  };
+  const dots = { fill: stroke, size: 5, space: 6, filter: dotsOf };
+  const rings = { show: true, size: 10, width: 2, fill: themed("card") };
+  return [
+    [table(({ value, whole }) => (whole ? value : null)), { width: means ? 0.6 : 1.6, alpha: means ? 0.45 : 1, points: dots }],
+    means && [table((_, n) => means[n]), { width: 2.4, points: { show: false } }],
+    points.some(({ whole }) => !whole) && [table(({ value, whole }) => (whole ? null : value)), { paths: () => null, points: rings }],
+  ].filter(Boolean).map(([data, style]) => ({ data, style: { stroke, curve, ...style } }));
 }
 
-function timeTicks(first, last, most) {
-  const least = (last - first) / most;
-  const fixed = [1, 3, 6, 12, 24, 48, 168, 336].map((hours) => hours * HOUR).find((step) => step >= least);
-  if (fixed) return multiples(first, last, fixed).map((ms) => [ms, words.instant(ms)]);
-  const months = [1, 2, 3, 6, 12].find((n) => n * 31 * DAY >= least) ?? 12 * roundStep(least / 365 / DAY);
-  const monthOf = (ms) => new Date(ms).getUTCFullYear() * 12 + new Date(ms).getUTCMonth();
-  return multiples(monthOf(first - 1) + 1, monthOf(last), months)
-    .map((month) => new Date(0).setUTCFullYear(0, month, 1))
-    .map((ms) => [ms, words.day(ms).slice(0, months < 12 ? 7 : 4)]);
+function readOut(curves, x) {
+  const points = curves.map(({ byX }) => byX.get(x));
+  const { start, end } = points.find(Boolean) ?? {};
+  $("when").textContent = !points.some(Boolean) ? "" : start === undefined ? words.instant(x) : words.period(start, end);
+  $("legend").querySelectorAll("output").forEach((output, n) => {
+    const { value, whole } = points[n] ?? {};
+    output.textContent = !points[n] ? "" : `: ${value === null ? "no value" : words.value(value)}${whole ? "" : " (part)"}`;
+  });
 }
 
-function extent(lists, margin, least) {
-  let [low, high] = [Infinity, -Infinity];
-  for (const list of lists) {
-    for (const number of list) if (number !== null) [low, high] = [Math.min(low, number), Math.max(high, number)];
-  }
-  if (low > high) return [0, 1];
-  const room = high > low ? (high - low) * margin : least(low);
-  return [low - room, high + room];
+export function show(curves) {
+  shown = curves;
+  plot?.destroy();
+  plot = null;
+  const colours = curves.map((_, n) => colourOf(n, curves.length));
+  const layers = curves.flatMap((curve, n) => layersOf(curve, colours[n], n));
+  const pick = (n) => () => plot.setSeries(n === null ? null : 1 + layers.findIndex(({ style }) => style.curve === n), { focus: true });
+  $("when").textContent = "";
+  $("legend").replaceChildren(...curves.map(({ label }, n) =>
+    element("li", { onpointerenter: pick(n), onpointerleave: pick(null) }, swatch(colours[n]), label, element("output"))));
+  if (!curves.length) return;
+  const indexed = curves.map(({ points }) => ({ byX: new Map(points.map((point) => [point.x, point])) }));
+  const lines = { stroke: themed("line"), width: 1 };
+  const axis = { stroke: themed("soft"), font: "12px system-ui", grid: lines, ticks: lines };
+  // Periods are shown whole, with no ticks finer than they are.
+  const { start, end, x } = curves[0].points[0];
+  const period = x < end ? end - start : 0;
+  const margin = (span) => Math.max(period / 2, span / 80) || words.DAY / 2;
+  const padded = (u) => [u.data[0][0], u.data[0].at(-1)].map((time, n, [low, high]) => time + (n ? 1 : -1) * margin(high - low));
+  const space = (_, __, low, high, pixels) => Math.max(48, (0.85 * pixels * period) / (high - low));
+  plot = new uPlot({
+    ...size(),
+    ms: 1,
+    pxAlign: false,
+    padding: [8, 14, 0, 0],
+    tzDate: (ms) => uPlot.tzDate(new Date(ms), "Etc/UTC"),
+    legend: { show: false },
+    focus: { alpha: 0.15 },
+    cursor: { y: false, drag: { x: false } },
+    scales: { x: { range: padded } },
+    axes: [
+      { ...axis, values: TIME_LABELS, space, size: 50 },
+      { ...axis, size: 58, values: (_, ticks) => ticks.map((tick) => words.value(tick, 8)) },
+    ],
+    series: [{}, ...layers.map(({ style }) => style)],
+    hooks: { setCursor: [(u) => readOut(indexed, u.data[0][u.cursor.idx])] },
+  }, uPlot.join(layers.map(({ data }) => data)), $("chart"));
+  // A finger reads values as a mouse does.
+  const follow = ({ offsetX }) => plot.setCursor({ left: offsetX, top: 1 });
+  for (const name of ["pointerdown", "pointermove"]) plot.over.addEventListener(name, (event) => event.pointerType === "touch" && follow(event));
 }
 
-function nearest(times, ms) {
-  let [low, high] = [0, times.length - 1];
-  while (high - low > 1) {
-    const middle = (low + high) >> 1;
-    if (times[middle] < ms) low = middle;
-    else high = middle;
-  }
-  return ms - times[low] < times[high] - ms ? low : high;
-}
-
-export class Chart {
-  #curves = [];
-  #partial = false;
-  #times = [0, 1];
-
-  constructor() {
-    keepDrawn($("chart"), () => this.#draw());
-    $("chart").addEventListener("pointermove", (event) => this.#point(event.offsetX));
-    $("chart").addEventListener("pointerleave", () => ($("tooltip").hidden = true));
-  }
-
-  /** `span` is a time that the axis covers even where no curve does. */
-  show(curves, { partial = false, span = [] } = {}) {
-    this.#curves = curves;
-    this.#partial = partial;
-    this.#times = extent([span, ...curves.map(({ times }) => times)], 0.004, () => DAY);
-    $("tooltip").hidden = true;
-    this.#draw();
-  }
-
-  #draw() {
-    const { context, width, height } = freshContext($("chart"));
-    if (!this.#curves.length || !width) return;
-    const [first, last] = this.#times;
-    const [low, high] = extent(this.#curves.map(({ values }) => values), 0.04, (v) => Math.abs(v) / 100 || 1);
-    const [right, bottom] = [width - MARGIN.right, height - MARGIN.bottom];
-    const x = (ms) => MARGIN.left + ((ms - first) / (last - first)) * (right - MARGIN.left);
-    const y = (value) => bottom - ((value - low) / (high - low)) * (bottom - MARGIN.top);
-    const family = getComputedStyle(document.body).fontFamily;
-    const text = (string, ...at) => Object.assign(context, { fillStyle: themed("soft") }).fillText(string, ...at);
-    const rule = (...box) => Object.assign(context, { fillStyle: themed("line") }).fillRect(...box.map(Math.round));
-
-    Object.assign(context, { font: `11px ${family}`, textAlign: "right", textBaseline: "middle" });
-    for (const value of multiples(low, high, roundStep((high - low) / Math.max(2, height / 34)))) {
-      rule(MARGIN.left, y(value), right - MARGIN.left, 1);
-      text(words.value(value, 7), MARGIN.left - 8, y(value));
-    }
-    context.textAlign = "center";
-    for (const [ms, label] of timeTicks(first, last, Math.max(2, width / 130))) {
-      rule(x(ms), MARGIN.top, 1, bottom - MARGIN.top + 4);
-      if (x(ms) + context.measureText(label).width / 2 < width) text(label, x(ms), bottom + 14);
-    }
-    for (const curve of this.#curves) {
-      Object.assign(context, { globalAlpha: curve.means ? 0.3 : 1, lineWidth: curve.means ? 0.8 : 1.6 });
-      this.#trace(context, curve, curve.values, x, y);
-    }
-    Object.assign(context, { globalAlpha: 1, lineWidth: 2.2 });
-    for (const curve of this.#curves) if (curve.means) this.#trace(context, curve, curve.means, x, y);
-    if (this.#partial) { // on the canvas itself, so that a copied picture keeps the mark
-      Object.assign(context, { font: `800 ${Math.min(64, height / 3)}px ${family}`, fillStyle: themed("warn"), globalAlpha: 0.3 });
-      context.fillText("PARTIAL", (MARGIN.left + right) / 2, bottom / 2);
-    }
-  }
-
-  #trace(context, { times, gap, colour }, values, x, y) {
-    Object.assign(context, { strokeStyle: colour, fillStyle: colour });
-    const follows = (n) => n > 0 && n < times.length && values[n - 1] !== null && values[n] !== null && times[n] - times[n - 1] <= gap;
-    const [line, dots] = [new Path2D(), new Path2D()];
-    values.forEach((value, n) => {
-      if (value === null) return;
-      const at = [x(times[n]), y(value)];
-      line[follows(n) ? "lineTo" : "moveTo"](...at);
-      if (times.length <= 60 || !(follows(n) || follows(n + 1))) {
-        dots.moveTo(...at);
-        dots.arc(...at, 2.5, 0, 2 * Math.PI);
-      }
-    });
-    context.stroke(line);
-    context.fill(dots);
-  }
-
-  #point(offset) {
-    const width = $("chart").clientWidth;
-    const [first, last] = this.#times;
-    const ms = first + ((offset - MARGIN.left) / (width - MARGIN.left - MARGIN.right)) * (last - first);
-    const hits = this.#curves.map((curve) => ({ curve, n: nearest(curve.times, ms) }))
-      .filter(({ curve, n }) => Math.abs(curve.times[n] - ms) <= curve.gap);
-    const row = ({ curve, n }) => element("div", {}, swatch(curve.colour), `${curve.label}, ${words.instant(curve.times[n])}: `,
-      element("strong", {}, curve.values[n] === null ? "no value" : words.value(curve.values[n])));
-    const tooltip = $("tooltip");
-    tooltip.hidden = !hits.length;
-    tooltip.replaceChildren(...hits.slice(0, MOST_IN_TOOLTIP).map(row));
-    tooltip.style.left = `${offset < width / 2 ? offset + 14 : offset - 14 - tooltip.offsetWidth}px`;
-  }
-}
+$("chart").addEventListener("keydown", (event) => {
+  const [times, at] = [plot?.data[0] ?? [], plot?.cursor.idx ?? -1];
+  const to = { ArrowRight: at + 1, ArrowLeft: at - 1, Home: 0, End: times.length - 1 }[event.key];
+  if (to === undefined || !plot) return;
+  event.preventDefault();
+  plot.setCursor({ left: plot.valToPos(times[Math.max(0, Math.min(to, times.length - 1))], "x"), top: 1 });
+});
+new ResizeObserver(() => plot?.setSize(size())).observe($("chart"));
+onTheme(() => show(shown));

@@ -1,93 +1,103 @@
-// The form above the plot, and the request that it spells.
+// The form above the plot, and the request that it spells. It offers only keys that are stored.
 
-import { $, element } from "./dom.js";
-import { DAY } from "./simulations.js";
-import { day } from "./words.js";
+import { $, element, render } from "./dom.js";
+import { choose, state } from "./state.js";
+import { reduction, STATISTICS } from "./statistics.js";
+import * as words from "./words.js";
 
-const OFFERED = ["levtype", "levelist", "number", "resolution"];
-const naturally = (a, b) => a.localeCompare(b, "en", { numeric: true });
+const ALL = "all";
+const NONE = "(none)";
+const FIRST = ["levtype", "resolution", "levelist", "number"]; // Each choice narrows those after it.
+const ONE_AT_A_TIME = ["levtype", "resolution"];
+const NEVER_CHOSEN = ["gridspec", "startoffset", "endoffset"];
+const TYPING_PAUSE = 500;
 
-function offer(select, options, preferred) {
-  const values = options.map(([value]) => value);
-  if (values.join() === [...select.options].map((option) => option.value).join()) return;
-  const kept = [select.value, preferred].find((value) => values.includes(value)) ?? values[0];
-  select.replaceChildren(...options.map(([value, label]) => new Option(label, value, false, value === kept)));
+const unique = (values) => [...new Set(values)];
+const option = ([value, label], chosen) => new Option(label, value, false, value === chosen);
+
+/** Goes through the keys in turn. Returns what the request says of each, and what can be chosen. */
+function narrow(products, simulationKeys) {
+  const [asked, offers] = [{}, []];
+  for (const name of unique([...FIRST, ...products.flatMap(Object.keys)])) {
+    const own = (product) => product[name] ?? [NONE];
+    const values = unique(products.flatMap(own)).sort(words.naturally);
+    // `all` of a key that names simulations would reach into others.
+    let value = values.length === 1 ? values[0] : name in simulationKeys ? values.join("/") : ALL;
+    if (values.length > 1 && !NEVER_CHOSEN.includes(name)) {
+      const options = ONE_AT_A_TIME.includes(name) ? values : [ALL, ...values];
+      const chosen = options.includes(state.keys[name]) ? state.keys[name] : options[0];
+      offers.push({ name, options, chosen });
+      if (chosen !== ALL) products = products.filter((product) => own(product).includes((value = chosen)));
+    }
+    if (value !== NONE) asked[name] = value;
+  }
+  return { asked, offers };
 }
 
-export class Choices {
-  #simulations = [];
-  #selects = new Map();
-  #typed = new Set(); // Dates that nobody has typed follow a growing simulation.
+function chooseParameter(simulations) {
+  const idOf = ({ param, axes }, all) => (all.some((x) => x.param === param && `${x.axes}` !== `${axes}`) ? `${param} (${axes})` : param);
+  const all = simulations.flatMap(({ parameters }) => parameters);
+  const byId = Map.groupBy(all, (each) => idOf(each, all));
+  const shared = [...byId.keys()].filter((id) => byId.get(id).length === simulations.length);
+  const id = byId.has(state.param) ? state.param : shared.includes("167") ? "167" : (shared[0] ?? [...byId.keys()][0]);
+  const options = [...byId].map(([own, [{ name, long_name, param }]]) => [own, `${long_name || "Parameter"} (${name})${own.slice(param.length)}`]);
+  render($("param"), [options, id], () => options.map((each) => option(each, id)));
+  return byId.get(id);
+}
 
-  constructor(onChange) {
-    for (const name of OFFERED) {
-      this.#selects.set(name, element("select"));
-      $("other-keys").append(element("label", { hidden: true }, name, this.#selects.get(name)));
-    }
-    $("choices").addEventListener("submit", (event) => event.preventDefault());
-    $("choices").addEventListener("change", ({ target }) => {
-      this.#typed[target.value ? "add" : "delete"](target.id);
-      onChange();
-    });
+/** The key `valid`. An end that nobody typed is where each series ends. */
+function chooseTimes(parameters, isGrowing) {
+  const ends = (name) => parameters.map((each) => each[name] * 1000);
+  const [first, last] = [Math.min(...ends("first")), Math.max(...ends("last"))];
+  for (const [id, ms] of [["from", first], ["to", last]]) {
+    const shown = state[id] || words.day(ms);
+    if (document.activeElement !== $(id) && $(id).value !== shown) $(id).value = shown;
   }
+  $("all-dates").hidden = !state.from && !state.to;
+  // The end of a growing one is spelled out, so that a download has no more steps than the plot.
+  const sharedLast = Math.min(...ends("last"));
+  const end = isGrowing && sharedLast >= Math.max(...ends("first")) ? new Date(sharedLast).toISOString().replace(".000", "") : "..";
+  const typed = (id, ms) => state[id] !== words.day(ms) && state[id];
+  return `${typed("from", first) || ".."}/to/${typed("to", last) || end}`;
+}
 
-  follow(simulations) {
-    const ids = (list) => list.map(({ id }) => id).join();
-    if (ids(simulations) !== ids(this.#simulations)) this.#typed.clear();
-    this.#simulations = simulations;
-    if (!simulations.length) return;
-    const names = Object.assign({}, ...simulations.map((each) => each.names));
-    const params = this.#stored("param").map((id) => [id, this.#spell(id, names)]);
-    offer($("param"), params, "167");
-    for (const [name, select] of this.#selects) {
-      const values = this.#stored(name);
-      offer(select, ["all", ...values].map((value) => [value, value]));
-      select.parentElement.hidden = values.length < 2;
-    }
-    // The time that they share, or else all of it.
-    const [firsts, lasts] = ["firstBase", "lastBase"].map((end) => simulations.map((each) => each[end]));
-    const shared = [Math.max(...firsts), Math.min(...lasts)];
-    const [from, to] = shared[0] <= shared[1] ? shared : [Math.min(...firsts), Math.max(...lasts)];
-    for (const [id, ms] of [["from", from], ["to", to]]) {
-      if (!this.#typed.has(id) && document.activeElement !== $(id)) $(id).value = day(ms);
-    }
-  }
+/** Returns the body for /v1/extract as `query`, or a `problem`, or neither while a choice is open. */
+export function follow(simulations) {
+  if (!simulations.length) return {};
+  const [{ keys, dated }] = simulations;
+  const parameters = chooseParameter(simulations);
+  const { asked, offers } = narrow(parameters.flatMap((each) => each.keys), keys);
+  render($("other-keys"), offers, () => offers.map(({ name, options, chosen }) =>
+    element("label", {}, words.KEYS[name] ?? name, element("select", { name }, ...options.map((value) => option([value, value], chosen))))));
+  $("dates").hidden = !dated;
+  const valid = chooseTimes(parameters, simulations.some(({ growing }) => growing));
+  if (dated && state.from && state.to && state.from > state.to) return { problem: "From is later than To." };
+  if (!state.place) return {};
+  const request = Object.fromEntries(Object.keys(keys).map((name) => [name, unique(simulations.map((each) => each.keys[name])).join("/")]));
+  const param = unique(parameters.map(({ name }) => name)).length > 1 ? parameters[0].param : parameters[0].name;
+  const times = dated ? { valid } : Object.fromEntries(parameters[0].axes.map((axis) => [axis, ALL]));
+  const reduce = reduction(state.show, !state.place.isPoints);
+  Object.assign(request, { param }, asked, times, reduce && { reduce }, { feature: state.place.feature });
+  return { query: { request, partial: state.partial } };
+}
 
-  /** The body for /v1/extract, or null while something is still to be chosen. */
-  query(place) {
-    const [first] = this.#simulations;
-    if (!first || !place || !$("choices").checkValidity()) return null;
-    const request = {};
-    for (const name of Object.keys(first.keys)) {
-      request[name] = [...new Set(this.#simulations.map(({ keys }) => keys[name]))].join("/");
-    }
-    request.param = $("param").selectedOptions[0].text;
-    for (const [name, select] of this.#selects) {
-      if (!select.parentElement.hidden) request[name] = select.value;
-    }
-    const [from, to] = ["from", "to"].map((id) => $(id).value.replaceAll("-", ""));
-    request.date = from === to ? from : `${from}/to/${to}`;
-    if (first.axes.includes("time") && this.#hasSeveralTimesADay()) request.time = "all";
-    if (first.axes.includes("step")) request.step = "all";
-    const reduce = [!place.isPoints && "area-mean", $("period").value].filter(Boolean).join("/");
-    if (reduce) request.reduce = reduce;
-    return { request: { ...request, feature: place.feature }, partial: $("partial").checked };
-  }
-
-  #stored(name) {
-    return [...new Set(this.#simulations.flatMap(({ choices }) => choices[name]))].sort(naturally);
-  }
-
-  /** By its short name, unless that is unknown or shared. */
-  #spell(id, names) {
-    const name = names[id];
-    const isOwn = Object.values(names).filter((other) => other === name).length === 1;
-    return isOwn && !["", "unknown", "~"].includes(name) ? name : id;
-  }
-
-  #hasSeveralTimesADay() {
-    const parts = this.#simulations.flatMap((each) => each.parts);
-    const times = new Set(parts.flatMap(({ stream }) => [stream.first.time, stream.last.time]));
-    return times.size > 1 || parts.some((part) => part.stream.steps > (part.lastBase - part.firstBase) / DAY + 1);
-  }
+$("show").append(...Object.keys(STATISTICS).map((name) => option([name, name], state.show)));
+$("partial").checked = state.partial;
+$("choices").addEventListener("submit", (event) => event.preventDefault());
+$("other-keys").addEventListener("change", ({ target }) => choose({ keys: { ...state.keys, [target.name]: target.value } }));
+$("partial").addEventListener("change", ({ target }) => choose({ partial: target.checked }));
+$("all-dates").addEventListener("click", () => choose({ from: "", to: "" }));
+for (const id of ["param", "show"]) $(id).addEventListener("change", ({ target }) => choose({ [id]: target.value }));
+for (const id of ["from", "to"]) {
+  // While it is typed, a date is briefly impossible, or in the year 2. Neither is a choice.
+  let timer;
+  $(id).addEventListener("change", ({ target }) => {
+    clearTimeout(timer);
+    const { value } = target;
+    if (/^\d{4}-/.test(value)) timer = setTimeout(() => choose({ [id]: value }), document.activeElement === target ? TYPING_PAUSE : 0);
+  });
+  $(id).addEventListener("blur", ({ target }) => {
+    if (target.value ? timer : true) choose({ [id]: /^\d{4}-/.test(target.value) ? target.value : "" });
+    timer = clearTimeout(timer);
+  });
 }

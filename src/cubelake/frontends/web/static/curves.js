@@ -1,68 +1,89 @@
-// An answer's series as curves to draw.
+// An answer's series as curves to draw. A point is { x, value, start, end, whole }, in ms.
 
-import { DAY } from "./simulations.js";
 import * as words from "./words.js";
 
-const COLOURS = ["#0b84ad", "#e0621a", "#2b9a66", "#9055d6", "#c2398a", "#a38400", "#5b6fe0", "#6b7c88"];
-const MOST_CURVES = 64;
-const YEAR = 365.25 * DAY;
+const YEAR = 365.25 * words.DAY;
+// These may change along one curve, and are named only where they split it.
+const ALONG_TIME = ["fcmonth", "hdate", "climdate", "timespan", "startoffset", "endoffset"];
 
-/** `gap` is the longest step in time that is still drawn as a line. */
-function withGap(times) {
-  const steps = times.slice(1).map((time, n) => time - times[n]).sort((a, b) => a - b);
-  return 1.5 * (steps[Math.floor(steps.length * 0.9)] ?? DAY);
+const distinct = (items, pick) => new Set(items.map(pick)).size;
+
+/** A period is drawn at its middle, and one that runs since the start at its end. */
+function pointsOf(series, cell) {
+  return series.times.map((time, row) => {
+    const [start, end] = series.periods?.[row].map(Date.parse) ?? [];
+    const isRunning = series.key.timespan === "fs" && !series.whole;
+    const x = start === undefined || isRunning ? Date.parse(time) : (start + end) / 2;
+    const whole = series.whole?.[row] ?? true;
+    return { x, start, end, whole, value: series.values[row][cell], key: series.key, run: series.reference_times?.[row] };
+  });
 }
 
-/** Centred, and only where the whole year around a time has values. */
-function runningMean({ times, values, gap }) {
-  const means = values.map(() => null);
-  for (let n = 0, low = 0, high = 0, sum = 0, start = 0; n < times.length; n++) {
-    for (; high < times.length && times[high] < times[n] + YEAR / 2; high++) {
-      sum += values[high] ?? 0;
-      if (values[high] === null) start = high + 1;
-      else if (times[high] - times[high - 1] > gap) start = high;
-    }
-    for (; times[low] < times[n] - YEAR / 2; low++) sum -= values[low] ?? 0;
-    if (start <= low && times[high - 1] - times[low] >= YEAR - 1.5 * gap) means[n] = sum / (high - low);
-  }
-  return means;
+/** One curve has one value at a time, and periods of one length. Returns [label, points] pairs. */
+function split(points) {
+  const lengths = points.map(({ start, end }) => end - start || 0);
+  const isEven = lengths.every((length) => Math.abs(length - lengths[0]) <= lengths[0] / 8);
+  const overlaps = distinct(points, ({ x }) => x) < points.length;
+  const byKey = (name) => ({ key }) => (key[name] ? words.key(name, key) : name === "timespan" ? "instant" : "");
+  const byRun = ({ run }) => (run ? `run of ${words.instant(Date.parse(run))}` : "");
+  const ways = [...(isEven ? [] : [byKey("timespan")]), ...(overlaps ? [byRun, ...ALONG_TIME.map(byKey)] : [])];
+  const way = ways.find((pick) => distinct(points, pick) > 1);
+  if (!way) return [[[], points.sort((a, b) => a.x - b.x)]];
+  return [...Map.groupBy(points, way)].flatMap(([label, own]) => split(own).map(([more, some]) => [[label, ...more], some]));
 }
 
-function* rowsByRun(series) {
-  const runs = series.reference_times ?? [];
-  const isOneStepEach = new Set(runs).size === runs.length;
-  for (let start = 0, stop = 1; stop <= series.times.length; stop++) {
-    if (stop === series.times.length || (!isOneStepEach && runs[stop] !== runs[start])) {
-      yield [start, stop, !isOneStepEach && runs[0] !== runs.at(-1) && words.instant(Date.parse(runs[start]))];
-      start = stop;
-    }
-  }
+/** Whether steps are missing before the point. Steps may thin out, as a forecast's do. */
+export function followsGap(points, n) {
+  const distance = (at) => points[at]?.x - points[at - 1]?.x || 0;
+  const around = Math.max(distance(n - 1), distance(n + 1));
+  return around > 0 && distance(n) > 1.5 * around;
 }
 
-export function curvesOf({ series, stations }) {
-  const varies = (name) => new Set(series.map(({ key }) => key[name])).size > 1;
-  const telling = Object.keys(Object.assign({}, ...series.map(({ key }) => key))).filter(varies);
+/** Over exactly one year around each point, with each value weighed by the time that it stands for. */
+function runningMean(points) {
+  const edges = points.map(({ x, start }, n) => start ?? (n ? (x + points[n - 1].x) / 2 : x));
+  edges.push(points.at(-1).end ?? points.at(-1).x);
+  const [sums, holes] = [[0], [0]];
+  points.forEach(({ value, whole }, n) => {
+    sums.push(sums[n] + value * (edges[n + 1] - edges[n]));
+    holes.push(holes[n] + (value === null || !whole || followsGap(points, n) || followsGap(points, n + 1)));
+  });
+  let [low, high] = [0, 0];
+  const sumUntil = (time, n) => sums[n] + points[n].value * (time - edges[n]);
+  return points.map(({ x }) => {
+    const [from, to] = [x - YEAR / 2, x + YEAR / 2];
+    if (from < edges[0] || to > edges.at(-1)) return null;
+    while (edges[low + 1] < from) low++;
+    while (edges[high + 1] < to) high++;
+    return holes[high + 1] > holes[low] ? null : (sumUntil(to, high) - sumUntil(from, low)) / YEAR;
+  });
+}
+
+function hasSeasons(points) {
+  const span = points.at(-1).x - points[0].x;
+  return span > 4 * YEAR && span / points.length < 40 * words.DAY && distinct(points, ({ start, x }) => start ?? x) === points.length;
+}
+
+/** At most `most` curves. `shared` is what all have in common, and so goes in the title. */
+export function curvesOf({ series, stations }, isPoints, most) {
+  const names = [...new Set(series.flatMap(({ key }) => Object.keys(key)))].filter((name) => !ALONG_TIME.includes(name));
+  const telling = names.filter((name) => distinct(series, ({ key }) => key[name]) > 1);
+  const named = telling.filter((name) => name !== "gridspec" || telling.length === 1 && !isPoints);
+  const cellOf = (each, cell) => words.place(each.latitude[cell], each.longitude[cell]);
+  const isOneCell = isPoints && series.every((each) => each.latitude.length === 1) && distinct(series, (each) => cellOf(each, 0)) === 1;
   const curves = [];
-  let total = 0;
-  for (const each of series) {
-    const cells = each.values[0]?.length ?? 0;
-    for (const [start, stop, run] of rowsByRun(each)) {
-      total += cells;
-      const times = each.times.slice(start, stop).map(Date.parse);
-      for (let cell = 0; cell < cells && curves.length < MOST_CURVES; cell++) {
-        const where = cells > 1 && (stations?.[cell] || words.place(each.latitude[cell], each.longitude[cell]));
-        const label = [...telling.map((name) => each.key[name] && words.key(name, each.key[name])), run, where];
-        const curve = {
-          label: label.filter(Boolean).join(" · ") || each.key.model || each.short_name,
-          colour: COLOURS[curves.length % COLOURS.length],
-          times,
-          values: each.values.slice(start, stop).map((row) => row[cell]),
-          gap: withGap(times),
-        };
-        const isLong = times.at(-1) - times[0] > 4 * YEAR && curve.gap < 50 * DAY;
-        curves.push(isLong ? { ...curve, means: runningMean(curve) } : curve);
+  let left = 0;
+  for (const alike of Map.groupBy(series, ({ key }) => telling.map((name) => key[name]).join()).values()) {
+    const [first] = alike;
+    for (let cell = 0; cell < first.values[0].length; cell++) {
+      const where = isPoints && !isOneCell && (stations?.[cell] || cellOf(first, cell));
+      const keys = named.map((name) => first.key[name] && words.key(name, first.key));
+      for (const [more, points] of curves.length < most ? split(alike.flatMap((each) => pointsOf(each, cell))) : [[]]) {
+        const label = [...keys, ...more ?? [], where].filter(Boolean).join(" · ") || first.key.model || first.short_name;
+        if (curves.length < most) curves.push({ label, points, means: hasSeasons(points) && runningMean(points) });
+        else left++;
       }
     }
   }
-  return { curves, total };
+  return { curves, left, cell: isOneCell && cellOf(series[0], 0) };
 }

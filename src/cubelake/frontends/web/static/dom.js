@@ -13,19 +13,15 @@ export const swatch = (background) => element("span", { className: "swatch", sty
 
 export const themed = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
-/** Calls `draw` whenever the canvas changes size or the theme changes. */
-export function keepDrawn(canvas, draw) {
-  new ResizeObserver(draw).observe(canvas);
-  matchMedia("(prefers-color-scheme: dark)").addEventListener("change", draw);
-}
+export const onTheme = (redraw) => matchMedia("(prefers-color-scheme: dark)").addEventListener("change", redraw);
 
-/** A cleared context that counts in CSS pixels. */
-export function freshContext(canvas) {
-  const { clientWidth: width, clientHeight: height } = canvas;
-  canvas.width = width * devicePixelRatio;
-  canvas.height = height * devicePixelRatio;
-  const context = canvas.getContext("2d");
-  context.scale(devicePixelRatio, devicePixelRatio);
-  context.lineJoin = "round";
-  return { context, width, height };
+const drawn = new WeakMap();
+
+/** Builds a part again only when its facts change, and gives the keyboard's focus back. */
+export function render(part, facts, build) {
+  if (drawn.get(part) === JSON.stringify(facts)) return;
+  drawn.set(part, JSON.stringify(facts));
+  const focused = part.contains(document.activeElement) && document.activeElement.name;
+  part.replaceChildren(...build().filter(Boolean));
+  if (focused) [...part.querySelectorAll("[name]")].find(({ name }) => name === focused)?.focus({ preventScroll: true });
 }

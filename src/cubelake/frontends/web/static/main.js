@@ -1,43 +1,23 @@
-// Signs in, keeps the listing fresh, and asks again whenever the request changes.
+// Signs in, keeps the listing fresh, and asks again whenever the request or its data changes.
 
-import { Answer } from "./answer.js";
+import * as answer from "./answer.js";
 import * as api from "./api.js";
-import { Catalog } from "./catalog.js";
-import { Choices } from "./choices.js";
+import * as catalog from "./catalog.js";
+import * as choices from "./choices.js";
 import { $ } from "./dom.js";
-import { Places } from "./places.js";
+import "./places.js";
+import { changes } from "./state.js";
 
 const POLL_EVERY = 2000;
 
-const answer = new Answer();
-const choices = new Choices(ask);
-const catalog = new Catalog(ask);
-const places = new Places(ask, (message) => answer.refuse(message));
-let asked = "";
 let timer;
+let polls = 0;
 
-/** All that an answer depends on: the request, and what the sites can deliver of it. */
-function situation(query) {
-  const { feature, ...keys } = query.request;
-  const held = catalog.chosen.map(({ parts }) => parts.map(({ reachable, last }) => [reachable, last]));
-  return JSON.stringify([keys, held, $("outage").hidden]);
-}
-
-function ask({ onlyIfChanged = false } = {}) {
-  choices.follow(catalog.chosen);
-  const query = choices.query(places.current);
-  if (!query || (onlyIfChanged && (answer.isBusy || situation(query) === asked))) return;
-  asked = situation(query);
-  answer.ask(query, places.current);
-}
-
-function showSignIn(message) {
-  api.session.close();
-  catalog.showOutage("");
-  $("sites").replaceChildren();
-  $("sign-in-error").textContent = message;
-  showPage(false);
-  $("token").focus();
+function update() {
+  const { chosen, lost, silent } = catalog.current();
+  const { query, problem } = choices.follow(chosen);
+  if (lost || problem) answer.refuse(lost || problem, { clear: true });
+  else if (query) answer.follow(query, chosen, silent);
 }
 
 function showPage(isIn) {
@@ -45,22 +25,38 @@ function showPage(isIn) {
   $("sign-out").hidden = document.querySelector("main").hidden = !isIn;
 }
 
-async function poll() {
-  const began = performance.now();
-  try {
-    if (!document.hidden || $("sign-out").hidden) {
-      catalog.update(await api.listing());
-      showPage(true);
-      ask({ onlyIfChanged: true });
-    }
-  } catch (error) {
-    if (error.code === "unauthorized") return showSignIn(`Not signed in: ${error.message}.`);
-    catalog.showOutage(`This gateway is not answering (${error.message}). What you see may be out of date.`);
-  }
-  clearTimeout(timer);
-  timer = setTimeout(poll, POLL_EVERY + 2 * (performance.now() - began)); // a large listing, less often
+function showSignIn(message) {
+  api.session.close();
+  catalog.showSites([]);
+  $("sign-in-error").textContent = message;
+  showPage(false);
+  $("token").focus();
 }
 
+async function poll() {
+  const [began, own] = [performance.now(), ++polls];
+  clearTimeout(timer);
+  try {
+    if (document.hidden && !$("sign-out").hidden) return;
+    const listing = await catalog.read();
+    if (own !== polls) return;
+    showPage(true);
+    catalog.show(listing);
+    update();
+  } catch (error) {
+    if (error.code === "unauthorized") return showSignIn(`Not signed in: ${error.message}.`);
+    catalog.showOutage(`The list cannot be read: ${error.message}. What you see may be out of date.`);
+    if (!(error instanceof api.Refusal)) reportError(error);
+  } finally { // A large listing is asked for less often.
+    if (own === polls && api.session.token) timer = setTimeout(poll, POLL_EVERY + 2 * (performance.now() - began));
+  }
+}
+
+changes.addEventListener("change", ({ detail }) => (detail.simulations ? poll() : update()));
+$("filter").addEventListener("input", () => {
+  clearTimeout(timer);
+  timer = setTimeout(poll, 200);
+});
 $("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   api.session.open($("token").value.trim());
@@ -72,5 +68,6 @@ $("sign-out").addEventListener("click", () => {
   location.reload();
 });
 
+$("catalog").open = innerWidth > 860; // as in style.css
 if (api.session.token) poll();
 else showSignIn("");

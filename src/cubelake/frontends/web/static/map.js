@@ -1,166 +1,84 @@
-// A world map in plain longitude and latitude, where a straight edge is the edge that the lake cuts.
+// The map, by OpenLayers. It is plain longitude and latitude, so a drawn edge is the edge that is cut.
 
-import { freshContext, keepDrawn, themed } from "./dom.js";
+import { $, onTheme, themed } from "./dom.js";
+import { cities } from "./gazetteer.js";
+import * as ol from "./vendor/libraries.js";
 
-const MOST_SCALE = 400; // pixels a degree
-const DRAG_FROM = 4; // pixels
+// The page's policy forbids markup from strings. OpenLayers measures a font with this one.
+window.trustedTypes?.createPolicy("default", { createHTML: (text) => (text === "M" ? text : null) });
 
-async function loadLand() {
-  const { units, rings } = await (await fetch("static/land.json")).json();
-  const path = new Path2D();
-  for (const steps of rings) {
-    for (let n = 0, x = 0, y = 0; n < steps.length; n += 2) {
-      x += steps[n];
-      y += steps[n + 1];
-      path[n ? "lineTo" : "moveTo"](x / units, y / units);
-    }
-    path.closePath();
-  }
-  return path;
+const geojson = new ol.GeoJSON();
+const marks = new ol.VectorSource();
+const ground = new ol.VectorImageLayer({ source: new ol.VectorSource(), imageRatio: 1.5, renderOrder: null });
+const names = new ol.VectorLayer({ source: new ol.VectorSource(), declutter: true });
+const chosen = new ol.VectorLayer({ source: marks });
+const graticule = new ol.Graticule({
+  showLabels: true,
+  lonLabelPosition: 1,
+  latLabelPosition: 0,
+  targetSize: 130,
+  strokeStyle: new ol.Stroke({ color: "#80808038" }),
+  ...Object.fromEntries([["lonLabelStyle", { textBaseline: "top", offsetY: 3 }], ["latLabelStyle", { textAlign: "left", offsetX: 3 }]]
+    .map(([name, placing]) => [name, new ol.Text({ font: "10px system-ui", fill: new ol.Fill({ color: "#788794" }), ...placing })])),
+});
+
+export const view = new ol.View({ projection: "EPSG:4326", center: [10, 30], zoom: 2, maxZoom: 12, showFullExtent: true, enableRotation: false });
+export const map = new ol.OlMap({
+  target: "map",
+  view,
+  controls: [],
+  interactions: ol.interactions({ doubleClickZoom: false }),
+  layers: [ground, graticule, names, chosen],
+});
+
+export function markStyle() {
+  const mark = themed("mark");
+  return { "stroke-color": mark, "stroke-width": 2, "fill-color": `${mark}26`, "circle-radius": 5, "circle-fill-color": mark };
 }
 
-export class WorldMap {
-  #canvas;
-  #land = new Path2D();
-  #view = { x: 10, y: 22, scale: 0 };
-  #marks = { lines: [], points: [], closed: true };
-  #pending = false;
-
-  /** `onClick` gets [longitude, latitude]. */
-  constructor(canvas, onClick) {
-    this.#canvas = canvas;
-    keepDrawn(canvas, () => this.#redraw());
-    loadLand().then((land) => {
-      this.#land = land;
-      this.#redraw();
-    });
-    this.#listen(onClick);
-  }
-
-  /** `lines` are lists of [longitude, latitude], filled as rings if `closed`. */
-  mark(marks) {
-    this.#marks = { lines: [], points: [], closed: true, ...marks };
-    this.#redraw();
-  }
-
-  frame(points) {
-    const [west, east, south, north] = points.reduce(
-      ([w, e, s, n], [x, y]) => [Math.min(w, x), Math.max(e, x), Math.min(s, y), Math.max(n, y)],
-      [Infinity, -Infinity, Infinity, -Infinity],
-    );
-    const { clientWidth, clientHeight } = this.#canvas;
-    const scale = Math.min(clientWidth / (east - west + 8), clientHeight / (north - south + 8)) * 0.62;
-    this.#view = { x: (west + east) / 2, y: (south + north) / 2, scale: Math.min(scale, 24) };
-    this.#redraw();
-  }
-
-  zoom(factor, [x, y] = [this.#view.x, this.#view.y]) {
-    const view = this.#view;
-    const scale = Math.min(MOST_SCALE, Math.max(this.#leastScale(), view.scale * factor));
-    const kept = view.scale / scale;
-    this.#view = { x: x + (view.x - x) * kept, y: y + (view.y - y) * kept, scale };
-    this.#redraw();
-  }
-
-  pixelsBetween([x, y], [otherX, otherY]) {
-    return Math.hypot(x - otherX, y - otherY) * this.#view.scale;
-  }
-
-  #leastScale() {
-    return Math.max(this.#canvas.clientWidth / 360, this.#canvas.clientHeight / 180);
-  }
-
-  #placeOf({ offsetX, offsetY }) {
-    const { x, y, scale } = this.#view;
-    const { clientWidth, clientHeight } = this.#canvas;
-    return [x + (offsetX - clientWidth / 2) / scale, y - (offsetY - clientHeight / 2) / scale];
-  }
-
-  #listen(onClick) {
-    const canvas = this.#canvas;
-    let press = null;
-    canvas.addEventListener("pointerdown", (event) => {
-      if (event.button) return;
-      canvas.setPointerCapture(event.pointerId);
-      press = { at: [event.clientX, event.clientY], view: { ...this.#view }, dragged: false };
-    });
-    canvas.addEventListener("pointermove", (event) => {
-      if (!press) return;
-      const [right, down] = [event.clientX - press.at[0], event.clientY - press.at[1]];
-      press.dragged ||= Math.hypot(right, down) > DRAG_FROM;
-      if (!press.dragged) return;
-      const { x, y, scale } = press.view;
-      this.#view = { x: x - right / scale, y: y + down / scale, scale };
-      this.#redraw();
-    });
-    canvas.addEventListener("pointerup", (event) => {
-      if (press && !press.dragged) onClick(this.#placeOf(event));
-      press = null;
-    });
-    canvas.addEventListener("pointercancel", () => (press = null));
-    canvas.addEventListener("wheel", (event) => {
-      event.preventDefault();
-      this.zoom(Math.exp(-event.deltaY / 400), this.#placeOf(event));
-    }, { passive: false });
-  }
-
-  #redraw() {
-    if (this.#pending) return;
-    this.#pending = true;
-    requestAnimationFrame(() => {
-      this.#pending = false;
-      if (this.#canvas.clientWidth) this.#draw();
-    });
-  }
-
-  #draw() {
-    const { context, width, height } = freshContext(this.#canvas);
-    const view = this.#view;
-    view.scale = Math.max(view.scale, this.#leastScale());
-    const reach = 90 - height / 2 / view.scale;
-    view.y = Math.max(-reach, Math.min(reach, view.y));
-    context.fillStyle = themed("sea");
-    context.fillRect(0, 0, width, height);
-    context.transform(view.scale, 0, 0, -view.scale, width / 2 - view.x * view.scale, height / 2 + view.y * view.scale);
-    const turn = Math.round(view.x / 360);
-    const turns = [-1, 0, 1].map((n) => (turn + n) * 360);
-    for (const layer of [this.#drawLand, this.#drawMarks]) {
-      for (const shift of turns) {
-        context.save();
-        context.translate(shift, 0);
-        layer.call(this, context, 1 / view.scale);
-        context.restore();
-      }
-    }
-  }
-
-  #drawLand(context, pixel) {
-    Object.assign(context, { fillStyle: themed("land"), strokeStyle: themed("coast"), lineWidth: 0.8 * pixel });
-    context.fill(this.#land, "evenodd");
-    context.stroke(this.#land);
-    const spacing = [2, 5, 10, 30].find((degrees) => degrees > 70 * pixel) ?? 30;
-    context.fillStyle = themed("graticule");
-    for (let x = -180; x < 180; x += spacing) context.fillRect(x, -90, pixel, 180);
-    for (let y = -90; y < 90; y += spacing) context.fillRect(-180, y, 360, pixel);
-  }
-
-  #drawMarks(context, pixel) {
-    const { lines, points, closed } = this.#marks;
-    Object.assign(context, { fillStyle: themed("mark"), strokeStyle: themed("mark"), lineWidth: 2 * pixel });
-    context.beginPath();
-    for (const line of lines) {
-      line.forEach(([x, y], n) => context[n ? "lineTo" : "moveTo"](x, y));
-      if (closed) context.closePath();
-    }
-    context.stroke();
-    context.globalAlpha = closed ? 0.2 : 0;
-    context.fill("evenodd");
-    Object.assign(context, { globalAlpha: 1, strokeStyle: "#fff" });
-    for (const [x, y] of points) {
-      context.beginPath();
-      context.arc(x, y, 6 * pixel, 0, 2 * Math.PI);
-      context.fill();
-      context.stroke();
-    }
-  }
+function paint() {
+  const layer = (name, style) => ({ filter: ["==", ["get", "layer"], name], style });
+  ground.setStyle([
+    layer("land", { "fill-color": themed("land"), "stroke-color": themed("coast"), "stroke-width": 0.7 }),
+    layer("lakes", { "fill-color": themed("sea"), "z-index": 1 }),
+    layer("rivers", { "stroke-color": themed("river"), "stroke-width": 0.8, "z-index": 1 }),
+    layer("borders", { "stroke-color": themed("border"), "stroke-width": 0.7, "z-index": 1 }),
+  ]);
+  names.setStyle([{ // Smaller cities appear as the map is zoomed in.
+    filter: [">", ["get", "population"], ["*", 2e7, ["resolution"]]],
+    style: {
+      "circle-radius": 1.8, "circle-fill-color": themed("soft"),
+      "text-value": ["get", "name"], "text-font": "11px system-ui", "text-fill-color": themed("soft"), "text-offset-y": -9,
+    },
+  }]);
+  chosen.setStyle(markStyle());
 }
+
+/** Shows the narrowest band of longitudes that holds them all, which may cross the date line. */
+function frame(vertices, margin) {
+  const xs = vertices.map(([x]) => x - 360 * Math.floor(x / 360)).sort((a, b) => a - b);
+  const gaps = xs.map((x, n) => (xs[n + 1] ?? xs[0] + 360) - x);
+  const widest = gaps.reduce((best, gap, n) => (gap > gaps[best] ? n : best), 0);
+  const east = xs[widest] - 360 * (xs[widest] > 180);
+  const ys = vertices.map(([, y]) => y).sort((a, b) => a - b);
+  view.fit([east - 360 + gaps[widest] - margin, ys[0] - margin / 2, east + margin, ys.at(-1) + margin / 2], { padding: [24, 24, 24, 24] });
+}
+
+/** Draws GeoJSON in place of what was drawn. */
+export function mark(shape, { framed = false } = {}) {
+  const features = shape ? geojson.readFeatures(shape).filter((each) => each.getGeometry()) : [];
+  marks.clear();
+  marks.addFeatures(features);
+  const pairs = (part) => part.getGeometries?.().flatMap(pairs) ?? part.getFlatCoordinates().flatMap((x, n, all) => (n % part.getStride() ? [] : [[x, all[n + 1]]]));
+  const vertices = features.flatMap((each) => pairs(each.getGeometry()));
+  if (framed && vertices.length) frame(vertices, vertices.length > 1 ? 1 : 12);
+}
+
+paint();
+onTheme(paint);
+$("zoom-in").addEventListener("click", () => view.adjustZoom(1));
+$("zoom-out").addEventListener("click", () => view.adjustZoom(-1));
+fetch("static/vendor/world.json").then((response) => response.json()).then((world) =>
+  ground.getSource().addFeatures(new ol.TopoJSON({ layerName: "layer" }).readFeatures(world)));
+cities.then((all) => names.getSource().addFeatures(all.map(({ at, ...properties }) =>
+  geojson.readFeature({ type: "Feature", geometry: { type: "Point", coordinates: at }, properties }))));

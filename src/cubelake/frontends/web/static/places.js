@@ -1,129 +1,111 @@
-// Choosing a place: a click, a drawn polygon, typed coordinates or a GeoJSON file.
+// Choosing a place: a click, a drawn polygon, typed text or a GeoJSON file.
+// A place is { feature, name, isPoints, fileName }, where the feature is GeoJSON.
 
+import { refuse } from "./answer.js";
 import { $ } from "./dom.js";
-import { WorldMap } from "./map.js";
+import { cities, locate } from "./gazetteer.js";
+import { map, mark, markStyle, view } from "./map.js";
+import { choose, state } from "./state.js";
+import { Draw } from "./vendor/libraries.js";
+import * as words from "./words.js";
 
-const SNAP = 9; // pixels
 const MOST_FILE_BYTES = 32 << 20;
+const CLOSING_PIXELS = 7; // from the first corner
 const HINTS = {
-  point: "Click a point, or drop a GeoJSON file. Drag to move, scroll to zoom.",
-  polygon: "Click the corners. Double-click, or click the first again, to finish. Esc starts over.",
+  point: "Click a point, or drop a GeoJSON file.",
+  polygon: "Click the corners, then double-click or press Finish. Esc starts over.",
 };
-const rounded = (degrees) => Math.round(degrees * 1000) / 1000;
-const turnsOf = (longitude) => 360 * Math.round(longitude / 360);
 
-/** The lines and points of any GeoJSON. The gateway is the judge of whether it is valid. */
-function outline(node, found = { lines: [], points: [], closed: true }) {
-  for (const part of node?.features ?? node?.geometries ?? (node?.geometry ? [node.geometry] : [])) outline(part, found);
-  const { type = "", coordinates } = node ?? {};
-  if (!coordinates) return found;
-  for (const shape of type.startsWith("Multi") ? coordinates : [coordinates]) {
-    if (type.endsWith("Point")) found.points.push(shape);
-    else for (const line of type.endsWith("Polygon") ? shape : [shape]) found.lines.push(line);
-  }
-  found.closed &&= !type.endsWith("LineString");
-  return found;
+let corners = [];
+// Only a second click on the very same spot ends the polygon, so corners can be as close as needed.
+const drawing = new Draw({ type: "Polygon", snapTolerance: 1, style: markStyle(), freehandCondition: () => false });
+
+/** Rounded, and turned round the globe so that the first is within 180° of Greenwich. */
+const tidied = (points) => points.map(([x, y]) =>
+  [x - 360 * Math.round(points[0][0] / 360), Math.max(-90, Math.min(90, y))].map((degrees) => Number(degrees.toFixed(4))));
+
+function choosePlace(place, options) {
+  mark(place.feature, options);
+  choose({ place });
 }
 
-export class Places {
-  current = null; // { feature, isPoints, name }
-  #map = new WorldMap($("map"), (at) => this.#click(at));
-  #tool = "point";
-  #corners = [];
-  #onPlace;
-  #onError;
+function choosePoint({ at, name }, options) {
+  const [[x, y]] = tidied([at]);
+  $("coordinates").value = name ?? `${y}, ${x}`;
+  choosePlace({ feature: { type: "Point", coordinates: [x, y] }, name: name ?? words.place(y, x), isPoints: true }, options);
+}
 
-  constructor(onPlace, onError) {
-    this.#onPlace = onPlace;
-    this.#onError = onError;
-    this.#use("point");
-    for (const tool of Object.keys(HINTS)) $(`tool-${tool}`).addEventListener("click", () => this.#use(tool));
-    $("zoom-in").addEventListener("click", () => this.#map.zoom(2));
-    $("zoom-out").addEventListener("click", () => this.#map.zoom(0.5));
-    document.addEventListener("keydown", ({ key }) => key === "Escape" && this.#use(this.#tool));
-    $("typed").addEventListener("submit", (event) => {
-      event.preventDefault();
-      this.#readTyped($("coordinates").value);
-    });
-    this.#acceptFiles();
-  }
+const choosePolygon = (ring, options) => choosePlace({ feature: { type: "Polygon", coordinates: [tidied(ring)] }, name: "the polygon" }, options);
 
-  #use(tool) {
-    this.#tool = tool;
-    this.#corners = [];
-    for (const name of Object.keys(HINTS)) $(`tool-${name}`).setAttribute("aria-pressed", name === tool);
-    $("hint").textContent = HINTS[tool];
-    this.#map.mark(this.current?.marks);
-  }
+function use(tool) {
+  drawing.abortDrawing();
+  drawing.setActive(tool === "polygon");
+  for (const name of Object.keys(HINTS)) $(`tool-${name}`).setAttribute("aria-pressed", name === tool);
+  $("hint").textContent = HINTS[tool];
+}
 
-  #choose(place) {
-    this.current = place;
-    this.#use(this.#tool);
-    this.#onPlace();
-  }
+async function readTyped(text) {
+  const places = await Promise.all(text.split(text.split(";").length > 2 ? ";" : null).filter((part) => part.trim()).map((part) => locate(part.replace(";", " "))));
+  const ring = [...places, places[0]].map(({ at }) => at);
+  if (places.length > 2) choosePolygon(ring, { framed: true });
+  else if (places.length === 1) choosePoint(places[0], { framed: true });
+  else throw new Error("A polygon needs three corners or more.");
+}
 
-  #choosePoint([longitude, latitude]) {
-    const [x, y] = [longitude - turnsOf(longitude), latitude].map(rounded);
-    $("coordinates").value = `${y}, ${x}`;
-    this.#choose({ feature: { type: "timeseries", points: [[y, x]] }, isPoints: true, marks: { points: [[x, y]] } });
-  }
-
-  #click(at) {
-    if (this.#tool === "point") return this.#choosePoint(at);
-    const corners = this.#corners;
-    const isNear = (corner) => corner && this.#map.pixelsBetween(corner, at) < SNAP;
-    const finishing = isNear(corners[0]) || isNear(corners.at(-1));
-    if (!finishing) corners.push(at);
-    const ring = corners.map(([x, y]) => [x - turnsOf(corners[0][0]), y].map(rounded));
-    if (!finishing || ring.length < 3) return this.#map.mark({ lines: [ring], points: ring, closed: false });
+/** The gateway is the judge of whether it is valid. */
+async function readFile(file) {
+  try {
+    if (file.size > MOST_FILE_BYTES) throw new Error("it is over 32 MiB");
+    const feature = JSON.parse(await file.text());
+    const kinds = (node) => (node?.features ?? node?.geometries)?.flatMap(kinds) ?? (node?.geometry ? kinds(node.geometry) : node?.coordinates ? [node.type] : []);
+    if (!kinds(feature).length) throw new Error("it holds no geometry");
     $("coordinates").value = "";
-    const feature = { type: "polygon", shape: ring.map(([x, y]) => [y, x]) };
-    this.#choose({ feature, name: "the polygon", marks: { lines: [ring] } });
-  }
-
-  #readTyped(text) {
-    const numbers = text.split(/[\s,;]+/).filter(Boolean).map(Number);
-    const [latitude, longitude] = numbers;
-    if (numbers.length !== 2 || !(Math.abs(latitude) <= 90 && Math.abs(longitude) <= 360)) {
-      return this.#onError("Type a latitude and a longitude in degrees, such as 48.86, 2.35.");
-    }
-    this.#choosePoint([longitude, latitude]);
-    this.#map.frame([[longitude - 25, latitude - 12], [longitude + 25, latitude + 12]]);
-  }
-
-  #acceptFiles() {
-    $("tool-file").addEventListener("click", () => $("file").click());
-    $("file").addEventListener("change", async ({ target }) => {
-      await this.#readFile(target.files[0]);
-      target.value = "";
-    });
-    // On the whole page, since a near miss would make the browser leave for the file.
-    for (const name of ["dragover", "dragleave", "drop"]) {
-      document.addEventListener(name, (event) => {
-        event.preventDefault();
-        $("place").classList.toggle("dropping", name === "dragover");
-        if (name === "drop") this.#readFile(event.dataTransfer.files[0]);
-      });
-    }
-  }
-
-  async #readFile(file) {
-    if (!file) return;
-    let feature, marks, vertices;
-    try {
-      if (file.size > MOST_FILE_BYTES) throw new Error("it is over 32 MiB");
-      feature = JSON.parse(await file.text());
-      marks = outline(feature);
-      vertices = marks.lines.flat().concat(marks.points);
-      if (!vertices.length) throw new Error("it holds no geometry");
-      if (!vertices.every(([x, y]) => Math.abs(x) <= 720 && Math.abs(y) <= 90)) {
-        throw new Error("its coordinates are not degrees of longitude and latitude");
-      }
-    } catch (error) {
-      return this.#onError(`${file.name} is not usable GeoJSON: ${error.message}`);
-    }
-    $("coordinates").value = "";
-    this.#map.frame(vertices);
-    this.#choose({ feature, isPoints: !marks.lines.length, name: file.name, fileName: file.name, marks });
+    choosePlace({ feature, name: file.name, fileName: file.name, isPoints: kinds(feature).every((kind) => kind.endsWith("Point")) }, { framed: true });
+  } catch (error) {
+    refuse(`${file.name} is not usable GeoJSON: ${error.message}`);
   }
 }
+
+map.addInteraction(drawing);
+drawing.on("drawstart", ({ feature }) => feature.on("change", () => {
+  corners = feature.getGeometry().getCoordinates()[0].slice(0, -2);
+  $("finish").hidden = corners.length < 3;
+}));
+drawing.on(["drawend", "drawabort"], ({ type, feature }) => {
+  [corners, $("finish").hidden] = [[], true];
+  if (type !== "drawend") return;
+  $("coordinates").value = "";
+  choosePolygon(feature.getGeometry().getCoordinates()[0]);
+});
+map.on("click", ({ coordinate, pixel }) => {
+  if (!drawing.getActive()) return choosePoint({ at: coordinate });
+  const [x, y] = corners.length > 3 ? map.getPixelFromCoordinate(corners[0]) : [];
+  if (!(Math.hypot(x - pixel[0], y - pixel[1]) < CLOSING_PIXELS)) return;
+  drawing.removeLastPoint();
+  drawing.finishDrawing();
+});
+$("finish").addEventListener("click", () => drawing.finishDrawing());
+$("map").addEventListener("keydown", ({ key }) => {
+  if (key === "Enter" && drawing.getActive()) drawing.appendCoordinates([view.getCenter()]);
+  else if (key === "Enter") choosePoint({ at: view.getCenter() });
+});
+document.addEventListener("keydown", ({ key }) => key === "Escape" && drawing.abortDrawing());
+for (const tool of Object.keys(HINTS)) $(`tool-${tool}`).addEventListener("click", () => use(tool));
+$("tools").addEventListener("submit", (event) => {
+  event.preventDefault();
+  if ($("coordinates").value.trim()) readTyped($("coordinates").value).catch(({ message }) => refuse(message));
+});
+$("coordinates").addEventListener("focus", async () => $("cities").append(...(await cities).map(({ name, country }) => new Option(`${name}, ${country}`))), { once: true });
+$("tool-file").addEventListener("click", () => $("file").click());
+$("file").addEventListener("change", ({ target }) => target.files[0] && readFile(target.files[0]).then(() => (target.value = "")));
+// On the whole page, since a near miss would make the browser leave for the file.
+for (const name of ["dragover", "dragleave", "drop"]) {
+  document.addEventListener(name, (event) => {
+    event.preventDefault();
+    $("place").classList.toggle("dropping", name === "dragover");
+    if (name === "drop" && event.dataTransfer.files[0]) readFile(event.dataTransfer.files[0]);
+  });
+}
+
+use("point");
+map.once("change:size", () => mark(state.place?.feature, { framed: true }));

@@ -7,6 +7,7 @@ const forPython = (value) => JSON.stringify(value).replace(/("(?:[^"\\]|\\.)*")|
 
 /** A dropped file is named instead of being spelled out. */
 export function snippet(kind, { request, partial }, fileName) {
+  if (kind === "link") return location.href;
   const { feature, ...keys } = request;
   const spelled = fileName ? keys : request;
   const file = fileName && `./${fileName}`;

@@ -1,0 +1,34 @@
+// What the user has chosen. It lives in the address, so a reload keeps it and a link shares it.
+
+const LONGEST_PLACE = 8000; // characters in a link. Only this tab remembers a larger one.
+const DEFAULTS = { simulations: [], param: "", keys: {}, from: "", to: "", show: "", partial: false, place: null };
+
+function fromAddress() {
+  const read = {};
+  for (const [name, text] of new URLSearchParams(location.hash.slice(1))) {
+    try {
+      const value = typeof DEFAULTS[name] === "string" ? text : JSON.parse(text);
+      if (value.constructor === (DEFAULTS[name] ?? {}).constructor) read[name] = value;
+    } catch { // A link that was cut short keeps what can still be read.
+    }
+  }
+  return read;
+}
+
+export const state = { ...DEFAULTS, ...history.state, ...fromAddress() };
+
+export const changes = new EventTarget();
+
+export const isLinkable = (place) => JSON.stringify(place).length <= LONGEST_PLACE;
+
+export function choose(chosen) {
+  Object.assign(state, chosen);
+  const spell = (value) => (typeof value === "string" ? value : JSON.stringify(value));
+  const pairs = Object.keys(DEFAULTS)
+    .filter((name) => spell(state[name]) !== spell(DEFAULTS[name]) && isLinkable(state[name]))
+    .map((name) => [name, spell(state[name])]);
+  history.replaceState(isLinkable(state.place) ? null : { place: state.place }, "", `#${new URLSearchParams(pairs)}`);
+  changes.dispatchEvent(new CustomEvent("change", { detail: chosen }));
+}
+
+addEventListener("hashchange", () => location.reload());
