@@ -1,6 +1,7 @@
 """What a node does when its disk, or a system call, lets it down."""
 
 import asyncio
+import contextlib
 import errno
 import os
 import sqlite3
@@ -18,6 +19,7 @@ from cubelake.node.disk import Disk
 from cubelake.node.journal import ENTRY, Journal
 from cubelake.node.mending import Mender, read_verified, serve_fetch
 from cubelake.node.volume import Volume
+from cubelake.node.watchdog import Watchdog
 from cubelake.transport import Credentials, Server
 
 SIZE = 5000
@@ -107,3 +109,18 @@ def test_a_journal_that_cannot_take_a_record_keeps_the_others(tmp_path, trouble)
         journal.save(7, 2, ENTRY, bytes(2 * SIZE))
     other.close()
     assert journal.testify(0).entries == [(7, 1, b"kept")]
+
+
+@pytest.mark.parametrize(("code", "fails"), [(errno.EIO, True), (errno.ENOSPC, False)])
+def test_a_node_is_down_while_its_disk_gives_errors(tmp_path, monkeypatch, code, fails):
+    def fail(fd):
+        raise OSError(code, "the reason")
+
+    watchdog = Watchdog()
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fdatasync", fail)
+        watchdog.probe(tmp_path)
+    with pytest.raises(Unavailable, match="the reason") if fails else contextlib.nullcontext():
+        watchdog.check()
+    watchdog.probe(tmp_path)
+    watchdog.check()

@@ -1,16 +1,20 @@
-"""Notices a disk that has stopped answering.
+"""Notices a disk that has stopped answering, or answers with errors.
 
 A read may rightly take minutes, so its deadline counts from its last sign of life. A thread
 that is computing, or that a slow disk wakes now and then, uses the processor. One that waits
 on a hung disk uses none at all.
 """
 
+import errno
 import logging
+import os
+import tempfile
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, TypeVar
 
 from cubelake.errors import Unavailable
@@ -18,6 +22,8 @@ from cubelake.errors import Unavailable
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 LONGEST_GAP = 1.0  # between two looks. Beyond it the whole process was paused, not the disk
+PROBE_PAUSE = 2.0
+BROKEN = (errno.EIO, errno.EROFS, errno.ENXIO, errno.ENODEV)  # A full disk still serves.
 
 
 @dataclass(slots=True)
@@ -34,6 +40,7 @@ class Watchdog:
         self.trouble: str | None = None
         self._running: dict[int, _Work] = {}  # by thread
         self._looked = time.monotonic()
+        self._failure: str | None = None  # of the last probe
 
     def pool(self, threads: int | None, kind: str, deadline: float) -> ThreadPoolExecutor:
         """Threads whose work counts as hung once it has stood still for `deadline` seconds."""
@@ -53,9 +60,20 @@ class Watchdog:
 
         return Pool(threads, kind)
 
+    def probe(self, folder: Path) -> None:
+        """Writes, syncs and reads a file that has no name. Run it in one of the pools."""
+        try:
+            with tempfile.TemporaryFile(dir=folder, buffering=0) as file:
+                file.write(b"probe")
+                os.fdatasync(file.fileno())
+                os.pread(file.fileno(), 1, 0)
+            self._failure = None
+        except OSError as error:
+            self._failure = f"its disk fails: {error.strerror}" if error.errno in BROKEN else None
+
     def check(self) -> None:
-        """Raises Unavailable for as long as any work is hung. Call it at each heartbeat."""
-        now, before, self.trouble = time.monotonic(), self.trouble, None
+        """Raises Unavailable for as long as the disk is in trouble. Call it at each heartbeat."""
+        now, before, self.trouble = time.monotonic(), self.trouble, self._failure
         passed, self._looked = min(now - self._looked, LONGEST_GAP), now
         for work in list(self._running.values()):
             used = time.clock_gettime_ns(work.clock)
