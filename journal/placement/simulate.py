@@ -1,6 +1,6 @@
 """Fills a site of 100 nodes on paper, by the gateway's own placement and by the rules it beat.
 
-PYTHONPATH=. python journal/placement/simulate.py
+PYTHONPATH=. python journal/placement/simulate.py, at commit 5a6c5d5, whose placement it calls
 """
 
 import math

@@ -56,7 +56,18 @@ class SiteConfig(Section):
 
     @property
     def least_copies(self) -> int:
+        """With which a step is still acknowledged."""
         return min(2, self.copies)
+
+    @property
+    def log_copies(self) -> int:
+        """The nodes that are asked to sync each entry of the catalog's log."""
+        return self.copies
+
+    @property
+    def log_quorum(self) -> int:
+        """Those that must have done so. It is what a rebuilt catalog counts on."""
+        return min(2, self.log_copies)
 
 
 class TlsConfig(Section):
@@ -78,6 +89,8 @@ class Settings(Section):
     repair_rate: float = 200e6  # bytes a second that a node fetches for repair
     scrub_rate: float = 20e6  # bytes a second that a node rereads
     scrub_pause: float = 60.0  # between passes over a node's disk
+    keep_aside: Annotated[float, msgspec.Meta(ge=0)] = 3 * 86400.0  # what goes but for expiry
+    cleanup_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.25  # of a disk in a day, at most
     most_fields: int = 10_000_000  # that one request may ask of a site
     most_values: int = 10_000_000_000
     threads: int = 4  # of each process, for work that releases the GIL

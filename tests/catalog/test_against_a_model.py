@@ -195,7 +195,7 @@ def test_a_rolling_window_does_not_grow():
             site.roll()
         site.commit([(day * DAY, [0, 1, 2])], day + 50)
         site.apply(records.Expire(day))
-        for number in list(site.state.shrunk):
+        for number in site.state.shrunk_since(0):
             site.apply(records.Drop(number))
         sizes.append(len(site.state.pack()))
     assert np.max(sizes[-200:]) <= 1.05 * np.max(sizes[400:600])

@@ -32,6 +32,9 @@ class Witnesses:
         if self.entries.setdefault(before.entry + 1, entry) != entry:
             raise Conflict("taken")
 
+    def check_owner(self, state):
+        pass
+
     def outside(self, state):
         return []
 

@@ -8,7 +8,7 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.witnesses import Witnesses
 from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
-from cubelake.membership.nodes import NodeLink, Nodes
+from cubelake.membership.nodes import Nodes
 from cubelake.transport import Credentials, Peer
 
 SILENCE = 0.01
@@ -18,14 +18,13 @@ SILENCE = 0.01
 def test_the_nodes_of_one_machine_are_not_awaited_one_after_another(monkeypatch, lost):
     credentials, settings, asked = Credentials(b"secret"), Settings(silence=SILENCE), []
     nodes = Nodes(credentials, settings, background=None)
-    nodes.copies, nodes.least_copies = 3, 2
+    nodes.log_copies, nodes.log_quorum = 3, 2
     for machine in "abcd":
         for disk in range(9):
             section = NodeConfig(
                 name=f"{machine}{disk}", host="127.0.0.1", port=1, data="", domain=machine
             )
-            nodes.all[section.name] = NodeLink(section, credentials, settings)
-            nodes.all[section.name].up = True
+            nodes.add(section).up = True
 
     async def call(peer, *_):
         asked.append(peer.name)

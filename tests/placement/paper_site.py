@@ -8,28 +8,37 @@ from cubelake.catalog import records, rules
 from cubelake.catalog.state import State
 from cubelake.config import NodeConfig, Settings
 from cubelake.gateway.reading.routing import route
-from cubelake.membership.nodes import NodeLink, Nodes
+from cubelake.gateway.site import Site
+from cubelake.membership.nodes import Nodes
+from cubelake.membership.register import Register
 from cubelake.transport import Credentials
 
 VOLUME = Settings().volume_bytes
 VOLUME_STEPS, A_POINT = 340, 5e-6
 
 
-class PaperSite:
+class PaperSite(Register):
     name = "kestrel"
+    layout_of = Site.layout_of
 
     def __init__(self, nodes, capacity=1000 * VOLUME, domains=None):
         self.settings, self.state = Settings(), State()
-        self.nodes = Nodes(None, self.settings, None)
+        self.nodes = Nodes(Credentials(b"secret"), self.settings, None, self)
         self.nodes.copies, self.nodes.least_copies = 3, 2
         for number in range(nodes):
             self.add_node(f"n{number}", capacity, domains and f"rack{number % domains}")
 
     def add_node(self, name, capacity, domain=None):
         section = NodeConfig(name=name, host="127.0.0.1", port=0, data="", domain=domain)
-        node = NodeLink(section, Credentials(b"secret"), self.settings)
-        node.up, node.vitals = True, SimpleNamespace(free=capacity, used=0, incarnation=1)
-        self.nodes.all[name] = node
+        node = self.nodes.add(section)
+        node.up, node.vitals = (
+            True,
+            SimpleNamespace(free=capacity, used=0, incarnation=1, serial=""),
+        )
+        self.nodes.name_disk(node, name)
+
+    def draining(self):
+        return self.state.tables.draining
 
     def open(self, names):
         """A volume that takes all its space at once."""
@@ -44,12 +53,12 @@ class PaperSite:
         self.state.put_volume(number, None)
 
     def take_space(self, names, size):
-        for node in self.nodes.named(names):
+        for node in self.nodes.holding(names):
             node.vitals.free -= size
             node.vitals.used += size
 
     def holders(self, number):
-        return self.state.tables.volumes[number].nodes
+        return self.state.tables.volumes[number].disks
 
     def route(self, numbers, cost=A_POINT, tried=frozenset(), cells=b""):
         """Of all the steps in these volumes."""

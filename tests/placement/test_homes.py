@@ -7,7 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from cubelake.errors import Unavailable
-from cubelake.gateway.writing.placement import Predecessor, choose_nodes, choose_replacements
+from cubelake.gateway.upkeep.decisions import growth
+from cubelake.gateway.writing.placement import choose_nodes
+from cubelake.layout.placement import Predecessor
 from cubelake.model.pieces import VOLUME as IN_VOLUME
 from tests.placement.paper_site import VOLUME, VOLUME_STEPS, PaperSite
 
@@ -26,7 +28,7 @@ def write(site, lanes, depth):
             nodes = choose_nodes(site, VOLUME, after, closing=own[-1:])
             if own:
                 site.close(own[-1])
-            own.append(site.open([node.name for node in nodes]))
+            own.append(site.open(list(nodes)))
         busiest = Counter(name for own in written for name in site.holders(own[-1])).most_common(1)
         assert busiest[0][1] <= 2 + 6 * lanes / len(site.nodes.all)
     for own in written:
@@ -35,7 +37,7 @@ def write(site, lanes, depth):
 
 
 def next_after(site, names):
-    return [node.name for node in choose_nodes(site, 1, Predecessor(1, names, 0))]
+    return list(choose_nodes(site, 1, Predecessor(1, names, 0)))
 
 
 @pytest.mark.parametrize("nodes", [30, 100, 300])
@@ -62,7 +64,7 @@ def test_a_series_moves_to_added_nodes_before_its_small_ones_are_full():
     for _ in range(39):
         site.close(own[-1])
         nodes = choose_nodes(site, VOLUME, Predecessor(own[-1], site.holders(own[-1]), VOLUME))
-        own.append(site.open([node.name for node in nodes]))
+        own.append(site.open(list(nodes)))
     assert {len(site.holders(number)) for number in own} == {3}
 
 
@@ -74,7 +76,7 @@ def test_the_lanes_of_one_stream_get_nodes_of_their_own():
 def test_a_home_stays_in_three_domains():
     site = PaperSite(12, domains=3)
     for number in write(site, 1, 200)[0]:
-        assert len({node.domain for node in site.nodes.named(site.holders(number))}) == 3
+        assert len({node.domain for node in site.nodes.holding(site.holders(number))}) == 3
 
 
 @pytest.mark.parametrize("trouble", ["down", "shunned", "lagging", "draining", "fuller", "busy"])
@@ -102,12 +104,12 @@ def test_only_the_node_in_trouble_leaves_a_home(trouble):
 
 def test_repair_spreads_over_the_site_but_keeps_neighbours_together():
     site = PaperSite(40)
-    number, staying = site.open(["n0", "n1", "n2"]), site.nodes.named(["n1", "n2"])
-    site.state.tables.draining.add("n3")
-    added = []
+    number, volumes = site.open(["n0", "n1", "n2"]), site.state.tables.volumes
+    site.state.tables.draining |= {"n0", "n3"}
+    added, health = [], site.nodes.health()
     for first in range(1, 600 * VOLUME_STEPS, VOLUME_STEPS):
-        volume = replace(site.state.tables.volumes[number], spans=(("s", first, first),))
-        added += [node.name for node in choose_replacements(site, number, volume, staying)]
+        volumes[number] = replace(volumes[number], spans=(("s", first, first),))
+        added += growth(site.state, number, site.layout_of(number), health)[-1].disks[3:]
     assert len(added) == 600 and len(set(added[:6])) == 1
     assert len(set(added)) > 30 and not {"n0", "n1", "n2", "n3"} & set(added)
 
@@ -115,7 +117,7 @@ def test_repair_spreads_over_the_site_but_keeps_neighbours_together():
 def test_each_piece_goes_once_to_a_holder_that_can_be_asked():
     site = PaperSite(40)
     numbers = [site.open(random.sample(sorted(site.nodes.all), 3)) for _ in range(300)]
-    site.nodes.all["n0"].up, tried = False, frozenset(site.nodes.named(["n1"]))
+    site.nodes.all["n0"].up, tried = False, frozenset(site.nodes.holding(["n1"]))
     routes = site.route(numbers * 2, tried=tried)
     asked = [(node.name, n) for node, own in routes.items() for n in own[:, IN_VOLUME].tolist()]
     assert sorted(number for _, number in asked) == sorted(numbers * 2)

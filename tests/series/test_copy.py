@@ -1,5 +1,6 @@
 import contextlib
 import shutil
+from pathlib import Path
 
 import eccodes
 import numpy as np
@@ -98,7 +99,7 @@ def test_release_and_delete_free_it(bench, pool):
     assert len(bench.files()) == 1
     assert bench.disk.series.bytes < whole / 10
     assert bench.check(POINT, 0, 1300) == 100
-    bench.disk.delete(VOLUME)
+    bench.disk.detach(VOLUME, Path.unlink)
     assert (bench.files(), bench.disk.used) == ([], 0)
 
 

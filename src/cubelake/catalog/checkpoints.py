@@ -57,7 +57,7 @@ def unpack(packed: bytes) -> Tables:
         tables.variables.append(replace(known, variable=known.variable.with_shared_texts()))
     spans: dict[tuple[Span, ...], tuple[Span, ...]] = {}  # A step's volumes have the same.
     for number, volume in _join(sections.volumes, list[tuple[int, Volume]]):
-        force_setattr(volume, "nodes", (*map(sys.intern, volume.nodes),))
+        force_setattr(volume, "disks", (*map(sys.intern, volume.disks),))
         force_setattr(volume, "spans", spans.setdefault(volume.spans, volume.spans))
         tables.volumes[number] = volume
     return tables

@@ -31,6 +31,21 @@ class Anchor(Record):
     generation: int
 
 
+class Identify(Record):
+    """Whose catalog this is. The first one holds."""
+
+    lake: str  # random, and on the label of each of the site's disks
+    site: str
+
+
+class Enrol(Record):
+    """A new disk and its name, which no other may have had, or a known one under another node."""
+
+    serial: str
+    name: str
+    node: str
+
+
 class Define(Record):
     variables: list[Variable]
     grids: list[GridSpec]
@@ -39,7 +54,7 @@ class Define(Record):
 class Open(Record):
     """Number a new volume, which only its writer appends to."""
 
-    nodes: list[str]
+    disks: list[str]
     writer: str
     incarnation: int
 
@@ -53,7 +68,7 @@ class Close(Record):
 class Place(Record):
     volume: int
     before: int  # the volume's `placed`, as the proposer saw it
-    nodes: list[str]
+    disks: list[str]
 
 
 class Drop(Record):
@@ -137,6 +152,8 @@ AnyRecord = (
     Upgrade
     | BeginEra
     | Anchor
+    | Identify
+    | Enrol
     | Define
     | Open
     | Close

@@ -282,6 +282,7 @@ class Replica:
                     continue
                 if not self._trusted:
                     self._owes_era = True
+                    self._witnesses.check_owner(state)
                     await self._finish_pending(page)  # An old copy may predate its showing.
                 self._trusted = True
                 if state.tables.anchored == state.generation:

@@ -16,6 +16,7 @@ from cubelake.catalog.state import State
 from cubelake.catalog.stream import Stream
 from cubelake.catalog.tables import VARIABLES_A_PAGE, Known, Staged, Volume
 from cubelake.errors import CubelakeError
+from cubelake.membership.register import Enrolled
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.pieces import table_of
@@ -55,6 +56,10 @@ def apply(state: State, record: r.AnyRecord) -> int:
             return _drop(state, record.volume)
         case r.Abandon():
             return _abandon(state, record)
+        case r.Identify():
+            return _identify(state, record)
+        case r.Enrol():
+            return _enrol(state, record)
         case r.Define():
             _define(state, record)
         case r.Expire():
@@ -82,6 +87,25 @@ def apply(state: State, record: r.AnyRecord) -> int:
     return True
 
 
+def _identify(state: State, record: r.Identify) -> bool:
+    if state.tables.lake:
+        return False
+    state.tables.lake, state.tables.site = record.lake, record.site
+    return True
+
+
+def _enrol(state: State, record: r.Enrol) -> bool:
+    disks = state.tables.disks
+    known = disks.get(record.serial)
+    if known is None and any(one.name == record.name for one in disks.values()):
+        return False
+    if known and known.node == record.node:
+        return False
+    enrolled = Enrolled(known.name if known else record.name, record.node, state.index)
+    state.tables.disks = disks | {record.serial: enrolled}
+    return True
+
+
 def _define(state: State, record: r.Define) -> None:
     for grid in record.grids:
         state.tables.grids.setdefault(grid.name, grid)
@@ -99,7 +123,7 @@ def _open(state: State, record: r.Open) -> int:
     number = state.tables.next_volume
     state.tables.next_volume += 1
     writer = (record.writer, record.incarnation)
-    state.put_volume(number, Volume((*map(intern, record.nodes),), state.index, writer))
+    state.put_volume(number, Volume((*map(intern, record.disks),), state.index, writer))
     return number
 
 
@@ -107,8 +131,8 @@ def _place(state: State, record: r.Place) -> bool:
     volume = state.tables.volumes.get(record.volume)
     if volume is None or volume.writer or volume.placed != record.before:
         return False
-    nodes = (*map(intern, record.nodes),)
-    state.put_volume(record.volume, replace(volume, nodes=nodes, placed=state.index))
+    disks = (*map(intern, record.disks),)
+    state.put_volume(record.volume, replace(volume, disks=disks, placed=state.index))
     return True
 
 
@@ -140,7 +164,7 @@ def _unstage(state: State, step: str, begun: float) -> list[int] | None:
     del state.tables.staged[step]
     fields = table_of(b"".join(part.fields for part in staged.parts.values()), 5)
     volumes = np.unique(fields[:, 1]).tolist()
-    state.shrunk.update(set(volumes) - state.open_volumes)
+    state.note_shrunk(set(volumes) - state.open_volumes)
     return volumes
 
 
@@ -153,8 +177,6 @@ def _abandon(state: State, record: r.Abandon) -> bool:
 def _close(state: State, volumes: list[int]) -> None:
     for number in state.open_volumes.intersection(volumes):
         state.put_volume(number, replace(state.tables.volumes[number], writer=None))
-        state.shrunk.add(number)
-        state.closed.add(number)
 
 
 def _lengthen(state: State, record: r.Lengthen) -> bool:
@@ -169,7 +191,7 @@ def _lengthen(state: State, record: r.Lengthen) -> bool:
 def _expire(state: State, now: float) -> None:
     for _, name in state.live_streams.up_to(now):
         stream = state.tables.streams[name]
-        state.shrunk.update(stream.expire(now))
+        state.note_shrunk(stream.expire(now))
         state.note_change(stream)
 
 

@@ -1,5 +1,6 @@
 """What a site holds, as of one entry of its log. No I/O and no clock."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -41,8 +42,7 @@ class State:
         self.generation, self.index = generation, index
         self.tables = tables = checkpoints.unpack(packed) if packed else Tables()
         self.appended = 0  # the index of the last entry that added steps
-        self.shrunk: set[int] = set()  # volumes that may have space to free; upkeep empties it
-        self.closed: set[int] = set()  # lately; upkeep empties this too
+        self._shrunk: dict[int, int] = {}  # the last entry that freed fields of a volume, in order
         streams = tables.streams.values()
         self.live_streams = Ranking((s.next_expiry, s.name) for s in streams if s.expiries)
         self.by_change = Ranking((stream.changed, stream.name) for stream in streams)
@@ -112,30 +112,40 @@ class State:
         self.appended = self.index
         self._steps_at.clear()
 
+    def note_shrunk(self, volumes: Iterable[int]) -> None:
+        for number in sorted(self.tables.volumes.keys() & volumes):
+            self._shrunk.pop(number, None)
+            self._shrunk[number] = self.index
+
+    def shrunk_since(self, index: int) -> list[int]:
+        """The volumes in which that entry, or a later one, left space to free."""
+        return [*itertools.takewhile(lambda n: self._shrunk[n] >= index, reversed(self._shrunk))]
+
     def put_volume(self, number: int, volume: Volume | None) -> None:
-        """For any change of its nodes or writer. None forgets it."""
+        """For any change of its disks or writer. None forgets it."""
         if before := self.tables.volumes.get(number):
-            for node in before.nodes:
-                self.volumes_on[node].remove(number)
-            self.by_holders[len(before.nodes)].remove(number)
+            for disk in before.disks:
+                self.volumes_on[disk].remove(number)
+            self.by_holders[len(before.disks)].remove(number)
             if before.writer:
                 self.open_volumes.remove(number)
                 self.opened_by[before.writer].remove(number)
                 if not self.opened_by[before.writer]:
                     del self.opened_by[before.writer]
-        for node in self._holdings.keys() & (_holders(before) ^ _holders(volume)):
-            self._holdings[node] ^= digest_volumes([number])
+        for disk in self._holdings.keys() & (_holders(before) ^ _holders(volume)):
+            self._holdings[disk] ^= digest_volumes([number])
         if volume:
             self.tables.volumes[number] = volume
             self._index_volumes({number: volume})
         else:
             del self.tables.volumes[number]
+            self._shrunk.pop(number, None)
 
-    def holdings(self, node: str) -> int:
+    def holdings(self, disk: str) -> int:
         """The digest of its volumes. Worked out when first asked for, and then kept up to date."""
-        if node not in self._holdings:
-            self._holdings[node] = digest_volumes(self.volumes_on[node])
-        return self._holdings[node]
+        if disk not in self._holdings:
+            self._holdings[disk] = digest_volumes(self.volumes_on[disk])
+        return self._holdings[disk]
 
     def locate(self, variable: int, moment: Moment) -> Saved | None:
         """A readable copy of a key if there is one, else an expired one."""
@@ -157,11 +167,11 @@ class State:
         return round(np.array([one.bytes / one.fields for one in records])[which] @ counts)
 
     def missing_copies(self, up: set[str], copies: int) -> int:
-        """Of all volumes, if only these nodes count."""
+        """Of all volumes, if only these disks count."""
         missing = len(self.tables.volumes) * copies - sum(len(self.volumes_on[n]) for n in up)
         for count, numbers in self.by_holders.items():
             for number in numbers if count > copies else ():  # A surplus makes up for no other.
-                missing += max(0, len(up.intersection(self.tables.volumes[number].nodes)) - copies)
+                missing += max(0, len(up.intersection(self.tables.volumes[number].disks)) - copies)
         return missing
 
     def is_spent(self, volume: Volume) -> bool:
@@ -219,18 +229,18 @@ class State:
     def _index_volumes(self, volumes: dict[int, Volume]) -> None:
         on: defaultdict[str, list[int]] = defaultdict(list)  # Sets are slow to fill in turns.
         for number, volume in volumes.items():
-            for node in volume.nodes:
-                on[node].append(number)
-            self.by_holders[len(volume.nodes)].add(number)
+            for disk in volume.disks:
+                on[disk].append(number)
+            self.by_holders[len(volume.disks)].add(number)
             if volume.writer:
                 self.open_volumes.add(number)
                 self.opened_by[volume.writer].add(number)
-        for node, numbers in on.items():
-            self.volumes_on[node].update(numbers)
+        for disk, numbers in on.items():
+            self.volumes_on[disk].update(numbers)
 
 
 def _holders(volume: Volume | None) -> set[str]:
-    return set(volume.nodes if volume else ())
+    return set(volume.disks if volume else ())
 
 
 def _pieces(volume: int, places: list[Ints]) -> Ints:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from cubelake.catalog.eras import Era
 from cubelake.catalog.records import Stage
 from cubelake.catalog.stream import Stream
+from cubelake.membership.register import Enrolled
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.formats import OLDEST_FORMAT
 from cubelake.model.moments import Moment
@@ -22,10 +23,10 @@ VARIABLES_A_PAGE = 256
 
 
 class Volume(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
-    """Fields that one gateway appended to the same few nodes. Any of them may lack some."""
+    """Fields that one gateway appended to the same few disks. Any of them may lack some."""
 
-    nodes: tuple[str, ...]
-    placed: int  # the index of the entry that last changed `nodes`
+    disks: tuple[str, ...]
+    placed: int  # the index of the entry that last changed `disks`
     writer: Writer | None  # None once closed
     spans: tuple[Span, ...] = ()  # that have fields in it
     fields: int = 0
@@ -47,6 +48,9 @@ class Staged(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
 
 class Tables(msgspec.Struct, forbid_unknown_fields=True):
     format: int = OLDEST_FORMAT  # that the site uses
+    lake: str = ""
+    site: str = ""
+    disks: dict[str, Enrolled] = {}  # by serial; replaced as a whole when it changes
     anchored: int = 0  # the generation last anchored
     eras: list[Era] = []  # the latest
     rescued: int = 0  # the index at which the last rescue began anew
@@ -60,7 +64,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     staged: dict[str, Staged] = {}
     cursors: dict[str, dict[str, int]] = {}  # of format 1, and so nobody's: by stream, then name
     own_cursors: dict[str, Cursors] = {}  # by subject; each is replaced when it changes
-    draining: set[str] = set()
+    draining: set[str] = set()  # nodes
     revoked: dict[str, float] = {}
 
     def snapshot(self) -> "Tables":

@@ -11,7 +11,9 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.state import State
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.errors import Conflict, Unavailable
-from cubelake.membership.nodes import NodeLink, Nodes
+from cubelake.layout.placement import spread
+from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import Recall, Testify, Testimony, Trim, Witness
 
 SAVE_WAIT = 10.0
@@ -41,7 +43,7 @@ class Witnesses:
     @property
     def enough(self) -> int:
         """So many nodes that every entry is on one of them."""
-        return len(self._nodes.all) - self._nodes.least_copies + 1
+        return len(self._nodes.all) - self._nodes.log_quorum + 1
 
     def highest(self) -> int:
         """An index that the store must have reached, unless it has lost entries."""
@@ -82,12 +84,22 @@ class Witnesses:
             raise Unavailable(reason)
         history = longest_history(list(heard.values()))
         unheard = len(self._nodes.all) - len(heard)
-        if history.dissent and history.dissent + unheard >= self._nodes.least_copies:
+        if history.dissent and history.dissent + unheard >= self._nodes.log_quorum:
             raise Unavailable(f"the nodes' records of the catalog disagree. {WAY_ON}")
         end = history.start + len(history.entries)
         if not history.generation or end < max(history.known, reached):
             raise Unavailable(f"the nodes' records of the catalog have a gap. {WAY_ON}")
         return await self.recall(heard, history), history.entries
+
+    def check_owner(self, state: State) -> None:
+        """Until a gateway has read the log, its nodes are accepted for agreeing with each other."""
+        lake = state.tables.lake
+        for node in self._nodes.up() if lake else ():
+            if node.vitals and node.vitals.lake not in ("", lake):
+                raise Unavailable(
+                    f"the catalog belongs to the lake {lake}, and the disk of {node.name}"
+                    f" to {node.vitals.lake}"
+                )
 
     def outside(self, state: State) -> list[str]:
         """The nodes that answer and hold entries of another history."""
@@ -113,8 +125,10 @@ class Witnesses:
 
     def _doubt(self, heard: Container[NodeLink], *, replicated: bool) -> str | None:
         standings = [self._standing(node, node in heard) for node in self._nodes.all.values()]
-        reason = doubt(standings, self._nodes.least_copies, replicated=replicated)
-        return reason and f"{reason}. {WAY_ON_WITHOUT}"
+        reason = doubt(standings, self._nodes.log_quorum, replicated=replicated)
+        refused = [node for node in self._nodes.all.values() if node.refusal and node.reported]
+        cause = "".join(f" {node.name} is not used: {node.refusal}." for node in refused[:1])
+        return reason and f"{reason}.{cause} {WAY_ON_WITHOUT}"
 
     def _standing(self, node: NodeLink, heard: bool) -> Standing:
         if not (heard and (vitals := node.vitals)):
@@ -136,11 +150,12 @@ class Witnesses:
             )
 
     async def _spread(self, call: Witness, body: bytes) -> None:
-        """Onto as many nodes as the site keeps copies, or all that answer, but never too few."""
+        """Onto `log_copies` nodes, or all that answer, but never fewer than the quorum."""
         await self._nodes.recheck()
         saved: list[NodeLink] = []
         candidates = self._nodes.in_turn(call.index // ENTRIES_A_TURN)
-        while chosen := self._nodes.spread(self._best_first(candidates), beside=saved):
+        wanted = self._nodes.log_copies
+        while chosen := spread(self._best_first(candidates), saved, wanted - len(saved)):
             finishes: list[float] = []
             calls = [n.race(n.witness.call(call, [body], SAVE_WAIT), finishes) for n in chosen]
             results = await asyncio.gather(*calls, return_exceptions=True)
@@ -150,7 +165,7 @@ class Witnesses:
                     raise result
                 if not isinstance(result, BaseException):
                     saved.append(node)
-        if len(saved) < self._nodes.least_copies:
+        if len(saved) < self._nodes.log_quorum:
             raise Unavailable(f"only {len(saved)} nodes could sync the change")
 
     def _best_first(self, candidates: list[NodeLink]) -> list[NodeLink]:

@@ -22,6 +22,7 @@ COMMANDS = {
     "extend": "ingest:extend",
     "drain": "drain:drain",
     "settle": "settle:settle",
+    "cleanup": "cleanup:cleanup",
     "rescue": "rescue:rescue",
     "serve": "serve:serve",
     "health": "health:health",

@@ -69,13 +69,17 @@ def _print_site(name: str, report: Report) -> None:
         process, node = processes.get(each), nodes.get(each)
         state = _process_state(process) if process else "up"
         if node and state == "up":
-            state = "SILENT" if not node.up else "draining" if node.draining else "up"
+            state = _down(node) if not node.up else "draining" if node.draining else "up"
         pid = [str(process["pid"]) if process["alive"] else ""] if process else []
         rows.append([each, *pid, Text(state, "green" if state == "up" else "red"), *_disk(node)])
     if rows:
         pid = ["pid"] if processes else []
         print_table(["name", *pid, "state", "used", "free", "volumes", "clock"], rows)
     click.echo()
+
+
+def _down(node: NodeStatus) -> str:
+    return "REFUSED" if node.refused else "SILENT"
 
 
 def _process_state(process: Report) -> str:
@@ -99,6 +103,7 @@ def _summary(seen: SiteStatus) -> list[str]:
         for link in seen.links
     ]
     used = sum(node.used_bytes for node in seen.nodes if node.up)
+    aside = sum(node.aside_bytes for node in seen.nodes if node.up)
     free = sum(node.free_bytes for node in seen.nodes if node.up and not node.draining)
     members = [m.name if m.healthy else f"{m.name} (NOT READY: {m.note})" for m in catalog.members]
     lost = f"{counted(seen.lost_fields, 'field')}. Send again: {', '.join(seen.lost_streams)}"
@@ -123,7 +128,13 @@ def _summary(seen: SiteStatus) -> list[str]:
         + (f", {seen.repairs_sweeping:,} for a routine check" if seen.repairs_sweeping else ""),
         *([f"LOST:    {lost}"] if seen.lost_fields else []),
         *(f"FAILING: {one.job} on {one.process}: {one.error}" for one in seen.failing_jobs),
-        *(f"SILENT:  {node.name}: {node.trouble}" for node in seen.nodes if node.trouble),
+        *(f"{_down(n) + ':':<8} {n.name}: {n.trouble}" for n in seen.nodes if n.trouble),
+        *(
+            f"STOPPED: {node.name}: its clean-up is unusually large. See `cubelake cleanup`"
+            for node in seen.nodes
+            if node.held_volumes
+        ),
+        *([f"aside:   {size_text(aside)}, removed and kept for now"] if aside else []),
         f"ingest:  lag {seen.ingest_lag:.1f} s, last step {last},"
         f" {counted(catalog.pending_steps, 'step')} lacking parts",
         f"links from {seen.gateway}: {', '.join(links) or 'none'}",

@@ -11,6 +11,7 @@ from cubelake.gateway.reading.shares import Shares
 from cubelake.gateway.site import Site
 from cubelake.gateway.status import Reporter
 from cubelake.gateway.subscriptions import Subscriptions
+from cubelake.gateway.upkeep.enrolment import enrol_disks
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.upkeep.upgrade import upgrade_when_ready
 from cubelake.gateway.writing.ingest import Ingest
@@ -42,6 +43,7 @@ class Gateway:
         site.background.repeat(self._subscriptions.follow_catalog, 0)
         site.background.repeat(self.federation.keep_fresh, 0)
         site.background.repeat(self._probe_loop, 0)
+        site.background.repeat(lambda: enrol_disks(site), 0)
         site.background.repeat(self.ingest.volumes.close_unused, beat)
         site.background.repeat(self._janitor.look_around, beat)
         site.background.repeat(self._janitor.checkpoint, beat)

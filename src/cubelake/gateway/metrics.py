@@ -110,11 +110,15 @@ class SiteCollector:
             ("volumes", "Volumes placed on it", "volumes"),
             ("damaged_volumes", "Volumes with a failed checksum", "damaged_volumes"),
             ("used_bytes", "Bytes stored", "used_bytes"),
+            ("aside_bytes", "Of those, removed and kept aside", "aside_bytes"),
+            ("held_volumes", "Volumes at which its clean-up has stopped", "held_volumes"),
             ("free_bytes", "Bytes that it can still take", "free_bytes"),
             ("clock_offset_seconds", "Its clock less the site's", "clock_offset"),
         ):
             values = {(node.name,): getattr(node, member) for node in nodes}
             yield _gauge(f"node_{name}", meaning, ["node"], values)
+        refused = {(node.name,): node.refused is not None for node in nodes}
+        yield _gauge("node_refused", "Whether its disk is foreign or a copy", ["node"], refused)
         for name in sorted({name for node in nodes for name in node.counters}):
             kind = GaugeMetricFamily if name in NODE_GAUGES else CounterMetricFamily
             family = kind(f"cubelake_node_{name}", "As the node counts it", labels=["node"])

@@ -24,7 +24,8 @@ from cubelake.config import GatewayConfig
 from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.gateway.site import Site
 from cubelake.membership.gateways import Memory, Recollect
-from cubelake.membership.nodes import NodeLink
+from cubelake.membership.node_link import NodeLink
+from cubelake.membership.register import new_disk_name
 from cubelake.model.arrays import Ints
 from cubelake.model.pieces import expand, pieces_at, table_of
 from cubelake.node import table
@@ -160,12 +161,22 @@ def _allow_for_lost_entries(state: State, held: dict[NodeLink, set[int]]) -> Non
     for node, numbers in held.items():
         tables.next_volume = max(tables.next_volume, max(numbers, default=0) + 1)
         # A lost entry may have moved a volume here, and the old holders may have deleted theirs.
-        for number in (numbers - state.volumes_on[node.name]) & tables.volumes.keys():
+        disk = _name_of_disk(state, node)
+        for number in sorted((numbers - state.volumes_on[disk]) & tables.volumes.keys()):
             volume = tables.volumes[number]
-            rules.apply(state, records.Place(number, volume.placed, [*volume.nodes, node.name]))
+            rules.apply(state, records.Place(number, volume.placed, [*volume.disks, disk]))
     tables.next_volume += LEAP
     for stream in tables.streams.values():
         stream.sealed = True
+
+
+def _name_of_disk(state: State, node: NodeLink) -> str:
+    """The entry that enrolled it may be among those that were lost."""
+    if state.tables.format >= 2 and node.vitals and node.vitals.lake:
+        for name in (node.name, new_disk_name(node.name, node.serial)):
+            rules.apply(state, records.Enrol(node.serial, name, node.name))
+    enrolled = state.tables.disks.get(node.serial)
+    return enrolled.name if enrolled else node.name
 
 
 def _replay_what_applies(checkpoint: Checkpoint, entries: list[bytes]) -> tuple[State, int | None]:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import secrets
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
@@ -17,8 +17,11 @@ from cubelake.config import load_config
 from cubelake.errors import BadRequest
 from cubelake.gateway.metrics import Metrics
 from cubelake.gateway.racing import Hedges, Pace
+from cubelake.layout import Layout, Replicated
+from cubelake.membership.belonging import Owner
 from cubelake.membership.gateways import Gateways, Greet
 from cubelake.membership.nodes import Nodes
+from cubelake.membership.register import Enrolled, Register
 from cubelake.node.calls import Pulse
 from cubelake.process import Background
 from cubelake.transport import Credentials
@@ -40,7 +43,7 @@ class Site:
         self.background = Background()
         self.metrics = Metrics()
         self.store = open_store(config, self.name, gateway)
-        self.nodes = Nodes(self.credentials, self.settings, self.background)
+        self.nodes = Nodes(self.credentials, self.settings, self.background, _Register(self))
         self.witnesses = Witnesses(
             self.nodes, lambda: self.state.tables.draining, self.settings.repair_after
         )
@@ -75,11 +78,18 @@ class Site:
     def siblings_agree(self) -> bool:
         return all(link.agrees_on(self.config_fingerprint) for link in self.gateways.siblings)
 
-    def knows_all(self, holders: Sequence[str]) -> bool:
-        """Whether a holder that is not among the nodes is gone for good, and not just unheard."""
-        if len(self.nodes.named(holders)) == len(holders):
+    def layout_of(self, number: int) -> Layout | None:
+        """None for a volume that the catalog has dropped."""
+        volume = self.state.tables.volumes.get(number)
+        return Replicated(volume.disks, self.nodes.copies) if volume else None
+
+    def knows_all(self, layout: Layout) -> bool:
+        """Whether any of its disks that no node has is gone for good, and not just unheard."""
+        if len(self.nodes.holding(layout.disks)) == len(layout.disks):
             return True
-        return self.siblings_agree() and len(self.nodes.up()) == len(self.nodes.all)
+        return self.siblings_agree() and len(self.nodes.answering(self.nodes.by_disk)) == len(
+            self.nodes.all
+        )
 
     async def reload_if_behind(self) -> None:
         """A gateway that was paused or cut off may have missed the order to reload."""
@@ -94,3 +104,20 @@ class Site:
 
     def compute(self, work: Callable[..., T], *arguments: Any) -> asyncio.Future[T]:
         return asyncio.get_running_loop().run_in_executor(self._threads, work, *arguments)
+
+
+class _Register(Register):
+    def __init__(self, site: Site) -> None:
+        self._site = site
+
+    def owner(self) -> Owner:
+        site, tables = self._site, self._site.state.tables
+        other_site = "" if tables.site == site.name else tables.site
+        generation, trusted = site.state.generation, site.catalog.ready
+        return Owner(tables.lake, generation, trusted, tables.next_volume, other_site)
+
+    def disks(self) -> Mapping[str, Enrolled]:
+        return self._site.state.tables.disks
+
+    def draining(self) -> Container[str]:
+        return self._site.state.tables.draining

@@ -9,7 +9,7 @@ from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.upkeep.upgrade import upgrade_waits_for
 from cubelake.membership.gateways import PARTNERS, GatewayLink, Presence
-from cubelake.membership.nodes import NodeLink
+from cubelake.membership.node_link import NodeLink
 from cubelake.model.status import (
     CatalogStatus,
     FailingJob,
@@ -41,9 +41,11 @@ class Reporter:
         presences = [link.presence for link in site.gateways.siblings if link.up and link.presence]
         keepers: list[Janitor | Presence] = [janitor, *presences]
         up = {node.name for node in site.nodes.up()}
+        disks = {node: disk for disk, node in site.nodes.by_disk.items()}
         unchecked = len(site.nodes.blank()) + sum(
             len(up.intersection(k.unwatched)) for k in keepers
         )
+        missing = state.missing_copies({d for n, d in disks.items() if n.up}, site.nodes.copies)
         known = [one.losses for one in keepers if one.losses]
         losses = max(known, key=lambda one: (one.fields, one.faulty_copies))
         return SiteStatus(
@@ -60,17 +62,18 @@ class Reporter:
                 volumes=len(tables.volumes),
                 members=members,
                 format=site.catalog.format,
+                lake=tables.lake or None,
                 upgrade_waits_for=upgrade_waits_for(site),
                 trouble=None if available else site.catalog.trouble,
             ),
-            nodes=[self._node(node, now) for node in site.nodes.all.values()],
+            nodes=[self._node(node, disks.get(node), now) for node in site.nodes.all.values()],
             links=[
                 self._link(name, link)
                 for name, links in site.gateways.by_site.items()
                 for link in links
                 if link.serving or name == site.name or len(site.gateways.partners(name)) < PARTNERS
             ],
-            missing_copies=state.missing_copies(up, site.nodes.copies) + losses.faulty_copies,
+            missing_copies=missing + losses.faulty_copies,
             repairs_waiting=sum(one.repairs_waiting for one in keepers) + unchecked,
             repairs_sweeping=sum(one.repairs_sweeping for one in keepers),
             since_last_step=None if last_step is None else time.monotonic() - last_step,
@@ -113,18 +116,22 @@ class Reporter:
         agrees = link.agrees_on(self._site.config_fingerprint)
         return LinkStatus(site, link.name, link.serving, link.round_trip, agrees)
 
-    def _node(self, node: NodeLink, now: float) -> NodeStatus:
+    def _node(self, node: NodeLink, disk: str | None, now: float) -> NodeStatus:
         state, vitals = self._site.state, node.vitals
         return NodeStatus(
             name=node.name,
-            up=node.up,
+            up=node.up and disk is not None,
             domain=node.domain,
             draining=node.name in state.tables.draining,
-            volumes=len(state.volumes_on[node.name]),
+            volumes=len(state.volumes_on.get(disk or "", ())),
             used_bytes=vitals.used if vitals else 0,
             free_bytes=node.free,
             damaged_volumes=len(vitals.damaged) if vitals else 0,
             clock_offset=vitals.clock + time.monotonic() - node.heard - now if vitals else 0.0,
             counters=vitals.counters if vitals else {},
             trouble=None if node.up else node.trouble,
+            disk=disk,
+            refused=node.refusal if node.reported else None,
+            aside_bytes=vitals.aside if vitals else 0,
+            held_volumes=vitals.held if vitals else 0,
         )

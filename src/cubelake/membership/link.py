@@ -12,7 +12,10 @@ from cubelake.transport import Peer
 class Link:
     """When a heartbeat fails, so does every call in flight: nothing waits on a silent peer."""
 
-    def __init__(self, control: Peer, others: list[Peer], settings: Settings) -> None:
+    def __init__(
+        self, control: Peer, others: list[Peer], settings: Settings, pulse: Peer | None = None
+    ) -> None:
+        """The `others` are kept connected. Heartbeats go over `control`, or else over `pulse`."""
         self.name = control.name
         self.control = control
         self.up = False
@@ -22,6 +25,7 @@ class Link:
         self.heard = time.monotonic()
         self.round_trip = 0.0
         self._others = others
+        self._pulse = pulse or control
         self._settings = settings
 
     async def beat(self, timeout: float) -> None:
@@ -44,13 +48,23 @@ class Link:
                 peer.warm()
         self.tried.set()
 
+    @property
+    def refused(self) -> bool:
+        """Its machine is up, and nothing listened there at the last heartbeat."""
+        return self._pulse.refused
+
     def silent_for(self) -> float:
         return 0.0 if self.up else time.monotonic() - self.heard
 
     def close(self) -> None:
+        self.disconnect()
+        self.tried.set()  # It may have left the config before its first heartbeat.
+        self._pulse.close()
+
+    def disconnect(self) -> None:
+        """It counts as down, and every call to it fails but a heartbeat that has its own line."""
         self.outages += self.up
         self.up = False
-        self.tried.set()  # It may have left the config before its first heartbeat.
         for peer in (self.control, *self._others):
             peer.close()
 
@@ -59,4 +73,4 @@ async def look_for_restarts(links: Iterable[Link]) -> None:
     """Asks again those whose machine refused the last call, which takes one round trip."""
     down = [link for link in links if not link.up]
     await asyncio.gather(*[link.tried.wait() for link in down])
-    await asyncio.gather(*[link.check() for link in down if link.control.refused])
+    await asyncio.gather(*[link.check() for link in down if link.refused])

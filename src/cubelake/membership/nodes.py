@@ -1,129 +1,70 @@
-"""The site's storage nodes: which are up, where copies should go, and what time it is."""
+"""The site's storage nodes: which are up, which disks they have, and what time it is."""
 
 import asyncio
 import statistics
 import time
-from collections.abc import Awaitable, Callable, Iterable, Sequence
-from typing import TypeVar
+from collections.abc import Callable, Iterable, Mapping
+
+from msgspec.structs import replace
 
 from cubelake.config import NodeConfig, Settings, SiteConfig
 from cubelake.errors import Unavailable
-from cubelake.membership.link import Link, look_for_restarts
-from cubelake.model.formats import OLDEST_FORMAT
+from cubelake.layout import DiskHealth, Health
+from cubelake.membership.link import look_for_restarts
+from cubelake.membership.node_link import NodeLink
+from cubelake.membership.recognition import POLL, Recogniser
+from cubelake.membership.register import Claim, Enrolled, Register, assign_disks, new_disk_name
 from cubelake.node.calls import Pulse, Vitals
 from cubelake.process import Background
-from cubelake.transport import Credentials, Peer
+from cubelake.transport import Credentials
 
-SHUN_FOR = 5.0
-FORGIVE_IN = 10.0  # the half-life of a slow read's mark against a node
-CALL_COST = 0.005
-LAG_SECONDS, LAG_RATIO, AVOID_FOR = 0.25, 10, 60.0  # of a write, against its fastest copy
 FORKED = (
     "its disk is of another history of the catalog, which parted from this one at a restore."
     " It is left as it is, and may hold acknowledged steps that the site lacks"
 )
-T = TypeVar("T")
-
-
-class NodeLink(Link):
-    def __init__(self, section: NodeConfig, credentials: Credentials, settings: Settings) -> None:
-        def peer(lines: int = 1) -> Peer:
-            return Peer(section.name, section.host, section.port, credentials, lines=lines)
-
-        # Apart, so that nothing small queues behind a large field or answer.
-        self.reads, self.bulk, self.writes, self.witness = peer(), peer(), peer(), peer()
-        super().__init__(peer(), [self.reads, self.bulk, self.writes, self.witness], settings)
-        self.section = section
-        self.domain = section.domain or section.name
-        self.vitals: Vitals | None = None
-        self.pulse: Callable[[], Pulse] = Pulse
-        self.disowned: Callable[[Vitals], bool] = lambda vitals: False
-        self.reading = 0.0  # the cost of reads in flight
-        self._shunned_until = self._lagging_until = 0.0
-        self._slowness, self._observed = 1.0, 0.0
-
-    async def beat(self, timeout: float) -> None:
-        vitals = await self.control.ask(self.pulse(), timeout)
-        if self.disowned(vitals):
-            raise Unavailable(FORKED)
-        if not (self.up and self.vitals and self.vitals.incarnation == vitals.incarnation):
-            self._shunned_until = 0.0
-        self.vitals = vitals
-
-    @property
-    def reads_format(self) -> int:
-        """Of one that is down, nothing is known: it may come back as any release."""
-        return self.vitals.reads_format if self.up and self.vitals else OLDEST_FORMAT
-
-    @property
-    def free(self) -> int:
-        return self.vitals.free if self.vitals else 0
-
-    @property
-    def room(self) -> float:
-        """The share of its space that is free."""
-        return self.free / (self.free + self.vitals.used) if self.vitals and self.free else 0.0
-
-    @property
-    def writable(self) -> bool:
-        return self.up and time.monotonic() > self._shunned_until
-
-    @property
-    def lagging(self) -> bool:
-        """It takes writes, but so slowly that any other node would do better."""
-        return time.monotonic() < self._lagging_until
-
-    async def race(self, write: Awaitable[T], finishes: list[float]) -> T:
-        """`finishes` is shared by the writes of one thing's copies."""
-        began = time.monotonic()
-        try:
-            result = await write
-        except Unavailable:
-            if self.up and time.monotonic() - began > self._settings.silence:  # It timed out.
-                self._lagging_until = time.monotonic() + AVOID_FOR
-            raise
-        finishes.append(time.monotonic() - began)
-        if finishes[-1] > max(LAG_SECONDS, LAG_RATIO * finishes[0]):
-            self._lagging_until = time.monotonic() + AVOID_FOR
-        return result
-
-    def slowness(self) -> float:
-        """How many times longer than expected its reads have taken lately; at least 1."""
-        return self._slowness ** (0.5 ** ((time.monotonic() - self._observed) / FORGIVE_IN))
-
-    def observe(self, took: float, expected: float, *, finished: bool) -> None:
-        ratio, before = max(1.0, took / (expected + CALL_COST)), self.slowness()
-        if finished or ratio > before:
-            self._slowness, self._observed = (before + ratio) / 2, time.monotonic()
-
-    def shun(self) -> None:
-        """It failed a write, though it may still answer heartbeats."""
-        self._shunned_until = time.monotonic() + SHUN_FOR
 
 
 class Nodes:
-    def __init__(self, credentials: Credentials, settings: Settings, background: Background):
+    def __init__(
+        self,
+        credentials: Credentials,
+        settings: Settings,
+        background: Background,
+        register: Register | None = None,
+    ) -> None:
         self.all: dict[str, NodeLink] = {}
-        self.copies = self.least_copies = 1
+        self.copies = self.least_copies = 1  # of a field
+        self.log_copies = self.log_quorum = 1  # of an entry of the catalog's log
+        self.arrived = asyncio.Event()  # a node has come up; whoever waits for that clears it
         self.pulse: Callable[[], Pulse] = Pulse
         self.disowned: Callable[[Vitals], bool] = lambda vitals: False
         self._credentials = credentials
         self._settings = settings
         self._background = background
+        self._register = register or Register()
+        self._recogniser = Recogniser(self.all, self._register)
         self._heartbeats: dict[str, asyncio.Task[None]] = {}
+        self._by_disk: dict[str, NodeLink] = {}
+        self._assigned_from: Mapping[str, Enrolled] | None = None
 
     def configure(self, site: SiteConfig) -> None:
         self.copies, self.least_copies = site.copies, site.least_copies
+        self.log_copies, self.log_quorum = site.log_copies, site.log_quorum
         for name, node in list(self.all.items()):
             if node.section not in site.nodes:
                 self._heartbeats.pop(name).cancel()
                 self.all.pop(name).close()
+                node.inquiry.close()
         for section in site.nodes:
             if section.name not in self.all:
-                node = self.all[section.name] = NodeLink(section, self._credentials, self._settings)
-                node.pulse, node.disowned = self.pulse, self.disowned
-                beating = self._background.repeat(node.check, self._settings.heartbeat)
+                beating = self._background.repeat(self.add(section).check, self._settings.heartbeat)
                 self._heartbeats[section.name] = beating
+        self._assigned_from = None
+
+    def add(self, section: NodeConfig) -> NodeLink:
+        node = NodeLink(section, self._credentials, self._settings, self._beat)
+        self.all[section.name], self._assigned_from = node, None
+        return node
 
     def up(self) -> list[NodeLink]:
         return [node for node in self.all.values() if node.up]
@@ -132,8 +73,72 @@ class Nodes:
         """Those whose journal is empty, and so could not help to rebuild the catalog."""
         return [node for node in self.up() if node.vitals and not node.vitals.witnessed]
 
-    def named(self, names: Iterable[str]) -> list[NodeLink]:
-        return [self.all[name] for name in names if name in self.all]
+    @property
+    def by_disk(self) -> Mapping[str, NodeLink]:
+        """The node that has each disk, or had it when it was last up."""
+        enrolled = self._register.disks()
+        if enrolled is not self._assigned_from:
+            claims = [
+                Claim(name, node.up, node.serial if node.vitals else None, node.wishes)
+                for name, node in self.all.items()
+            ]
+            assigned = assign_disks(claims, enrolled)
+            self._by_disk = {disk: self.all[name] for disk, name in assigned.items()}
+            self._assigned_from = enrolled
+        return self._by_disk
+
+    def disk_of(self, node: NodeLink) -> str | None:
+        return next((disk for disk, one in self.by_disk.items() if one is node), None)
+
+    def holding(self, disks: Iterable[str]) -> list[NodeLink]:
+        """The nodes of these disks, up or not."""
+        nodes = self.by_disk
+        return [nodes[disk] for disk in disks if disk in nodes]
+
+    def answering(self, disks: Iterable[str]) -> dict[str, NodeLink]:
+        """Those of these disks that are up, with their nodes."""
+        nodes = self.by_disk
+        return {disk: nodes[disk] for disk in disks if disk in nodes and nodes[disk].up}
+
+    def unnamed(self) -> list[NodeLink]:
+        """Those that are up with a disk of this site, and wait to be told which it is."""
+        named = set(self.by_disk.values())
+        return [node for node in self.up() if node not in named]
+
+    async def await_names(self) -> None:
+        """Briefly, since a disk that is not enrolled is of no use until it has been told apart."""
+        give_up = time.monotonic() + self._settings.silence
+        while self.unnamed() and time.monotonic() < give_up:
+            await asyncio.sleep(POLL)
+
+    def name_disk(self, node: NodeLink, name: str | None) -> None:
+        """Until it is enrolled. Without a name, or if another disk has it, it gets a new one."""
+        new = new_disk_name(node.name, node.serial)
+        node.wishes, self._assigned_from = (name, new) if name else (new,), None
+
+    def health(self) -> Health:
+        draining, repair_after = self._register.draining(), self._settings.repair_after
+        former: dict[str, set[str]] = {name: {name} for name in self.all}
+        for enrolled in self._register.disks().values():
+            former.get(enrolled.node, set()).add(enrolled.name)
+        disks = {
+            disk: DiskHealth(
+                disk,
+                node.domain,
+                up=node.up,
+                writable=node.writable,
+                lagging=node.lagging,
+                draining=node.name in draining,
+                overdue=node.silent_for() >= repair_after,
+                free=node.free,
+                room=node.room,
+                replaces=frozenset(former[node.name]),
+            )
+            for disk, node in self.by_disk.items()
+        }
+        named = set(self.by_disk.values())
+        unknown = [node for node in self.all.values() if node not in named]
+        return Health(disks, any(node.silent_for() < repair_after for node in unknown))
 
     async def recheck(self) -> None:
         """Before settling for fewer copies, look for a node that started since its last beat."""
@@ -148,18 +153,6 @@ class Nodes:
         start = turn % max(len(nodes), 1)
         return nodes[start:] + nodes[:start]
 
-    def spread(self, candidates: Sequence[NodeLink], beside: Sequence[NodeLink]) -> list[NodeLink]:
-        """The first candidates that complete a set of copies, in new domains if possible."""
-        chosen = list(beside)
-        for apart in (True, False):
-            for node in candidates:
-                if len(chosen) >= self.copies:
-                    break
-                shares_domain = any(node.domain == other.domain for other in chosen)
-                if node not in chosen and not (apart and shares_domain):
-                    chosen.append(node)
-        return chosen[len(beside) :]
-
     def now(self) -> float:
         """The site's time, which no single wrong clock can set back."""
         return statistics.median_high(self._clocks())
@@ -172,3 +165,39 @@ class Nodes:
     def _clocks(self) -> list[float]:
         now = time.monotonic()
         return [time.time()] + [n.vitals.clock + now - n.heard for n in self.up() if n.vitals]
+
+    async def _beat(self, node: NodeLink, timeout: float) -> None:
+        """A node leaves its disk untouched until a heartbeat says that the disk is accepted."""
+        vitals = await self._ask_vitals(node, timeout)
+        if is_new := not node.has_accepted(vitals):
+            node.disconnect()
+        refusal = await self._recogniser.refusal(node, vitals)
+        if refusal := refusal or (FORKED if self.disowned(vitals) else None):
+            node.refuse(refusal)
+            raise Unavailable(refusal)
+        node.accept(vitals)
+        if is_new:
+            if vitals.is_blank:
+                self.name_disk(node, node.name)
+            if node.has_accepted(told := await self._ask_vitals(node, timeout)):
+                node.accept(told)
+        if not node.up:
+            self._assigned_from = None
+            self.arrived.set()
+
+    async def _ask_vitals(self, node: NodeLink, timeout: float) -> Vitals:
+        owner = self._register.owner()
+        call = replace(
+            self.pulse(),
+            accepted="" if node.refusal else node.serial,
+            lake=owner.lake if owner.trusted else "",
+            now=self.passed_by_most(),
+        )
+        try:
+            node.reported = await node.pulse.ask(call, timeout)
+        except Unavailable:
+            node.reported = None
+            raise
+        finally:
+            node.pulsed = True
+        return node.reported

@@ -15,6 +15,10 @@ class NodeStatus(msgspec.Struct):
     clock_offset: float  # from the site's time
     counters: dict[str, int]  # since the node started
     trouble: str | None = None  # why it is down
+    disk: str | None = None  # the name of the one that it has, or last had
+    refused: str | None = None  # why its disk is not used: another lake's, or a copy
+    aside_bytes: int = 0  # of those used: removed, and kept for `keep_aside`
+    held_volumes: int = 0  # at which an unusually large clean-up has stopped
 
 
 class LinkStatus(msgspec.Struct):
@@ -45,6 +49,7 @@ class CatalogStatus(msgspec.Struct):
     format: int = 1  # that the site uses
     upgrade_waits_for: list[str] = []  # processes that are down, or run an older release
     trouble: str | None = None  # why it is not available
+    lake: str | None = None  # as on the labels of the site's disks
 
 
 class Losses(msgspec.Struct):

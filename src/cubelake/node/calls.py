@@ -19,6 +19,11 @@ def digest_volumes(numbers: Iterable[int]) -> int:
     return functools.reduce(operator.xor, marks, 0)
 
 
+def addressee(node: str, serial: str) -> str:
+    """A name that a node goes by only while it has that disk."""
+    return f"{node} {serial}" if serial else node
+
+
 class Vitals(msgspec.Struct):
     incarnation: int  # new at each start, since the disk may have been swapped
     clock: float
@@ -34,6 +39,15 @@ class Vitals(msgspec.Struct):
     era: int = 0  # of the catalog, at the entry before `witnessed`
     era_seen: int = 0  # the first index that it knows to be in that era
     failures: dict[str, str] = {}  # the last error of each background job that is failing
+    serial: str = ""  # of its disk
+    lake: str = ""  # on its disk's label, once it has one
+    aside: int = 0  # bytes, which count as used
+    held: int = 0  # volumes at which its clean-up has stopped
+
+    @property
+    def is_blank(self) -> bool:
+        """Nothing on its disk could be another lake's."""
+        return not (self.lake or self.witnessed) and self.holdings == 0
 
 
 class Pulse(Call[Vitals]):
@@ -41,6 +55,10 @@ class Pulse(Call[Vitals]):
 
     format: int = OLDEST_FORMAT  # that the site uses
     index: int = 0  # that the catalog had reached a moment ago, if the caller can tell
+    # The serial of the disk that the caller accepts. A node with another heeds nothing of the call.
+    accepted: str | None = None  # None from a release that accepts any
+    lake: str = ""  # for the label of a disk that has none
+    now: float | None = None  # a time that most of the site's clocks have passed
 
     def needs_format(self) -> int:
         return self.format
@@ -109,11 +127,12 @@ class Fill(Call[int]):
 
 
 class Release(Call[None]):
-    """Free the pieces' space. With `others`, free all but the pieces, and take no more fields."""
+    """Free the pieces, which have expired. With `others`, keep only them, and take no more."""
 
     volume: int
     pieces: bytes
     others: bool
+    expired: bytes = b""  # those of the others that are freed at once. The rest are kept aside.
 
 
 class Delete(Call[None]):
@@ -121,6 +140,41 @@ class Delete(Call[None]):
 
     volumes: list[int]
     index: int
+    reason: Literal["expired", "surplus", "drained", "unnamed", "unstated"] = "unstated"
+    expired: bytes = b""  # pieces that are freed at once. Whatever else it holds is kept aside.
+
+    def needs_format(self) -> int:
+        """An older node keeps nothing aside."""
+        return OLDEST_FORMAT if self.reason in ("expired", "unstated") else 2
+
+
+class Verify(Call[int]):
+    """Replies how many of the pieces are absent or damaged."""
+
+    volume: int
+    pieces: bytes
+    reread: bool  # every byte, now. Otherwise only the volume's table is looked at.
+
+
+class KeptAside(msgspec.Struct, frozen=True):
+    volume: int
+    reason: str
+    since: int  # by the site's clocks
+    bytes: int
+
+
+class CleanupReport(msgspec.Struct):
+    kept: list[KeptAside]
+    keep_aside: float
+    held: int
+
+
+class Cleanup(Call[CleanupReport]):
+    """An operator's orders, if any."""
+
+    go_on: bool = False
+    restore: bool = False
+    free: bool = False
 
 
 class Inventory(Call[list[int]]):

@@ -49,11 +49,12 @@ class Disk:
         if self._claim is None:
             raise BadRequest(f"another node is using {data}")
         self._capacity = capacity
-        self._sizes = {
-            int(path.stem): path.stat().st_blocks * 512 for path in self.folder.glob("*.data")
-        }
+        # A power cut can leave either file of a volume without the other.
+        self._sizes = {int(path.stem): 0 for path in self.folder.glob("[0-9]*.table")}
+        self._sizes |= {int(path.stem): _stored(path) for path in self.folder.glob("[0-9]*.data")}
         self.holdings = digest_volumes(self._sizes)
-        self._field_bytes = sum(self._sizes.values())
+        self.field_bytes = sum(self._sizes.values())
+        self.aside_bytes = 0
         self.counters: Counter[str] = Counter()
         self.series = Shelf(self.root / "series", self.counters)
         # The series copy leaves this much spare, so that appends seldom have to displace it.
@@ -65,15 +66,6 @@ class Disk:
         self._open: weakref.WeakValueDictionary[int, Volume] = weakref.WeakValueDictionary()
         self._recent: Recent[int, Volume] = Recent()
         self._lock = threading.Lock()
-
-    def dedicate(self, site: str) -> None:
-        """Every site counts its volumes from 1, so another's would pass for this one's."""
-        mark = self.root / f"site.{site}"
-        if others := [path.name for path in self.root.glob("site.*") if path != mark]:
-            owner = others[0].removeprefix("site.")
-            raise BadRequest(f"{self.root.parent} belongs to the site {owner}, not {site}")
-        mark.touch()
-        sync_folder(self.root)
 
     def upgrade(self, newer: int) -> None:
         """From here on the disk may hold what that format adds."""
@@ -93,7 +85,7 @@ class Disk:
 
     @property
     def used(self) -> int:
-        return self._field_bytes + self.series.bytes
+        return self.field_bytes + self.aside_bytes + self.series.bytes
 
     def spare(self) -> int:
         """Bytes that nothing takes. Negative on a disk that is overfull."""
@@ -139,23 +131,40 @@ class Disk:
         with self._lock:
             if volume.number in self._sizes:
                 size = volume.stored_bytes()
-                self._field_bytes += size - self._sizes[volume.number]
+                self.field_bytes += size - self._sizes[volume.number]
                 self._sizes[volume.number] = size
             if self._open.get(volume.number) is volume:
                 self._keep_open(volume)
 
-    def delete(self, number: int) -> None:
+    def attach(self, number: int, folder: Path) -> bool:
+        """Moves in the volume's files from that folder, unless the disk has such a volume."""
         with self._lock:
+            files = volume_files(folder, number)
+            if number in self._sizes or not all(path.exists() for path in files):
+                return False
+            size = _stored(files[0])
+            for path in files:
+                path.rename(self.folder / path.name)
+            sync_folder(self.folder)
+            self._sizes[number] = size
+            self.field_bytes += size
+            self.holdings ^= digest_volumes([number])
+            self.finished.discard(number)  # so that the janitor finds it unsettled
+        return True
+
+    def detach(self, number: int, dispose: Callable[[Path], None]) -> None:
+        """Forgets a volume, and hands over each of its files. Only removal.py may call it."""
+        with self._lock:
+            for path in reversed(volume_files(self.folder, number)):
+                dispose(path)
             self.finished.add(number)
             self.whole.discard(number)
             if number in self._sizes:
-                self._field_bytes -= self._sizes.pop(number)
+                self.field_bytes -= self._sizes.pop(number)
                 self.holdings ^= digest_volumes([number])
             self.damage.pop(number, None)
             self._open.pop(number, None)
             last_reference = self._recent.pop(number)
-            for path in reversed(volume_files(self.folder, number)):
-                path.unlink(missing_ok=True)
         del last_reference  # Closing frees the blocks, which is too slow to do under the lock.
         self.series.remove_volume(number)
 
@@ -173,7 +182,8 @@ class Disk:
             return volume
         volume = self._open.get(number)
         if volume is None:
-            vanished = number in self._sizes and not volume_files(self.folder, number)[1].exists()
+            files = volume_files(self.folder, number)
+            vanished = number in self._sizes and not all(path.exists() for path in files)
             volume = self._open[number] = Volume(self.folder, number)
             if vanished or not volume.table_is_whole:
                 self.damage.setdefault(number, set())
@@ -185,3 +195,7 @@ class Disk:
         with contextlib.suppress(OSError):
             size = volume_files(self.folder, volume.number)[1].stat().st_size
             self._recent.put(volume.number, volume, size)
+
+
+def _stored(path: Path) -> int:
+    return path.stat().st_blocks * 512

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import threading
+from collections.abc import Iterator
 from weakref import WeakValueDictionary
 
 import numpy as np
@@ -10,9 +11,9 @@ import numpy as np
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
 from cubelake.model.arrays import Ints
-from cubelake.model.pieces import VOLUME, expand, gather, pieces_at, table_of
+from cubelake.model.pieces import COUNT, VOLUME, expand, gather, pieces_at, table_of
 from cubelake.node import table
-from cubelake.node.calls import Fetch, Fill, Restore, Source
+from cubelake.node.calls import Fetch, Fill, Restore, Source, Verify
 from cubelake.node.disk import Disk
 from cubelake.node.table import ENTRY_WIDTH, LENGTH, OFFSET
 from cubelake.node.volume import Volume, address_keys
@@ -26,6 +27,14 @@ _restoring = threading.Lock()
 
 def first_batch(entries: Ints) -> Ints:
     return entries[: np.searchsorted(np.cumsum(table.sizes(entries)), BATCH_BYTES) + 1]
+
+
+def batches(entries: Ints) -> Iterator[Ints]:
+    """In the order of the file."""
+    entries = entries[np.argsort(entries[:, OFFSET])]
+    while len(entries):
+        yield (batch := first_batch(entries))
+        entries = entries[len(batch) :]
 
 
 def read_verified(disk: Disk, volume: Volume, entries: Ints) -> tuple[Ints, list[memoryview]]:
@@ -94,6 +103,24 @@ class Mender:
                 self._disk.whole.add(call.volume)
         return wanted.shape[1]
 
+    async def verify(self, call: Verify) -> int:
+        """The table is read again too, since a restart would know only what that file says."""
+        pieces = table_of(call.pieces)
+        volume = await asyncio.to_thread(self._disk.volume, call.volume)
+        if volume is None or not await asyncio.to_thread(volume.is_in_place):
+            return int(pieces[:, COUNT].sum())
+        entries = volume.look_up(pieces)
+        held = entries[entries[:, LENGTH] > 0]
+        if call.reread and len(held) == len(entries):
+            if not await asyncio.to_thread(volume.table_matches_disk):
+                await asyncio.to_thread(volume.write_table_again)
+            for batch in batches(held):
+                async with self._turn:
+                    await asyncio.to_thread(read_verified, self._disk, volume, batch)
+                    await asyncio.sleep(table.sizes(batch).sum() / self._settings.repair_rate)
+        damaged = np.isin(address_keys(held), list(self._disk.damage.get(call.volume, ())))
+        return len(entries) - len(held) + int(damaged.sum())
+
     async def scrub(self) -> None:
         """One pass over the disk."""
         for number in self._disk.numbers():
@@ -102,15 +129,13 @@ class Mender:
                 continue
             if not await asyncio.to_thread(volume.table_matches_disk):
                 await asyncio.to_thread(volume.write_table_again)
-            entries = volume.entries()
-            entries = entries[np.argsort(entries[:, OFFSET])]
-            while len(entries) and self._disk.holds(number):
-                batch = first_batch(entries)
+            for batch in batches(volume.entries()):
+                if not self._disk.holds(number):
+                    break
                 await asyncio.to_thread(read_verified, self._disk, volume, batch)
                 size = int(table.sizes(batch).sum())
                 self._disk.counters["scrubbed_bytes"] += size
                 await asyncio.sleep(size / self._settings.scrub_rate)
-                entries = entries[len(batch) :]
 
     def _lacking(self, call: Fill, damaged: set[int]) -> Ints:
         pieces = table_of(call.pieces)

@@ -1,6 +1,7 @@
 """The storage node process."""
 
 import asyncio
+import contextlib
 import gc
 import logging
 import secrets
@@ -10,8 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-import numpy as np
-
 from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import Unavailable
 from cubelake.model.formats import NEWEST_FORMAT
@@ -19,13 +18,14 @@ from cubelake.model.pieces import COUNT, table_of
 from cubelake.node import calls
 from cubelake.node.disk import Disk
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
+from cubelake.node.label import Label
 from cubelake.node.mending import Mender, restore, serve_fetch
 from cubelake.node.reading import Reading
 from cubelake.node.reducing import Reducing
+from cubelake.node.removal import Remover
 from cubelake.node.series.keeper import TICK, Keeper
 from cubelake.node.table import ENTRY_WIDTH
-from cubelake.node.volume import address_keys
-from cubelake.node.watchdog import Watchdog
+from cubelake.node.watchdog import PROBE_PAUSE, Watchdog
 from cubelake.process import Background, halt, log_as, until_stopped
 from cubelake.security import tls
 from cubelake.transport import Credentials, Reply, Server
@@ -34,6 +34,7 @@ from cubelake.transport.tracing import traced
 
 log = logging.getLogger(__name__)
 SLOW_READ = 0.25  # seconds, from which a read is logged
+ASIDE_PAUSE = 10.0  # between looks at what has been kept aside for long enough
 # The disk's deadlines, in units of `silence`. One sync may rightly take many seconds.
 READ_SILENCES, SYNC_SILENCES = 2, 8
 
@@ -50,13 +51,16 @@ def threaded(work: Callable[[Any, memoryview], Any], pool: ThreadPoolExecutor | 
 class Node:
     def __init__(self, config: LakeConfig, section: NodeConfig) -> None:
         self.disk = Disk(Path(section.data), section.capacity)
-        self.disk.dedicate(config.locate(section.name)[0])
+        self.label = Label(self.disk.root, config.locate(section.name)[0])
+        self.accepted = asyncio.Event()  # by a gateway, as a disk of its lake
+        self.remover = Remover(self.disk, config.settings)
+        self._settings = config.settings
         self.journal = Journal(self.disk.root)
         self.credentials = Credentials.of(config, section.name)
         self.mender = Mender(self.disk, self.credentials, config.settings)
         self.keeper = Keeper(self.disk, config.settings)
         self._incarnation = secrets.randbits(48)
-        self._told = 0
+        self._told = self._restorations = 0
         # Apart, so that neither reads nor commits wait behind the other's disk work.
         self.watchdog = watchdog = Watchdog()
         threads, silence = config.settings.threads, config.settings.silence
@@ -76,6 +80,8 @@ class Node:
             calls.Restore: threaded(lambda call, body: restore(disk, call, body), self._writers),
             calls.Fetch: threaded(lambda call, _: serve_fetch(disk, call), None),
             calls.Fill: self._fill,
+            calls.Verify: lambda call, _: self.mender.verify(call),
+            calls.Cleanup: threaded(self._cleanup, None),
             calls.Release: threaded(self._release, None),
             calls.Delete: threaded(self._delete, self._witness),
             calls.Inventory: threaded(self._inventory, None),
@@ -88,6 +94,21 @@ class Node:
             ),
         }
 
+    async def look_after_disk(self) -> None:
+        """Not before it is accepted, so that another lake's disk stays as it is."""
+        await self.accepted.wait()
+        self.background.repeat(self.scrub, self._settings.scrub_pause)
+        self.background.spawn(self.keeper.catch_up())
+        self.background.repeat(self.keeper.tick, TICK)
+        self.background.repeat(self.probe_disk, PROBE_PAUSE)
+        self.background.repeat(self.free_aside, min(ASIDE_PAUSE, self._settings.scrub_pause))
+
+    async def probe_disk(self) -> None:
+        await asyncio.to_thread(self.watchdog.probe, self.disk.root)
+
+    async def free_aside(self) -> None:
+        await asyncio.to_thread(self.remover.free)
+
     async def scrub(self) -> None:
         await asyncio.to_thread(self.journal.verify)
         await self.mender.scrub()
@@ -95,13 +116,12 @@ class Node:
 
     async def _pulse(self, call: calls.Pulse, body: memoryview) -> calls.Vitals:
         self.watchdog.check()
-        if call.format > self.disk.format:
-            await asyncio.to_thread(self.disk.upgrade, call.format)
-        self._told = max(self._told, call.index)
+        if call.accepted in (None, self.label.serial):
+            await self._heed(call)
         # In this order, since the journal's thread notes a new era before the entry.
         witnessed, (era_seen, era) = self.journal.highest, self.journal.era
         return calls.Vitals(
-            incarnation=self._incarnation + self.journal.resets,
+            incarnation=self._incarnation + self.journal.resets + self._restorations,
             clock=time.time(),
             free=self.disk.free(),
             used=self.disk.used,
@@ -115,7 +135,22 @@ class Node:
             era=era,
             era_seen=era_seen,
             failures=self.background.failures.current() | self.keeper.failures.current(),
+            serial=self.label.serial,
+            lake=self.label.lake,
+            aside=self.disk.aside_bytes,
+            held=len(self.remover.held),
         )
+
+    async def _heed(self, call: calls.Pulse) -> None:
+        self.accepted.set()
+        self._told = max(self._told, call.index)
+        if call.now is not None:
+            self.remover.note_time(call.now)
+        if call.format > self.disk.format:
+            await asyncio.to_thread(self.disk.upgrade, call.format)
+        if call.lake and not self.label.lake:
+            with contextlib.suppress(OSError):  # A full disk serves without, and is asked again.
+                await asyncio.to_thread(self.label.write, call.lake)
 
     async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
         reading = (Reducing if call.reduce else Reading)(self.disk, call)
@@ -133,6 +168,7 @@ class Node:
         self.disk.append(call.volume, table_of(call.entries, ENTRY_WIDTH), body)
 
     async def _fill(self, call: calls.Fill, body: memoryview) -> int:
+        self.remover.held.discard(call.volume)  # It is wanted here after all.
         await asyncio.get_running_loop().run_in_executor(
             self._witness, self.journal.set_fence, call.volume, call.index
         )
@@ -141,21 +177,29 @@ class Node:
     def _release(self, call: calls.Release, body: memoryview) -> None:
         if call.others:
             self.disk.finished.add(call.volume)
-        if volume := self.disk.volume(call.volume):
-            entries = volume.look_up(table_of(call.pieces))
-            if call.others:
-                held = volume.entries()
-                entries = held[~np.isin(address_keys(held), address_keys(entries))]
-            volume.release(entries)
-            self.disk.recount(volume)
-            self.keeper.review(call.volume)
+        self.remover.release(call)
+        self.keeper.review(call.volume)
 
     def _delete(self, call: calls.Delete, body: memoryview) -> None:
         for number in call.volumes:
-            if self.journal.fence(number) <= call.index:
-                self.disk.delete(number)
+            if self.journal.fence(number) <= call.index and self.remover.delete(number, call):
                 self.keeper.forget(number)
                 self.journal.drop_fence(number, call.index)
+
+    def _cleanup(self, call: calls.Cleanup, body: memoryview) -> calls.CleanupReport:
+        remover = self.remover
+        if call.restore:
+            try:
+                remover.restore()
+            finally:
+                self._restorations += (
+                    1  # The janitor looks at its disk as it would after a restart.
+                )
+        if call.free:
+            remover.free(early=True)
+        if call.go_on:
+            remover.go_on()
+        return calls.CleanupReport(remover.kept(), self._settings.keep_aside, len(remover.held))
 
     def _inventory(self, call: calls.Inventory, body: memoryview) -> list[int]:
         return self.disk.unsettled() if call.unsettled else self.disk.numbers()
@@ -177,17 +221,15 @@ async def serve(config_path: Path, name: str) -> None:
     address = tls.listen_address(config, section)
     node = Node(config, section)
     asyncio.get_running_loop().set_default_executor(node.other_work)
-    server = Server(name, node.credentials, node.handlers())
+    with_disk = calls.addressee(name, node.label.serial)
+    server = Server(name, node.credentials, node.handlers(), with_disk)
     await server.start(address, section.port)
-    background = node.background
-    background.repeat(node.scrub, config.settings.scrub_pause)
-    background.spawn(node.keeper.catch_up())
-    background.repeat(node.keeper.tick, TICK)
+    node.background.spawn(node.look_after_disk())
     gc.freeze()
     log.info("serving %d volumes", len(node.disk.numbers()))
     await until_stopped()
     if node.watchdog.trouble:  # Python would wait for the hung thread.
         halt(node.watchdog.trouble)
-    background.cancel()
+    node.background.cancel()
     node.keeper.close()
     server.close()

@@ -130,18 +130,25 @@ class Volume:
             os.posix_fadvise(self.fd, int(entry[OFFSET]), len(record), os.POSIX_FADV_DONTNEED)
         return record if intact else None
 
-    def release(self, entries: Ints) -> None:
-        """Forget these fields, and free all space that no other field uses."""
+    def release(self, entries: Ints, *, unused_too: bool = True) -> None:
+        """Forget these fields and free their pages, and any others that no field uses.
+
+        Only removal.py may call it.
+        """
         erased = entries[entries[:, LENGTH] > 0]
+        erased = erased[np.argsort(erased[:, OFFSET])]
+        starts, stops = erased[:, OFFSET].copy(), erased[:, OFFSET] + table.sizes(erased)
         erased[:, OFFSET:] = 0
         with self._lock:
             self._table.put(erased)
-            kept = self._table.entries()
-            starts = np.append(kept[:, OFFSET], [*self._being_written, self._data_end])
-            stops = np.append(
-                kept[:, OFFSET] + table.sizes(kept), [0, *self._being_written.values()]
-            )
-        gap_starts, gap_stops = -(-np.sort(stops) // PAGE) * PAGE, np.sort(starts) // PAGE * PAGE
+            if unused_too:
+                kept = self._table.entries()
+                stops = np.sort(np.append(kept[:, OFFSET], [*self._being_written, self._data_end]))
+                ends = kept[:, OFFSET] + table.sizes(kept)
+                starts = np.sort(np.append(ends, [0, *self._being_written.values()]))
+            else:  # Neighbours make one hole, or the page that they share would stay.
+                starts, stops = np.setdiff1d(starts, stops), np.setdiff1d(stops, starts)
+        gap_starts, gap_stops = -(-starts // PAGE) * PAGE, stops // PAGE * PAGE
         try:  # Rows first, or a power loss would leave the holes looking like damage.
             self._save_rows(erased)
             saved = True
@@ -151,6 +158,10 @@ class Volume:
             punch_hole(self.fd, int(gap_starts[gap]), int(gap_stops[gap] - gap_starts[gap]))
         if not saved:
             self._save_rows(erased)
+
+    def is_in_place(self) -> bool:
+        """False if its files were removed while they were open, and would not outlast the node."""
+        return all(os.fstat(file.fileno()).st_nlink for file in (self._data, self._rows))
 
     def table_matches_disk(self) -> bool:
         """Whether a restart would find every field that is known now."""

@@ -67,7 +67,8 @@ class Peer:
         self._certified_as = certified_as or host
         self._distant, self._widen = distant, distant and widen
         self._lines = [Line() for _ in range(lines)]
-        self._freight = Freight(Destination(name, host, port, credentials, self._certified_as))
+        self._destination = Destination(name, host, port, credentials, self._certified_as)
+        self._freight = Freight(self._destination)
         self._ids = itertools.count()
         self.refused = False  # the last dial found the machine up and nothing listening
 
@@ -97,6 +98,12 @@ class Peer:
                 raise PeerBug(problem.message)
             raise CubelakeError.from_problem(problem)
         return Reply(reply_decoder(type(call)).decode(head), [reply_body])
+
+    def address_as(self, addressee: str) -> None:
+        """From now on it reaches only a server that also goes by that name."""
+        self.close()
+        self._destination = self._destination._replace(name=addressee)
+        self._freight = Freight(self._destination)
 
     def warm(self) -> None:
         """Connect every line now, so that no call pays for a handshake."""
@@ -159,7 +166,7 @@ class Peer:
             self.refused = isinstance(error, ConnectionRefusedError)
             return None
         self.refused = False
-        connection.send(Kind.GREETING, 0, self._credentials.greeting(self.name))
+        connection.send(Kind.GREETING, 0, self._credentials.greeting(self._destination.name))
         if self._widen:
             connection.send(Kind.FILLER, 0, b"")
         line.connection = connection

@@ -24,9 +24,11 @@ GREETING_WAIT = 30.0
 
 
 class Server:
-    def __init__(self, name: str, credentials: Credentials, handlers: Mapping[type, Handler]):
+    def __init__(
+        self, name: str, credentials: Credentials, handlers: Mapping[type, Handler], *aliases: str
+    ):
         self.name = name
-        self.greeting = credentials.greeting(name)
+        self.greetings = [credentials.greeting(one) for one in (name, *aliases)]
         self.handlers = handlers
         any_call = functools.reduce(operator.or_, handlers)
         self.decode: Callable[[memoryview], object] = msgspec.msgpack.Decoder(any_call).decode
@@ -85,11 +87,12 @@ class Answering(Connection):
             self.send(Kind.FILLER, 0, b"", [bytes(FILLER_BYTES)])
 
     def _admit(self, kind: int, greeting: memoryview) -> None:
-        if kind == Kind.GREETING and hmac.compare_digest(bytes(greeting), self._server.greeting):
+        known = (hmac.compare_digest(bytes(greeting), one) for one in self._server.greetings)
+        if kind == Kind.GREETING and any(known):
             self._admitted, self.size_limit = True, Connection.size_limit
             self._eviction.cancel()
         else:
-            log.warning("refused a peer with another secret, version or address list")
+            log.warning("refused a peer with another secret, version, address list or disk in mind")
             self.abort()
 
     async def _answer(self, call_id: int, head: memoryview, body: memoryview) -> None:

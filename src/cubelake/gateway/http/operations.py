@@ -38,7 +38,8 @@ class Revocation(msgspec.Struct, forbid_unknown_fields=True):
 @routes.get("/v1/health")
 async def health(request: web.Request) -> web.Response:
     site = request.app[GATEWAY].site
-    if not (site.catalog.ready and all(node.tried.is_set() for node in site.nodes.all.values())):
+    tried = all(node.tried.is_set() for node in site.nodes.all.values())
+    if not (site.catalog.ready and tried) or site.nodes.unnamed():
         raise Unavailable("starting")
     return reply({"status": "ok"})
 

@@ -13,7 +13,7 @@ from cubelake.errors import PeerBug, Unavailable
 from cubelake.gateway.racing import all_of, first_of
 from cubelake.gateway.reading.routing import route
 from cubelake.gateway.site import Site
-from cubelake.membership.nodes import NodeLink
+from cubelake.membership.node_link import NodeLink
 from cubelake.model.arrays import Ints
 from cubelake.model.pieces import COUNT, VOLUME, Address, pieces_at, rows_of, table_of
 from cubelake.node.calls import Read, Tiles
@@ -68,6 +68,7 @@ class Fanout:
             groups = self._assign(pieces, asked)
         except Unavailable:
             await self._site.nodes.look_for_restarts()
+            await self._site.nodes.await_names()
             pieces, fetched.gaps = self._set_gaps_aside(pieces, asked)
             groups = self._assign(pieces, asked) if len(pieces) else {}
         if not asked.tried:
@@ -90,11 +91,11 @@ class Fanout:
 
     def _why_unreadable(self, number: int, asked: Asked) -> str | None:
         site = self._site
-        volume = site.state.tables.volumes.get(number)
-        holders = site.nodes.named(volume.nodes if volume else ())
+        layout = site.layout_of(number)
+        holders = site.nodes.holding(layout.read_from() if layout else ())
         if any(node.up and node not in asked.tried for node in holders):
             return None
-        certain = volume and asked.lacking.issuperset(holders) and site.knows_all(volume.nodes)
+        certain = layout and asked.lacking.issuperset(holders) and site.knows_all(layout)
         return LOST if certain else UNREACHABLE
 
     async def _hedged(self, node: NodeLink, pieces: Ints, asked: Asked) -> Fetched:

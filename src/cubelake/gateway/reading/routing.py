@@ -9,7 +9,7 @@ import xxhash
 
 from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
-from cubelake.membership.nodes import NodeLink
+from cubelake.membership.node_link import NodeLink
 from cubelake.model.arrays import Ints
 from cubelake.model.pieces import COUNT, VOLUME
 
@@ -54,10 +54,12 @@ def _bundles(
     filling: dict[tuple[str, ...], Bundle] = {}
     held: defaultdict[NodeLink, list[Bundle]] = defaultdict(list)
     for place, (number, cost) in enumerate(zip(numbers, costs, strict=True)):
-        holders = volume.nodes if (volume := volumes.get(number)) else ()
+        holders = volume.disks if (volume := volumes.get(number)) else ()
         bundle = filling.get(holders)
         if bundle is None or bundle.cost + cost > PORTION:
-            usable = [node for node in site.nodes.named(holders) if node.up and node not in tried]
+            layout = site.layout_of(number)
+            readers = site.nodes.holding(layout.read_from() if layout else ())
+            usable = [node for node in readers if node.up and node not in tried]
             if not usable:
                 raise Unavailable(f"no node of {site.name} can serve volume {number}")
             bundle = filling[holders] = Bundle()

@@ -6,15 +6,19 @@ breaks if two gateways do this at once, or if one wakes from a pause.
 
 import contextlib
 import time
+from typing import NamedTuple
 
-from cubelake.catalog.records import Abandon, Close, Drain, Expire
+from cubelake.catalog.records import Close, Drain
 from cubelake.catalog.state import State
 from cubelake.catalog.tables import Writer
 from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
+from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.repair import Repairer
-from cubelake.membership.nodes import NodeLink
+from cubelake.gateway.upkeep.strays import Strays
+from cubelake.layout import Health
+from cubelake.membership.node_link import NodeLink
 from cubelake.model.status import Losses
 from cubelake.process import Pacer
 
@@ -22,21 +26,35 @@ CHECKPOINT_ENTRIES = 10_000
 CHECKPOINT_BYTES = 4 << 20
 CHECKPOINT_REPLAY = 1.0  # seconds that the log would add to a gateway's start
 SHORT_A_LOOK = 200
-EXPIRING_A_RECORD = 50  # streams, unless more are due at the very same time
 ORPHAN_WAIT = 3.0  # a new gateway's volume can be seen before its heartbeat is
+
+
+class Standing(NamedTuple):
+    """Of a disk. Whenever this changes, its volumes need a look."""
+
+    # While it is up: its node's incarnation and outages, and whether its clean-up has stopped.
+    # Jobs pass over a node that is down, so an outage counts even if it fell between two looks.
+    session: tuple[int, int, bool] | None
+    leaving: bool
+    gone: bool
 
 
 class Janitor:
     def __init__(self, site: Site) -> None:
         self._site = site
-        self.reclaimer = Reclaimer(site)
-        self.repairer = Repairer(site, self.reclaimer)
+        self.strays = Strays(site, lambda number: self.repairer.worklist.add([number], urgent=True))
+        self.reclaimer = Reclaimer(site, self.strays)
+        self.repairer: Repairer = Repairer(site, self.reclaimer, self.strays)
         self._state: State | None = None
-        self._standings: dict[str, tuple[object, ...]] = {}
-        self._unasked: set[str] = set()  # nodes that have not said what they need
+        self._standings: dict[str, Standing] = {}
+        self._unasked: set[str] = set()  # disks whose nodes have not said what they need
         self._asking: set[str] = set()
         self._orphans: dict[Writer, float] = {}
         self._unseen_volume = 0  # the first that was opened since the last look
+        self._unseen_entry = 0
+        self._open: set[int] = set()  # volumes, at the last look
+        self._unchecked: set[int] = set()  # volumes that have closed since
+        self._lake = ""
         self._witness_changes = 0
         self._checkpoint_bytes = 0
         self._next_checkpoint = 0.0
@@ -45,12 +63,12 @@ class Janitor:
         site = self._site
         if not self._on_duty:
             self._state = None
-            site.state.shrunk.clear()
-            site.state.closed.clear()
+            self._unchecked.clear()
             self.repairer.short.clear()
             self.repairer.losses.clear()
             self.repairer.worklist.clear()
             self.reclaimer.worklist.clear()
+            self.strays.worklist.clear()
             return
         state = await site.catalog.sync()
         if state is not self._state:
@@ -60,7 +78,9 @@ class Janitor:
         if site.siblings_agree():
             await self._forget_removed(state)
         await self._close_orphans(state)
-        await self._expire(state)
+        if (now := site.nodes.passed_by_most()) is not None:
+            for record in decisions.expiry(state, now, site.settings.abandon_after):
+                await site.catalog.propose(record)
 
     async def checkpoint(self) -> None:
         """When the log has grown as large as the state, or a witness may have lost its records."""
@@ -95,11 +115,13 @@ class Janitor:
         if not self._on_duty:
             return []
         seen = self._standings if self._state is self._site.state else {}
-        return [
-            name
-            for name, node in self._site.nodes.all.items()
-            if not node.up or name in self._unasked or seen.get(name) != self._standing(node)
-        ]
+        nodes, health = self._site.nodes, self._site.nodes.health()
+        watched = {
+            node.name
+            for disk, node in nodes.answering(nodes.by_disk).items()
+            if disk not in self._unasked and seen.get(disk) == self._standing(disk, health)
+        }
+        return [name for name in nodes.all if name not in watched]
 
     @property
     def _on_duty(self) -> bool:
@@ -112,14 +134,16 @@ class Janitor:
 
     async def take_stock(self) -> None:
         """A deletion can be lost, or undone by a late copy, with no change that is noticed."""
-        for node in self._site.nodes.up() if self._state else []:
+        nodes = self._site.nodes
+        for disk, node in nodes.answering(nodes.by_disk if self._state else ()).items():
             with contextlib.suppress(Unavailable):
-                await self.reclaimer.take_stock(node)
+                await self.reclaimer.take_stock(disk, node)
 
     def _take_over(self, state: State) -> None:
         """The catalog shows some of what the last janitor left undone, and nodes know the rest."""
         self._state, self._standings = state, {}
-        self._unseen_volume = state.tables.next_volume
+        self._unseen_volume, self._unseen_entry = state.tables.next_volume, state.index + 1
+        self._open = set(state.open_volumes)
         self._site.background.spawn(self._find_expired(state))
         for holders, some in state.by_holders.items():
             if holders != self._site.nodes.copies:
@@ -128,51 +152,52 @@ class Janitor:
     async def _find_expired(self, state: State) -> None:
         pacer = Pacer()
         for stream in list(state.tables.streams.values()):
-            state.shrunk |= stream.volumes_with_expired_steps()
+            for number in sorted(stream.volumes_with_expired_steps()):
+                self.reclaimer.add(number)
             await pacer.rest()
 
-    def _standing(self, node: NodeLink) -> tuple[object, ...]:
-        """Whenever this changes, the node's volumes need a look.
-
-        Jobs pass over a node that is down, so an outage counts even if it fell between two looks.
-        """
-        return (
-            (node.vitals.incarnation, node.outages) if node.up and node.vitals else None,
-            node.silent_for() >= self._site.settings.repair_after,
-            node.name in self._site.state.tables.draining,
-        )
+    def _standing(self, disk: str, health: Health) -> Standing:
+        node, session = self._site.nodes.by_disk.get(disk), None
+        if node and node.up and node.vitals:
+            session = node.vitals.incarnation, node.outages, node.vitals.held > 0
+        return Standing(session, not health.is_staying(disk), health.is_gone(disk))
 
     async def _watch_nodes(self, state: State) -> None:
-        nodes, repairs, pacer = self._site.nodes.all, self.repairer.worklist, Pacer()
-        for name in {*nodes, *state.volumes_on}:
-            node, before = nodes.get(name), self._standings.get(name)
-            standing = self._standings[name] = self._standing(node) if node else ()
+        nodes, repairs, pacer = self._site.nodes, self.repairer.worklist, Pacer()
+        if state.tables.lake != self._lake:  # A starting gateway finds it in the checkpoint.
+            self._lake = state.tables.lake
+            self._witness_changes += 1
+        health = nodes.health()
+        standings = {
+            d: self._standing(d, health) for d in sorted({*health.disks, *state.volumes_on})
+        }
+        for disk, standing in standings.items():
+            before, self._standings[disk] = self._standings.get(disk), standing
             if standing == before:
                 continue
             self._witness_changes += 1
-            leaving = not standing or any(standing[1:])
-            # A node that has only just fallen silent calls for nothing yet.
-            if leaving or (before is not None and node and node.up):
-                repairs.add(state.volumes_on[name], urgent=leaving)
-            if node and node.up:
-                if before is not None:
-                    self.reclaimer.worklist.add(state.volumes_on[name])
-                self._unasked.add(name)
+            # A disk that has only just fallen silent calls for nothing yet.
+            if standing.leaving or (before and standing.session):
+                repairs.add(state.volumes_on[disk], urgent=standing.leaving)
+            if standing.session:
+                if before:
+                    self.reclaimer.worklist.add(state.volumes_on[disk])
+                self._unasked.add(disk)
             await pacer.rest()
-        for node in self._site.nodes.up():
-            if node.name in self._unasked and node.name not in self._asking:
-                self._unasked.remove(node.name)
-                self._asking.add(node.name)
-                self._site.background.spawn(self._ask_what_is_due(node))
+        for disk, node in nodes.answering(nodes.by_disk).items():
+            if disk in self._unasked and disk not in self._asking:
+                self._unasked.remove(disk)
+                self._asking.add(disk)
+                self._site.background.spawn(self._ask_what_is_due(disk, node))
             damaged = node.vitals.damaged if node.vitals else []
             repairs.add([number for number in damaged if number not in repairs], urgent=True)
 
-    async def _ask_what_is_due(self, node: NodeLink) -> None:
+    async def _ask_what_is_due(self, disk: str, node: NodeLink) -> None:
         try:
-            absent = await self.reclaimer.take_stock(node)
+            absent = await self.reclaimer.take_stock(disk, node)
             unsettled = sorted(await self.reclaimer.unsettled(node), reverse=True)
         except Unavailable:
-            self._unasked.add(node.name)
+            self._unasked.add(disk)
         else:
             self.repairer.worklist.add(absent, urgent=True)
             self.repairer.worklist.add(unsettled)  # the newest first, which an old disk would lack
@@ -180,41 +205,51 @@ class Janitor:
             never_written = [n for n in absent if n in volumes and not volumes[n].fields]
             self.reclaimer.worklist.add([*never_written, *unsettled])
         finally:
-            self._asking.remove(node.name)
+            self._asking.remove(disk)
 
     async def _watch_volumes(self, state: State) -> None:
-        site, short, pacer = self._site, self.repairer.short, Pacer()
-        while state.shrunk:
-            self.reclaimer.add(state.shrunk.pop())
-            await pacer.rest()
-        self._check_closed(state)
+        opened = range(self._unseen_volume, state.tables.next_volume)
+        closed = self._open.union(opened) - state.open_volumes
+        shrunk = state.shrunk_since(self._unseen_entry)
+        self._unseen_volume, self._unseen_entry = state.tables.next_volume, state.index + 1
+        self._open = set(state.open_volumes)
+        self._unchecked |= closed
+        self.repairer.short |= dict.fromkeys(opened)
         self.repairer.worklist.add(self.repairer.repaired_while_open - state.open_volumes)
         self.repairer.repaired_while_open &= state.open_volumes
-        short |= dict.fromkeys(range(self._unseen_volume, state.tables.next_volume))
-        self._unseen_volume = state.tables.next_volume
-        spare = {n.name for n in site.nodes.up() if n.free} - state.tables.draining
+        pacer = Pacer()
+        for number in sorted(closed.union(shrunk)):
+            self.reclaimer.add(number)
+            await pacer.rest()
+        health = self._site.nodes.health()
+        self._check_closed(health)
+        self._look_for_room(health)
+
+    def _check_closed(self, health: Health) -> None:
+        """Once for each volume, so that its nodes can tell a later janitor that it is whole."""
+        # Repair would replace a disk that has only just failed the write that closed the volume.
+        shunned = {disk.name for disk in health.up() if not disk.writable}
+        layouts = {number: self._site.layout_of(number) for number in sorted(self._unchecked)}
+        due = [n for n, layout in layouts.items() if not layout or shunned.isdisjoint(layout.disks)]
+        self._unchecked.difference_update(due)
+        self.repairer.worklist.sweep(due)
+
+    def _look_for_room(self, health: Health) -> None:
+        """For a few of the volumes that are short of disks, in turn."""
+        short, repairs = self.repairer.short, self.repairer.worklist
+        spare = {disk.name for disk in health.up() if disk.free and not disk.draining}
         for _ in range(min(len(short), SHORT_A_LOOK)):
             number, _ = short.popitem(last=False)
-            volume = state.tables.volumes.get(number)
-            if volume and len(self.repairer.staying(volume)) < site.nodes.copies:
+            layout = self._site.layout_of(number)
+            if layout and decisions.is_short(layout, health):
                 short[number] = None
-                if spare.difference(volume.nodes) and number not in self.repairer.worklist:
-                    self.repairer.worklist.add([number], urgent=True)
-
-    def _check_closed(self, state: State) -> None:
-        """Once for each volume, so that its nodes can tell a later janitor that it is whole."""
-        volumes = state.tables.volumes
-        # Repair would replace a node that has only just failed the write that closed the volume.
-        shunned = {node.name for node in self._site.nodes.up() if not node.writable}
-        due = {n for n in state.closed if n not in volumes or shunned.isdisjoint(volumes[n].nodes)}
-        state.closed -= due
-        self.repairer.worklist.sweep(due)
+                if spare.difference(layout.disks) and number not in repairs:
+                    repairs.add([number], urgent=True)
 
     async def _forget_removed(self, state: State) -> None:
         """A drained node that has left the config frees its name for a new one."""
-        for name in state.tables.draining - self._site.nodes.all.keys():
-            if not state.volumes_on[name]:
-                await self._site.catalog.propose(Drain(name, False))
+        for name in sorted(state.tables.draining - self._site.nodes.all.keys()):
+            await self._site.catalog.propose(Drain(name, False))
 
     async def _close_orphans(self, state: State) -> None:
         """Volumes whose writer is gone. Closing them frees its half steps."""
@@ -228,13 +263,3 @@ class Janitor:
         gone = [writer for writer, since in self._orphans.items() if now - since > ORPHAN_WAIT]
         if due := [number for writer in gone for number in state.opened_by[writer]]:
             await site.catalog.propose(Close(due))
-
-    async def _expire(self, state: State) -> None:
-        site, now = self._site, self._site.nodes.passed_by_most()
-        if now is None:
-            return
-        if due := [when for when, _ in state.live_streams.up_to(now)[:EXPIRING_A_RECORD]]:
-            await site.catalog.propose(Expire(now if len(due) < EXPIRING_A_RECORD else due[-1]))
-        for step, staged in list(state.tables.staged.items()):
-            if max(part.at for part in staged.parts.values()) + site.settings.abandon_after < now:
-                await site.catalog.propose(Abandon(step, staged.begun))

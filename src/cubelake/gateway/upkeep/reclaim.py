@@ -1,22 +1,24 @@
-"""Frees disk space, once no running request can still need it."""
+"""Frees the space of expired fields, and compares what disks hold with what they should."""
 
 import asyncio
-from collections.abc import Sequence
 
-from cubelake.catalog.records import Drop
 from cubelake.catalog.state import State
 from cubelake.gateway.site import Site
+from cubelake.gateway.upkeep import decisions
+from cubelake.gateway.upkeep.readers import await_readers
+from cubelake.gateway.upkeep.strays import Strays
 from cubelake.gateway.upkeep.worklist import Worklist
-from cubelake.membership.nodes import NodeLink
-from cubelake.node.calls import Delete, Inventory, Release
+from cubelake.membership.node_link import NodeLink
+from cubelake.node.calls import Inventory
 
 WORKERS = 64  # most are waiting for readers
 CALL_WAIT = 60.0
 
 
 class Reclaimer:
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, strays: Strays) -> None:
         self._site = site
+        self._strays = strays
         self.worklist = Worklist(self._reclaim, WORKERS, site.background)
         self._stocktaking = asyncio.Lock()
 
@@ -25,23 +27,15 @@ class Reclaimer:
         if volume := self._site.state.tables.volumes.get(number):
             self.worklist.add([number], urgent=self._site.state.is_spent(volume))
 
-    def evict(self, nodes: Sequence[str], volumes: list[int]) -> None:
-        """A node that misses this is told when it returns, by `take_stock`."""
-        self._site.background.spawn(self._delete(nodes, Delete(volumes, self._site.state.index)))
-
-    async def take_stock(self, node: NodeLink) -> set[int]:
-        """Deletes only what the catalog once numbered, and has since dropped or moved away.
-
-        Returns the volumes that the node should hold and does not.
-        """
+    async def take_stock(self, disk: str, node: NodeLink) -> set[int]:
+        """Notes the disk's strays, and returns the volumes that it should hold and does not."""
         state = await self._sync_in_turn()
-        if node.vitals and node.vitals.holdings == state.holdings(node.name):
+        if node.vitals and node.vitals.holdings == state.holdings(disk):
+            self._strays.found(disk, [])
             return set()
         held = await node.control.ask(Inventory(), CALL_WAIT)
-        state = await self._sync_in_turn()
-        placed = state.volumes_on[node.name]
-        if strays := [n for n in held if n < state.tables.next_volume and n not in placed]:
-            self.evict([node.name], strays)
+        placed = (await self._sync_in_turn()).volumes_on[disk]
+        self._strays.found(disk, [number for number in held if number not in placed])
         return placed.difference(held)
 
     async def unsettled(self, node: NodeLink) -> list[int]:
@@ -52,38 +46,19 @@ class Reclaimer:
             return await self._site.catalog.sync()
 
     async def _reclaim(self, number: int) -> bool:
+        """A node that misses its call is told when it returns, or at the next stock-taking."""
         site = self._site
-        volume = site.state.tables.volumes.get(number)
-        if volume is None:
+        layout = site.layout_of(number)
+        plan = decisions.reclaiming(site.state, number) if layout else None
+        if not (layout and plan):
             return True
-        (kept, expired), closed = site.state.contents(number), volume.writer is None
-        await self._await_readers(site.state.index)
-        if closed and not len(kept):
-            if await site.catalog.propose(Drop(number)):
-                self.evict(volume.nodes, [number])
-        elif closed or len(expired):
-            # An open volume may hold fields that are about to be committed.
-            call = Release(number, (kept if closed else expired).tobytes(), others=closed)
-            holders = [node for node in site.nodes.named(volume.nodes) if node.up]
-            await asyncio.gather(*[node.control.ask(call, CALL_WAIT) for node in holders])
+        await await_readers(site, plan.index)
+        if plan.record:
+            self._strays.note_drop(number, plan.expired)
+            if not await site.catalog.propose(plan.record):
+                return True
+        calls = dict.fromkeys(self._strays.disks_with(number), plan.to_strays)
+        calls |= dict.fromkeys(layout.disks, plan.to_holders)
+        nodes = site.nodes.answering(calls)
+        await asyncio.gather(*[n.control.ask(calls[disk], CALL_WAIT) for disk, n in nodes.items()])
         return True
-
-    async def _delete(self, nodes: Sequence[str], call: Delete) -> None:
-        await self._await_readers(call.index)
-        holders = [node for node in self._site.nodes.named(nodes) if node.up]
-        await asyncio.gather(*[node.control.ask(call, CALL_WAIT) for node in holders])
-
-    async def _await_readers(self, index: int) -> None:
-        """Until every request that could have planned on a state before `index` is over."""
-        site = self._site
-        while True:
-            horizons = [
-                link.horizon
-                for link in site.gateways.siblings
-                if link.up
-                or not (link.control.refused or link.silent_for() > site.settings.request_deadline)
-            ]
-            own = site.catalog.oldest_pin()
-            if min(horizons, default=index) >= index and (own is None or own >= index):
-                return
-            await asyncio.sleep(site.settings.heartbeat / 2)

@@ -5,7 +5,7 @@ import logging
 from cubelake.catalog.records import Upgrade
 from cubelake.gateway.site import Site
 from cubelake.membership.gateways import GatewayLink
-from cubelake.membership.nodes import NodeLink
+from cubelake.membership.node_link import NodeLink
 from cubelake.model.formats import NEWEST_FORMAT
 
 log = logging.getLogger(__name__)

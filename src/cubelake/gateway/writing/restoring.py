@@ -6,7 +6,7 @@ import numpy as np
 
 from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
-from cubelake.membership.nodes import NodeLink
+from cubelake.membership.node_link import NodeLink
 from cubelake.model.pieces import Address, pieces_at, table_of
 from cubelake.node.calls import Fetch, Restore
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH
@@ -38,5 +38,5 @@ async def _fetch(site: Site, address: Address) -> Reply[bytes]:
 
 
 def _holders(site: Site, address: Address) -> list[NodeLink]:
-    volume = site.state.tables.volumes.get(address[0])
-    return site.nodes.named(volume.nodes if volume else ())
+    layout = site.layout_of(address[0])
+    return site.nodes.holding(layout.disks if layout else ())

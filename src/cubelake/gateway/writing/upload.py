@@ -17,7 +17,7 @@ from cubelake.gateway.site import Site
 from cubelake.gateway.writing.commit import Field, Terms, already_saved
 from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.gateway.writing.volumes import OpenVolume, Volumes
-from cubelake.membership.nodes import NodeLink
+from cubelake.membership.node_link import NodeLink
 from cubelake.model.answer import Buffer
 from cubelake.model.field import FieldHeader, Identity, Variable
 from cubelake.model.pieces import Address

@@ -7,8 +7,9 @@ from dataclasses import dataclass, field
 from cubelake.catalog.records import Close, Open
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.lanes import Lane, Lanes, past_of
-from cubelake.gateway.writing.placement import Predecessor, choose_nodes
-from cubelake.membership.nodes import NodeLink
+from cubelake.gateway.writing.placement import choose_nodes
+from cubelake.layout.placement import Predecessor
+from cubelake.membership.node_link import NodeLink
 from cubelake.model.field import Identity
 from cubelake.model.pieces import PLAIN_COLUMN, Address
 
@@ -20,7 +21,7 @@ Source = tuple[str, int | None]  # stream and part
 @dataclass(eq=False)
 class OpenVolume:
     number: int
-    nodes: list[NodeLink]
+    disks: dict[str, NodeLink]
     columns: dict[Identity, list[int]] = field(default_factory=dict)  # number, next position
     bytes: int = 0
     depth: int = 0  # of its longest column
@@ -29,6 +30,10 @@ class OpenVolume:
     judged_by: "Standard | None" = None
     used: float = field(default_factory=time.monotonic)
     incarnations: dict[NodeLink, int] = field(default_factory=dict)
+
+    @property
+    def nodes(self) -> list[NodeLink]:
+        return list(self.disks.values())
 
     def has_restarted_node(self) -> bool:
         """It may have lost fields that are yet to commit, and repair sees those on closing."""
@@ -64,7 +69,7 @@ class Standard:
     def __init__(self, site: Site) -> None:
         self._site = site
         copies, draining = site.nodes.copies, site.state.tables.draining
-        writable = [node for node in site.nodes.up() if node.writable]
+        writable = [node for node in site.nodes.by_disk.values() if node.writable]
         self._copies = min(copies, len(writable))
         self._allowed = {node for node in writable if node.free}
         kept = {node for node in self._allowed if node.name not in draining}
@@ -80,6 +85,7 @@ class Standard:
             volume.retired |= (
                 volume.number not in self._site.state.open_volumes
                 or volume.has_restarted_node()
+                or self._site.nodes.answering(volume.disks) != volume.disks
                 or len(volume.nodes) < self._copies
                 or not self._allowed.issuperset(volume.nodes)
             )
@@ -115,6 +121,7 @@ class Volumes:
     async def review(self) -> None:
         """From now on, retire volumes whose nodes are not ones that a new volume would get."""
         await self._site.nodes.recheck()
+        await self._site.nodes.await_names()
         self._standard = Standard(self._site)
 
     async def close_unused(self) -> None:
@@ -141,16 +148,16 @@ class Volumes:
 
     def _predecessor(self, lane: Lane, last: OpenVolume | None) -> Predecessor | None:
         if last:
-            return Predecessor(last.number, [node.name for node in last.nodes], last.bytes)
+            return Predecessor(last.number, list(last.disks), last.bytes)
         saved = self._site.state.tables.volumes.get(lane.continues)
-        return Predecessor(lane.continues, saved.nodes, saved.bytes) if saved else None
+        return Predecessor(lane.continues, saved.disks, saved.bytes) if saved else None
 
     async def _open_volume(self, size: int, after: Predecessor | None) -> OpenVolume:
         site = self._site
-        nodes = choose_nodes(site, size, after, [v.number for v in self._open if v.retired])
-        record = Open([node.name for node in nodes], site.gateway, site.incarnation)
-        incarnations = {node: node.vitals.incarnation for node in nodes if node.vitals}
-        volume = OpenVolume(await site.catalog.propose(record), nodes, incarnations=incarnations)
+        disks = choose_nodes(site, size, after, [v.number for v in self._open if v.retired])
+        record = Open(list(disks), site.gateway, site.incarnation)
+        incarnations = {node: node.vitals.incarnation for node in disks.values() if node.vitals}
+        volume = OpenVolume(await site.catalog.propose(record), disks, incarnations=incarnations)
         volume.judged_by = self._standard  # Its nodes were chosen on later news than that.
         self._open.add(volume)
         return volume

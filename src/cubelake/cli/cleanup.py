@@ -1,0 +1,85 @@
+"""`cleanup`: what a node has put aside, and the operator's say in it."""
+
+import asyncio
+from contextlib import closing
+from pathlib import Path
+
+import click
+
+from cubelake.cli.display import counted, print_table, size_text, time_text
+from cubelake.config import NodeConfig, load_config
+from cubelake.errors import BadRequest
+from cubelake.node.calls import Cleanup, CleanupReport
+from cubelake.node.disk import LAYOUT
+from cubelake.node.removal import list_aside, sound_fields
+from cubelake.node.table import LENGTH
+from cubelake.node.volume import Volume
+from cubelake.transport import Credentials, Peer
+
+REASONS = {
+    "surplus": "its other copies were verified",
+    "drained": "drained, and its other copies verified",
+    "unnamed": "the catalog does not name these fields",
+    "unstated": "removed by a gateway of an older release",
+}
+
+
+@click.command()
+@click.argument("config", type=click.Path(dir_okay=False, path_type=Path))
+@click.argument("name")
+@click.option("--go-on", is_flag=True, help="Let a clean-up that has stopped continue.")
+@click.option("--restore", is_flag=True, help="Put all that was kept back into its volumes.")
+@click.option("--save", type=click.Path(file_okay=False, path_type=Path), help="As GRIB, here.")
+@click.option("--free", is_flag=True, help="Delete all that was kept, now and for good.")
+def cleanup(
+    config: Path, name: str, go_on: bool, restore: bool, save: Path | None, free: bool
+) -> None:
+    """List what a node has kept aside, and act on it.
+
+    Run it on the machine of the node NAME, whose certificate it uses.
+    """
+    lake = load_config(config)
+    section = lake.locate(name)[2]
+    if not isinstance(section, NodeConfig):
+        raise BadRequest(f"{name} is not a storage node")
+    if restore and free:
+        raise BadRequest("give either --restore or --free")
+    if save:
+        saved = _save_as_grib(Path(section.data) / LAYOUT, save)
+        click.echo(f"Saved {counted(saved, 'field')} in {save}.")
+
+    async def ask() -> CleanupReport:
+        with closing(Peer(name, section.host, section.port, Credentials.of(lake, name))) as peer:
+            return await peer.ask(Cleanup(go_on=go_on, restore=restore, free=free))
+
+    report = asyncio.run(ask())
+    rows = [
+        [
+            str(kept.volume),
+            size_text(kept.bytes),
+            time_text(kept.since + report.keep_aside),
+            REASONS.get(kept.reason, kept.reason),
+        ]
+        for kept in report.kept
+    ]
+    if rows:
+        print_table(["volume", "size", "kept until", "why"], rows)
+    click.echo(f"{name} keeps {size_text(sum(kept.bytes for kept in report.kept))} aside.")
+    if report.held:
+        click.echo("Its clean-up is unusually large, and has stopped. If all is well: --go-on.")
+
+
+def _save_as_grib(root: Path, folder: Path) -> int:
+    """A file for each thing that was kept. Returns how many fields were intact."""
+    if not root.is_dir():
+        raise BadRequest(f"{root.parent} holds no disk: run this on the node's machine")
+    folder.mkdir(parents=True, exist_ok=True)
+    saved = 0
+    for source, kept in list_aside(root).items():
+        volume = Volume(source, kept.volume)
+        with (folder / f"{source.name}.grib").open("wb") as file:
+            for entries, records in sound_fields(volume, volume.entries()):
+                for length, record in zip(entries[:, LENGTH], records, strict=True):
+                    file.write(record[:length])
+                saved += len(records)
+    return saved

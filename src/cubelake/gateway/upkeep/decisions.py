@@ -1,0 +1,134 @@
+"""What upkeep does, as functions of the catalog's state, the disks' health and the time.
+
+Nothing here waits, calls or changes anything. The other files of this folder carry it out.
+"""
+
+from collections.abc import Container, Mapping, Set
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from cubelake.catalog.records import Abandon, Close, Drop, Expire, Place, Record
+from cubelake.catalog.state import State
+from cubelake.layout import Health, Layout
+from cubelake.node.calls import Delete, Fill, Release
+
+STEPS_MOVED_TOGETHER = 2048
+EXPIRING_A_RECORD = 50  # streams, unless more are due at the very same time
+LEAST_LIKENESS = 0.5  # of a disk's volumes to those placed on a name, for it to take that name
+OWN_NAME_BONUS = 0.05  # A disk that is only a little behind is not taken for another.
+
+
+def expiry(state: State, now: float, abandon_after: float) -> list[Record]:
+    """`now` is a time that most of the site's clocks have passed."""
+    records: list[Record] = []
+    if due := [when for when, _ in state.live_streams.up_to(now)[:EXPIRING_A_RECORD]]:
+        records.append(Expire(now if len(due) < EXPIRING_A_RECORD else due[-1]))
+    for step, staged in state.tables.staged.items():
+        if max(part.at for part in staged.parts.values()) + abandon_after < now:
+            records.append(Abandon(step, staged.begun))
+    return records
+
+
+def is_short(layout: Layout, health: Health) -> bool:
+    return layout.lacking([name for name in layout.disks if health.is_staying(name)]) > 0
+
+
+def growth(state: State, number: int, layout: Layout, health: Health) -> list[Record]:
+    """New disks go into the catalog first, so that no clean-up takes a copy that is being made."""
+    volume = state.tables.volumes[number]
+    stream, first, _ = min(volume.spans, default=(str(number), 0, 0))
+    disks = layout.grown(health, volume.bytes, (stream, first // STEPS_MOVED_TOGETHER))
+    if disks == layout.disks:
+        return []
+    closing = [Close([number])] if volume.writer else []
+    return [*closing, Place(number, volume.placed, list(disks))]
+
+
+def fill(state: State, number: int) -> Fill:
+    """What each of the volume's disks must hold. The caller adds where to fetch it from."""
+    volume = state.tables.volumes[number]
+    # An abandoned part leaves no trace in the catalog, so its nodes must keep the volume due.
+    closed = volume.writer is None and not len(state.staged_in(number))
+    return Fill(number, volume.placed, state.contents(number)[0].tobytes(), [], closed)
+
+
+def shrinking(filled: Fill, layout: Layout, complete: Container[str]) -> Place | None:
+    """It deletes nothing: a copy that is left out becomes a stray."""
+    disks = layout.shrunk(complete)
+    return None if disks == layout.disks else Place(filled.volume, filled.index, list(disks))
+
+
+@dataclass(frozen=True, slots=True)
+class Reclaim:
+    """Once no request reads a state before `index`: propose `record`, then make the calls."""
+
+    index: int
+    expired: bytes  # pieces
+    record: Drop | None
+    to_holders: Release | Delete
+    to_strays: Release | Delete
+
+
+def reclaiming(state: State, number: int) -> Reclaim | None:
+    volume, index = state.tables.volumes[number], state.index
+    kept, expired = (pieces.tobytes() for pieces in state.contents(number))
+    of_expired = Release(number, expired, others=False)
+    if volume.writer:  # It may hold fields that are about to be committed.
+        return Reclaim(index, expired, None, of_expired, of_expired) if expired else None
+    if kept:
+        of_others = Release(number, kept, others=True, expired=expired)
+        return Reclaim(index, expired, None, of_others, of_expired)
+    deletion = Delete([number], index, "expired", expired)
+    return Reclaim(index, expired, Drop(number), deletion, deletion)
+
+
+class Stray(Enum):
+    """What becomes of a volume on a disk that the catalog does not place it on."""
+
+    LEAVE = auto()
+    WAIT = auto()
+    PUT_ASIDE = auto()  # The catalog has dropped the volume.
+    ADOPT = auto()  # The volume needs this copy.
+    VERIFY = (
+        auto()
+    )  # It may go if the holders prove that they have everything, and else is adopted.
+
+
+def fate_of_stray(
+    state: State, number: int, disk: str, layout: Layout | None, health: Health
+) -> Stray:
+    if not health.is_up(disk) or number >= state.tables.next_volume:
+        return Stray.LEAVE
+    if layout is None:
+        return Stray.PUT_ASIDE
+    if disk in layout.disks:
+        return Stray.LEAVE
+    if state.tables.volumes[number].writer:
+        return Stray.WAIT
+    up = [name for name in layout.disks if health.is_up(name)]
+    if not up or layout.lacking([name for name in layout.disks if not health.is_gone(name)]):
+        return Stray.ADOPT
+    return Stray.WAIT if layout.lacking(up) else Stray.VERIFY
+
+
+def names_by_contents(
+    held: Mapping[str, Set[int]], placed: Mapping[str, Set[int]]
+) -> dict[str, str]:
+    """For each node whose disk is not enrolled, the free name whose volumes it holds, if any.
+
+    Before disks had labels, volumes were placed on the names of nodes, and a disk may since have
+    moved. A wrong match loses nothing: what a holder lacks is fetched, and strays are adopted.
+    """
+    likeness = {
+        (node, name): len(volumes & expected) / len(volumes | expected)
+        for node, volumes in held.items()
+        for name, expected in placed.items()
+        if expected
+    }
+    pairs = [pair for pair, alike in likeness.items() if alike >= LEAST_LIKENESS]
+    pairs.sort(key=lambda pair: (-likeness[pair] - OWN_NAME_BONUS * (pair[0] == pair[1]), pair))
+    names: dict[str, str] = {}
+    for node, name in pairs:
+        if node not in names and name not in names.values():
+            names[node] = name
+    return names

@@ -1,0 +1,139 @@
+"""Which disks hold a volume.
+
+A volume goes where its lane's last one is, so that a series has a home and a request calls few
+nodes. Homes move, a disk at a time, so that disks fill evenly and no two share much.
+"""
+
+import math
+import statistics
+from collections import Counter
+from collections.abc import Callable, Collection, Sequence
+from typing import NamedTuple, Protocol, TypeVar
+
+import xxhash
+
+from cubelake.errors import StorageFull, Unavailable
+from cubelake.layout.health import DiskHealth, Health
+
+STAY_VOLUMES = 64  # full ones for which a disk stays in a home, on average
+MOST_OF_FREE = 0.25  # It stays for less where that would take more of a disk's free space.
+LEAST_ROOM = 0.8  # of the median disk's share of free space
+MOST_CROWDING = 2  # times a disk's fair share of the open volumes
+
+
+class InDomain(Protocol):
+    @property
+    def domain(self) -> str: ...
+
+
+T = TypeVar("T", bound=InDomain)
+
+
+class Predecessor(NamedTuple):
+    """The volume that a new one continues."""
+
+    number: int
+    disks: Sequence[str]  # those that joined first come first
+    bytes: int
+
+
+class Policy(NamedTuple):
+    """Of a site, for the volumes that it writes."""
+
+    site: str
+    copies: int
+    least_copies: int  # with which a step is still acknowledged
+    volume_bytes: int
+
+
+def choose_disks(
+    policy: Policy,
+    health: Health,
+    writing: Counter[str],
+    size: int,
+    after: Predecessor | None,
+    random: Callable[[], float],
+) -> list[str]:
+    """For a new volume. `writing` counts each disk's volumes that are being written."""
+    up, copies = health.up(), policy.copies
+    if len(up) < policy.least_copies:
+        raise Unavailable(f"{len(up)} nodes of {policy.site} answer, too few to save a step")
+    roomy = [disk for disk in up if disk.free > size]
+    if len(roomy) < min(copies, len(up)):
+        raise StorageFull(f"{policy.site} is full: only {len(roomy)} of its nodes have disk space")
+    home = _home(policy, after, roomy, writing) if after else []
+
+    def rank(disk: DiskHealth) -> tuple[bool, bool, int, float]:
+        seniority = home.index(disk.name) if disk.name in home else len(home)
+        load = (writing[disk.name] + random()) / disk.free
+        return disk.draining, disk.lagging, seniority, load
+
+    roomy.sort(key=rank)
+    for candidates in ([disk for disk in roomy if not disk.draining], roomy):
+        chosen = spread([disk for disk in candidates if disk.writable], [], copies)
+        if len(chosen) == copies:
+            break
+    if len(chosen) < policy.least_copies:
+        chosen = spread(roomy, [], copies)
+    return [disk.name for disk in chosen]
+
+
+def choose_replacements(
+    health: Health,
+    holders: Collection[str],
+    staying: Collection[str],
+    wanted: int,
+    size: int,
+    neighbours: object,
+) -> list[str]:
+    """A disk that took a lost one's place comes first, so that a replaced disk fills up again."""
+    lost = sorted(set(holders).difference(staying))
+    candidates = [
+        disk
+        for disk in health.up()
+        if disk.free > size and disk.name not in holders and not disk.draining
+    ]
+
+    def rank(disk: DiskHealth) -> tuple[bool, bool, float]:
+        """Rendezvous hashing: each disk comes first for a share that follows its free space."""
+        draw = -math.log(_dice(neighbours, lost, disk.name)) / disk.free
+        return disk.lagging, disk.replaces.isdisjoint(lost), draw
+
+    beside = [health.disks[name] for name in staying if name in health.disks]
+    return [disk.name for disk in spread(sorted(candidates, key=rank), beside, wanted)]
+
+
+def spread(candidates: Sequence[T], beside: Sequence[T], wanted: int) -> list[T]:
+    """So many of the first candidates, each in a failure domain of its own if possible."""
+    chosen = list(beside)
+    for apart in (True, False):
+        for one in candidates:
+            if len(chosen) >= len(beside) + wanted:
+                break
+            shares_domain = any(one.domain == other.domain for other in chosen)
+            if one not in chosen and not (apart and shares_domain):
+                chosen.append(one)
+    return chosen[len(beside) :]
+
+
+def _home(
+    policy: Policy, after: Predecessor, roomy: list[DiskHealth], writing: Counter[str]
+) -> list[str]:
+    """The predecessor's disks, less any that has had its turn or is fuller or busier than most."""
+    usual_free = statistics.median(disk.free for disk in roomy)
+    stay_bytes = min(STAY_VOLUMES * policy.volume_bytes, MOST_OF_FREE * usual_free)
+    moves_on = _dice(after.number) < policy.copies * after.bytes / stay_bytes
+    least_room = LEAST_ROOM * statistics.median(disk.room for disk in roomy)
+    writes_a_byte = writing.total() / sum(disk.free for disk in roomy)
+    fit = {
+        disk.name
+        for disk in roomy
+        if disk.room >= least_room
+        and writing[disk.name] <= 1 + MOST_CROWDING * writes_a_byte * disk.free
+    }
+    return [name for name in (after.disks[1:] if moves_on else after.disks) if name in fit]
+
+
+def _dice(*seed: object) -> float:
+    """In (0, 1], and the same on every gateway."""
+    return (xxhash.xxh3_64_intdigest(repr(seed).encode()) + 1) / 2**64

@@ -1,0 +1,49 @@
+"""The layout in which each of a volume's disks holds all of it."""
+
+from collections.abc import Container
+from dataclasses import dataclass
+
+from cubelake.layout.base import Layout, Refill
+from cubelake.layout.health import Health
+from cubelake.layout.placement import choose_replacements
+
+
+@dataclass(slots=True)
+class Replicated(Layout):
+    disks: tuple[str, ...]
+    copies: int  # that it should have. It has more disks while it moves.
+
+    def read_from(self) -> tuple[str, ...]:
+        return self.disks
+
+    def lacking(self, sound: Container[str]) -> int:
+        return max(0, self.copies - sum(name in sound for name in self.disks))
+
+    def grown(self, health: Health, size: int, neighbours: object) -> tuple[str, ...]:
+        """One that is up and fails writes is replaced at once. A silent one is waited for."""
+        known = health.disks
+        staying = [
+            name
+            for name in self.disks
+            if health.is_staying(name) and (not health.is_up(name) or known[name].writable)
+        ]
+        wanted = self.lacking(staying)
+        if not wanted:
+            return self.disks
+        return (
+            *self.disks,
+            *choose_replacements(health, self.disks, staying, wanted, size, neighbours),
+        )
+
+    def refills(self, health: Health) -> list[Refill]:
+        up = [name for name in self.disks if health.is_up(name)]
+        return [
+            Refill(name, tuple(other for other in up if other != name))
+            for name in up
+            if health.is_staying(name)
+        ]
+
+    def shrunk(self, complete: Container[str]) -> tuple[str, ...]:
+        if self.lacking(complete):
+            return self.disks
+        return tuple(name for name in self.disks if name in complete)[: self.copies]

@@ -1,0 +1,114 @@
+"""Whether a disk belongs to this site, by its label or else by its contents. No I/O.
+
+Volume numbers and log indexes count from 1 in every lake, so neither proves anything. What does is
+a generation of the catalog, which is random, and the digest of the field at an address, which is
+written once.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True, slots=True)
+class Evidence:
+    """Of one disk."""
+
+    lake: str = ""  # on its label
+    generations: frozenset[int] = frozenset()  # of the catalog, in its journal
+    volumes: frozenset[int] = frozenset()
+
+
+@dataclass(frozen=True, slots=True)
+class Owner:
+    """What the gateway knows of its catalog. At its start that may be nothing."""
+
+    lake: str = ""
+    generation: int = 0
+    trusted: bool = False
+    next_volume: int = 1
+    other_site: str = ""  # that the catalog belongs to, if not to the gateway's own
+
+
+def judge_catalog(owner: Owner) -> str | None:
+    """Why no disk may be used with this catalog, if so."""
+    return f"the catalog belongs to the site {owner.other_site}" if owner.other_site else None
+
+
+def lake_of_site(owner: Owner, labels: Iterable[str]) -> str | None:
+    """The catalog's, or else that of most disks. Empty if nothing has one, and None on a tie."""
+    if owner.lake:
+        return owner.lake
+    (lake, most), (_, next_most), *_ = [
+        *Counter(filter(None, labels)).most_common(),
+        *[("", 0)] * 2,
+    ]
+    return None if most and most == next_most else lake
+
+
+def judge_label(label: str, owner: Owner, labels: Iterable[str]) -> str | None:
+    """Why the disk is refused, if it is. `labels` are those of all that answer."""
+    lake = lake_of_site(owner, labels)
+    if lake == label:
+        return None
+    if lake is None:
+        return f"its disk belongs to the lake {label}, and as many disks to another"
+    whose = "the site's catalog belongs" if owner.lake else "most of the site's disks belong"
+    return f"its disk belongs to another lake, {label}; {whose} to {lake}"
+
+
+def is_proven(disk: Evidence, owner: Owner) -> bool:
+    return disk.lake == owner.lake != "" or owner.generation in disk.generations
+
+
+def judge_contents(
+    node: str, disks: Mapping[str, Evidence], agrees: Mapping[str, bool], owner: Owner
+) -> str | None:
+    """Why a disk without a label is refused, if it is.
+
+    `agrees` has the other nodes that hold some of the same addresses, and whether the fields there
+    are the same.
+    """
+    if is_proven(disks[node], owner):
+        return None
+    allies = [name for name, same in agrees.items() if same]
+    rivals = [name for name, same in agrees.items() if not same]
+    proven = [name for name in agrees if is_proven(disks[name], owner)]
+    if not set(proven).isdisjoint(rivals) or (not proven and len(rivals) > len(allies)):
+        return f"its disk belongs to another lake: its fields differ from those of {rivals[0]}"
+    if owner.trusted and not allies and max(disks[node].volumes, default=0) >= owner.next_volume:
+        return "its disk belongs to another lake: it holds volumes that this one never had"
+    strangers = _strangers(disks, owner)
+    if node in strangers and set(allies) <= strangers:
+        return "its disk belongs to another lake: it holds another catalog, and none of our fields"
+    return None
+
+
+def judge_twins(node: str, twins: Collection[str], enrolled_at: str | None) -> str | None:
+    """Of the nodes whose disks have one serial, in the config's order, only one may serve."""
+    original = enrolled_at if enrolled_at in twins else next(iter(twins))
+    return None if node == original else f"its disk is a copy of that of {original}"
+
+
+def _strangers(disks: Mapping[str, Evidence], owner: Owner) -> set[str]:
+    """Those whose journal is of a catalog with no more support than some other has."""
+    support = Counter[int](one for disk in disks.values() for one in disk.generations)
+    parties = [disk.generations for disk in disks.values() if disk.generations]
+    if owner.trusted:
+        support[owner.generation] = len(disks) + 1
+        parties.append(frozenset([owner.generation]))
+    elif owner.generation in support:
+        support[owner.generation] += 1
+
+    def weight(generations: frozenset[int]) -> int:
+        return max(support[one] for one in generations)
+
+    return {
+        name
+        for name, disk in disks.items()
+        if disk.generations
+        and any(
+            party.isdisjoint(disk.generations) and weight(party) >= weight(disk.generations)
+            for party in set(parties)
+        )
+    }

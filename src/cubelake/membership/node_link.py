@@ -1,0 +1,137 @@
+"""One storage node as a gateway sees it: its connections, its disk, and how well it does."""
+
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from cubelake.config import NodeConfig, Settings
+from cubelake.errors import Unavailable
+from cubelake.membership.link import Link
+from cubelake.model.formats import OLDEST_FORMAT
+from cubelake.node.calls import Source, Vitals, addressee
+from cubelake.transport import Credentials, Peer
+
+log = logging.getLogger(__name__)
+
+SHUN_FOR = 5.0
+FORGIVE_IN = 10.0  # the half-life of a slow read's mark against a node
+CALL_COST = 0.005
+LAG_SECONDS, LAG_RATIO, AVOID_FOR = 0.25, 10, 60.0  # of a write, against its fastest copy
+T = TypeVar("T")
+
+
+class NodeLink(Link):
+    """It is up only while its disk is accepted, and its calls reach that disk or fail."""
+
+    def __init__(
+        self,
+        section: NodeConfig,
+        credentials: Credentials,
+        settings: Settings,
+        beat: Callable[["NodeLink", float], Awaitable[None]],
+    ) -> None:
+        def peer() -> Peer:
+            return Peer(section.name, section.host, section.port, credentials)
+
+        # Apart, so that nothing small queues behind a large field or answer.
+        self.reads, self.bulk, self.writes, self.witness = peer(), peer(), peer(), peer()
+        self._addressed = [peer(), self.reads, self.bulk, self.writes, self.witness]
+        self.pulse, self.inquiry = peer(), peer()  # to the process, whichever disk it has
+        super().__init__(self._addressed[0], self._addressed, settings, self.pulse)
+        self.section = section
+        self.domain = section.domain or section.name
+        self.pulsed = False  # Its first heartbeat has been answered, or has failed.
+        self.reported: Vitals | None = None  # by the last heartbeat, whatever its disk
+        self.vitals: Vitals | None = None  # of the last disk that was accepted
+        self.refusal: str | None = None  # why the disk that it has now is not
+        self.wishes: tuple[str, ...] = ()  # names for its disk, while that is not enrolled
+        self.reading = 0.0  # the cost of reads in flight
+        self._beat = beat
+        self._shunned_until = self._lagging_until = 0.0
+        self._slowness, self._observed = 1.0, 0.0
+
+    async def beat(self, timeout: float) -> None:
+        await self._beat(self, timeout)
+
+    @property
+    def serial(self) -> str:
+        """Empty for a node of a release without labels."""
+        return self.vitals.serial if self.vitals else ""
+
+    @property
+    def source(self) -> Source:
+        """How another node reaches its disk."""
+        return Source(addressee(self.name, self.serial), self.section.host, self.section.port)
+
+    def has_accepted(self, vitals: Vitals) -> bool:
+        """That very disk. Without a serial, any restart may have brought another."""
+        known = self.vitals
+        if known is None or self.refusal or known.serial != vitals.serial:
+            return False
+        return bool(vitals.serial) or known.incarnation == vitals.incarnation
+
+    def accept(self, vitals: Vitals) -> None:
+        if not self.has_accepted(vitals):
+            for peer in self._addressed:
+                peer.address_as(addressee(self.name, vitals.serial))
+            self.wishes = ()
+        if not (self.up and self.vitals and self.vitals.incarnation == vitals.incarnation):
+            self._shunned_until = 0.0
+        self.vitals, self.refusal = vitals, None
+
+    def refuse(self, reason: str) -> None:
+        if reason != self.refusal:
+            log.warning("%s is not used: %s", self.name, reason)
+        self.refusal = self.trouble = reason
+        self.disconnect()
+
+    @property
+    def reads_format(self) -> int:
+        """Of one that is down, nothing is known: it may come back as any release."""
+        return self.vitals.reads_format if self.up and self.vitals else OLDEST_FORMAT
+
+    @property
+    def free(self) -> int:
+        return self.vitals.free if self.vitals else 0
+
+    @property
+    def room(self) -> float:
+        """The share of its space that is free."""
+        return self.free / (self.free + self.vitals.used) if self.vitals and self.free else 0.0
+
+    @property
+    def writable(self) -> bool:
+        return self.up and time.monotonic() > self._shunned_until
+
+    @property
+    def lagging(self) -> bool:
+        """It takes writes, but so slowly that any other node would do better."""
+        return time.monotonic() < self._lagging_until
+
+    async def race(self, write: Awaitable[T], finishes: list[float]) -> T:
+        """`finishes` is shared by the writes of one thing's copies."""
+        began = time.monotonic()
+        try:
+            result = await write
+        except Unavailable:
+            if self.up and time.monotonic() - began > self._settings.silence:  # It timed out.
+                self._lagging_until = time.monotonic() + AVOID_FOR
+            raise
+        finishes.append(time.monotonic() - began)
+        if finishes[-1] > max(LAG_SECONDS, LAG_RATIO * finishes[0]):
+            self._lagging_until = time.monotonic() + AVOID_FOR
+        return result
+
+    def slowness(self) -> float:
+        """How many times longer than expected its reads have taken lately; at least 1."""
+        return self._slowness ** (0.5 ** ((time.monotonic() - self._observed) / FORGIVE_IN))
+
+    def observe(self, took: float, expected: float, *, finished: bool) -> None:
+        ratio, before = max(1.0, took / (expected + CALL_COST)), self.slowness()
+        if finished or ratio > before:
+            self._slowness, self._observed = (before + ratio) / 2, time.monotonic()
+
+    def shun(self) -> None:
+        """It failed a write, though it may still answer heartbeats."""
+        self._shunned_until = time.monotonic() + SHUN_FOR

@@ -1,0 +1,145 @@
+"""Asks nodes for the evidence that belonging.py judges, before any of them counts as up."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import numpy as np
+
+from cubelake.errors import Unavailable
+from cubelake.membership import belonging
+from cubelake.membership.belonging import Evidence
+from cubelake.membership.node_link import NodeLink
+from cubelake.membership.register import Register
+from cubelake.model.arrays import Ints
+from cubelake.model.pieces import table_of
+from cubelake.node.calls import Contents, Inventory, Testify, Vitals
+from cubelake.node.table import AT_COLUMN, AT_POSITION, DIGEST, ENTRY_WIDTH
+
+CALL_WAIT = 10.0
+SAMPLED_VOLUMES = 4
+HOLDS_FOR = 5.0  # evidence about a disk, and a refusal, before the nodes are asked again
+POLL = 0.02
+
+
+@dataclass(frozen=True, slots=True)
+class Survey:
+    incarnation: int
+    began: float
+    evidence: asyncio.Task[Evidence | None]
+
+
+class Recogniser:
+    def __init__(self, nodes: Mapping[str, NodeLink], register: Register) -> None:
+        self._nodes = nodes
+        self._register = register
+        self._surveys: dict[str, Survey] = {}
+        self._refused: dict[str, tuple[object, float, str]] = {}  # on what grounds, when and why
+
+    async def refusal(self, node: NodeLink, vitals: Vitals) -> str | None:
+        """Why its disk may not be used, if so."""
+        if refusal := belonging.judge_catalog(self._register.owner()):
+            return refusal
+        if vitals.lake:
+            if not self._register.owner().lake:
+                await self._hear_all()
+            labels = [reported.lake for reported in self._answering().values()]
+            refusal = belonging.judge_label(vitals.lake, self._register.owner(), labels)
+            return refusal or self._judge_twins(node, vitals.serial)
+        if node.has_accepted(vitals) or vitals.is_blank:
+            return None
+        return await self._judge_contents(node, vitals)
+
+    def _judge_twins(self, node: NodeLink, serial: str) -> str | None:
+        twins = [name for name, vitals in self._answering().items() if vitals.serial == serial]
+        enrolled = self._register.disks().get(serial)
+        for name in twins:
+            if refusal := belonging.judge_twins(name, twins, enrolled.node if enrolled else None):
+                if name == node.name:
+                    return refusal
+                self._nodes[name].refuse(refusal)  # now, so that the disk never counts twice
+        return None
+
+    async def _judge_contents(self, node: NodeLink, vitals: Vitals) -> str | None:
+        own = await self._survey(node, vitals)
+        if own is None:
+            raise Unavailable(f"{node.name} does not say what its disk holds")
+        if belonging.is_proven(own, self._register.owner()):
+            return None
+        await self._hear_all()
+        answering, owner = self._answering(), self._register.owner()
+        grounds = (
+            owner.lake,
+            owner.trusted,
+            [(name, one.incarnation) for name, one in answering.items()],
+        )
+        before, when, why = self._refused.get(node.name, (None, 0.0, ""))
+        if before == grounds and time.monotonic() < when + HOLDS_FOR:
+            return why
+        found = await asyncio.gather(
+            *[self._survey(self._nodes[n], v) for n, v in answering.items()]
+        )
+        disks = {name: one for name, one in zip(answering, found, strict=True) if one}
+        disks[node.name] = own
+        refusal = belonging.judge_contents(
+            node.name, disks, await self._compare(node, disks), owner
+        )
+        if refusal:
+            self._refused[node.name] = grounds, time.monotonic(), refusal
+        return refusal
+
+    async def _compare(self, node: NodeLink, disks: dict[str, Evidence]) -> dict[str, bool]:
+        """For each other node with an address in common, whether the fields there are the same."""
+        others = {name: disk.volumes for name, disk in disks.items() if name != node.name}
+        shared = sorted(disks[node.name].volumes & frozenset().union(*others.values()))
+        agrees: dict[str, bool] = {}
+        for number in shared[:: -max(1, -(-len(shared) // SAMPLED_VOLUMES))]:
+            for name in [name for name, volumes in others.items() if number in volumes]:
+                with contextlib.suppress(Unavailable, KeyError):
+                    same = await hold_same_fields(node, self._nodes[name], number)
+                    if same is not None:
+                        agrees[name] = agrees.get(name, True) and same
+        return agrees
+
+    async def _survey(self, node: NodeLink, vitals: Vitals) -> Evidence | None:
+        """One serves all who ask at about the same time, as a starting gateway's heartbeats do."""
+        last, now = self._surveys.get(node.name), time.monotonic()
+        if not last or last.incarnation != vitals.incarnation or last.began + HOLDS_FOR < now:
+            asking = asyncio.create_task(_evidence(node, vitals))
+            last = self._surveys[node.name] = Survey(vitals.incarnation, now, asking)
+        evidence = await asyncio.shield(last.evidence)
+        if evidence is None:
+            self._surveys.pop(node.name, None)
+        return evidence
+
+    async def _hear_all(self) -> None:
+        """Or the first disk to answer a new gateway would be judged by itself."""
+        while not all(node.pulsed for node in self._nodes.values()):
+            await asyncio.sleep(POLL)
+
+    def _answering(self) -> dict[str, Vitals]:
+        return {name: node.reported for name, node in self._nodes.items() if node.reported}
+
+
+async def _evidence(node: NodeLink, vitals: Vitals) -> Evidence | None:
+    try:
+        testimony = await node.inquiry.ask(Testify(), CALL_WAIT)
+        volumes = await node.inquiry.ask(Inventory(), CALL_WAIT)
+    except Unavailable:
+        return None
+    generations = {one for one, _ in testimony.checkpoints} | {e[0] for e in testimony.entries}
+    return Evidence(vitals.lake, frozenset(generations), frozenset(volumes))
+
+
+async def _contents(node: NodeLink, volume: int) -> Ints:
+    return table_of(await node.inquiry.ask(Contents(volume), CALL_WAIT), ENTRY_WIDTH)
+
+
+async def hold_same_fields(node: NodeLink, peer: NodeLink, volume: int) -> bool | None:
+    """At the addresses that both have. None if there are none."""
+    one, other = await _contents(node, volume), await _contents(peer, volume)
+    keys = [entries[:, AT_COLUMN] << 32 | entries[:, AT_POSITION] for entries in (one, other)]
+    common, here, there = np.intersect1d(keys[0], keys[1], return_indices=True)
+    return bool((one[here, DIGEST:] == other[there, DIGEST:]).all()) if len(common) else None

@@ -1,0 +1,67 @@
+"""What the catalog says of a site's disks, and which node has which. No I/O."""
+
+from collections.abc import Container, Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from cubelake.membership.belonging import Owner
+
+
+class Enrolled(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """A disk. It is named after the first node that served it, and keeps that name for life."""
+
+    name: str  # on which volumes are placed
+    node: str  # that served it last
+    since: int  # the index of the entry that said so
+
+
+class Register:
+    """As it is before the catalog has been read. A gateway overrides this with its replica."""
+
+    def owner(self) -> Owner:
+        return Owner()
+
+    def disks(self) -> Mapping[str, Enrolled]:
+        """By serial. Another object whenever it changes."""
+        return NO_DISKS
+
+    def draining(self) -> Container[str]:
+        """Nodes."""
+        return ()
+
+
+NO_DISKS: Mapping[str, Enrolled] = {}
+
+
+class Claim(NamedTuple):
+    """What a gateway knows of the disk of one node."""
+
+    node: str
+    up: bool
+    serial: str | None  # None if the node has never answered with a disk of this site
+    wishes: Sequence[str]  # the names that it could take if it is not enrolled, the best first
+
+
+def new_disk_name(node: str, serial: str) -> str:
+    """For a disk whose node's name another disk has taken."""
+    return f"{node}~{serial[:6]}"
+
+
+def assign_disks(claims: Sequence[Claim], enrolled: Mapping[str, Enrolled]) -> dict[str, str]:
+    """The node of each disk. One that is down is taken to have what it last had."""
+    taken = {one.name for one in enrolled.values()}
+    last_at = {one.node: one.name for one in sorted(enrolled.values(), key=lambda e: e.since)}
+    nodes: dict[str, str] = {}
+    for claim in sorted(claims, key=lambda claim: not claim.up):
+        if claim.serial and claim.serial in enrolled:
+            names = [enrolled[claim.serial].name]
+        elif claim.serial is not None:
+            names = [name for name in claim.wishes if name not in taken]
+        elif enrolled:
+            names = [last_at[claim.node]] if claim.node in last_at else []
+        else:
+            names = [claim.node]
+        if name := next((name for name in names if name not in nodes), None):
+            nodes[name] = claim.node
+    return nodes

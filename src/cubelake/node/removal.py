@@ -1,0 +1,227 @@
+"""The one place where fields leave a disk.
+
+Fields that the caller names as expired are freed at once. Any others are logged and moved into the
+folder `aside`, where they stay for `keep_aside`. A clean-up that grows unusually large stops until
+an operator lets it go on. tests/node/test_removal.py holds the rest of the code to this.
+"""
+
+import contextlib
+import logging
+import re
+import secrets
+import shutil
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+
+from cubelake.config import Settings
+from cubelake.errors import Conflict
+from cubelake.model.arrays import Ints
+from cubelake.model.pieces import VOLUME, table_of
+from cubelake.node import table
+from cubelake.node.calls import Delete, KeptAside, Release
+from cubelake.node.disk import Disk
+from cubelake.node.files import sync_folder
+from cubelake.node.mending import batches
+from cubelake.node.table import DIGEST, LENGTH
+from cubelake.node.volume import Volume, address_keys
+
+log = logging.getLogger(__name__)
+
+ASIDE = "aside"
+DAY = 86400.0
+USUAL_VOLUMES = 16  # a day, which never stop a clean-up, whatever share of the disk they are
+PERMIT_LAPSES = 3600.0  # after the last thing that it let through
+FOLDER_NAME = re.compile(r"(\d+)-(\d+)-([a-z]+)-[0-9a-f]+")  # time, volume, reason
+
+
+def is_unusual(lately: Sequence[KeptAside], field_bytes: int, share: float) -> bool:
+    """Whether so much has gone aside that an operator should look. A drain was their own order."""
+    unasked = [one for one in lately if one.reason != "drained"]
+    size = sum(one.bytes for one in unasked)
+    volumes = {one.volume for one in unasked}
+    return len(volumes) >= USUAL_VOLUMES and size > share * (field_bytes + size)
+
+
+def list_aside(root: Path) -> dict[Path, KeptAside]:
+    """The oldest first."""
+    found = {}
+    for folder in sorted((root / ASIDE).glob("*")):
+        if name := FOLDER_NAME.fullmatch(folder.name):
+            found[folder] = KeptAside(int(name[2]), name[3], int(name[1]), _stored_bytes(folder))
+    return found
+
+
+def sound_fields(volume: Volume, entries: Ints) -> Iterator[tuple[Ints, list[memoryview]]]:
+    """In batches: the entries that pass their checksums, and their records."""
+    for batch in batches(entries):
+        records = [volume.read_record(entry) for entry in batch]
+        if sound := [record for record in records if record is not None]:
+            yield batch[[record is not None for record in records]], sound
+
+
+class Remover:
+    """Thread-safe."""
+
+    def __init__(self, disk: Disk, settings: Settings) -> None:
+        self.held: set[int] = set()  # volumes at which the clean-up has stopped
+        self._disk = disk
+        self._settings = settings
+        self._aside = list_aside(disk.root)
+        self._site_time: float | None = None
+        self._permitted_until = 0.0
+        self._lock = threading.RLock()
+        disk.aside_bytes = sum(one.bytes for one in self._aside.values())
+
+    def kept(self) -> list[KeptAside]:
+        with self._lock:
+            return list(self._aside.values())
+
+    def note_time(self, passed_by_most: float) -> None:
+        """The site's clocks say when something has been kept long enough, not this node's alone."""
+        self._site_time = passed_by_most
+
+    def release(self, call: Release) -> None:
+        volume = self._disk.volume(call.volume)
+        if volume is None:
+            return
+        named = volume.look_up(table_of(call.pieces))
+        # Where a row of the table is lost, bytes that seem unused may be a live field's.
+        table_is_sound = call.volume not in self._disk.damage
+        if call.others:
+            table_is_sound &= bool(named[:, LENGTH].all())
+            expired = volume.look_up(table_of(call.expired))
+            volume.release(expired, unused_too=table_is_sound)
+            unnamed = _without(volume.entries(), named)
+            if len(unnamed) and self._copy_aside(volume, unnamed):
+                volume.release(unnamed, unused_too=table_is_sound)
+        else:
+            volume.release(named, unused_too=table_is_sound)
+        self._disk.recount(volume)
+
+    def delete(self, number: int, call: Delete) -> bool:
+        """False if the clean-up has stopped, and the volume stays."""
+        volume, pieces = self._disk.volume(number), table_of(call.expired)
+        if volume is not None:
+            expired = volume.look_up(pieces[pieces[:, VOLUME] == number])
+            if call.reason != "expired" or len(_without(volume.entries(), expired)):
+                if len(expired):
+                    volume.release(expired, unused_too=False)
+                    self._disk.recount(volume)
+                return self._move_aside(number, call.reason.replace("expired", "unnamed"))
+        self._disk.detach(number, lambda path: path.unlink(missing_ok=True))
+        self.held.discard(number)
+        return True
+
+    def go_on(self) -> None:
+        """Nothing goes yet: the janitor checks the other copies again, and asks again."""
+        log.warning("an operator lets the clean-up go on")
+        self._permitted_until = time.monotonic() + PERMIT_LAPSES
+        self.held.clear()
+
+    def restore(self) -> None:
+        """Back into their volumes, where the janitor finds a use for them or puts them aside."""
+        with self._lock:
+            for folder, kept in reversed(list(self._aside.items())):
+                if not self._disk.attach(kept.volume, folder):
+                    self._merge(Volume(folder, kept.volume))
+                log.warning("volume %d: brought back what was kept in %s", kept.volume, folder)
+                self._free(folder)
+
+    def free(self, *, early: bool = False) -> None:
+        """What has been kept for long enough, or with `early`, everything."""
+        with self._lock:
+            for folder, kept in list(self._aside.items()):
+                if early or kept.since + self._settings.keep_aside < (self._site_time or 0):
+                    log.info("volume %d: freed what was kept in %s", kept.volume, folder)
+                    self._free(folder)
+
+    def _move_aside(self, number: int, reason: str) -> bool:
+        with self._lock:
+            if not self._may_go(number, reason):
+                return False
+            with self._new_folder(number, reason) as folder:
+                self._disk.detach(number, lambda path: _move(path, folder))
+        return True
+
+    def _copy_aside(self, volume: Volume, entries: Ints) -> bool:
+        """Without room for the copy, they stay where they are until their volume goes."""
+        with self._lock:
+            fits = table.sizes(entries).sum() < self._disk.spare()
+            if not (fits and self._may_go(volume.number, "unnamed")):
+                return False
+            with self._new_folder(volume.number, "unnamed") as folder:
+                copy = Volume(folder, volume.number)
+                for sound, records in sound_fields(volume, entries):
+                    copy.append(sound, memoryview(b"".join(records)))
+        return True
+
+    def _may_go(self, number: int, reason: str) -> bool:
+        if time.monotonic() < self._permitted_until:
+            self._permitted_until = time.monotonic() + PERMIT_LAPSES
+        elif reason != "drained":
+            lately = [one for one in self._aside.values() if one.since + DAY > self._now()]
+            if self.held or is_unusual(
+                lately, self._disk.field_bytes, self._settings.cleanup_share
+            ):
+                if not self.held:
+                    log.error("the clean-up is unusually large, and stops: see `cubelake cleanup`")
+                self.held.add(number)
+                return False
+        self.held.discard(number)
+        return True
+
+    @contextlib.contextmanager
+    def _new_folder(self, number: int, reason: str) -> Iterator[Path]:
+        since = int(self._now())
+        folder = self._disk.root / ASIDE / f"{since}-{number}-{reason}-{secrets.token_hex(4)}"
+        folder.mkdir(parents=True)
+        for parent in (folder.parent, self._disk.root):
+            sync_folder(parent)
+        try:
+            yield folder
+            sync_folder(folder)
+        finally:
+            kept = self._aside[folder] = KeptAside(number, reason, since, _stored_bytes(folder))
+            self._disk.aside_bytes += kept.bytes
+        log.warning("volume %d: %d bytes (%s) are kept in %s", number, kept.bytes, reason, folder)
+
+    def _merge(self, kept: Volume) -> None:
+        volume = self._disk.volume(kept.number)
+        entries, present = kept.entries(), volume.entries() if volume else kept.entries()[:0]
+        _, mine, theirs = np.intersect1d(
+            address_keys(entries), address_keys(present), return_indices=True
+        )
+        if (entries[mine, DIGEST:] != present[theirs, DIGEST:]).any():
+            raise Conflict(
+                f"what was kept of volume {kept.number} is of another history: save it as GRIB"
+            )
+        damaged = list(self._disk.damage.get(kept.number, ()))
+        wanted = _without(entries, present[~np.isin(address_keys(present), damaged)])
+        for sound, records in sound_fields(kept, wanted):
+            self._disk.append(kept.number, sound, memoryview(b"".join(records)))
+
+    def _free(self, folder: Path) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            shutil.rmtree(folder)
+        self._disk.aside_bytes -= self._aside.pop(folder).bytes
+
+    def _now(self) -> float:
+        return self._site_time or time.time()
+
+
+def _without(entries: Ints, others: Ints) -> Ints:
+    others = others[others[:, LENGTH] > 0]
+    return entries[~np.isin(address_keys(entries), address_keys(others))]
+
+
+def _move(path: Path, folder: Path) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        path.rename(folder / path.name)
+
+
+def _stored_bytes(folder: Path) -> int:
+    return sum(path.stat().st_blocks * 512 for path in folder.glob("*"))

@@ -1,0 +1,81 @@
+"""A copy of a live field goes only when the others are sound, and can then be had back."""
+
+import re
+import shutil
+from urllib.request import Request, urlopen
+
+from tests.lake import Simulation, eventually, is_mended, volume_files
+
+RUN = Simulation(nside=32)
+QUIET = {"scrub_rate": 1.0, "series_copy": False, "abandon_after": 0.5, "repair_after": 1.0}
+
+
+def nodes_of(lake):
+    return {node["name"]: node for node in lake.status()["nodes"]}
+
+
+def replace_a_holder(cluster, lake):
+    """Returns the holder, which is stopped and still has its copies, and the new holders."""
+    eventually(lambda: is_mended(lake))
+    away = max(nodes_of(lake).values(), key=lambda node: node["volumes"])["name"]
+    cluster.stop(away)
+    eventually(lambda: not nodes_of(lake)[away]["volumes"] and is_mended(lake))
+    return away, [name for name, node in nodes_of(lake).items() if node["volumes"]]
+
+
+def test_a_surplus_copy_that_is_the_last_sound_one_mends_the_others(make_cluster):
+    """They rot unnoticed, so their tables and the catalog say that all is well."""
+    cluster = make_cluster(nodes=4, settings=QUIET | {"scrub_pause": 600})
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(range(3)))
+    away, holders = replace_a_holder(cluster, lake)
+    for name in holders:
+        (path,) = volume_files(cluster, name)
+        path.write_bytes(bytes(path.stat().st_size))
+    cluster.start(away)
+    eventually(lambda: nodes_of(lake)[away]["aside_bytes"] and is_mended(lake))
+    cluster.kill(away)
+    RUN.check_readable(lake, range(3))
+
+
+def test_what_was_put_aside_can_be_saved_and_brought_back(make_cluster, run_cli, tmp_path):
+    cluster = make_cluster(nodes=4, settings=QUIET)
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(range(3)))
+    away, holders = replace_a_holder(cluster, lake)
+    cluster.start(away)
+    eventually(lambda: nodes_of(lake)[away]["aside_bytes"])
+    assert not volume_files(cluster, away)
+    assert "(surplus) are kept in" in cluster.processes.log(away).read_text()
+    cleanup = ("cleanup", cluster.config_path, away)
+    assert "other copies were verified" in run_cli(*cleanup, "--save", tmp_path / "out").stdout
+    (saved,) = (tmp_path / "out").iterdir()
+    assert saved.read_bytes() == RUN.steps(range(3))
+
+    cluster.stop(*holders)
+    for name in holders:
+        shutil.rmtree(cluster.data(name) / "v1" / "volumes")
+    cluster.start(*holders)
+    eventually(lambda: lake.status()["lost_fields"])
+    run_cli(*cleanup, "--restore")
+    eventually(lambda: all(volume_files(cluster, name) for name in holders) and is_mended(lake))
+    RUN.check_readable(lake, range(3))
+
+
+def test_a_large_clean_up_stops_until_an_operator_lets_it_go_on(make_cluster, run_cli):
+    cluster = make_cluster(nodes=4, settings=QUIET)
+    lake = cluster.connect()
+    for number in range(30):
+        lake.ingest(Simulation(f"{number:04}").steps([0]))
+    away, _ = replace_a_holder(cluster, lake)
+    before = len(volume_files(cluster, away))
+    cluster.start(away)
+    eventually(lambda: nodes_of(lake)[away]["held_volumes"])
+    assert f"STOPPED: {away}" in run_cli("status", cluster).stdout
+    bearer = {"Authorization": f"Bearer {cluster.token}"}
+    metrics = urlopen(Request(f"{cluster.url()}/metrics", headers=bearer)).read().decode()
+    assert re.search(rf'cubelake_node_held_volumes{{node="{away}"}} [1-9]', metrics)
+    assert len(volume_files(cluster, away)) == before - 16
+    run_cli("cleanup", cluster.config_path, away, "--go-on")
+    eventually(lambda: not volume_files(cluster, away))
+    assert "keeps 0 bytes aside" in run_cli("cleanup", cluster.config_path, away, "--free").stdout

@@ -1,0 +1,74 @@
+"""Which disks are a site's own, and which disk each node has."""
+
+import pytest
+
+from cubelake.gateway.upkeep.decisions import names_by_contents
+from cubelake.membership.belonging import Evidence, Owner, judge_contents, judge_label, judge_twins
+from cubelake.membership.register import Claim, Enrolled, assign_disks
+
+OURS, OLDER, THEIRS = (
+    Evidence(generations=frozenset([n]), volumes=frozenset([1])) for n in (1, 2, 3)
+)
+TRIMMED = Evidence(volumes=frozenset([1]))  # In a large site, most journals hold no entry.
+UNREAD, STARTING, RUNNING = Owner(), Owner(generation=1), Owner("", 1, True, next_volume=5)
+
+
+@pytest.mark.parametrize(
+    ("label", "owner", "labels", "refused"),
+    [
+        ("a", Owner("a"), "abb", False),
+        ("b", Owner("a"), "abb", True),
+        ("b", UNREAD, "abb", False),
+        ("a", UNREAD, "abb", True),
+        ("a", UNREAD, "ab", True),
+        ("a", UNREAD, ["a", "", ""], False),
+    ],
+)
+def test_a_label_is_held_to_the_catalog_or_else_to_most_disks(label, owner, labels, refused):
+    assert bool(judge_label(label, owner, labels)) == refused
+
+
+@pytest.mark.parametrize(
+    ("owner", "disks", "agrees", "refused"),
+    [
+        (STARTING, [OURS, THEIRS, THEIRS], [False, False], False),
+        (STARTING, [THEIRS, THEIRS, OURS], [True, False], True),
+        (UNREAD, [THEIRS, OURS, OURS], [None, None], True),
+        (UNREAD, [OURS, OURS, THEIRS], [True, False], False),
+        (UNREAD, [OURS, THEIRS], [None], True),
+        (RUNNING, [THEIRS, THEIRS, TRIMMED], [True, None], True),
+        (RUNNING, [OLDER, OURS], [True], False),
+        (RUNNING, [TRIMMED, TRIMMED, TRIMMED], [False, False], True),
+        (RUNNING, [TRIMMED, TRIMMED, TRIMMED], [True, False], False),
+        (RUNNING, [TRIMMED], [], False),
+        (RUNNING, [Evidence(volumes=frozenset([9]))], [], True),
+        (Owner(generation=7), [OURS], [], False),  # The store was set back, to an older generation.
+    ],
+)
+def test_the_first_of_these_disks_is_judged_by_its_contents(owner, disks, agrees, refused):
+    compared = {f"n{at}": same for at, same in enumerate(agrees, 1) if same is not None}
+    named = {f"n{at}": disk for at, disk in enumerate(disks)}
+    assert bool(judge_contents("n0", named, compared, owner)) == refused
+
+
+def test_of_twins_the_one_that_the_catalog_knows_serves():
+    assert [judge_twins(node, "ab", "b") is None for node in "ab"] == [False, True]
+    assert [judge_twins(node, "ab", "c") is None for node in "ab"] == [True, False]
+
+
+def test_a_disk_without_a_label_takes_the_name_whose_volumes_it_holds():
+    placed = {"a": {1, 2, 3}, "b": {3, 4, 5}, "c": {3, 4, 5}, "d": set()}
+    held = {"a": {3, 4, 5}, "b": {1, 2}, "c": {3, 4, 5}, "d": {5}}
+    assert names_by_contents(held, placed) == {"a": "b", "b": "a", "c": "c"}
+
+
+def test_a_disk_is_where_it_answers_and_else_where_it_was():
+    enrolled = {serial: Enrolled(serial.upper(), f"n{serial}", 1) for serial in "abc"}
+    claims = [
+        Claim("na", False, "a", ()),
+        Claim("nb", True, "a", ()),
+        Claim("nc", False, None, ()),
+        Claim("nd", True, "d", ("B", "nd~d")),
+        Claim("ne", True, "e", ()),
+    ]
+    assert assign_disks(claims, enrolled) == {"A": "nb", "C": "nc", "nd~d": "nd"}

@@ -1,0 +1,160 @@
+"""What a node frees at once, what it keeps aside, and that nothing else can delete a field."""
+
+import ast
+import os
+from pathlib import Path
+
+import pytest
+
+import cubelake
+from cubelake.config import Settings
+from cubelake.errors import Conflict
+from cubelake.model.pieces import pieces_at
+from cubelake.node.calls import Delete, Release
+from cubelake.node.disk import Disk
+from cubelake.node.removal import USUAL_VOLUMES, Remover
+from cubelake.node.table import AT_POSITION, ROW_BYTES
+from cubelake.node.volume import volume_files
+from tests.node.test_failing_disks import SIZE, field
+
+SOURCE = Path(cubelake.__file__).parent
+DESTRUCTIVE = {"unlink", "rmtree", "rename", "truncate", "ftruncate", "punch_hole", "detach"}
+# Every file of a server that removes or cuts anything, and why it cannot be a live field.
+MAY_DESTROY = {
+    "node/removal.py": "the rule itself",
+    "node/volume.py": "punches holes for removal.py",
+    "node/disk.py": "moves back what removal.py kept aside",
+    "node/journal.py": "a damaged copy of the catalog's log, and ballast",
+    "node/series/shelf.py": "the series copy, which is made again from the fields",
+    "node/series/building.py": "a draft of the series copy",
+    "catalog/supervisor/directory.py": "etcd's folder, which the other members or nodes rebuild",
+    "catalog/stores/sqlite.py": "a damaged embedded catalog, which is renamed and kept",
+    "frontends/conversion/converter.py": "answers that were spooled",
+}
+
+
+def pieces(*positions, volume=1):
+    return pieces_at([(volume, 0, position) for position in positions]).tobytes()
+
+
+def positions(disk, volume=1):
+    return disk.volume(volume).entries()[:, AT_POSITION].tolist()
+
+
+@pytest.fixture
+def disk(tmp_path):
+    disk = Disk(tmp_path, None)
+    for position in range(6):
+        disk.append(1, *field(position))
+    return disk
+
+
+def test_only_removal_takes_fields_off_a_disk():
+    destroying, releasing = set(), set()
+    for folder in ("node", "gateway", "catalog", "membership", "layout", "frontends"):
+        for path in (SOURCE / folder).rglob("*.py"):
+            name = str(path.relative_to(SOURCE))
+            for call in ast.walk(ast.parse(path.read_text())):
+                if isinstance(call, ast.Call):
+                    owner, _, called = ast.unparse(call.func).rpartition(".")
+                    if called in DESTRUCTIVE:
+                        destroying.add(name)
+                    if called == "detach" or (called == "release" and "volume" in owner):
+                        releasing.add(name)
+    assert destroying <= MAY_DESTROY.keys()
+    assert releasing == {"node/removal.py"}
+
+
+def test_expired_fields_are_freed_and_unnamed_ones_kept(disk):
+    remover = Remover(disk, Settings())
+    remover.release(Release(1, pieces(2, 3), others=True, expired=pieces(0, 1)))
+    assert positions(disk) == [2, 3]
+    assert [(kept.volume, kept.reason) for kept in remover.kept()] == [(1, "unnamed")]
+    remover.restore()
+    assert positions(disk) == [2, 3, 4, 5]
+    assert (remover.kept(), disk.aside_bytes) == ([], 0)
+
+
+def test_a_dropped_volume_goes_at_once_only_if_all_of_it_expired(disk):
+    disk.append(2, *field(0))
+    remover = Remover(disk, Settings())
+    remover.delete(2, Delete([2], 0, "expired", pieces(0, volume=2)))
+    assert not remover.kept()
+    remover.delete(1, Delete([1], 0, "expired", pieces(0, 1, 2, 3)))
+    assert not list(disk.folder.iterdir())
+    Remover(disk, Settings()).restore()  # as after a restart
+    assert (disk.numbers(), positions(disk)) == ([1], [4, 5])
+    assert all(disk.volume(1).read_record(entry) for entry in disk.volume(1).entries())
+
+
+def test_an_older_gateway_can_delete_nothing_outright(disk):
+    remover = Remover(disk, Settings())
+    remover.release(Release(1, pieces(0), others=True))
+    remover.delete(1, Delete([1], 0))
+    remover.restore()
+    assert positions(disk) == list(range(6))
+
+
+def test_the_site_s_clocks_say_when_it_has_been_kept_long_enough(disk):
+    remover = Remover(disk, Settings(keep_aside=100))
+    remover.note_time(1000)  # The node's own clock is decades ahead.
+    remover.delete(1, Delete([1], 0, "surplus"))
+    assert disk.used == disk.aside_bytes >= 6 * SIZE
+    for now, left in ((1099, 1), (1101, 0)):
+        remover.note_time(now)
+        remover.free()
+        assert len(list((disk.root / "aside").iterdir())) == left
+    assert disk.used == 0
+
+
+def test_a_field_whose_row_is_damaged_keeps_its_bytes(disk):
+    data, rows = volume_files(disk.folder, 1)
+    with rows.open("r+b") as file:
+        os.pwrite(file.fileno(), b"\xff", 3 * ROW_BYTES + 20)
+    disk._claim.close()
+    disk = Disk(disk.root.parent, None)
+    Remover(disk, Settings()).release(Release(1, pieces(3, 4, 5), True, pieces(0, 1, 2)))
+    assert bytes(field(3)[1]) in data.read_bytes()
+    assert bytes(field(1)[1]) not in data.read_bytes()
+
+
+def test_fields_of_another_history_are_not_mixed_in(disk):
+    remover = Remover(disk, Settings())
+    remover.delete(1, Delete([1], 0, "unnamed"))
+    entry, record = field(9)
+    entry[0, AT_POSITION] = 0
+    disk.append(1, entry, record)
+    with pytest.raises(Conflict):
+        remover.restore()
+    assert (positions(disk), len(remover.kept())) == ([0], 1)
+
+
+@pytest.mark.parametrize(
+    ("reason", "share", "stops"),
+    [
+        ("surplus", 0.25, True),
+        ("unnamed", 0.25, True),
+        ("drained", 0.25, False),
+        ("surplus", 1, False),
+    ],
+)
+def test_a_large_clean_up_stops_even_across_restarts(tmp_path, reason, share, stops):
+    disk, settings = Disk(tmp_path, None), Settings(cleanup_share=share)
+    for number in range(40):
+        disk.append(number, *field(0))
+    for number in range(40):
+        remover = Remover(disk, settings)
+        remover.delete(number, Delete([number], 0, reason))
+    assert len(disk.numbers()) == (40 - USUAL_VOLUMES) * stops
+    assert bool(remover.held) == stops
+    remover.go_on()
+    assert all(remover.delete(number, Delete([number], 0, reason)) for number in range(40))
+    assert not (disk.numbers() or remover.held)
+
+
+def test_a_table_that_a_power_cut_left_without_its_data_is_still_a_volume(disk):
+    volume_files(disk.folder, 1)[0].unlink()
+    disk._claim.close()
+    disk = Disk(disk.root.parent, None)
+    assert disk.numbers() == [1]
+    assert disk.volume(1) and 1 in disk.damage
