@@ -79,11 +79,11 @@ class EtcdClient:
         `check` raises Unavailable to reject one member's answer.
         """
         payload = msgspec.json.encode(body)
-        floors = dict(self._revisions)
+        floors, behind = dict(self._revisions), set[int]()
 
         async def attempt(member: int) -> tuple[int, R]:
             reply = await self._ask(self.urls[member], path, payload, kind)
-            self._refuse_rollback(reply.header, floors)
+            self._refuse_rollback(reply.header, floors, member, behind)
             if check:
                 check(reply)
             return member, reply
@@ -145,10 +145,16 @@ class EtcdClient:
         if self._session:
             await self._session.close()
 
-    def _refuse_rollback(self, header: Header, floors: dict[int, int]) -> None:
+    def _refuse_rollback(
+        self, header: Header, floors: dict[int, int], member: int, behind: set[int]
+    ) -> None:
+        """If most members are behind, the cluster was restored, and nodes must mend its log."""
         # Kept by cluster: one that is formed anew starts empty, and counts from 1 again.
         cluster, revision = header.cluster_id, header.revision
         if revision < floors.get(cluster, 0):
+            behind.add(member)
+            if 2 * len(behind) > len(self.urls):
+                self._revisions[cluster] = revision
             raise Unavailable(f"etcd went back from revision {floors[cluster]} to {revision}")
         self._revisions[cluster] = max(revision, self._revisions.get(cluster, 0))
 
