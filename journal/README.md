@@ -26,6 +26,8 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Reductions](reductions.md) | Exact sums, so the bits do not depend on where the fields lie |
 | [Client results](client-results.md) | Frames decode straight into the answer's arrays |
 | [Fair sharing](fair-sharing.md) | Queues ordered by each analyst's cost so far, in place of rate limits |
+| [Format gate](format-gate.md) | One number, raised when every process reads it, and marks that stop the older release |
+| [Believing a catalog](believing-a-catalog.md) | Evidence that a witness is current or a copy, and eras that show a fork |
 | [Lost fields](lost-fields.md) | Loss is found by reading, and a disk is hung when its reader uses no processor |
 | [Tail latency](tail-latency.md) | A gateway that falls behind reads less ahead, and refuses basins first |
 | [Tokens](tokens.md) | Signed tokens that a site can check while it is cut off |

@@ -27,6 +27,13 @@ def _grouped(ids: list[int], values: Sequence[T]) -> Iterable[tuple[T, list[int]
     return groups.items()
 
 
+def _take_away(postings: dict[T, set[int]], leaving: dict[T, set[int]]) -> None:
+    for value, ids in leaving.items():
+        postings[value] -= ids
+        if not postings[value]:
+            del postings[value]
+
+
 class VariableIndex:
     def __init__(self) -> None:
         self._postings: dict[str, dict[str, set[int]]] = {}  # by key, then folded value
@@ -43,6 +50,17 @@ class VariableIndex:
             for at in range(0, len(ids), _ADDED_AT_ONCE):
                 some = ids[at : at + _ADDED_AT_ONCE]
                 self._add_alike(names, some, [variables[id] for id in some])
+
+    def remove_all(self, variables: Mapping[int, Variable]) -> None:
+        leaving = VariableIndex()
+        leaving.add_all(variables)
+        for name, by_value in leaving._postings.items():
+            _take_away(self._postings[name], by_value)
+            if not self._postings[name]:
+                del self._postings[name]
+        _take_away(self._by_axes, leaving._by_axes)
+        _take_away(self._without_levels, leaving._without_levels)
+        self._alphabets.clear()
 
     def match(self, request: Request) -> list[int]:
         """Ascending."""
