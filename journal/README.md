@@ -32,6 +32,10 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Tail latency](tail-latency.md) | A gateway that falls behind reads less ahead, and refuses basins first |
 | [Tokens](tokens.md) | Signed tokens that a site can check while it is cut off |
 | [Front ends](front-ends.md) | Other formats are written by worker processes that are ordinary clients |
+| [Shapes](shapes.md) | One transformation for every form, our own readers, and no guess at the date line |
+| [NetCDF](netcdf.md) | A variable that CDO cannot read is stored again in parts |
+| [MARS text](mars-text.md) | Held to metkit by a test, with the differences listed |
+| [Compressed and spilled](compressed-and-spilled.md) | Python's bzip2 reader can end early in silence, and `/tmp` can be memory |
 | [Local links](local-links.md) | A proxy delays and cuts links on one machine, without root |
 | [Promise check](promise-check.md) | The promises are judged from outside, on a record of what clients saw |
 | [Review of assumptions](review-of-assumptions.md) | Faults found by reading for unlucky orders of events and wrong assumptions |
