@@ -93,7 +93,7 @@ class Tiles(msgspec.Struct, array_like=True):
 
 
 class Read(Call[Tiles]):
-    want: Literal["values", "messages", "digests"]
+    want: Literal["values", "messages", "digests", "headers"]
     pieces: bytes
     ranges: bytes = b""  # int64 [start, stop) of cells
     request: str = ""

@@ -1,11 +1,13 @@
 """Turns pieces into tiles. What is absent or damaged here is handed back, never guessed."""
 
+import contextlib
 from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
 
 from cubelake import kernel
+from cubelake.errors import BadGrib
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Flags, Ints, aranges
 from cubelake.model.pieces import VOLUME, expand, gather, spans_of, table_of
@@ -17,6 +19,7 @@ from cubelake.node.volume import Volume
 from cubelake.transport import Reply
 
 VOLUMES_AT_ONCE = 64  # that one read holds open
+SKIMMED_FROM = 1 << 18  # bytes of a message
 
 
 @dataclass(slots=True)
@@ -53,6 +56,7 @@ class Reading:
 
     def run(self) -> Reply[Tiles]:
         read = {"values": self._values, "messages": self._messages, "digests": self._digests}
+        read["headers"] = self._headers
         pieces = table_of(self._call.pieces)
         self._disk.announce(set(pieces[:, VOLUME].tolist()))
         if self._call.want == "values" and self._disk.series.bytes:
@@ -129,6 +133,22 @@ class Reading:
         if messages := dict(self._whole(found)):
             lengths = np.array([len(message) for message in messages.values()], np.int64)
             self._add(np.array(list(messages)), list(messages.values()), lengths.tobytes())
+
+    def _headers(self, found: Found) -> None:
+        """Messages without their values. Large ones are checked only with `verify`."""
+        from cubelake.grib.messages.skimming import header_of, skim
+
+        headers: dict[int, bytes] = {}
+        large = (found.entries[:, LENGTH] > SKIMMED_FROM) & (not self._call.verify)
+        for at in np.flatnonzero(large):
+            fd, entry = found.volumes[found.fields[0, at]].fd, found.entries[at]
+            with contextlib.suppress(BadGrib, OSError):  # Reading it whole will tell why.
+                headers[int(found.rows[at])] = skim(fd, int(entry[OFFSET]), int(entry[LENGTH]))
+        for row, message in self._whole(found.where(~np.isin(found.rows, list(headers)))):
+            headers[row] = header_of(message)
+        if headers:
+            lengths = np.array([len(header) for header in headers.values()], np.int64)
+            self._add(np.array(list(headers)), list(headers.values()), lengths.tobytes())
 
     def _digests(self, found: Found) -> None:
         if self._call.verify:

@@ -81,6 +81,11 @@ class HeaderCache:
         field = only_field(message)
         return _header(field, self._identify(field, _pairs(overrides)))
 
+    def identify(self, header: Buffer) -> tuple[Variable, GridSpec]:
+        """Of a message that may lack its values."""
+        series = self._identify(only_field(header), ())[0]
+        return series.variable, series.grid
+
     def recognize(self, message: Buffer, overrides: Mapping[str, Any] = {}) -> FieldHeader | None:
         """As `describe`, but None where that would wait for ecCodes."""
         field = only_field(message)
@@ -228,5 +233,6 @@ def _follows_clock(field: Sections, reading: Reading) -> bool:
 _shared = HeaderCache()
 describe = _shared.describe
 glance = _shared.glance
+identify = _shared.identify
 peek = _shared.peek
 recognize = _shared.recognize
