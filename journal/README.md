@@ -11,6 +11,9 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Wire tiles](wire-tiles.md) | Values travel as packed integers with their scaling |
 | [Volumes](volumes.md) | A field's address is a volume, a column and a position, and is written once |
 | [Placement](placement.md) | A series keeps a home of three nodes, which moves a node at a time |
+| [Layouts](layouts.md) | A volume says where to read, what is lacking and how to repair, and upkeep decides in pure functions |
+| [Disk identity](disk-identity.md) | Data is placed on labelled disks, and a disk without a label is judged by its contents |
+| [Deletion rule](deletion-rule.md) | A copy goes only after the others are reread, and all but expiry is kept aside |
 | [Ingest latency](ingest-latency.md) | What a small step waits for, and why twice FDB's rate is missed |
 | [True-size ingest](true-size-ingest.md) | Large fields go by threads, in recycled memory, and past the page cache |
 | [Catalog as a log](catalog-as-a-log.md) | One log a site, folded into every gateway's memory and synced on nodes |

@@ -1,15 +1,15 @@
 """Stores a small cluster, for later releases to read.
 
-Run `python -m tests.compatibility.store_a_cluster` once for each release, and never
-replace the file of one that is out.
+Run `python -m tests.compatibility.store_a_cluster` once for each release, with its
+name, and never replace the file of one that is out.
 """
 
 import hashlib
 import json
+import sys
 import tarfile
 import tempfile
 from datetime import UTC, datetime
-from importlib.metadata import version
 from pathlib import Path
 
 import cubelake
@@ -82,7 +82,7 @@ def fill(cluster):
     cluster.start(nodes[0])
     eventually(lambda: lake.status()["catalog"]["checkpoint"] >= written)
     live += write_after_checkpoint(lake)
-    eventually(lambda: all(counter(lake, node, "series_bytes") for node in nodes))
+    eventually(lambda: sum(counter(lake, node, "series_bytes") > 0 for node in nodes) >= 3)
     eventually(lambda: not any(counter(lake, node, "series_backlog") for node in nodes))
     catalog = lake.status()["catalog"]
     assert written <= catalog["checkpoint"] < catalog["index"]
@@ -121,10 +121,10 @@ def without_owner(entry):
     )
 
 
-def main():
-    target = STORED / f"{version('cubelake')}.tar.xz"
+def main(release):
+    target = STORED / f"{release}.tar.xz"
     with tempfile.TemporaryDirectory() as scratch:
-        with LocalCluster(scratch).up(sites=[SITE], gateways=1) as cluster:
+        with LocalCluster(scratch).up(sites=[SITE], gateways=1, nodes=5) as cluster:
             live = fill(cluster)
             expected = expectations(cubelake.connect(cluster), live)
         folder, config = cluster.folder, cluster.config_path
@@ -138,4 +138,4 @@ def main():
 
 
 if __name__ == "__main__":
-    main()
+    main(sys.argv[1])

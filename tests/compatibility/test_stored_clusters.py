@@ -9,6 +9,7 @@ import pytest
 
 import cubelake
 from cubelake.local.ports import reserve_port
+from tests.cluster.test_disk_identity import rename_nodes, rotate
 from tests.compatibility.store_a_cluster import (
     EXPIRED_DAYS,
     PLACEHOLDER,
@@ -18,9 +19,9 @@ from tests.compatibility.store_a_cluster import (
     digest,
     history,
 )
-from tests.lake import Simulation, counter, eventually, when
+from tests.lake import Simulation, counter, eventually, is_mended, when
 
-RELEASES = ["0.1.0"]
+RELEASES = ["0.1.0", "5a6c5d5"]  # of three nodes, and of five
 GLOBE = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
 
 
@@ -104,4 +105,19 @@ def test_it_moves_to_the_newest_format_only_once_every_process_is_there(cluster)
     assert not list(cluster.folder.glob("data/*/v2"))
     cluster.start(late)
     eventually(lambda: lake.status()["catalog"]["format"] == 2)
-    eventually(lambda: len(list(cluster.folder.glob("data/*/v2"))) == 3)
+    eventually(
+        lambda: len(list(cluster.folder.glob("data/*/v2"))) == len(cluster.names(role="node"))
+    )
+
+
+def test_its_disks_are_known_by_their_contents_whatever_their_nodes_are_called(cluster):
+    rotate(cluster, 2)
+    rename_nodes(cluster)
+    lake = cluster.up().connect()
+    check_contents(cluster, lake)
+    nodes = cluster.names(role="node")
+    eventually(lambda: len(list(cluster.folder.glob("data/*/v1/disk.*"))) == len(nodes))
+    eventually(lambda: is_mended(lake))
+    assert total(cluster, lake, "repaired_bytes") == 0
+    assert not any(node["aside_bytes"] for node in lake.status()["nodes"])
+    check_writing_goes_on(lake)

@@ -1,0 +1,194 @@
+"""Upgrades a running site from an earlier release, a process at a time, while it is in use.
+
+    python -m checks.upgrade [--catalog etcd] [--order nodes-first] [--seed 1] [--release DIR]
+
+The earlier release writes the lake. Then each process is restarted as this release, while a writer
+saves steps, short streams expire, a reader compares what it gets and a subscriber counts. It exits
+with 1 if any call failed, any answer was wrong, or the upgraded site lacks anything.
+"""
+
+import random
+import subprocess
+import sys
+import tarfile
+import tempfile
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable
+from datetime import datetime, timedelta
+from pathlib import Path
+
+import click
+
+import cubelake
+from cubelake.grib import decode
+from cubelake.grib.synthetic import climate_field
+from cubelake.local import LocalCluster
+
+RELEASE = "5a6c5d5"
+OLD_STREAMS, OLD_STEPS = 12, 20
+SETTLE_WAIT = 120.0
+BOX = {"type": "boundingbox", "points": [[10, 10], [40, 60]]}
+ORDERS = {
+    "nodes-first": ("node", "catalog", "gateway"),
+    "gateways-first": ("gateway", "catalog", "node"),
+}
+
+
+def when(day: int) -> datetime:
+    return datetime(1990, 1, 1) + timedelta(days=day)
+
+
+def field(run: str, day: int) -> bytes:
+    return climate_field("icon", "2t", when(day), nside=16, seed=int(run), keys={"expver": run})
+
+
+def request(run: str, days: int) -> dict[str, str]:
+    return {"expver": run, "param": "2t", "date": f"{when(0):%Y%m%d}/to/{when(days - 1):%Y%m%d}"}
+
+
+def check_run(lake: cubelake.Lake, run: str, days: int) -> None:
+    sent = [field(run, day) for day in range(days)]
+    got = lake.download(request(run, days))
+    assert isinstance(got, bytes) and got == b"".join(sent), f"{run}: other messages"
+    (series,) = lake.extract(request(run, days), feature=BOX).series()
+    expected = b"".join(decode(message)[series.index].tobytes() for message in sent)
+    assert series.values.tobytes() == expected, f"{run}: other values"
+
+
+class Load:
+    """Each job runs over and over in a thread, with a client that has the default timeouts."""
+
+    def __init__(self, cluster: LocalCluster, seed: int) -> None:
+        self.saved = {f"{number:04}": OLD_STEPS for number in range(1, OLD_STREAMS + 1)}
+        self.heard: list[int] = []
+        self.done: Counter[str] = Counter()
+        self.failures: list[str] = []
+        self.longest_wait = 0.0
+        self._cluster = cluster
+        self._dice = random.Random(seed)
+        self._stopped = threading.Event()
+        jobs = (self._write, self._write_short_lived, self._read, self._listen)
+        self._threads = [threading.Thread(target=self._repeat, args=[job]) for job in jobs]
+
+    def __enter__(self) -> "Load":
+        with self._cluster.connect() as lake:
+            for run, days in self.saved.items():
+                lake.ingest([field(run, day) for day in range(days)], stream=run)
+        for thread in self._threads:
+            thread.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._stopped.set()
+        for thread in self._threads:
+            thread.join()
+
+    def _repeat(self, job: Callable[[cubelake.Lake], None]) -> None:
+        with self._cluster.connect() as lake:
+            while not self._stopped.wait(0.1):
+                began = time.monotonic()
+                try:
+                    job(lake)
+                except (cubelake.CubelakeError, AssertionError) as error:
+                    self.failures.append(f"{job.__name__}: {error!r}"[:300])
+                self.done[job.__name__.lstrip("_")] += 1
+                self.longest_wait = max(self.longest_wait, time.monotonic() - began)
+
+    def _write(self, lake: cubelake.Lake) -> None:
+        with lake.step(stream="0001") as step:
+            step.put(field("0001", self.saved["0001"]))
+        self.saved["0001"] += 1
+
+    def _write_short_lived(self, lake: cubelake.Lake) -> None:
+        lake.ingest(field("0099", self.done["write_short_lived"]), expires="3s")
+
+    def _read(self, lake: cubelake.Lake) -> None:
+        check_run(lake, *self._dice.choice(list(self.saved.items())))
+
+    def _listen(self, lake: cubelake.Lake) -> None:
+        events = lake.subscribe("0001", after=len(self.heard), timeout=0)
+        self.heard += [event.sequence for event in events]
+
+
+def build_release(folder: Path) -> Path:
+    """From this repository's history."""
+    repository = Path(__file__).parents[1]
+    subprocess.run(
+        ["git", "archive", "-o", folder / "release.tar", RELEASE], cwd=repository, check=True
+    )
+    with tarfile.open(folder / "release.tar") as archive:
+        archive.extractall(folder / "release", filter="data")
+    build = [sys.executable, "setup.py", "-q", "build_ext", "--inplace"]
+    subprocess.run(build, cwd=folder / "release", check=True)
+    return folder / "release"
+
+
+def settle(cluster: LocalCluster) -> None:
+    """As the manual's rolling restart does between machines."""
+    command = ["cubelake", "settle", str(cluster.folder), "--timeout", str(SETTLE_WAIT)]
+    done = subprocess.run([sys.executable, "-m", *command], capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+
+
+def upgrade(cluster: LocalCluster, names: list[str]) -> None:
+    with cluster.connect() as lake:
+        for name in names:
+            assert lake.status()["catalog"].get("format", 1) == 1 or (
+                cluster.config.locate(name)[1] == "catalog"
+            ), "the site took up the new format too soon"
+            cluster.stop(name)
+            cluster.start(name)
+            settle(cluster)
+            click.echo(f"upgraded {name}")
+
+
+def check_afterwards(cluster: LocalCluster, load: Load) -> None:
+    settle(cluster)
+    with cluster.connect() as lake:
+        for run, days in load.saved.items():
+            check_run(lake, run, days)
+        status = lake.status()
+    assert load.heard == list(range(1, len(load.heard) + 1)), "steps were heard out of order"
+    assert len(load.heard) > OLD_STEPS, "no new step was heard"
+    assert status["catalog"]["format"] == 2 and status["catalog"]["lake"], (
+        "the site did not move on"
+    )
+    assert not status["failing_jobs"], status["failing_jobs"]
+    for node in status["nodes"]:
+        assert node["disk"] == node["name"], f"{node['name']} was taken for {node['disk']}"
+        assert not node["held_volumes"], f"the clean-up of {node['name']} has stopped"
+        assert list(cluster.data(node["name"]).glob("v1/disk.*")), f"{node['name']} has no label"
+
+
+@click.command(help=__doc__)
+@click.option("--catalog", type=click.Choice(["embedded", "etcd"]), default="embedded")
+@click.option("--order", type=click.Choice(["shuffled", *ORDERS]), default="shuffled")
+@click.option("--nodes", default=5)
+@click.option("--seed", default=0)
+@click.option("--release", type=Path, help=f"A built checkout.  [default: builds {RELEASE}]")
+def main(catalog: str, order: str, nodes: int, seed: int, release: Path | None) -> None:
+    with tempfile.TemporaryDirectory() as scratch, LocalCluster(Path(scratch, "lake")) as cluster:
+        source = (release or build_release(Path(scratch))).resolve() / "src"
+        cluster.configure(sites=["kestrel"], nodes=nodes, catalog=catalog)
+        names = [name for role in ORDERS.get(order, [None]) for name in cluster.names(role=role)]
+        if order == "shuffled":
+            random.Random(seed).shuffle(names)
+        cluster.start(*names, env={"PYTHONPATH": str(source)})
+        with cluster.connect() as lake:
+            assert "format" not in lake.status()["catalog"], f"{source} is not the earlier release"
+        with Load(cluster, seed) as load:
+            upgrade(cluster, names)
+            time.sleep(5)
+        click.echo(f"{dict(load.done)}; the longest call took {load.longest_wait:.1f} s")
+        if load.failures:
+            raise click.ClickException(
+                "\n".join([f"{len(load.failures)} calls failed", *load.failures[:9]])
+            )
+        check_afterwards(cluster, load)
+    click.echo("The lake is whole.")
+
+
+if __name__ == "__main__":
+    main()
