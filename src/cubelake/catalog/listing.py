@@ -5,7 +5,7 @@ from collections import defaultdict
 import numpy as np
 
 from cubelake.catalog.state import State
-from cubelake.catalog.stream import EXPIRED, Stream
+from cubelake.catalog.stream import EXPIRED, LONG_AGO, Stream
 from cubelake.model.api import StreamListing
 from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import time_key
@@ -16,6 +16,8 @@ Shape = tuple[dict[str, list[str]], dict[str, str]]
 
 def step_key(stream: Stream, sequence: int) -> dict[str, str]:
     """A selector for the step's fields."""
+    if stream.moment(sequence) == LONG_AGO:
+        return {"source": stream.name}
     shared = {name: value for name, value in stream.key.items() if name not in SOFT_KEYS}
     return shared | time_key(stream.axes, *stream.moment(sequence))
 
@@ -43,7 +45,8 @@ def list_stream(stream: Stream, keys: dict[str, list[str]], names: dict[str, str
     """Where steps have expired, its bytes take every field at the stream's mean size."""
     expiries = stream.expiry_array()
     live = np.flatnonzero(expiries != EXPIRED)
-    ends = (live[[0, -1]] + stream.first_kept).tolist() if len(live) else [1, stream.last]
+    first = stream.first_from((LONG_AGO[0] + 1, 0))
+    ends = (live[[0, -1]] + stream.first_kept).tolist() if len(live) else [first, stream.last]
     return StreamListing(
         name=stream.name,
         keys=keys,

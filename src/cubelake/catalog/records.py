@@ -124,6 +124,12 @@ class Expire(Record):
     now: float
 
 
+class Forget(Record):
+    """Those of these streams that have wholly expired, and have no volume left."""
+
+    streams: list[str]
+
+
 class MoveCursor(Record):
     stream: str
     name: str
@@ -164,6 +170,7 @@ AnyRecord = (
     | Commit
     | Abandon
     | Expire
+    | Forget
     | MoveCursor
     | DropCursor
     | Drain

@@ -11,6 +11,7 @@ from cubelake.catalog import cursors
 from cubelake.catalog import records as r
 from cubelake.catalog.entries import decode_entry
 from cubelake.catalog.eras import ERAS_KEPT, Era
+from cubelake.catalog.forgetting import forget, stream_or_blank
 from cubelake.catalog.runs import IN_VOLUME, LENGTH
 from cubelake.catalog.state import State
 from cubelake.catalog.stream import Stream
@@ -64,6 +65,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
             _define(state, record)
         case r.Expire():
             _expire(state, record.now)
+        case r.Forget():
+            forget(state, record.streams)
         case r.Close():
             _close(state, record.volumes)
         case r.Lengthen():
@@ -149,6 +152,9 @@ def _drop(state: State, number: int) -> bool:
 def _stage(state: State, record: r.Stage) -> bool:
     if not state.open_volumes.issuperset(set(table_of(record.fields, 5)[:, 1].tolist()) - {0}):
         return False
+    variables = table_of(record.fields, 5)[:, 0].tolist()
+    if not all(state.tables.variables[number].variable.key for number in variables):
+        return False  # One was forgotten during the upload.
     staged = state.tables.staged.setdefault(record.step, Staged(record.at, {}))
     if record.part in staged.parts or any(p.of != record.of for p in staged.parts.values()):
         return False
@@ -213,12 +219,13 @@ def _commit(state: State, record: r.Commit) -> bool:
 
 def _may_append(state: State, append: r.Append) -> bool:
     """The stream has not moved on, and no stream of the site holds any of these keys."""
-    stream = state.tables.streams.get(append.stream)
-    if (stream.last if stream else 0) != append.after:
+    if stream_or_blank(state.tables, append.stream).last != append.after:
         return False
     moments = Moments.unpack(append.moments)
     steps = list(zip(moments.base.tolist(), moments.lead.tolist(), strict=True))
     for variable, first, length, spacing in _rows(append, 4):
+        if not state.tables.variables[variable].variable.key:  # forgotten during the upload
+            return False
         latest, start = state.tables.variables[variable].latest, first - append.after - 1
         if latest is not None and steps[start] <= latest:
             for moment in steps[start : start + length * spacing : spacing]:
@@ -235,7 +242,7 @@ def _rows(append: r.Append, width: int) -> Iterator[tuple[int, ...]]:
 
 def _append(state: State, append: r.Append) -> None:
     if append.stream not in state.tables.streams:
-        state.tables.streams[append.stream] = Stream(intern(append.stream))
+        state.tables.streams[append.stream] = stream_or_blank(state.tables, intern(append.stream))
     stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
     stream.add_steps(moments, append.expires)
     state.note_change(stream)

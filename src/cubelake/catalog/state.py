@@ -91,7 +91,8 @@ class State:
     def index_variable(self, variable: Variable) -> None:
         pairs, axes = variable.identity
         shared = (*map(self._key_pairs.setdefault, pairs, pairs),)
-        self.numbers[shared, axes] = len(self.streams_of)
+        if variable.key:  # or else it was forgotten
+            self.numbers[shared, axes] = len(self.streams_of)
         self.streams_of.append(())
 
     def enrol(self, streams: Streams, variables: Iterable[int]) -> None:
@@ -102,6 +103,24 @@ class State:
             if id(before) not in longer:
                 longer[id(before)] = before, before + streams
             self.streams_of[variable] = longer[id(before)][1]
+
+    def remove_streams(self, streams: list[Stream]) -> list[int]:
+        """Returns the variables that no stream holds any more."""
+        names = {stream.name for stream in streams}
+        for name in names:
+            del self.tables.streams[name]
+            self.by_change.put(name, None)
+        rosters = {stream.roster for stream in streams}
+        variables = sorted({number for roster in rosters for number in roster.variables.tolist()})
+        shorter: dict[int, tuple[Streams, Streams]] = {}  # keeps the old alive, and so its id
+        for variable in variables:
+            before = self.streams_of[variable]
+            if id(before) not in shorter:
+                shorter[id(before)] = before, tuple(s for s in before if s.name not in names)
+            self.streams_of[variable] = shorter[id(before)][1]
+        self._steps_at.clear()
+        self._key_pairs.clear()
+        return [variable for variable in variables if not self.streams_of[variable]]
 
     def note_change(self, stream: Stream) -> None:
         stream.changed = self.index

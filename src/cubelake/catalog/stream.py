@@ -28,6 +28,7 @@ from cubelake.model.pieces import Address, table_of
 # A stretch of evenly spaced steps: first sequence, base, lead, base stride, lead stride.
 STRETCH = struct.Struct("<5q")
 EXPIRED = 0.0
+LONG_AGO = (-1 << 40, 0)  # the moment of a forgotten step, which no request reaches
 SHORT_TRACK = 16 * RUN.size  # quicker to take whole than to search
 
 

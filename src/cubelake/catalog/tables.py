@@ -59,6 +59,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     reshaped: dict[int, int] = {}  # by page of variables: the last entry worth telling other sites
     grids: dict[str, GridSpec] = {}
     streams: dict[str, Stream] = {}
+    forgotten: bytes = b""  # what is left of other streams: see forgetting.py
     volumes: dict[int, Volume] = {}
     next_volume: int = 1
     staged: dict[str, Staged] = {}

@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from cubelake.catalog.extents import Extent, extents_of, is_uniform, pack_members, unpack_members
+from cubelake.catalog.forgetting import forgotten_names, name_hash
 from cubelake.catalog.listing import Shape, describe_shape, list_stream
 from cubelake.catalog.roster import Roster
 from cubelake.catalog.state import State
@@ -62,6 +63,7 @@ class Summary(msgspec.Struct):
     members: dict[str, bytes] = {}  # the numbers of each stream's variables
     sightings: dict[int, bytes] = {}  # compressed, by page of variables
     extents: dict[str, list[Extent]] = {}  # by stream, unless it is uniform
+    forgotten: bytes = b""  # the end of the catalog's traces, from where the caller had got to
 
 
 class Summarize(Call[Summary]):
@@ -69,12 +71,14 @@ class Summarize(Call[Summary]):
 
     generation: int
     index: int
+    forgotten: int = 0  # bytes of traces
 
 
 @dataclass
 class Heard:
     generation: int = 0
     index: int = 0
+    forgotten: int = 0
     when: float | None = None
     streams: dict[str, StreamListing] = field(default_factory=dict)
     members: dict[str, bytes] = field(default_factory=dict)
@@ -87,14 +91,24 @@ class Heard:
             # It starts from the beginning, and a rescued catalog may lack what the last one had.
             self.generation, self.index, self.searchable = summary.generation, 0, None
             self.streams, self.members, self.sightings, self.extents = {}, {}, {}, {}
+            self.forgotten = 0
         if summary.generation == self.generation and summary.index >= self.index:
             self.index = summary.index
+            start = call.forgotten if call.generation == summary.generation else 0
+            self._forget(summary.forgotten[self.forgotten - start :])
             self.streams |= {stream.name: stream for stream in summary.streams}
             self.members |= summary.members
             self.extents |= {s.name: summary.extents.get(s.name, []) for s in summary.streams}
             self.sightings |= summary.sightings
             if summary.sightings:
                 self.searchable = None
+
+    def _forget(self, traces: bytes) -> None:
+        if traces:
+            self.forgotten += len(traces)
+            gone = forgotten_names(traces)
+            for name in [name for name in self.streams if name_hash(name) in gone]:
+                del self.streams[name], self.members[name], self.extents[name]
 
 
 class Federation:
@@ -150,7 +164,7 @@ class Federation:
         heard, more = self._heard.setdefault(name, Heard()), True
         with contextlib.suppress(Unavailable):
             while more:
-                call = Summarize(heard.generation, heard.index)
+                call = Summarize(heard.generation, heard.index, heard.forgotten)
                 summary = await ask_site(self._site, name, call, expected=3.0)
                 heard.take(call, summary)
                 more = summary.more
@@ -166,11 +180,11 @@ class Federation:
         since = call.index if call.generation == state.generation else -1
         changed = [state.tables.streams[name] for _, name in state.by_change.above(since)]
         streams = [(stream.changed, stream) for stream in changed]
-        reshaped = state.tables.reshaped if streams else {}  # Only a stream's change reshapes one.
-        pages = [(index, page) for page, index in reshaped.items() if index > since]
+        pages = [(index, page) for page, index in state.tables.reshaped.items() if index > since]
         changes = sorted(index for index, _ in [*streams, *pages])
         more = len(changes) > CHANGES_A_CALL
         summary = Summary(state.generation, changes[CHANGES_A_CALL] if more else state.index, more)
+        summary.forgotten = state.tables.forgotten[call.forgotten if since >= 0 else 0 :]
         pacer = Pacer()
         for index, stream in streams:
             if index <= summary.index:

@@ -6,6 +6,7 @@ import time
 
 from cubelake.catalog import cursors
 from cubelake.catalog.eras import Mark
+from cubelake.catalog.forgetting import stream_or_blank
 from cubelake.catalog.listing import sealed_notice, step_key
 from cubelake.catalog.records import DropCursor, MoveCursor
 from cubelake.catalog.stream import EXPIRED
@@ -80,7 +81,7 @@ class Subscriptions:
             self._waiting -= 1
         events = []
         for sequence in range(after + 1, min(self._last(call.stream), after + EVENTS_A_CALL) + 1):
-            stream = site.state.tables.streams[call.stream]
+            stream = stream_or_blank(site.state.tables, call.stream)
             key, expired = step_key(stream, sequence), stream.expiry(sequence) == EXPIRED
             events.append(Event(sequence, key, stream.name, site.name, expired))
         if not events:
@@ -105,7 +106,7 @@ class Subscriptions:
     async def _save_cursor(self, call: SaveCursor, body: memoryview) -> Cursor:
         cursor, catalog = call.cursor, self._site.catalog
         tables = (await catalog.sync()).tables
-        if cursor.stream not in tables.streams:
+        if not self._last(cursor.stream):
             raise NotFound(f"{self._site.name} has no stream named {cursor.stream[:300]!r}")
         if not 0 <= cursor.sequence <= self._last(cursor.stream):
             raise BadRequest(f"the stream {cursor.stream!r} has no step {cursor.sequence}")
@@ -127,5 +128,4 @@ class Subscriptions:
             await catalog.propose(DropCursor(call.stream, call.name, call.subject))
 
     def _last(self, name: str) -> int:
-        stream = self._site.state.tables.streams.get(name)
-        return stream.last if stream else 0
+        return stream_or_blank(self._site.state.tables, name).last

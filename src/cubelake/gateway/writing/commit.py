@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from cubelake.catalog.forgetting import stream_or_blank
 from cubelake.catalog.listing import sealed_notice, step_key
 from cubelake.catalog.records import Append, Commit, Lengthen
 from cubelake.catalog.runs import RUN, add_run
@@ -149,7 +150,7 @@ def _number_steps(state: State, new: list[Field], terms: Terms) -> dict[Step, li
     steps, added = {}, Counter[str]()
     for (asked, moment), members in sorted(groups.items()):
         name, side = asked, 0
-        while (stream := state.tables.streams.get(name)) and not stream.accepts(moment):
+        while not (stream := stream_or_blank(state.tables, name)).accepts(moment):
             if terms.stream or terms.running:
                 if stream.sealed:
                     raise Conflict(sealed_notice(stream))
@@ -161,7 +162,7 @@ def _number_steps(state: State, new: list[Field], terms: Terms) -> dict[Step, li
             side += 1
             name = f"{asked}.side{side}"
         added[name] += 1
-        steps[name, (stream.last if stream else 0) + added[name]] = members
+        steps[name, stream.last + added[name]] = members
     return steps
 
 

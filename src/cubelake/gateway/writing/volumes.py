@@ -4,6 +4,8 @@ import asyncio
 import time
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from cubelake.catalog.records import Close, Open
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.lanes import Lane, Lanes, past_of
@@ -14,6 +16,7 @@ from cubelake.model.field import Identity
 from cubelake.model.pieces import PLAIN_COLUMN, Address
 
 VOLUME_STEPS = 4096
+SPENT_PAUSE = 5.0
 
 Source = tuple[str, int | None]  # stream and part
 
@@ -129,7 +132,8 @@ class Volumes:
         for volume in self._open:
             self._standard.judge(volume)
         idle_since = time.monotonic() - self._site.settings.abandon_after
-        done = {v for v in self._open if not v.uploads and (v.retired or v.used < idle_since)}
+        unused = (volume for volume in self._open if not volume.uploads)
+        done = {v for v in unused if v.retired or v.used < idle_since or self._has_expired(v)}
         for volume in done:
             volume.retired = True
         if numbers := [*(volume.number for volume in done), *self._unheard()]:
@@ -138,6 +142,14 @@ class Volumes:
             for source, writing in list(self._sources.items()):
                 if not writing.opening.locked() and self._open.isdisjoint(writing.volumes.values()):
                     del self._sources[source]
+
+    def _has_expired(self, volume: OpenVolume) -> bool:
+        """All that it holds, and its writer has paused."""
+        if time.monotonic() - volume.used < SPENT_PAUSE:
+            return False
+        state = self._site.state
+        saved = state.tables.volumes.get(volume.number)
+        return bool(saved and saved.spans and state.is_spent(replace(saved, writer=None)))
 
     def _unheard(self) -> set[int]:
         """Volumes whose Open took effect after its proposer had given up."""

@@ -1,0 +1,74 @@
+"""Streams that expired long ago leave memory, with the variables that only they had.
+
+Each leaves 16 bytes: a hash of its name, and its last sequence, so that none is given out twice.
+"""
+
+import itertools
+
+import numpy as np
+import xxhash
+
+from cubelake.catalog.runs import IN_VOLUME
+from cubelake.catalog.state import State
+from cubelake.catalog.stream import LONG_AGO, STRETCH, Stream
+from cubelake.catalog.tables import VARIABLES_A_PAGE, Known, Tables
+from cubelake.model.field import Variable
+from cubelake.model.pieces import table_of
+
+SPENT_KEPT = 1000  # streams with no live step, whose keys still read as `expired`
+FORGOTTEN_AT_ONCE = 250
+TRACE = np.dtype([("name", "<u8"), ("last", "<i8")])
+NO_VARIABLE = Known(Variable({}, ()))  # keeps the numbers of the others
+
+
+def name_hash(name: str) -> int:
+    return xxhash.xxh3_64_intdigest(name.encode())
+
+
+def forgotten_names(traces: bytes) -> set[int]:
+    return set(np.frombuffer(traces, TRACE)["name"].tolist())
+
+
+def forgotten_steps(tables: Tables, name: str) -> int:
+    traces = np.frombuffer(tables.forgotten, TRACE)
+    return int(traces["last"][traces["name"] == name_hash(name)].max(initial=0))
+
+
+def stream_or_blank(tables: Tables, name: str) -> Stream:
+    """For a name that the catalog does not have, one that goes on after any forgotten steps."""
+    if stream := tables.streams.get(name):
+        return stream
+    if not (last := forgotten_steps(tables, name)):
+        return Stream(name)
+    stretch = STRETCH.pack(1, *LONG_AGO, 0, 0)
+    return Stream(name, last, LONG_AGO, LONG_AGO, stretch, first_kept=last + 1)
+
+
+def is_spent(stream: Stream) -> bool:
+    """Every step has expired, and every volume was dropped."""
+    if stream.expiries or stream.sealed:
+        return False
+    return not table_of(b"".join(stream.tracks))[:, IN_VOLUME].any()
+
+
+def due(state: State) -> list[str]:
+    """Those that expired first, once there are enough."""
+    streams = state.tables.streams
+    if len(streams) - len(state.live_streams) < SPENT_KEPT + FORGOTTEN_AT_ONCE:
+        return []
+    oldest = [name for _, name in state.by_change.above(-1) if not streams[name].expiries]
+    spent = (name for name in oldest[:-SPENT_KEPT] if is_spent(streams[name]))
+    return list(itertools.islice(spent, 4 * FORGOTTEN_AT_ONCE))
+
+
+def forget(state: State, names: list[str]) -> None:
+    tables = state.tables
+    gone = [s for name in dict.fromkeys(names) if (s := tables.streams.get(name)) and is_spent(s)]
+    tables.forgotten += np.array([(name_hash(s.name), s.last) for s in gone], TRACE).tobytes()
+    unheld = set(state.remove_streams(gone)).difference(state.staged_fields()[:, 0].tolist())
+    variables = {number: tables.variables[number].variable for number in sorted(unheld)}
+    state.searchable.remove_all(variables)
+    for number, variable in variables.items():
+        del state.numbers[variable.identity]
+        tables.variables[number] = NO_VARIABLE
+        tables.reshaped[number // VARIABLES_A_PAGE] = state.index

@@ -1,0 +1,58 @@
+"""Streams that expired long ago leave the catalog, and their sequences stay taken."""
+
+from cubelake.catalog import forgetting, records
+from cubelake.catalog.listing import step_key
+from cubelake.catalog.rules import apply
+from cubelake.catalog.state import State
+from cubelake.gateway.federation import Heard, Summarize, Summary
+from cubelake.gateway.writing.commit import Field, appends_for
+from cubelake.model.api import StreamListing
+from cubelake.model.field import Variable
+
+
+def variable(name):
+    return Variable({"expver": name, "param": "167", "gridspec": "o8"}, ("date",))
+
+
+def write(state, name, day, expires):
+    apply(state, records.Define([variable(name)], []))
+    volume = apply(state, records.Open(["a"], "gateway", 1))
+    number = state.numbers[variable(name).identity]
+    field = Field(number, name, (day * 86400, 0), (volume, 0, 0), 1, None)
+    step = name, forgetting.stream_or_blank(state.tables, name).last + 1
+    assert apply(state, records.Commit(appends_for({step: [field]}, expires), [], {volume: 1}))
+    state.index += 1
+    return volume
+
+
+def test_only_the_latest_spent_streams_are_kept(monkeypatch):
+    monkeypatch.setattr(forgetting, "SPENT_KEPT", 2)
+    monkeypatch.setattr(forgetting, "FORGOTTEN_AT_ONCE", 3)
+    state = State()
+    write(state, "live", 0, 99.0)
+    for number in range(10):
+        volume = write(state, f"s{number}", 0, 1.0)
+        for record in records.Expire(2.0), records.Close([volume]), records.Drop(volume):
+            assert apply(state, record)
+    apply(state, records.Forget([*forgetting.due(state), "live"]))
+
+    for kept in state, State(0, state.index, state.pack()):
+        assert list(kept.tables.streams) == ["live", "s8", "s9"]
+        assert len(kept.numbers) == 3
+        write(kept, "s0", 5, 99.0)
+        stream = kept.tables.streams["s0"]
+        assert [step_key(stream, n).get("date") for n in (1, stream.last)] == [None, "19700106"]
+
+
+def test_other_gateways_drop_a_forgotten_stream_once():
+    def summary(index, listed, traces):
+        streams = [StreamListing(n, {}, {}, {}, {}, 0, 0, 0, 0, 0, None, None) for n in listed]
+        return Summary(1, index, False, streams, dict.fromkeys(listed, b""), forgotten=traces)
+
+    heard, trace = Heard(), forgetting.name_hash("a").to_bytes(8, "little") + bytes(8)
+    heard.take(Summarize(0, 0), summary(1, "ab", b""))
+    heard.take(Summarize(1, 1), summary(2, "", trace))
+    assert list(heard.streams) == ["b"]
+    heard.take(Summarize(1, 2, 16), summary(3, "a", b""))
+    heard.take(Summarize(1, 1), summary(3, "", trace))  # a slower call, begun earlier
+    assert list(heard.streams) == ["b", "a"]
