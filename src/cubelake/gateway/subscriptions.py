@@ -84,7 +84,7 @@ class Subscriptions:
             stream = stream_or_blank(site.state.tables, call.stream)
             key, expired = step_key(stream, sequence), stream.expiry(sequence) == EXPIRED
             events.append(Event(sequence, key, stream.name, site.name, expired))
-        if not events:
+        if not events or site.catalog.format < 2:  # An older sibling would refuse the mark.
             return Events(after, events, call.history)
         return Events(after, events, str(site.state.mark(stream.changed)))
 
