@@ -11,7 +11,7 @@ import pytest
 import uvloop
 
 from checks.promises.faults.clocks import Clocks
-from cubelake.frontends.conversion import processes
+from cubelake.frontends.conversion import workers as pools
 from cubelake.frontends.conversion.converter import MOST_ORDERS_EACH
 from cubelake.frontends.conversion.orders import Assignment, Order
 from tests.frontends.conftest import Http
@@ -113,7 +113,7 @@ def test_a_large_answer_starts_again_in_the_large_lane(start):
 
 def test_a_job_that_is_given_up_leaves_its_worker_to_the_next(start, tmp_path, monkeypatch):
     cluster, _ = start()
-    monkeypatch.setattr(processes, "GRACE", 60)
+    monkeypatch.setattr(pools, "GRACE", 60)
     site = SimpleNamespace(config=cluster.config, name="kestrel", gateway=GATEWAY)
     order = Order(cluster.token, "json", json.dumps(POINT).encode())
     assignment = Assignment(order, str(tmp_path), 1 << 20, "test")
@@ -122,11 +122,12 @@ def test_a_job_that_is_given_up_leaves_its_worker_to_the_next(start, tmp_path, m
         return {c.pid for c in psutil.Process().children() if "conversion" in str(c.cmdline())}
 
     async def scenario():
-        with contextlib.closing(processes.Workers(site, 0)) as pool:
+        with contextlib.closing(pools.Workers(site, 1, 0)) as pool:
             await pool.run(assignment)
             [worker] = own_workers()
             given_up = asyncio.create_task(pool.run(assignment))
             await asyncio.sleep(0)
+            time.sleep(0.005)  # The worker takes the job, and the loop cannot hear of its end.
             given_up.cancel()
             with pytest.raises(asyncio.CancelledError):
                 await given_up

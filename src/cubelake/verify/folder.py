@@ -1,13 +1,10 @@
 """A folder of GRIB files and polygons, tried file by file in worker processes."""
 
-import multiprocessing
 import secrets
 from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from concurrent.futures.process import BrokenProcessPool
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from queue import SimpleQueue
 
 import shapely
 
@@ -15,6 +12,7 @@ from cubelake.client import Lake
 from cubelake.client.inputs.features import read_text
 from cubelake.errors import BadRequest
 from cubelake.grib import is_compressed
+from cubelake.pool import ChildEnded, ProcessPool
 from cubelake.verify.trial import Report, Trial
 
 HEAD_BYTES = 4096  # room for a bulletin header
@@ -29,40 +27,23 @@ def verify(connect: Callable[[], Lake], folder: Path, jobs: int) -> Iterator[Rep
         raise BadRequest(f"{folder} holds no GRIB file")
     shapes = {path.name: _shape(path) for path in paths if path.suffix.lower() == ".geojson"}
     attempt = partial(_attempt, connect, secrets.token_hex(4), shapes)
-    workers = _Workers(min(jobs, len(files)))
+    workers = ProcessPool(jobs)
     threads = ThreadPoolExecutor(jobs)
     try:
-        yield from threads.map(partial(workers.run, attempt), range(len(files)), files)
+        yield from threads.map(partial(_report, workers, attempt), range(len(files)), files)
     finally:
-        threads.shutdown(cancel_futures=True)
+        threads.shutdown(wait=False, cancel_futures=True)
         workers.close()
 
 
-class _Workers:
-    """Each is a pool of one process, so a file that crashes ecCodes takes no other with it."""
-
-    def __init__(self, count: int) -> None:
-        self._idle: SimpleQueue[ProcessPoolExecutor] = SimpleQueue()
-        for _ in range(count):
-            self._idle.put(self._start())
-
-    def run(self, attempt: Callable[[int, Path], Report], number: int, path: Path) -> Report:
-        worker = self._idle.get()
-        try:
-            return worker.submit(attempt, number, path).result()
-        except BrokenProcessPool:
-            worker = self._start()
-            return Report(path.name, failure="the process that checked it crashed or was killed")
-        finally:
-            self._idle.put(worker)
-
-    def close(self) -> None:
-        while not self._idle.empty():
-            self._idle.get().shutdown()
-
-    @staticmethod
-    def _start() -> ProcessPoolExecutor:
-        return ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+def _report(
+    workers: ProcessPool, attempt: Callable[[int, Path], Report], number: int, path: Path
+) -> Report:
+    """A file that crashes ecCodes takes no other with it."""
+    try:
+        return workers.call(attempt, number, path)
+    except ChildEnded:
+        return Report(path.name, failure="the process that checked it crashed or was killed")
 
 
 def _attempt(

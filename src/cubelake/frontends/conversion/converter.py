@@ -12,8 +12,8 @@ from aiohttp import web
 
 from cubelake.errors import Overloaded, StorageFull, TooLarge, Unavailable
 from cubelake.frontends.conversion.orders import Assignment, Order, Product
-from cubelake.frontends.conversion.processes import Workers
 from cubelake.frontends.conversion.turns import Turn, Turns
+from cubelake.frontends.conversion.workers import Workers
 from cubelake.gateway.site import Site
 from cubelake.process import request_id
 
@@ -32,8 +32,8 @@ class Converter:
         self._folder = Path(site.config.locate(site.gateway)[2].data, "spool").absolute()
         shutil.rmtree(self._folder, ignore_errors=True)  # what an earlier run left
         # Apart, since a process cannot take back its priority, and so that small jobs keep theirs.
-        self._small_workers = Workers(site, SMALL_NICENESS)
-        self._large_workers = Workers(site, LARGE_NICENESS)
+        self._small_workers = Workers(site, settings.format_workers, SMALL_NICENESS)
+        self._large_workers = Workers(site, settings.format_workers, LARGE_NICENESS)
         self._turns: Turns[asyncio.Event] = Turns(settings.format_workers)
         self._room = settings.spool_bytes // 2
         self._large_bytes = self._room // max(1, settings.format_workers // 2)

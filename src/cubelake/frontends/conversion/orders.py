@@ -1,13 +1,11 @@
-"""What a gateway and its workers say to each other, as length-prefixed MessagePack."""
+"""What a gateway and its workers say to each other."""
 
-import struct
 from typing import Literal
 
 import msgspec
 
-from cubelake.errors import Missing, Problem
+from cubelake.errors import Missing
 
-LENGTH = struct.Struct("<I")
 Format = Literal["json", "csv", "netcdf", "parquet", "covjson", "polytope", "grib"]
 MEDIA: dict[Format, tuple[str, str]] = {  # content type and suffix
     "json": ("application/json", ".json"),
@@ -44,7 +42,7 @@ class Assignment(msgspec.Struct):
     request_id: str
 
 
-class Product(msgspec.Struct, tag="product"):
+class Product(msgspec.Struct):
     path: str
     format: Format
     size: int
@@ -53,13 +51,3 @@ class Product(msgspec.Struct, tag="product"):
     whole_bytes: int = 0
     site_bytes: int = 0
     read_bytes: int = 0
-
-
-class Refusal(msgspec.Struct, tag="refusal"):
-    problem: Problem
-    spent: bool = False  # the worker must not be used again
-
-
-def framed(message: msgspec.Struct) -> bytes:
-    packed = msgspec.msgpack.encode(message)
-    return LENGTH.pack(len(packed)) + packed
