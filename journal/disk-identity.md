@@ -45,7 +45,9 @@ costs nothing for each call, and covers nodes that fetch from each other.
 
 Two things on a disk prove its lake: a generation in its journal, which is random, and the digest at an
 address, which is written once. The first suffices on small sites. On large ones most journals hold
-only a floor, so up to four volumes are compared with the other nodes that have them. I first meant to
+only a floor, so up to eight volumes are compared with the other nodes that have them. My first rule took equal fields
+as proof, but a test lake is often fed the same files. So a disk with another journal has up to 512 compared, and
+its log must be the shorter, as one from before a rebuild is. I first meant to
 compare with the catalog, but it keeps no digests, and its byte counts are equal for simple packing.
 
 Which of the site's disks it is follows from the volumes that it holds: the free name with the most

@@ -9,7 +9,7 @@ import pytest
 
 import cubelake
 from cubelake.local.ports import reserve_port
-from tests.cluster.test_disk_identity import rename_nodes, rotate
+from tests.cluster.test_disk_identity import contents, nodes_of, put_in, rename_nodes, rotate
 from tests.compatibility.store_a_cluster import (
     EXPIRED_DAYS,
     PLACEHOLDER,
@@ -121,3 +121,18 @@ def test_its_disks_are_known_by_their_contents_whatever_their_nodes_are_called(c
     assert total(cluster, lake, "repaired_bytes") == 0
     assert not any(node["aside_bytes"] for node in lake.status()["nodes"])
     check_writing_goes_on(lake)
+
+
+@pytest.mark.parametrize("cluster", ["5a6c5d5"], indirect=True)
+def test_a_disk_of_another_stored_lake_is_refused_though_they_were_fed_alike(cluster, tmp_path):
+    node = f"{SITE}-node-1"
+    with tarfile.open(STORED / "0.1.0.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    put_in(cluster, node, tmp_path / "data" / node)
+    before = contents(cluster.data(node) / "v1" / "volumes")
+    cluster.configure(settings={"repair_after": 2})
+    cluster.start(*cluster.names())
+    lake = cluster.connect()
+    assert "another lake" in nodes_of(lake)[node]["refused"]
+    check_contents(cluster, lake)
+    assert contents(cluster.data(node) / "v1" / "volumes") == before

@@ -7,7 +7,8 @@ from cubelake.membership.belonging import Evidence, Owner, judge_contents, judge
 from cubelake.membership.register import Claim, Enrolled, assign_disks
 
 OURS, OLDER, THEIRS = (
-    Evidence(generations=frozenset([n]), volumes=frozenset([1])) for n in (1, 2, 3)
+    Evidence("", frozenset([generation]), frozenset([1]), witnessed)
+    for generation, witnessed in ((1, 20), (2, 10), (3, 30))
 )
 TRIMMED = Evidence(volumes=frozenset([1]))  # In a large site, most journals hold no entry.
 UNREAD, STARTING, RUNNING = Owner(), Owner(generation=1), Owner("", 1, True, next_volume=5)
@@ -38,6 +39,7 @@ def test_a_label_is_held_to_the_catalog_or_else_to_most_disks(label, owner, labe
         (UNREAD, [OURS, THEIRS], [None], True),
         (RUNNING, [THEIRS, THEIRS, TRIMMED], [True, None], True),
         (RUNNING, [OLDER, OURS], [True], False),
+        (RUNNING, [THEIRS, OURS], [True], True),  # Both lakes were fed the same files.
         (RUNNING, [TRIMMED, TRIMMED, TRIMMED], [False, False], True),
         (RUNNING, [TRIMMED, TRIMMED, TRIMMED], [True, False], False),
         (RUNNING, [TRIMMED], [], False),

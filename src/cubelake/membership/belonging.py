@@ -17,6 +17,7 @@ class Evidence:
     lake: str = ""  # on its label
     generations: frozenset[int] = frozenset()  # of the catalog, in its journal
     volumes: frozenset[int] = frozenset()
+    witnessed: int = 0  # the highest index in its journal
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,8 +80,12 @@ def judge_contents(
     if owner.trusted and not allies and max(disks[node].volumes, default=0) >= owner.next_volume:
         return "its disk belongs to another lake: it holds volumes that this one never had"
     strangers = _strangers(disks, owner)
-    if node in strangers and set(allies) <= strangers:
-        return "its disk belongs to another lake: it holds another catalog, and none of our fields"
+    if node not in strangers:
+        return None
+    # It may be ours, from before the catalog was rebuilt. Then its log is the shorter one.
+    ours = max((disk.witnessed for name, disk in disks.items() if name not in strangers), default=0)
+    if set(allies) <= strangers or disks[node].witnessed >= ours:
+        return "its disk belongs to another lake: its journal is of another catalog"
     return None
 
 

@@ -1,6 +1,7 @@
 """The site's storage nodes: which are up, which disks they have, and what time it is."""
 
 import asyncio
+import math
 import statistics
 import time
 from collections.abc import Callable, Iterable, Mapping
@@ -44,6 +45,7 @@ class Nodes:
         self._register = register or Register()
         self._recogniser = Recogniser(self.all, self._register)
         self._heartbeats: dict[str, asyncio.Task[None]] = {}
+        self._passed: tuple[float, float | None] = -math.inf, None
         self._by_disk: dict[str, NodeLink] = {}
         self._assigned_from: Mapping[str, Enrolled] | None = None
 
@@ -162,6 +164,12 @@ class Nodes:
         clocks, majority = sorted(self._clocks(), reverse=True), (len(self.all) + 1) // 2 + 1
         return clocks[majority - 1] if len(clocks) >= majority else None
 
+    def _passed_lately(self) -> float | None:
+        """Worked out once a round, since every node's heartbeat carries it."""
+        if time.monotonic() > self._passed[0] + self._settings.heartbeat:
+            self._passed = time.monotonic(), self.passed_by_most()
+        return self._passed[1]
+
     def _clocks(self) -> list[float]:
         now = time.monotonic()
         return [time.time()] + [n.vitals.clock + now - n.heard for n in self.up() if n.vitals]
@@ -191,7 +199,7 @@ class Nodes:
             self.pulse(),
             accepted="" if node.refusal else node.serial,
             lake=owner.lake if owner.trusted else "",
-            now=self.passed_by_most(),
+            now=self._passed_lately(),
         )
         try:
             node.reported = await node.pulse.ask(call, timeout)

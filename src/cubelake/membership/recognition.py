@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -19,7 +20,8 @@ from cubelake.node.calls import Contents, Inventory, Testify, Vitals
 from cubelake.node.table import AT_COLUMN, AT_POSITION, DIGEST, ENTRY_WIDTH
 
 CALL_WAIT = 10.0
-SAMPLED_VOLUMES = 4
+SAMPLED_VOLUMES = 8
+SUSPECT_VOLUMES = 512  # of a disk with another journal: two lakes may have been fed much alike
 HOLDS_FOR = 5.0  # evidence about a disk, and a refusal, before the nodes are asked again
 POLL = 0.02
 
@@ -42,6 +44,12 @@ class Recogniser:
         """Why its disk may not be used, if so."""
         if refusal := belonging.judge_catalog(self._register.owner()):
             return refusal
+        if (
+            node.up
+            and node.has_accepted(vitals)
+            and vitals.lake == self._register.owner().lake != ""
+        ):
+            return None  # A twin is noticed by the heartbeat of whichever comes second.
         if vitals.lake:
             if not self._register.owner().lake:
                 await self._hear_all()
@@ -95,7 +103,8 @@ class Recogniser:
         others = {name: disk.volumes for name, disk in disks.items() if name != node.name}
         shared = sorted(disks[node.name].volumes & frozenset().union(*others.values()))
         agrees: dict[str, bool] = {}
-        for number in shared[:: -max(1, -(-len(shared) // SAMPLED_VOLUMES))]:
+        wanted = SUSPECT_VOLUMES if disks[node.name].generations else SAMPLED_VOLUMES
+        for number in shared[:: -max(1, math.ceil(len(shared) / wanted))]:
             for name in [name for name, volumes in others.items() if number in volumes]:
                 with contextlib.suppress(Unavailable, KeyError):
                     same = await hold_same_fields(node, self._nodes[name], number)
@@ -130,7 +139,7 @@ async def _evidence(node: NodeLink, vitals: Vitals) -> Evidence | None:
     except Unavailable:
         return None
     generations = {one for one, _ in testimony.checkpoints} | {e[0] for e in testimony.entries}
-    return Evidence(vitals.lake, frozenset(generations), frozenset(volumes))
+    return Evidence(vitals.lake, frozenset(generations), frozenset(volumes), vitals.witnessed)
 
 
 async def _contents(node: NodeLink, volume: int) -> Ints:

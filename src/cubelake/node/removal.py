@@ -18,7 +18,7 @@ from pathlib import Path
 import numpy as np
 
 from cubelake.config import Settings
-from cubelake.errors import Conflict
+from cubelake.errors import Conflict, Unavailable
 from cubelake.model.arrays import Ints
 from cubelake.model.pieces import VOLUME, table_of
 from cubelake.node import table
@@ -63,6 +63,15 @@ def sound_fields(volume: Volume, entries: Ints) -> Iterator[tuple[Ints, list[mem
             yield batch[[record is not None for record in records]], sound
 
 
+@contextlib.contextmanager
+def _unavailable_on_failure() -> Iterator[None]:
+    """Even freeing space takes a little. The janitor asks again."""
+    try:
+        yield
+    except OSError as error:
+        raise Unavailable(f"the node cannot free space: {error.strerror}") from error
+
+
 class Remover:
     """Thread-safe."""
 
@@ -84,6 +93,7 @@ class Remover:
         """The site's clocks say when something has been kept long enough, not this node's alone."""
         self._site_time = passed_by_most
 
+    @_unavailable_on_failure()
     def release(self, call: Release) -> None:
         volume = self._disk.volume(call.volume)
         if volume is None:
@@ -102,6 +112,7 @@ class Remover:
             volume.release(named, unused_too=table_is_sound)
         self._disk.recount(volume)
 
+    @_unavailable_on_failure()
     def delete(self, number: int, call: Delete) -> bool:
         """False if the clean-up has stopped, and the volume stays."""
         volume, pieces = self._disk.volume(number), table_of(call.expired)
@@ -154,9 +165,13 @@ class Remover:
             if not (fits and self._may_go(volume.number, "unnamed")):
                 return False
             with self._new_folder(volume.number, "unnamed") as folder:
-                copy = Volume(folder, volume.number)
-                for sound, records in sound_fields(volume, entries):
-                    copy.append(sound, memoryview(b"".join(records)))
+                try:
+                    copy = Volume(folder, volume.number)
+                    for sound, records in sound_fields(volume, entries):
+                        copy.append(sound, memoryview(b"".join(records)))
+                except OSError:
+                    shutil.rmtree(folder)  # or each attempt would leave half a copy
+                    raise
         return True
 
     def _may_go(self, number: int, reason: str) -> bool:
@@ -181,13 +196,11 @@ class Remover:
         folder.mkdir(parents=True)
         for parent in (folder.parent, self._disk.root):
             sync_folder(parent)
-        try:
-            yield folder
-            sync_folder(folder)
-        finally:
-            kept = self._aside[folder] = KeptAside(number, reason, since, _stored_bytes(folder))
-            self._disk.aside_bytes += kept.bytes
+        yield folder
+        kept = self._aside[folder] = KeptAside(number, reason, since, _stored_bytes(folder))
+        self._disk.aside_bytes += kept.bytes
         log.warning("volume %d: %d bytes (%s) are kept in %s", number, kept.bytes, reason, folder)
+        sync_folder(folder)
 
     def _merge(self, kept: Volume) -> None:
         volume = self._disk.volume(kept.number)
