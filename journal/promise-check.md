@@ -279,6 +279,22 @@ twice each, written just after a rescue. Two repairs of one volume had overlappe
 for its turn to fetch. No value was wrong. Since 5cd3de3 a node fills a volume for one caller at a time, and a cancelled fill ends only
 with its write. Who sent the second repair was not established; two janitors at once are allowed, and so is a retry.
 
+## The runs of the first release
+
+Of commit 5cd3de3, from `python -m checks.promises run DIR --isolate --seconds 600 --analysts 20 --seed N`, on four
+cores of a shared 32-vCPU AMD EPYC VM. Each run had three sites of 2 gateways, 3 etcd members and 4 to 6 nodes.
+A request is any judged call.
+
+| Seed | Kinds of fault | Faults | Requests | Steps | Fields delivered | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 441 (TLS) | All | 257 | 29,331 | 6,150 | 281,603 | Passed |
+| 442 | All | 279 | 35,349 | 7,929 | 325,502 | Passed |
+| 443 (TLS) | All | 248 | 29,100 | 6,889 | 267,445 | Passed |
+| 444 | All | 284 | 36,754 | 7,883 | 378,221 | Passed |
+| 445 (TLS) | `rescue`, `empty-two-disks`, `empty-disk`, `drain`, `one-way-partition`, `partition` | 168 | 31,038 | 5,790 | 331,795 | Passed |
+| 446 | The same | 206 | 40,578 | 7,838 | 445,765 | Passed |
+| Together | | 1,442 | 202,150 | 42,479 | 2,030,331 | |
+
 ## Earlier runs under power loss
 
 On 27 one-core VMs, five minutes each. No saved field was lost or short of copies.
