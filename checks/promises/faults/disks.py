@@ -38,7 +38,9 @@ def _copy_sparsely(source: str, target: str) -> None:
         while page := old.read(PAGE):
             new.write(page) if page != bytes(len(page)) else new.seek(len(page), os.SEEK_CUR)
         new.truncate()
-    shutil.copystat(source, target)
+        stat = os.fstat(old.fileno())  # and not by name, which a running owner may have removed
+        os.fchmod(new.fileno(), stat.st_mode)
+        os.utime(new.fileno(), ns=(stat.st_atime_ns, stat.st_mtime_ns))
 
 
 def rotate(folders: list[Path], spare: Path) -> None:

@@ -66,12 +66,11 @@ def run_workload(
     reading["periods"] = periods.reduce_periods
     reading["tokens"] = tokens.issue_and_revoke
     reading["event-source"] = subscribers.follow_event_streams
+    reading["namesakes"] = subscribers.share_cursor_names
     if formats:
-        reading["json"] = readers.read_json
-    if formats and "CHECK_NEW_ROLES" in os.environ:
-        reading["edr"], reading["polytope"] = front_ends.read_edr, front_ends.read_polytope
-    if "CHECK_NEW_ROLES" in os.environ:
-        reading["namesakes"] = subscribers.share_cursor_names
+        reading["json"], reading["polytope"] = readers.read_json, front_ends.read_polytope
+    if formats and "CHECK_EDR" in os.environ:
+        reading["edr"] = front_ends.read_edr
     if large_fields:
         writing["large"], reading["large-reader"] = large.write_large, large.read_large
     for number in range(analysts):
