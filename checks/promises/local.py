@@ -36,6 +36,8 @@ SHORT_TIMERS = {
     "repair_after": 4.0,
     "scrub_pause": 2.0,
     "scrub_rate": 200e6,
+    "keep_aside": 5.0,
+    "cleanup_share": 1.0,  # no clean-up stops, so only the rule for deleting protects the data
 }
 SHAPE = {"catalog": "etcd", "gateways": 2, "nodes": 4}
 HEAD_START = 5.0  # of the workload, before the first fault
