@@ -24,6 +24,7 @@ from cubelake.catalog.records import Define, Expire
 from cubelake.catalog.state import State
 from cubelake.catalog.stores import open_store
 from cubelake.catalog.stores.base import Checkpoint
+from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.reading.plan import Planner
@@ -56,7 +57,7 @@ def time_plans(small: State, large: State, requests: dict[str, dict]) -> None:
         for _ in range(51):
             for state, taken in times.items():
                 began = time.perf_counter()
-                plan = Planner(state, SITE, request, 10**7).plan()
+                plan = Planner(View(state), SITE, request, 10**7).plan()
                 taken.append(time.perf_counter() - began)
         medians = " against ".join(ms(statistics.median(t)) for t in reversed(times.values()))
         print(f"plan {name} ({sum(plan.share.rows.values()):,} fields): {medians}")
@@ -156,7 +157,7 @@ async def simulate(
             volume.uploads += 1
             address = volume.allot(identity, size)
             placed.append(
-                (volume, Field(site.state.numbers[identity], name, moment, address, size, None))
+                (volume, Field(site.view.numbers[identity], name, moment, address, size, None))
             )
         committing = time.monotonic()
         await commit(site, [one for _, one in placed], Terms(running=True), time.time() + life)
@@ -204,7 +205,8 @@ async def load(cluster: LocalCluster, seconds: float) -> None:
         print(f"{name}: {rate:.1f} steps/s, commit p50 {ms(cuts[49])}, p99 {ms(cuts[98])}")
         for task in tasks:
             task.cancel()
-        print(f"{name}: a checkpoint takes {mb(len(await asyncio.to_thread(site.state.pack)))}")
+        packed = await asyncio.to_thread(site.catalog.state.pack)
+        print(f"{name}: a checkpoint takes {mb(len(packed))}")
     server.close()
     await gateway.stop()
 

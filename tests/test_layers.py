@@ -57,3 +57,18 @@ def test_a_node_is_known_to_other_processes_only_by_its_calls_and_table_rows():
         if folder not in ("node", "cli") and re.match(r"cubelake\.node\.(?!calls|table)", name)
     ]
     assert reaching_in == []
+
+
+def test_the_catalog_is_read_only_through_its_view():
+    """A rescue makes a catalog of its own, and so is no reader."""
+    readers = [
+        path
+        for path in SOURCE.glob("gateway/**/*.py")
+        if path.name not in ("rescue.py", "batches.py", "site.py")
+    ]
+    reaching_in = [
+        str(path)
+        for path in [*readers, *SOURCE.glob("cli/*.py"), *SOURCE.glob("frontends/**/*.py")]
+        if re.search(r"\.tables\.|catalog\.state\b(?! import)|\._state\b", path.read_text())
+    ]
+    assert reaching_in == []

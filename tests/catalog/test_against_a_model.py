@@ -10,6 +10,7 @@ from cubelake.catalog.entries import encode_entry
 from cubelake.catalog.listing import list_stream
 from cubelake.catalog.rules import apply_entry
 from cubelake.catalog.state import State
+from cubelake.catalog.view import View
 from cubelake.gateway.reading.plan import Planner
 from cubelake.gateway.writing.commit import Field, appends_for
 from cubelake.model.field import GridSpec, Variable
@@ -57,7 +58,7 @@ class Site:
         )
 
     def plan(self, request):
-        plan = Planner(self.state, "site", parse_request(request), 10**6).plan()
+        plan = Planner(View(self.state), "site", parse_request(request), 10**6).plan()
         addresses = expand(plan.pieces["g"]).T.tolist() if plan.pieces else []
         assert [row for *_, row in addresses] == list(range(len(addresses)))
         live, expired = {}, set()
@@ -143,7 +144,7 @@ def test_a_plan_is_of_the_state_in_which_its_planner_was_made():
     site = Site()
     site.roll()
     site.commit([(DAY, [0, 1]), (2 * DAY, [0, 1])], 10)
-    late, early = (Planner(site.state, "site", parse_request({}), 100) for _ in range(2))
+    late, early = (Planner(View(site.state), "site", parse_request({}), 100) for _ in range(2))
     expected = early.plan()
     site.commit([(3 * DAY, [0, 2])], 20)
     site.apply(records.Expire(10))

@@ -89,7 +89,7 @@ def test_a_store_copied_just_before_its_last_entry_was_shown_hides_nothing(tmp_p
             await replica.propose(Drain("a", True))
         set_back(path, "UPDATE state SET shown = shown - 1")
         async with gateway(path, witnesses) as replica:
-            assert (await replica.sync()).tables.draining == {"a"}
+            assert (await replica.sync()).draining == {"a"}
 
     asyncio.run(main())
 
@@ -103,8 +103,8 @@ def test_a_preloaded_catalog_is_not_ready_until_it_has_caught_up(tmp_path):
             await first.propose(Drain("b", True))
         async with gateway(path, witnesses) as replica:
             await replica.preload()
-            assert replica.state.tables.draining == {"a"} and not replica.ready
-            assert (await replica.sync()).tables.draining == {"a", "b"}
+            assert replica.view.draining == {"a"} and not replica.ready
+            assert (await replica.sync()).draining == {"a", "b"}
 
     asyncio.run(main())
 
@@ -134,7 +134,7 @@ def test_a_lagging_gateway_does_not_write_over_what_an_old_store_forgot(tmp_path
             )
             with contextlib.suppress(Unavailable):
                 await lagging.propose(Drain("b", True))
-            assert "a" in (await lagging.sync()).tables.draining
+            assert "a" in (await lagging.sync()).draining
 
     asyncio.run(main())
 
@@ -154,7 +154,7 @@ def test_an_index_is_not_given_out_twice_before_a_heartbeat_tells_of_the_first(t
             witnesses.highest = lambda: heard
             with pytest.raises(Unavailable):
                 await lagging.propose(Drain("b", True))
-            assert (await lagging.sync()).tables.draining == {"a"}
+            assert (await lagging.sync()).draining == {"a"}
 
     asyncio.run(main())
 
@@ -180,7 +180,7 @@ def test_a_damaged_store_is_rebuilt_from_the_nodes(tmp_path, damage):
             await replica.propose(Drain("b", True))
         set_back(path, damage)
         async with gateway(path, witnesses) as replica:
-            assert (await replica.sync()).tables.draining == {"a", "b"}
+            assert (await replica.sync()).draining == {"a", "b"}
 
     asyncio.run(main())
 
@@ -192,10 +192,10 @@ def test_gateways_do_not_part_ways_when_the_write_ahead_log_is_deleted(tmp_path)
             await first.propose(Drain("a", True))
             for suffix in ("-wal", "-shm"):
                 (tmp_path / f"catalog{suffix}").unlink()
-            assert (await first.sync()).tables.draining == {"a"}
+            assert (await first.sync()).draining == {"a"}
             async with gateway(path, witnesses) as second:
                 await second.propose(Drain("b", True))
-                assert (await first.sync()).tables.draining == {"a", "b"}
+                assert (await first.sync()).draining == {"a", "b"}
         assert list(tmp_path.glob("catalog.aside-*"))
 
     asyncio.run(main())

@@ -4,6 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 from cubelake.catalog.state import State
+from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.gateway.subscriptions import AwaitEvents, Subscriptions
 
@@ -14,12 +15,12 @@ def test_a_subscriber_that_comes_during_the_idle_pause_ends_it():
 
         async def sync():
             synced.set()
-            return state
+            return View(state)
 
         catalog = SimpleNamespace(sync=sync, changed=asyncio.Event())
         settings = Settings(heartbeat=3600)
         site = SimpleNamespace(
-            name="orca", catalog=catalog, state=state, settings=settings, handlers={}
+            name="orca", catalog=catalog, view=View(state), settings=settings, handlers={}
         )
         following = asyncio.create_task(Subscriptions(site).follow_catalog())
         await synced.wait()

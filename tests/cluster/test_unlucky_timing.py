@@ -83,7 +83,7 @@ def test_a_volume_whose_opening_went_unheard_is_dropped(make_cluster):
         async with gateway_here(make_cluster()) as gateway:
             site = gateway.site
             await site.catalog.propose(Open([ONE, TWO, THREE], site.gateway, site.incarnation))
-            await until(lambda: not site.state.tables.volumes)
+            await until(lambda: not site.view.volumes)
 
     asyncio.run(main())
 

@@ -21,7 +21,7 @@ async def mended(gateway):
     """With every volume closed, for a few looks in a row."""
     calm = 0
     while calm < 8:
-        busy = (await gateway.status()).repairs_waiting or gateway.site.state.open_volumes
+        busy = (await gateway.status()).repairs_waiting or gateway.site.view.open_volumes
         calm = 0 if busy or len(gateway._janitor.reclaimer.worklist) else calm + 1
         await asyncio.sleep(gateway.site.settings.heartbeat / 2)
 

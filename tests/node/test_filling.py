@@ -21,10 +21,10 @@ def test_two_fills_store_a_field_once(make_cluster, tmp_path, first_is_cancelled
         async with gateway_here(cluster) as gateway:
             site, appends = gateway.site, []
             await gateway.ingest.save(body(Simulation().field(0)), Terms())
-            ((number, volume),) = site.state.tables.volumes.items()
+            ((number, volume),) = site.view.volumes.items()
             source = site.nodes.all[ONE].section
             sources = [Source(source.name, source.host, source.port)]
-            call = Fill(number, volume.placed, site.state.contents(number)[0].tobytes(), sources)
+            call = Fill(number, volume.placed, site.view.contents(number)[0].tobytes(), sources)
             disk = Disk(tmp_path, None)
             append = disk.append
 

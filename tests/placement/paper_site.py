@@ -6,6 +6,7 @@ import numpy as np
 
 from cubelake.catalog import records, rules
 from cubelake.catalog.state import State
+from cubelake.catalog.view import View
 from cubelake.config import NodeConfig, Settings
 from cubelake.gateway.reading.routing import route
 from cubelake.gateway.site import Site
@@ -23,6 +24,7 @@ class PaperSite(Register):
 
     def __init__(self, nodes, capacity=1000 * VOLUME, domains=None):
         self.settings, self.state = Settings(), State()
+        self.view = View(self.state)
         self.nodes = Nodes(Credentials(b"secret"), self.settings, None, self)
         self.nodes.copies, self.nodes.least_copies = 3, 2
         for number in range(nodes):

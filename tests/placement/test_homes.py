@@ -109,7 +109,7 @@ def test_repair_spreads_over_the_site_but_keeps_neighbours_together():
     added, health = [], site.nodes.health()
     for first in range(1, 600 * VOLUME_STEPS, VOLUME_STEPS):
         volumes[number] = replace(volumes[number], spans=(("s", first, first),))
-        added += growth(site.state, number, site.layout_of(number), health)[-1].disks[3:]
+        added += growth(site.view, number, site.layout_of(number), health)[-1].disks[3:]
     assert len(added) == 600 and len(set(added[:6])) == 1
     assert len(set(added)) > 30 and not {"n0", "n1", "n2", "n3"} & set(added)
 

@@ -4,8 +4,8 @@ from collections import defaultdict
 
 import numpy as np
 
-from cubelake.catalog.state import State
 from cubelake.catalog.stream import EXPIRED, LONG_AGO, Stream
+from cubelake.catalog.view import View
 from cubelake.model.api import StreamListing
 from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import time_key
@@ -29,9 +29,9 @@ def sealed_notice(stream: Stream) -> str:
     )
 
 
-def describe_shape(state: State, stream: Stream) -> Shape:
+def describe_shape(view: View, stream: Stream) -> Shape:
     """The values of each key, and the short name of each param."""
-    variables = [state.tables.variables[n].variable for n in stream.roster.variables.tolist()]
+    variables = [view.variable(n) for n in stream.roster.variables.tolist()]
     pairs: dict[tuple[str, str], object] = {}
     for variable in variables:
         pairs |= dict.fromkeys(variable.key.items())

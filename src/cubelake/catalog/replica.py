@@ -25,6 +25,7 @@ from cubelake.catalog.records import Record
 from cubelake.catalog.rules import HalfApplied, apply_entry
 from cubelake.catalog.state import State
 from cubelake.catalog.stores.base import ENTRY_LIMIT, Checkpoint, LogStore, Page
+from cubelake.catalog.view import View
 from cubelake.catalog.witnesses import Witnesses
 from cubelake.errors import Conflict, CubelakeError, TooLarge, Unavailable
 from cubelake.membership.gateways import Memory, Recollect
@@ -45,6 +46,7 @@ Proposal = tuple[Record, asyncio.Future[int]]
 class Replica:
     def __init__(self, store: LogStore, witnesses: Witnesses, read_wait: float) -> None:
         self.state = State()
+        self.view = View(self.state)  # perhaps a little behind; replaced with the state
         self.changed = asyncio.Event()  # set and replaced whenever the state moves
         self.checkpointed = 0  # the index of the store's checkpoint
         self.logged_bytes = 0  # applied since then
@@ -94,14 +96,16 @@ class Replica:
         return self.state.index if fresh else 0
 
     async def require_format(self, needed: int, feature: str) -> None:
-        if self.format < needed and (await self.sync()).tables.format < needed:
+        if self.format < needed:
+            await self.sync()
+        if self.format < needed:
             raise Unavailable(
                 f"{feature} needs format {needed}, which the site takes up once all its gateways"
                 " and nodes run this release: `cubelake status` shows which it waits for"
             )
 
-    async def sync(self) -> State:
-        """The state, with every change that was acknowledged before this call."""
+    async def sync(self) -> View:
+        """The catalog, with every change that was acknowledged before this call."""
         reader = asyncio.get_running_loop().create_future()
         self._readers.append(reader)
         self._wanted["read"].set()
@@ -110,7 +114,7 @@ class Replica:
                 await reader
         except TimeoutError:
             raise Unavailable(f"the site's catalog is not available: {self.trouble}") from None
-        return self.state
+        return self.view
 
     async def propose(self, record: Record) -> int:
         """The record's outcome, once it is shown. After Unavailable it may still take effect."""
@@ -145,7 +149,8 @@ class Replica:
     async def checkpoint(self) -> int:
         """Lets the store and the nodes forget the entries so far. Returns the bytes it took."""
         # It makes an emptied node a witness again, so it must cover all that the node once held.
-        checkpoint = await self._witness_checkpoint(await self.sync())
+        await self.sync()
+        checkpoint = await self._witness_checkpoint(self.state)
         await self._store.save_checkpoint(checkpoint)
         return len(checkpoint.state)
 
@@ -326,6 +331,7 @@ class Replica:
         async with self._loading:
             if self.state is outdated:
                 self.state = await asyncio.to_thread(replay, await self._store.load_checkpoint())
+                self.view = View(self.state)
 
     async def _anchor(self, state: State, page: Page) -> None:
         """A generation vouches for nothing until nodes could rebuild it."""

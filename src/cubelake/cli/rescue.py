@@ -1,6 +1,7 @@
 """`rescue`: going on after a site has lost its catalog and too many nodes to rebuild it."""
 
 import asyncio
+import math
 import textwrap
 import time
 from pathlib import Path
@@ -51,17 +52,17 @@ async def _rescue(config: Path, gateway: str, folder: Path | None) -> None:
 
 
 def _report(findings: Findings) -> None:
-    state = findings.state
+    view = findings.view
     for label, names in [
         ("Nodes that do not answer", findings.silent),
         ("Nodes without records", findings.blank),
         ("Gateways that do not remember the catalog", findings.forgetful),
     ]:
         click.echo(printable(f"{label}: {', '.join(names) or 'none'}"))
-    click.echo(f"What is left of the catalog reaches entry {state.index:,}.\n")
+    click.echo(f"What is left of the catalog reaches entry {view.index:,}.\n")
     rows = [
-        [name, str(stream.last), key_text(time_key(stream.axes, *stream.ends))]
-        for name, stream in sorted(state.tables.streams.items())
+        [stream.name, str(stream.last), key_text(time_key(stream.axes, *stream.ends))]
+        for stream in sorted(view.streams_changed_since(-1), key=lambda stream: stream.name)
     ]
     print_table(["stream", "last sequence", "last step"], rows)
     click.echo()
@@ -73,14 +74,14 @@ def _report(findings: Findings) -> None:
 
 
 def _risks(findings: Findings) -> list[str]:
-    state, sizes = findings.state, findings.unrecorded_sizes()
+    view, sizes = findings.view, findings.unrecorded_sizes()
     lines = [
         "Later changes MAY BE LOST: steps after those above, other streams, longer expiries,"
         " cursors, drains, and revocations that no other site has heard of."
     ]
     if findings.failed_entry:
         lines.append(f"Entry {findings.failed_entry:,} cannot be applied, and is left out.")
-    elif findings.known > state.index:
+    elif findings.known > view.index:
         lines.append(f"Entries up to {findings.known:,} existed, and ARE lost.")
     lines += [
         f"The nodes hold {counted(len(sizes), 'field')} ({size_text(sum(sizes))}) that the catalog"
@@ -93,10 +94,9 @@ def _risks(findings: Findings) -> list[str]:
     ]
     if findings.silent:
         lines.append("A silent node that returns will DELETE whatever this catalog does not name.")
-    if staged := len(state.tables.staged):
+    if staged := len(view.staged):
         lines.append(f"All parts of {counted(staged, 'unfinished step')} must be sent again.")
-    if state.live_streams:
-        first = min(state.tables.streams[name].next_expiry for name in state.live_streams)
+    for first in view.expiries_due(math.inf)[:1]:
         due = "Steps that are past it are DELETED at once. " if first < time.time() else ""
         lines.append(f"The first expiry is {time_text(first)}. {due}Repeat any recent `extend`.")
     return lines

@@ -40,7 +40,7 @@ class Access:
             self._verify(token, now)
         if not self._site.catalog.ready:
             raise Unavailable(f"the site's catalog is not available: {self._site.catalog.trouble}")
-        revoked = self._site.state.tables.revoked
+        revoked = self._site.view.revoked
         for scope in {None, identity.site}:
             since = revoked.get(revocation_name(scope, None, identity.subject), -1.0)
             if identity.issued <= since or revocation_name(scope, identity.id, None) in revoked:
@@ -48,7 +48,7 @@ class Access:
         return identity
 
     def fingerprint(self) -> tuple[int, float]:
-        revoked = self._site.state.tables.revoked
+        revoked = self._site.view.revoked
         return len(revoked), math.fsum(revoked.values())
 
     async def time_of_issue(self, subject: str, site: str | None) -> float:
@@ -68,15 +68,15 @@ class Access:
         return [site for site, heard in zip(sites, told, strict=True) if not heard]
 
     async def spread_revocations(self) -> None:
-        revoked = self._site.state.tables.revoked
+        revoked = self._site.view.revoked
         for name in self._site.config.sites if revoked and self._site.gateways.leads() else ():
             theirs = [link.presence for link in self._site.gateways.partners(name)]
             if any(p and p.revocations != self.fingerprint() for p in theirs):
-                await self._tell(name, revoked)
+                await self._tell(name, dict(revoked))
 
     async def _after_revocations(self, names: list[str], when: float) -> float:
         """So that revoking, issuing and revoking again keep their order, however quick."""
-        revoked = (await self._site.catalog.sync()).tables.revoked
+        revoked = (await self._site.catalog.sync()).revoked
         return max(when, *(math.nextafter(revoked.get(name, 0.0), math.inf) for name in names))
 
     async def _tell(self, name: str, revoked: dict[str, float]) -> bool:
@@ -86,6 +86,6 @@ class Access:
         return False
 
     async def _merge(self, call: MergeRevocations, body: memoryview) -> None:
-        known = self._site.state.tables.revoked
+        known = self._site.view.revoked
         if news := {name: at for name, at in call.tokens.items() if at > known.get(name, -1.0)}:
             await self._site.catalog.propose(Revoke(news))

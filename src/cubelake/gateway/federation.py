@@ -16,9 +16,9 @@ from cubelake.catalog.extents import Extent, extents_of, is_uniform, pack_member
 from cubelake.catalog.forgetting import forgotten_names, name_hash
 from cubelake.catalog.listing import Shape, describe_shape, list_stream
 from cubelake.catalog.roster import Roster
-from cubelake.catalog.state import State
 from cubelake.catalog.stream import Stream
 from cubelake.catalog.tables import VARIABLES_A_PAGE
+from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.doors import ask_site
 from cubelake.gateway.site import Site
@@ -116,7 +116,7 @@ class Federation:
         self._site = site
         self._heard: dict[str, Heard] = {}
         # Of this site, worked out once for all who ask.
-        self._described: State | None = None
+        self._described: View | None = None
         self._shapes: weakref.WeakKeyDictionary[Roster, Shaped]
         self._shapes = weakref.WeakKeyDictionary()
         self._pages: dict[int, tuple[int, bytes]] = {}
@@ -172,51 +172,49 @@ class Federation:
         return not more
 
     async def _summarize(self, call: Summarize, body: memoryview) -> Summary:
-        state = await self._site.catalog.sync()
-        if state is not self._described:
-            self._described = state
+        view = await self._site.catalog.sync()
+        if view is not self._described:
+            self._described = view
             self._shapes.clear()
             self._pages.clear()
-        since = call.index if call.generation == state.generation else -1
-        changed = [state.tables.streams[name] for _, name in state.by_change.above(since)]
-        streams = [(stream.changed, stream) for stream in changed]
-        pages = [(index, page) for page, index in state.tables.reshaped.items() if index > since]
+        since = call.index if call.generation == view.generation else -1
+        streams = [(stream.changed, stream) for stream in view.streams_changed_since(since)]
+        pages = [(index, page) for page, index in view.page_changes.items() if index > since]
         changes = sorted(index for index, _ in [*streams, *pages])
         more = len(changes) > CHANGES_A_CALL
-        summary = Summary(state.generation, changes[CHANGES_A_CALL] if more else state.index, more)
-        summary.forgotten = state.tables.forgotten[call.forgotten if since >= 0 else 0 :]
+        summary = Summary(view.generation, changes[CHANGES_A_CALL] if more else view.index, more)
+        summary.forgotten = view.forgotten[call.forgotten if since >= 0 else 0 :]
         pacer = Pacer()
         for index, stream in streams:
             if index <= summary.index:
-                shape, summary.members[stream.name], by_run, same_axes = self._shape(state, stream)
+                shape, summary.members[stream.name], by_run, same_axes = self._shape(view, stream)
                 summary.streams.append(listed := list_stream(stream, *shape))
                 if listed.steps and not (same_axes and is_uniform(stream, listed.steps)):
                     summary.extents[stream.name] = extents_of(stream, by_run)
                 await pacer.rest()
         for index, page in pages:
             if index <= summary.index:
-                summary.sightings[page] = self._page(state, page)
+                summary.sightings[page] = self._page(view, page)
                 await pacer.rest()
         return summary
 
-    def _shape(self, state: State, stream: Stream) -> Shaped:
+    def _shape(self, view: View, stream: Stream) -> Shaped:
         if stream.roster not in self._shapes:
             numbers = stream.roster.variables
-            variables = [state.tables.variables[number].variable for number in numbers.tolist()]
+            variables = [view.variable(number) for number in numbers.tolist()]
             self._shapes[stream.roster] = Shaped(
-                describe_shape(state, stream),
+                describe_shape(view, stream),
                 pack_members(numbers),
                 by_run=any(map(is_operational_forecast, variables)),
                 same_axes=len({variable.axes for variable in variables}) == 1,
             )
         return self._shapes[stream.roster]
 
-    def _page(self, state: State, page: int) -> bytes:
-        index = state.tables.reshaped[page]
+    def _page(self, view: View, page: int) -> bytes:
+        index = view.page_changes[page]
         if page not in self._pages or self._pages[page][0] != index:
-            first = page * VARIABLES_A_PAGE
-            knowns = enumerate(state.tables.variables[first : first + VARIABLES_A_PAGE], first)
-            sightings = {n: Sighting(one.variable, one.cadence) for n, one in knowns if one.latest}
+            knowns = view.page(page).items()
+            sightings = {n: Sighting(one.variable, one.cadence) for n, one in knowns}
             self._pages[page] = index, zlib.compress(msgspec.msgpack.encode(sightings), 1)
         return self._pages[page][1]
 

@@ -19,6 +19,7 @@ from cubelake.catalog.eras import Era, new_era
 from cubelake.catalog.replica import new_generation, replay
 from cubelake.catalog.state import State
 from cubelake.catalog.stores import Checkpoint
+from cubelake.catalog.view import View
 from cubelake.catalog.witnesses import longest_history
 from cubelake.config import GatewayConfig
 from cubelake.errors import BadRequest, Conflict, Unavailable
@@ -55,6 +56,10 @@ class Findings:
     held: dict[NodeLink, set[int]]  # volumes
     # By volume, then node: fields that the state does not name.
     unrecorded: dict[int, dict[NodeLink, Places]] = field(default_factory=dict)
+
+    @property
+    def view(self) -> View:
+        return View(self.state)
 
     def unrecorded_sizes(self) -> list[int]:
         return [size for copies in self.unrecorded.values() for size in _merged(copies).values()]

@@ -37,8 +37,8 @@ async def _freeze_each_catalog(catalog: Replica) -> None:
     """Hides it from the collector, which takes 0.3 s to walk a full one. It has no cycles."""
     frozen = None
     while True:
-        if catalog.state is not frozen:
-            frozen = catalog.state
+        if catalog.view is not frozen:
+            frozen = catalog.view
             gc.freeze()
         await asyncio.sleep(1)
 

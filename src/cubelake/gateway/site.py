@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 from cubelake.catalog.replica import Replica
 from cubelake.catalog.state import State
 from cubelake.catalog.stores import open_store
+from cubelake.catalog.view import View
 from cubelake.catalog.witnesses import Witnesses
 from cubelake.config import load_config
 from cubelake.errors import BadRequest
@@ -45,13 +46,13 @@ class Site:
         self.store = open_store(config, self.name, gateway)
         self.nodes = Nodes(self.credentials, self.settings, self.background, _Register(self))
         self.witnesses = Witnesses(
-            self.nodes, lambda: self.state.tables.draining, self.settings.repair_after
+            self.nodes, lambda: self.view.draining, self.settings.repair_after
         )
         self.catalog: Replica = Replica(self.store, self.witnesses, self.settings.site_deadline)
         self.nodes.pulse = lambda: Pulse(self.catalog.format, self.catalog.fresh_index)
-        self.nodes.disowned = lambda vitals: self.state.disowns(vitals)
+        self.nodes.disowned = lambda vitals: self.view.disowns(vitals)
         self.gateways = Gateways(
-            gateway, self.credentials, self.background, lambda: Greet(gateway, self.state.index)
+            gateway, self.credentials, self.background, lambda: Greet(gateway, self.view.index)
         )
         self.node_hedges, self.gateway_hedges = Hedges(), Hedges()
         # By kind of read. The series copy and the page cache move it a hundredfold.
@@ -62,8 +63,12 @@ class Site:
         self.upload_threads = ThreadPoolExecutor(self.settings.threads, "upload")
 
     @property
-    def state(self) -> State:
+    def view(self) -> View:
         """Perhaps a little behind. `catalog.sync()` gives the current one."""
+        return self.catalog.view
+
+    @property
+    def state(self) -> State:
         return self.catalog.state
 
     def reload(self) -> None:
@@ -80,7 +85,7 @@ class Site:
 
     def layout_of(self, number: int) -> Layout | None:
         """None for a volume that the catalog has dropped."""
-        volume = self.state.tables.volumes.get(number)
+        volume = self.view.volumes.get(number)
         return Replicated(volume.disks, self.nodes.copies) if volume else None
 
     def knows_all(self, layout: Layout) -> bool:
@@ -111,13 +116,13 @@ class _Register(Register):
         self._site = site
 
     def owner(self) -> Owner:
-        site, tables = self._site, self._site.state.tables
-        other_site = "" if tables.site == site.name else tables.site
-        generation, trusted = site.state.generation, site.catalog.ready
-        return Owner(tables.lake, generation, trusted, tables.next_volume, other_site)
+        site, view = self._site, self._site.view
+        other_site = "" if view.site == site.name else view.site
+        generation, trusted = site.view.generation, site.catalog.ready
+        return Owner(view.lake, generation, trusted, view.next_volume, other_site)
 
     def disks(self) -> Mapping[str, Enrolled]:
-        return self._site.state.tables.disks
+        return self._site.view.disks
 
     def draining(self) -> Container[str]:
-        return self._site.state.tables.draining
+        return self._site.view.draining

@@ -36,8 +36,7 @@ class Reporter:
     async def status(self, janitor: Janitor, ingest_lag: float) -> SiteStatus:
         site = self._site
         available, members = await asyncio.gather(self._catalog_answers(), self._members())
-        state, now, last_step = site.state, site.nodes.now(), site.catalog.last_step
-        tables = state.tables
+        view, now, last_step = site.view, site.nodes.now(), site.catalog.last_step
         presences = [link.presence for link in site.gateways.siblings if link.up and link.presence]
         keepers: list[Janitor | Presence] = [janitor, *presences]
         up = {node.name for node in site.nodes.up()}
@@ -45,7 +44,7 @@ class Reporter:
         unchecked = len(site.nodes.blank()) + sum(
             len(up.intersection(k.unwatched)) for k in keepers
         )
-        missing = state.missing_copies({d for n, d in disks.items() if n.up}, site.nodes.copies)
+        missing = view.missing_copies({d for n, d in disks.items() if n.up}, site.nodes.copies)
         known = [one.losses for one in keepers if one.losses]
         losses = max(known, key=lambda one: (one.fields, one.faulty_copies))
         return SiteStatus(
@@ -54,15 +53,15 @@ class Reporter:
             time=now,
             catalog=CatalogStatus(
                 available=available,
-                index=state.index,
+                index=view.index,
                 checkpoint=site.catalog.checkpointed,
-                streams=len(tables.streams),
-                live_steps=sum(len(tables.streams[s].expiries) // 8 for s in state.live_streams),
-                pending_steps=len(tables.staged),
-                volumes=len(tables.volumes),
+                streams=view.count_streams(),
+                live_steps=view.count_live_steps(),
+                pending_steps=len(view.staged),
+                volumes=len(view.volumes),
                 members=members,
                 format=site.catalog.format,
-                lake=tables.lake or None,
+                lake=view.lake or None,
                 upgrade_waits_for=upgrade_waits_for(site),
                 trouble=None if available else site.catalog.trouble,
             ),
@@ -117,13 +116,13 @@ class Reporter:
         return LinkStatus(site, link.name, link.serving, link.round_trip, agrees)
 
     def _node(self, node: NodeLink, disk: str | None, now: float) -> NodeStatus:
-        state, vitals = self._site.state, node.vitals
+        view, vitals = self._site.view, node.vitals
         return NodeStatus(
             name=node.name,
             up=node.up and disk is not None,
             domain=node.domain,
-            draining=node.name in state.tables.draining,
-            volumes=len(state.volumes_on.get(disk or "", ())),
+            draining=node.name in view.draining,
+            volumes=len(view.volumes_on.get(disk or "", ())),
             used_bytes=vitals.used if vitals else 0,
             free_bytes=node.free,
             damaged_volumes=len(vitals.damaged) if vitals else 0,

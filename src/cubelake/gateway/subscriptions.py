@@ -6,7 +6,6 @@ import time
 
 from cubelake.catalog import cursors
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.forgetting import stream_or_blank
 from cubelake.catalog.listing import sealed_notice, step_key
 from cubelake.catalog.records import DropCursor, MoveCursor
 from cubelake.catalog.stream import EXPIRED
@@ -61,13 +60,11 @@ class Subscriptions:
 
     async def _events(self, call: AwaitEvents, body: memoryview) -> Events:
         site, until = self._site, time.monotonic() + call.wait
-        state = await site.catalog.sync()
+        view = await site.catalog.sync()
         after = call.after
         if call.cursor is not None:
-            after = max(
-                after, cursors.position(state.tables, call.subject, call.stream, call.cursor)
-            )
-        known = state.tables.streams.get(call.stream)
+            after = max(after, view.cursor(call.subject, call.stream, call.cursor))
+        known = view.stream(call.stream)
         if known and known.sealed and after >= known.last:
             raise Conflict(sealed_notice(known))
         self._check_history(call, after)
@@ -81,12 +78,12 @@ class Subscriptions:
             self._waiting -= 1
         events = []
         for sequence in range(after + 1, min(self._last(call.stream), after + EVENTS_A_CALL) + 1):
-            stream = stream_or_blank(site.state.tables, call.stream)
+            stream = site.view.stream_or_blank(call.stream)
             key, expired = step_key(stream, sequence), stream.expiry(sequence) == EXPIRED
             events.append(Event(sequence, key, stream.name, site.name, expired))
         if not events or site.catalog.format < 2:  # An older sibling would refuse the mark.
             return Events(after, events, call.history)
-        return Events(after, events, str(site.state.mark(stream.changed)))
+        return Events(after, events, str(site.view.mark(stream.changed)))
 
     def _check_history(self, call: AwaitEvents, after: int) -> None:
         """Waiting would pass over the steps that are given those sequences next."""
@@ -97,7 +94,7 @@ class Subscriptions:
                 " position is of another stream or site, or this site was restored from an older"
                 " copy"
             )
-        if call.history and not self._site.state.has_passed(Mark.parse(call.history)):
+        if call.history and not self._site.view.has_passed(Mark.parse(call.history)):
             raise Conflict(
                 f"the site was restored from an older copy since step {after} of {where} was heard,"
                 " so sequences may now name other steps: subscribe again from an earlier one"
@@ -105,27 +102,25 @@ class Subscriptions:
 
     async def _save_cursor(self, call: SaveCursor, body: memoryview) -> Cursor:
         cursor, catalog = call.cursor, self._site.catalog
-        tables = (await catalog.sync()).tables
+        view = await catalog.sync()
         if not self._last(cursor.stream):
             raise NotFound(f"{self._site.name} has no stream named {cursor.stream[:300]!r}")
         if not 0 <= cursor.sequence <= self._last(cursor.stream):
             raise BadRequest(f"the stream {cursor.stream!r} has no step {cursor.sequence}")
         subject = call.subject if catalog.format >= 2 else ""
         move = MoveCursor(cursor.stream, cursor.name, cursor.sequence, subject)
-        if not (cursors.has_room(tables, move) and await catalog.propose(move)):
+        if not (view.has_room_for(move) and await catalog.propose(move)):
             raise TooLarge(
                 f"a site keeps {cursors.MOST_CURSORS:,} cursors for each subject:"
                 " use an earlier name again, or delete one with DELETE /v1/cursors"
             )
-        cursor.sequence = cursors.position(catalog.state.tables, subject, move.stream, move.name)
+        cursor.sequence = catalog.view.cursor(subject, move.stream, move.name)
         return cursor
 
     async def _forget_cursor(self, call: ForgetCursor, body: memoryview) -> None:
         catalog = self._site.catalog
-        if (call.stream, call.name) in (await catalog.sync()).tables.own_cursors.get(
-            call.subject, {}
-        ):
+        if (await catalog.sync()).has_cursor(call.subject, call.stream, call.name):
             await catalog.propose(DropCursor(call.stream, call.name, call.subject))
 
     def _last(self, name: str) -> int:
-        return stream_or_blank(self._site.state.tables, name).last
+        return self._site.view.stream_or_blank(name).last

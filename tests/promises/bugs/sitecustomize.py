@@ -55,7 +55,7 @@ def read_a_stale_catalog():
         return await open_share(*arguments)
 
     async def sync_unless_reading(replica):
-        return replica.state if reading.get() else await sync(replica)
+        return replica.view if reading.get() else await sync(replica)
 
     Shares._open, Replica.sync = open_hastily, sync_unless_reading
 

@@ -79,8 +79,8 @@ async def drain(request: web.Request) -> web.Response:
     site, order = request.app[GATEWAY].site, await read_body(request, DrainOrder)
     if order.node not in site.nodes.all:
         raise NotFound(f"{site.name} has no node named {order.node!r}")
-    state = await site.catalog.sync()
-    left = len(site.nodes.all.keys() - state.tables.draining - {order.node})
+    view = await site.catalog.sync()
+    left = len(site.nodes.all.keys() - view.draining - {order.node})
     if order.drain and left < site.nodes.copies:
         raise BadRequest(f"that would leave {left} nodes for {site.nodes.copies} copies: add one")
     note(node=order.node, drain=order.drain)

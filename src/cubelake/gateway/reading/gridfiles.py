@@ -57,7 +57,7 @@ class GridFiles:
     def _plan(self, selector: dict[str, str]) -> Plan:
         site = self._site
         return Planner(
-            site.state, site.name, parse_request(selector), site.settings.most_fields
+            site.view, site.name, parse_request(selector), site.settings.most_fields
         ).plan()
 
     async def _read(self, plan: Plan, grid: GridSpec) -> Coordinates:

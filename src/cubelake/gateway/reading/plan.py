@@ -8,9 +8,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from cubelake.catalog.runs import AT, IN_COLUMN, IN_VOLUME
-from cubelake.catalog.state import State, Streams
+from cubelake.catalog.state import Streams
 from cubelake.catalog.stream import Stream
 from cubelake.catalog.tables import Known
+from cubelake.catalog.view import View
 from cubelake.gateway.reading.cuts import Cutter, check_size
 from cubelake.model.answer import Series, Share
 from cubelake.model.arrays import Ints
@@ -34,24 +35,21 @@ class Plan:
 class Planner:
     """Takes its snapshot when it is made. Later entries do not show in the plan."""
 
-    def __init__(self, state: State, site: str, request: Request, most_fields: int) -> None:
-        self._state = state
+    def __init__(self, view: View, site: str, request: Request, most_fields: int) -> None:
+        self._view = view
         self._request = request
         self._most_fields = most_fields
         self._share = Share(site)
         self._plan = Plan(self._share, {})
-        knowns = {n: state.tables.variables[n] for n in state.searchable.match(request)}
-        self._bounds = _base_bounds(request, knowns.values())
+        matches = view.match(request)
+        self._bounds = _base_bounds(request, (match.known for match in matches))
         self._cutter = Cutter(request, self._bounds, most_fields)
         self._candidates: dict[int, tuple[str | None, list[Stream]]] = {}
         self._takers: defaultdict[str, list[Taker]] = defaultdict(list)  # by grid, in row order
         self._cadences: dict[bytes, int] = {}
         self._fields = 0
-        self._share.alternatives = state.searchable.alternatives(request)
-        self._matches = [
-            (number, known, self._narrow(state.streams_of[number]))
-            for number, known in knowns.items()
-        ]
+        self._share.alternatives = view.alternatives(request)
+        self._matches = [(n, known, self._narrow(streams)) for n, known, streams in matches]
 
     def plan(self) -> Plan:
         for _ in self._work():
@@ -75,7 +73,7 @@ class Planner:
             parts = []
             for some in _turns(takers):
                 parts.append(part := _pieces(some))
-                share.whole_bytes += self._state.estimate_bytes(part[:, VOLUME], part[:, COUNT])
+                share.whole_bytes += self._view.estimate_bytes(part[:, VOLUME], part[:, COUNT])
                 yield
             self._plan.pieces[grid] = np.concatenate(parts)
 

@@ -50,7 +50,7 @@ def _bundles(
     site: Site, numbers: list[int], costs: list[float], tried: frozenset[NodeLink]
 ) -> dict[NodeLink, list[Bundle]]:
     """Those that each node could serve."""
-    volumes = site.state.tables.volumes
+    volumes = site.view.volumes
     filling: dict[tuple[str, ...], Bundle] = {}
     held: defaultdict[NodeLink, list[Bundle]] = defaultdict(list)
     for place, (number, cost) in enumerate(zip(numbers, costs, strict=True)):

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 from cubelake.catalog.records import Abandon, Close, Drop, Expire, Place, Record
-from cubelake.catalog.state import State
+from cubelake.catalog.view import View
 from cubelake.layout import Health, Layout
 from cubelake.node.calls import Delete, Fill, Release
 
@@ -18,12 +18,12 @@ LEAST_LIKENESS = 0.5  # of a disk's volumes to those placed on a name, for it to
 OWN_NAME_BONUS = 0.05  # A disk that is only a little behind is not taken for another.
 
 
-def expiry(state: State, now: float, abandon_after: float) -> list[Record]:
+def expiry(view: View, now: float, abandon_after: float) -> list[Record]:
     """`now` is a time that most of the site's clocks have passed."""
     records: list[Record] = []
-    if due := [when for when, _ in state.live_streams.up_to(now)[:EXPIRING_A_RECORD]]:
+    if due := view.expiries_due(now)[:EXPIRING_A_RECORD]:
         records.append(Expire(now if len(due) < EXPIRING_A_RECORD else due[-1]))
-    for step, staged in state.tables.staged.items():
+    for step, staged in view.staged.items():
         if max(part.at for part in staged.parts.values()) + abandon_after < now:
             records.append(Abandon(step, staged.begun))
     return records
@@ -33,9 +33,9 @@ def is_short(layout: Layout, health: Health) -> bool:
     return layout.lacking([name for name in layout.disks if health.is_staying(name)]) > 0
 
 
-def growth(state: State, number: int, layout: Layout, health: Health) -> list[Record]:
+def growth(view: View, number: int, layout: Layout, health: Health) -> list[Record]:
     """New disks go into the catalog first, so that no clean-up takes a copy that is being made."""
-    volume = state.tables.volumes[number]
+    volume = view.volumes[number]
     stream, first, _ = min(volume.spans, default=(str(number), 0, 0))
     disks = layout.grown(health, volume.bytes, (stream, first // STEPS_MOVED_TOGETHER))
     if disks == layout.disks:
@@ -44,12 +44,12 @@ def growth(state: State, number: int, layout: Layout, health: Health) -> list[Re
     return [*closing, Place(number, volume.placed, list(disks))]
 
 
-def fill(state: State, number: int) -> Fill:
+def fill(view: View, number: int) -> Fill:
     """What each of the volume's disks must hold. The caller adds where to fetch it from."""
-    volume = state.tables.volumes[number]
+    volume = view.volumes[number]
     # An abandoned part leaves no trace in the catalog, so its nodes must keep the volume due.
-    closed = volume.writer is None and not len(state.staged_in(number))
-    return Fill(number, volume.placed, state.contents(number)[0].tobytes(), [], closed)
+    closed = volume.writer is None and not len(view.staged_in(number))
+    return Fill(number, volume.placed, view.contents(number)[0].tobytes(), [], closed)
 
 
 def shrinking(filled: Fill, layout: Layout, complete: Container[str]) -> Place | None:
@@ -69,9 +69,9 @@ class Reclaim:
     to_strays: Release | Delete
 
 
-def reclaiming(state: State, number: int) -> Reclaim | None:
-    volume, index = state.tables.volumes[number], state.index
-    kept, expired = (pieces.tobytes() for pieces in state.contents(number))
+def reclaiming(view: View, number: int) -> Reclaim | None:
+    volume, index = view.volumes[number], view.index
+    kept, expired = (pieces.tobytes() for pieces in view.contents(number))
     of_expired = Release(number, expired, others=False)
     if volume.writer:  # It may hold fields that are about to be committed.
         return Reclaim(index, expired, None, of_expired, of_expired) if expired else None
@@ -95,15 +95,15 @@ class Stray(Enum):
 
 
 def fate_of_stray(
-    state: State, number: int, disk: str, layout: Layout | None, health: Health
+    view: View, number: int, disk: str, layout: Layout | None, health: Health
 ) -> Stray:
-    if not health.is_up(disk) or number >= state.tables.next_volume:
+    if not health.is_up(disk) or number >= view.next_volume:
         return Stray.LEAVE
     if layout is None:
         return Stray.PUT_ASIDE
     if disk in layout.disks:
         return Stray.LEAVE
-    if state.tables.volumes[number].writer:
+    if view.volumes[number].writer:
         return Stray.WAIT
     up = [name for name in layout.disks if health.is_up(name)]
     if not up or layout.lacking([name for name in layout.disks if not health.is_gone(name)]):

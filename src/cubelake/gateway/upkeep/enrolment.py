@@ -10,7 +10,7 @@ import logging
 import secrets
 
 from cubelake.catalog.records import Enrol, Identify
-from cubelake.catalog.state import State
+from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep.decisions import names_by_contents
@@ -30,37 +30,37 @@ async def enrol_disks(site: Site) -> None:
     site.nodes.arrived.clear()
     if not (site.nodes.unnamed() or any(_is_due(site, node) for node in site.nodes.up())):
         return
-    state = await site.catalog.sync()
+    view = await site.catalog.sync()
     if unnamed := site.nodes.unnamed():
-        await _name(site, state, unnamed)
+        await _name(site, view, unnamed)
     if site.catalog.format >= 2:
-        if not state.tables.lake:
+        if not view.lake:
             await _identify(site)
         await asyncio.gather(*[_enrol(site, n) for n in site.nodes.up() if _is_due(site, n)])
 
 
 def _is_due(site: Site, node: NodeLink) -> bool:
-    enrolled = site.state.tables.disks.get(node.serial)
+    enrolled = site.view.disks.get(node.serial)
     if enrolled:  # Only one gateway records a move, or two that see different twins would quarrel.
         return enrolled.node != node.name and site.gateways.leads()
     return site.catalog.format >= 2
 
 
-async def _name(site: Site, state: State, nodes: list[NodeLink]) -> None:
+async def _name(site: Site, view: View, nodes: list[NodeLink]) -> None:
     """Compares only volumes that had fields before the nodes were asked, and still exist."""
-    written = {number for number, volume in state.tables.volumes.items() if volume.fields}
+    written = {number for number, volume in view.volumes.items() if volume.fields}
     serials = {node: node.serial for node in nodes}
     held = {}
     for node in nodes:
         with contextlib.suppress(Unavailable):
             held[node] = await node.control.ask(Inventory(), CALL_WAIT)
     held = {node: numbers for node, numbers in held.items() if node.serial == serials[node]}
-    written &= state.tables.volumes.keys()
-    taken = {one.name for one in state.tables.disks.values()}
+    written &= view.volumes.keys()
+    taken = {one.name for one in view.disks.values()}
     taken |= {name for name, node in site.nodes.by_disk.items() if node.up}
     names = names_by_contents(
         {node.name: written.intersection(numbers) for node, numbers in held.items()},
-        {name: written & on for name, on in state.volumes_on.items() if name not in taken},
+        {name: written & on for name, on in view.volumes_on.items() if name not in taken},
     )
     for node in held:
         if (name := names.get(node.name)) not in (None, node.name):

@@ -9,8 +9,8 @@ import time
 from typing import NamedTuple
 
 from cubelake.catalog.records import Close, Drain
-from cubelake.catalog.state import State
 from cubelake.catalog.tables import Writer
+from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep import decisions
@@ -45,7 +45,7 @@ class Janitor:
         self.strays = Strays(site, lambda number: self.repairer.worklist.add([number], urgent=True))
         self.reclaimer = Reclaimer(site, self.strays)
         self.repairer: Repairer = Repairer(site, self.reclaimer, self.strays)
-        self._state: State | None = None
+        self._view: View | None = None
         self._standings: dict[str, Standing] = {}
         self._unasked: set[str] = set()  # disks whose nodes have not said what they need
         self._asking: set[str] = set()
@@ -62,7 +62,7 @@ class Janitor:
     async def look_around(self) -> None:
         site = self._site
         if not self._on_duty:
-            self._state = None
+            self._view = None
             self._unchecked.clear()
             self.repairer.short.clear()
             self.repairer.losses.clear()
@@ -70,16 +70,16 @@ class Janitor:
             self.reclaimer.worklist.clear()
             self.strays.worklist.clear()
             return
-        state = await site.catalog.sync()
-        if state is not self._state:
-            self._take_over(state)
-        await self._watch_nodes(state)
-        await self._watch_volumes(state)
+        view = await site.catalog.sync()
+        if view is not self._view:
+            self._take_over(view)
+        await self._watch_nodes(view)
+        await self._watch_volumes(view)
         if site.siblings_agree():
-            await self._forget_removed(state)
-        await self._close_orphans(state)
+            await self._forget_removed(view)
+        await self._close_orphans(view)
         if (now := site.nodes.passed_by_most()) is not None:
-            for record in decisions.expiry(state, now, site.settings.abandon_after):
+            for record in decisions.expiry(view, now, site.settings.abandon_after):
                 await site.catalog.propose(record)
 
     async def checkpoint(self) -> None:
@@ -87,11 +87,11 @@ class Janitor:
         catalog = self._site.catalog
         routine = time.monotonic() > self._next_checkpoint and (
             self._site.nodes.blank()  # It missed the last checkpoint's notice.
-            or catalog.state.index - catalog.checkpointed > CHECKPOINT_ENTRIES
+            or catalog.view.index - catalog.checkpointed > CHECKPOINT_ENTRIES
             or catalog.replay_seconds > CHECKPOINT_REPLAY
             or catalog.logged_bytes > max(CHECKPOINT_BYTES, self._checkpoint_bytes)
         )
-        if self._state and (routine or self._owes_checkpoint):
+        if self._view and (routine or self._owes_checkpoint):
             began, changes = time.monotonic(), self._witness_changes
             self._checkpoint_bytes = await catalog.checkpoint()
             self._witness_changes -= changes
@@ -103,7 +103,7 @@ class Janitor:
 
     @property
     def losses(self) -> Losses:
-        return self.repairer.losses.summary(self._site.state)
+        return self.repairer.losses.summary(self._site.view)
 
     @property
     def repairs_sweeping(self) -> int:
@@ -114,7 +114,7 @@ class Janitor:
         """Nodes whose repairs cannot be in the queue: out of reach, or changed since the look."""
         if not self._on_duty:
             return []
-        seen = self._standings if self._state is self._site.state else {}
+        seen = self._standings if self._view is self._site.view else {}
         nodes, health = self._site.nodes, self._site.nodes.health()
         watched = {
             node.name
@@ -130,29 +130,29 @@ class Janitor:
     @property
     def _owes_checkpoint(self) -> bool:
         """Until it is taken, the nodes may be unable to rebuild the catalog."""
-        return self._state is not None and self._witness_changes > 0
+        return self._view is not None and self._witness_changes > 0
 
     async def take_stock(self) -> None:
         """A deletion can be lost, or undone by a late copy, with no change that is noticed."""
         nodes = self._site.nodes
-        for disk, node in nodes.answering(nodes.by_disk if self._state else ()).items():
+        for disk, node in nodes.answering(nodes.by_disk if self._view else ()).items():
             with contextlib.suppress(Unavailable):
                 await self.reclaimer.take_stock(disk, node)
 
-    def _take_over(self, state: State) -> None:
+    def _take_over(self, view: View) -> None:
         """The catalog shows some of what the last janitor left undone, and nodes know the rest."""
-        self._state, self._standings = state, {}
-        self._unseen_volume, self._unseen_entry = state.tables.next_volume, state.index + 1
-        self._open = set(state.open_volumes)
-        self._site.background.spawn(self._find_expired(state))
-        for holders, some in state.by_holders.items():
+        self._view, self._standings = view, {}
+        self._unseen_volume, self._unseen_entry = view.next_volume, view.index + 1
+        self._open = set(view.open_volumes)
+        self._site.background.spawn(self._find_expired(view))
+        for holders, some in view.by_holders.items():
             if holders != self._site.nodes.copies:
                 self.repairer.worklist.add(some, urgent=True)
 
-    async def _find_expired(self, state: State) -> None:
+    async def _find_expired(self, view: View) -> None:
         pacer = Pacer()
-        for stream in list(state.tables.streams.values()):
-            for number in sorted(stream.volumes_with_expired_steps()):
+        for numbers in view.volumes_with_expired_steps():
+            for number in numbers:
                 self.reclaimer.add(number)
             await pacer.rest()
 
@@ -162,14 +162,14 @@ class Janitor:
             session = node.vitals.incarnation, node.outages, node.vitals.held > 0
         return Standing(session, not health.is_staying(disk), health.is_gone(disk))
 
-    async def _watch_nodes(self, state: State) -> None:
+    async def _watch_nodes(self, view: View) -> None:
         nodes, repairs, pacer = self._site.nodes, self.repairer.worklist, Pacer()
-        if state.tables.lake != self._lake:  # A starting gateway finds it in the checkpoint.
-            self._lake = state.tables.lake
+        if view.lake != self._lake:  # A starting gateway finds it in the checkpoint.
+            self._lake = view.lake
             self._witness_changes += 1
         health = nodes.health()
         standings = {
-            d: self._standing(d, health) for d in sorted({*health.disks, *state.volumes_on})
+            d: self._standing(d, health) for d in sorted({*health.disks, *view.volumes_on})
         }
         for disk, standing in standings.items():
             before, self._standings[disk] = self._standings.get(disk), standing
@@ -178,10 +178,10 @@ class Janitor:
             self._witness_changes += 1
             # A disk that has only just fallen silent calls for nothing yet.
             if standing.leaving or (before and standing.session):
-                repairs.add(state.volumes_on[disk], urgent=standing.leaving)
+                repairs.add(view.volumes_on[disk], urgent=standing.leaving)
             if standing.session:
                 if before:
-                    self.reclaimer.worklist.add(state.volumes_on[disk])
+                    self.reclaimer.worklist.add(view.volumes_on[disk])
                 self._unasked.add(disk)
             await pacer.rest()
         for disk, node in nodes.answering(nodes.by_disk).items():
@@ -201,22 +201,22 @@ class Janitor:
         else:
             self.repairer.worklist.add(absent, urgent=True)
             self.repairer.worklist.add(unsettled)  # the newest first, which an old disk would lack
-            volumes = self._site.state.tables.volumes
+            volumes = self._site.view.volumes
             never_written = [n for n in absent if n in volumes and not volumes[n].fields]
             self.reclaimer.worklist.add([*never_written, *unsettled])
         finally:
             self._asking.remove(disk)
 
-    async def _watch_volumes(self, state: State) -> None:
-        opened = range(self._unseen_volume, state.tables.next_volume)
-        closed = self._open.union(opened) - state.open_volumes
-        shrunk = state.shrunk_since(self._unseen_entry)
-        self._unseen_volume, self._unseen_entry = state.tables.next_volume, state.index + 1
-        self._open = set(state.open_volumes)
+    async def _watch_volumes(self, view: View) -> None:
+        opened = range(self._unseen_volume, view.next_volume)
+        closed = self._open.union(opened) - view.open_volumes
+        shrunk = view.shrunk_since(self._unseen_entry)
+        self._unseen_volume, self._unseen_entry = view.next_volume, view.index + 1
+        self._open = set(view.open_volumes)
         self._unchecked |= closed
         self.repairer.short |= dict.fromkeys(opened)
-        self.repairer.worklist.add(self.repairer.repaired_while_open - state.open_volumes)
-        self.repairer.repaired_while_open &= state.open_volumes
+        self.repairer.worklist.add(self.repairer.repaired_while_open - view.open_volumes)
+        self.repairer.repaired_while_open &= view.open_volumes
         pacer = Pacer()
         for number in sorted(closed.union(shrunk)):
             self.reclaimer.add(number)
@@ -246,12 +246,12 @@ class Janitor:
                 if spare.difference(layout.disks) and number not in repairs:
                     repairs.add([number], urgent=True)
 
-    async def _forget_removed(self, state: State) -> None:
+    async def _forget_removed(self, view: View) -> None:
         """A drained node that has left the config frees its name for a new one."""
-        for name in sorted(state.tables.draining - self._site.nodes.all.keys()):
+        for name in sorted(view.draining - self._site.nodes.all.keys()):
             await self._site.catalog.propose(Drain(name, False))
 
-    async def _close_orphans(self, state: State) -> None:
+    async def _close_orphans(self, view: View) -> None:
         """Volumes whose writer is gone. Closing them frees its half steps."""
         site, now = self._site, time.monotonic()
         writers = {(site.gateway, site.incarnation)} | {
@@ -259,7 +259,7 @@ class Janitor:
             for link in site.gateways.siblings
             if link.presence and link.silent_for() < site.settings.repair_after
         }
-        self._orphans = {w: self._orphans.get(w, now) for w in state.opened_by if w not in writers}
+        self._orphans = {w: self._orphans.get(w, now) for w in view.opened_by if w not in writers}
         gone = [writer for writer, since in self._orphans.items() if now - since > ORPHAN_WAIT]
-        if due := [number for writer in gone for number in state.opened_by[writer]]:
+        if due := [number for writer in gone for number in view.opened_by[writer]]:
             await site.catalog.propose(Close(due))

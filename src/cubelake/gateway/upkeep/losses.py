@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from cubelake.catalog.state import State
+from cubelake.catalog.view import View
 from cubelake.model.status import Losses
 
 MOST_NAMED = 100
@@ -27,8 +27,8 @@ class LossRecord:
     def clear(self) -> None:
         self._found.clear()
 
-    def summary(self, state: State) -> Losses:
-        volumes = state.tables.volumes
+    def summary(self, view: View) -> Losses:
+        volumes = view.volumes
         self._found = found = {n: own for n, own in self._found.items() if n in volumes}
         streams = {span[0] for n, (_, lost) in found.items() if lost for span in volumes[n].spans}
         return Losses(

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from cubelake.catalog.state import State
+from cubelake.catalog.view import View
 from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.readers import await_readers
@@ -24,24 +24,24 @@ class Reclaimer:
 
     def add(self, number: int) -> None:
         """A volume that is wholly expired goes first: it frees the most, and leaves the catalog."""
-        if volume := self._site.state.tables.volumes.get(number):
-            self.worklist.add([number], urgent=self._site.state.is_spent(volume))
+        if volume := self._site.view.volumes.get(number):
+            self.worklist.add([number], urgent=self._site.view.is_spent(volume))
 
     async def take_stock(self, disk: str, node: NodeLink) -> set[int]:
         """Notes the disk's strays, and returns the volumes that it should hold and does not."""
-        state = await self._sync_in_turn()
-        if node.vitals and node.vitals.holdings == state.holdings(disk):
+        view = await self._sync_in_turn()
+        if node.vitals and node.vitals.holdings == view.holdings(disk):
             self._strays.found(disk, [])
             return set()
         held = await node.control.ask(Inventory(), CALL_WAIT)
         placed = (await self._sync_in_turn()).volumes_on[disk]
         self._strays.found(disk, [number for number in held if number not in placed])
-        return placed.difference(held)
+        return set(placed).difference(held)
 
     async def unsettled(self, node: NodeLink) -> list[int]:
         return await node.control.ask(Inventory(unsettled=True), CALL_WAIT)
 
-    async def _sync_in_turn(self) -> State:
+    async def _sync_in_turn(self) -> View:
         async with self._stocktaking:  # One at a time, or one read would wake them all at once.
             return await self._site.catalog.sync()
 
@@ -49,7 +49,7 @@ class Reclaimer:
         """A node that misses its call is told when it returns, or at the next stock-taking."""
         site = self._site
         layout = site.layout_of(number)
-        plan = decisions.reclaiming(site.state, number) if layout else None
+        plan = decisions.reclaiming(site.view, number) if layout else None
         if not (layout and plan):
             return True
         await await_readers(site, plan.index)

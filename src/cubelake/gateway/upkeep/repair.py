@@ -42,7 +42,7 @@ class Repairer:
             return True
         if not (site.siblings_agree() or site.nodes.by_disk.keys() >= set(layout.disks)):
             return False  # A disk that is unknown here may be new, not removed.
-        for record in decisions.growth(site.state, number, layout, site.nodes.health()):
+        for record in decisions.growth(site.view, number, layout, site.nodes.health()):
             if isinstance(record, Place):
                 added = record.disks[len(layout.disks) :]
                 log.info("copying volume %d to %s", number, ", ".join(added))
@@ -56,9 +56,9 @@ class Repairer:
             return True
         if decisions.is_short(layout, health):
             self.short[number] = None
-        if number in site.state.open_volumes:
+        if number in site.view.open_volumes:
             self.repaired_while_open.add(number)
-        call, refills = decisions.fill(site.state, number), layout.refills(health)
+        call, refills = decisions.fill(site.view, number), layout.refills(health)
         all_asked = all(n.up for n in site.nodes.holding(layout.disks)) and site.knows_all(layout)
         lacking = await asyncio.gather(
             *[self._ask(nodes[r.disk], call, [nodes[one] for one in r.sources]) for r in refills]

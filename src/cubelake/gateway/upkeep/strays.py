@@ -58,12 +58,12 @@ class Strays:
         site = self._site
         index = (await site.catalog.sync()).index
         await await_readers(site, index)
-        state, health = site.state, site.nodes.health()
-        volume = state.tables.volumes.get(number)
+        view, health = site.view, site.nodes.health()
+        volume = view.volumes.get(number)
         if volume and volume.placed > index:
             return False
         layout = site.layout_of(number)
-        fate = fate_of_stray(state, number, disk, layout, health)
+        fate = fate_of_stray(view, number, disk, layout, health)
         if fate in (Stray.LEAVE, Stray.WAIT):
             return fate is Stray.LEAVE
         node = site.nodes.by_disk[disk]
@@ -74,7 +74,7 @@ class Strays:
             )
             await node.control.ask(call, CALL_WAIT)
         else:
-            kept, expired = (pieces.tobytes() for pieces in state.contents(number))
+            kept, expired = (pieces.tobytes() for pieces in view.contents(number))
             drained = health.disks[disk].draining
             stopped = bool(node.vitals and node.vitals.held) and not drained
             check = Verify(number, kept, reread=not stopped)
@@ -82,7 +82,7 @@ class Strays:
                 return await self._adopt(node, Place(number, volume.placed, [*layout.disks, disk]))
             if stopped:
                 return True
-            now = (await site.catalog.sync()).tables.volumes.get(number)
+            now = (await site.catalog.sync()).volumes.get(number)
             if now is None or now.placed != volume.placed:
                 return False
             call = Delete([number], index, "drained" if drained else "surplus", expired)

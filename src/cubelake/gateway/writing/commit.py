@@ -5,12 +5,12 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from cubelake.catalog.forgetting import stream_or_blank
 from cubelake.catalog.listing import sealed_notice, step_key
 from cubelake.catalog.records import Append, Commit, Lengthen
 from cubelake.catalog.runs import RUN, add_run
-from cubelake.catalog.state import Saved, State
+from cubelake.catalog.state import Saved
 from cubelake.catalog.stream import EXPIRED
+from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fanout import read_digests
 from cubelake.gateway.site import Site
@@ -53,21 +53,21 @@ class Sorting:
     lost: list[tuple[Address, Address, Step]] = field(default_factory=list)  # sent, and saved
 
 
-def already_saved(state: State, variable: int, moment: Moment, terms: Terms) -> Saved | None:
+def already_saved(view: View, variable: int, moment: Moment, terms: Terms) -> Saved | None:
     """An expired key stays expired, unless the writer names another stream for it."""
-    saved = state.locate(variable, moment)
+    saved = view.locate(variable, moment)
     if saved and not saved.address and terms.stream not in (None, saved.stream.name):
         return None
     return saved
 
 
-def key_of(state: State, one: Field) -> str:
-    return key_text(state.tables.variables[one.variable].variable.key_at(*one.moment))
+def key_of(view: View, one: Field) -> str:
+    return key_text(view.variable(one.variable).key_at(*one.moment))
 
 
 async def sort_out(site: Site, fields: list[Field], terms: Terms) -> Sorting:
     """Raises Conflict if any key, saved or repeated here, comes with other bytes."""
-    state, sorting = site.state, Sorting()
+    view, sorting = site.view, Sorting()
     firsts: dict[tuple[int, Moment], Field] = {}
     pairs: list[tuple[Field, bytes | Address | None, str]] = []
     doubted: list[tuple[Address, Address, Step]] = []  # An upload skips only what it found sound.
@@ -75,7 +75,7 @@ async def sort_out(site: Site, fields: list[Field], terms: Terms) -> Sorting:
         first = firsts.setdefault((one.variable, one.moment), one)
         if first is not one:
             pairs.append((one, first.digest or first.address, "two different fields have the key"))
-        elif saved := already_saved(state, one.variable, one.moment, terms):
+        elif saved := already_saved(view, one.variable, one.moment, terms):
             sorting.replayed[saved.stream.name, saved.sequence] += 1
             pairs.append((one, saved.address, "different bytes are already saved for"))
             if one.address and saved.address:
@@ -90,7 +90,7 @@ async def sort_out(site: Site, fields: list[Field], terms: Terms) -> Sorting:
     for (one, _, complaint), pair in zip(pairs, sides, strict=True):
         mine, other = (digests[side] if isinstance(side, tuple) else side for side in pair)
         if mine and other and mine != other:
-            raise Conflict(f"{complaint} {key_of(state, one)}")
+            raise Conflict(f"{complaint} {key_of(view, one)}")
         if isinstance(pair[1], tuple) and not (other or one.address):
             raise Unavailable("a saved field was lost during the upload; send it again")
     if doubted:
@@ -113,26 +113,26 @@ async def commit(
     """None if the staged step that this `completes` was settled by someone else."""
     restored: set[Step] = set()
     for _ in range(ATTEMPTS):
-        seen = site.state.index
+        seen = site.view.index
         sorting = await sort_out(site, fields, terms)
         for sent, lost, step in sorting.lost:
             await restore(site, sent, lost)
             restored.add(step)
-        if site.state.index != seen and any(
-            already_saved(site.state, one.variable, one.moment, terms) for one in sorting.new
+        if site.view.index != seen and any(
+            already_saved(site.view, one.variable, one.moment, terms) for one in sorting.new
         ):
             continue  # An earlier attempt was committed while digests were read.
         if completes:
-            staged = site.state.tables.staged.get(completes[0])
+            staged = site.view.staged.get(completes[0])
             if staged is None or staged.begun != completes[1]:
                 return None
-        steps = _number_steps(site.state, sorting.new, terms)
+        steps = _number_steps(site.view, sorting.new, terms)
         sizes: Counter[int] = Counter()
         for one in sorting.new:
             sizes[one.address[0] if one.address else 0] += one.size
-        if not completes and not site.state.open_volumes.issuperset(sizes):
+        if not completes and not sizes.keys() <= site.view.open_volumes:
             raise Unavailable("the upload's volume was closed; send the step again")
-        lengthen = _lengthenings(site.state, sorting.replayed, expires)
+        lengthen = _lengthenings(site.view, sorting.replayed, expires)
         if not (steps or lengthen or completes):
             await site.catalog.sync()
         elif not await site.catalog.propose(
@@ -143,19 +143,19 @@ async def commit(
     raise Unavailable("other writers kept changing the stream; send the step again")
 
 
-def _number_steps(state: State, new: list[Field], terms: Terms) -> dict[Step, list[Field]]:
+def _number_steps(view: View, new: list[Field], terms: Terms) -> dict[Step, list[Field]]:
     groups: defaultdict[tuple[str, Moment], list[Field]] = defaultdict(list)
     for one in new:
         groups[one.stream, one.moment].append(one)
     steps, added = {}, Counter[str]()
     for (asked, moment), members in sorted(groups.items()):
         name, side = asked, 0
-        while not (stream := stream_or_blank(state.tables, name)).accepts(moment):
+        while not (stream := view.stream_or_blank(name)).accepts(moment):
             if terms.stream or terms.running:
                 if stream.sealed:
                     raise Conflict(sealed_notice(stream))
                 raise Conflict(
-                    f"{key_of(state, members[0])} is new, but the stream {name!r} has reached"
+                    f"{key_of(view, members[0])} is new, but the stream {name!r} has reached"
                     f" {key_text(step_key(stream, stream.last))}, and a saved step never"
                     " changes: write it to another stream"
                 )
@@ -184,10 +184,10 @@ def appends_for(steps: dict[Step, list[Field]], expires: float) -> list[Append]:
     return appends
 
 
-def _lengthenings(state: State, replayed: Counter[Step], expires: float) -> list[Lengthen]:
+def _lengthenings(view: View, replayed: Counter[Step], expires: float) -> list[Lengthen]:
     ranges: list[Lengthen] = []
     for name, sequence in sorted(replayed):
-        if EXPIRED < state.tables.streams[name].expiry(sequence) < expires:
+        if EXPIRED < view.stream_or_blank(name).expiry(sequence) < expires:
             if ranges and (ranges[-1].stream, ranges[-1].last) == (name, sequence - 1):
                 ranges[-1].last = sequence
             else:
@@ -205,7 +205,7 @@ def _receipt(
     receipt = Receipt(site.name, fields=len(fields), bytes=sum(one.size for one in fields))
     counts = {**replayed, **{step: len(members) for step, members in steps.items()}}
     for (name, sequence), count in sorted(counts.items()):
-        stream = site.state.tables.streams[name]
+        stream = site.view.stream_or_blank(name)
         expiry = stream.expiry(sequence)
         step = StepReceipt(name, step_key(stream, sequence), "saved", count, sequence, expiry)
         if expiry == EXPIRED:

@@ -61,14 +61,14 @@ class Ingest:
 
     async def extend(self, extension: Extension) -> Extended:
         site, expires = self._site, self._expiry(extension.expires)
-        stream = (await site.catalog.sync()).tables.streams.get(extension.stream)
+        stream = (await site.catalog.sync()).stream(extension.stream)
         if stream is None:
             raise NotFound(f"{site.name} has no stream named {extension.stream!r}")
         first, last = extension.first, stream.last if extension.last is None else extension.last
         if not 1 <= first <= last <= stream.last:
             raise BadRequest(f"the stream has steps 1 to {stream.last}, not {first} to {last}")
         await site.catalog.propose(Lengthen(stream.name, first, last, expires))
-        stream = site.state.tables.streams[stream.name]
+        stream = site.view.stream_or_blank(stream.name)
         live = int(stream.are_live(np.arange(max(first, stream.first_kept), last + 1)).sum())
         return Extended(live, last - first + 1 - live, expires)
 
@@ -100,11 +100,11 @@ class Ingest:
             raise BadRequest(f"there is no part {terms.part} of {terms.of} (at most {MOST_PARTS})")
 
     def _check_one_step(self, fields: list[Field]) -> None:
-        first, state = fields[0], self._site.state
+        first, view = fields[0], self._site.view
         for other in fields:
             if (other.moment, other.stream) != (first.moment, first.stream):
                 cause = "time" if other.moment != first.moment else "simulation, or a named stream"
                 raise BadRequest(
-                    f"a step has one {cause}, but this one holds {key_of(state, first)}"
-                    f" and {key_of(state, other)}"
+                    f"a step has one {cause}, but this one holds {key_of(view, first)}"
+                    f" and {key_of(view, other)}"
                 )

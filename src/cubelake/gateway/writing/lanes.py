@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from cubelake.catalog.runs import IN_VOLUME, RUN
-from cubelake.catalog.state import State
+from cubelake.catalog.view import View
 from cubelake.model.field import Identity
 
 MOST_LANES = 32
@@ -17,12 +17,12 @@ class Past(NamedTuple):
     step_bytes: float = 0.0  # of the stream, on average
 
 
-def past_of(state: State, name: str, variable: Identity) -> Past:
+def past_of(view: View, name: str, variable: Identity) -> Past:
     """In the stream of that name, or else in the newest that has it, such as the last run's."""
-    number = state.numbers.get(variable)
-    if number is None or not state.streams_of[number]:
+    number = view.numbers.get(variable)
+    if number is None or not view.streams_of(number):
         return Past()
-    for stream in (state.tables.streams.get(name), state.streams_of[number][-1]):
+    for stream in (view.stream(name), view.streams_of(number)[-1]):
         if stream and stream.expiries and (seat := stream.roster.seat(number)):
             last_run = RUN.unpack(stream.tracks[seat[0]][-RUN.size :])
             return Past(last_run[IN_VOLUME], stream.live_bytes / len(stream.expiry_array()))

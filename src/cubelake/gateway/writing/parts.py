@@ -32,8 +32,8 @@ async def commit_part(site: Site, fields: list[Field], terms: Terms, expires: fl
     await site.catalog.sync()
     await sort_out(site, fields, terms)
     for _ in range(ATTEMPTS):
-        stream = site.state.tables.streams.get(first.stream)
-        staged = site.state.tables.staged.get(step)
+        stream = site.view.stream(first.stream)
+        staged = site.view.staged.get(step)
         if stream and not stream.accepts(first.moment):  # A replay, or too late.
             if staged:
                 await site.catalog.propose(Abandon(step, staged.begun))
@@ -42,7 +42,7 @@ async def commit_part(site: Site, fields: list[Field], terms: Terms, expires: fl
             if len(staged.parts) < terms.of:
                 return _pending(site, fields)
             receipt = await _complete(site, staged, own, first, terms)
-        elif site.state.open_volumes.issuperset({row[1] for row in rows} - {0}):
+        elif {row[1] for row in rows} - {0} <= site.view.open_volumes:
             await site.catalog.propose(own)
             continue
         else:
@@ -83,6 +83,6 @@ async def _complete(
 
 def _pending(site: Site, fields: list[Field]) -> Receipt:
     first = fields[0]
-    key = time_key(site.state.tables.variables[first.variable].variable.axes, *first.moment)
+    key = time_key(site.view.variable(first.variable).axes, *first.moment)
     step = StepReceipt(first.stream, key, "pending", len(fields))
     return Receipt(site.name, [step], fields=len(fields), bytes=sum(one.size for one in fields))

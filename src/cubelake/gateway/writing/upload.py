@@ -201,16 +201,16 @@ class Upload:
         return {variable.key["param"], variable.short_name}.isdisjoint(map(str, chosen))
 
     def _is_news(self, header: FieldHeader, variable: Identity) -> bool:
-        state = self._site.state
-        number = state.numbers.get(variable)
-        return number is None or header.variable.corrects(state.tables.variables[number].variable)
+        view = self._site.view
+        number = view.numbers.get(variable)
+        return number is None or header.variable.corrects(view.variable(number))
 
     async def _are_saved(self, prepared: list[Prepared]) -> list[bool]:
         """A key counts only if it has expired, or a node has just read a sound copy of it."""
-        state, saved, live = self._site.state, [], {}
+        view, saved, live = self._site.view, [], {}
         for at, header in enumerate(one.header for one in prepared):
-            number, moment = state.numbers.get(header.variable.identity), (header.base, header.lead)
-            found = None if number is None else already_saved(state, number, moment, self._terms)
+            number, moment = view.numbers.get(header.variable.identity), (header.base, header.lead)
+            found = None if number is None else already_saved(view, number, moment, self._terms)
             saved.append(found is not None)
             if found and found.address:
                 live[at] = found.address
@@ -234,7 +234,7 @@ class Upload:
             node.shun()
             raise Unavailable(f"{node.name} is full; send the step again") from error
         except Unavailable:
-            if call.volume in self._site.state.open_volumes:
+            if call.volume in self._site.view.open_volumes:
                 node.shun()
             raise
 
@@ -243,11 +243,11 @@ class Upload:
         headers = {one.variable: one.header for one in self._received}
         new = [header for identity, header in headers.items() if self._is_news(header, identity)]
         if new:
-            grids = {h.grid.name: h.grid for h in new if h.grid.name not in site.state.tables.grids}
+            grids = {h.grid.name: h.grid for h in new if h.grid.name not in site.view.grids}
             await site.catalog.propose(Define([h.variable for h in new], list(grids.values())))
         return [
             Field(
-                site.state.numbers[one.variable],
+                site.view.numbers[one.variable],
                 self._terms.stream or one.header.stream,
                 (one.header.base, one.header.lead),
                 one.address,

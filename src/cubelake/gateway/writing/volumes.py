@@ -71,7 +71,7 @@ class Standard:
 
     def __init__(self, site: Site) -> None:
         self._site = site
-        copies, draining = site.nodes.copies, site.state.tables.draining
+        copies, draining = site.nodes.copies, site.view.draining
         writable = [node for node in site.nodes.by_disk.values() if node.writable]
         self._copies = min(copies, len(writable))
         self._allowed = {node for node in writable if node.free}
@@ -86,7 +86,7 @@ class Standard:
         if volume.judged_by is not self:
             volume.judged_by = self
             volume.retired |= (
-                volume.number not in self._site.state.open_volumes
+                volume.number not in self._site.view.open_volumes
                 or volume.has_restarted_node()
                 or self._site.nodes.answering(volume.disks) != volume.disks
                 or len(volume.nodes) < self._copies
@@ -107,7 +107,7 @@ class Volumes:
             self._sources[source] = Writing(Lanes(site.settings.lane_step_bytes))
         writing = self._sources[source]
         if variable not in writing.lanes.of:
-            writing.lanes.add(variable, size, past_of(site.state, source[0], variable))
+            writing.lanes.add(variable, size, past_of(site.view, source[0], variable))
         lane = writing.lanes.of[variable]
         async with writing.opening:
             if volume := writing.volumes.get(lane):
@@ -147,21 +147,21 @@ class Volumes:
         """All that it holds, and its writer has paused."""
         if time.monotonic() - volume.used < SPENT_PAUSE:
             return False
-        state = self._site.state
-        saved = state.tables.volumes.get(volume.number)
-        return bool(saved and saved.spans and state.is_spent(replace(saved, writer=None)))
+        view = self._site.view
+        saved = view.volumes.get(volume.number)
+        return bool(saved and saved.spans and view.is_spent(replace(saved, writer=None)))
 
     def _unheard(self) -> set[int]:
         """Volumes whose Open took effect after its proposer had given up."""
         if any(writing.opening.locked() for writing in self._sources.values()):
             return set()
-        own = self._site.state.opened_by.get((self._site.gateway, self._site.incarnation), set())
-        return own - {volume.number for volume in self._open}
+        own = self._site.view.opened_by.get((self._site.gateway, self._site.incarnation), set())
+        return set(own) - {volume.number for volume in self._open}
 
     def _predecessor(self, lane: Lane, last: OpenVolume | None) -> Predecessor | None:
         if last:
             return Predecessor(last.number, list(last.disks), last.bytes)
-        saved = self._site.state.tables.volumes.get(lane.continues)
+        saved = self._site.view.volumes.get(lane.continues)
         return Predecessor(lane.continues, saved.disks, saved.bytes) if saved else None
 
     async def _open_volume(self, size: int, after: Predecessor | None) -> OpenVolume:

@@ -1,0 +1,110 @@
+"""The half of the catalog's view that says where bytes lie: volumes, disks and unfinished steps."""
+
+from collections.abc import Iterator, Mapping, Set
+
+from cubelake.catalog import forgetting
+from cubelake.catalog.state import State
+from cubelake.catalog.tables import Staged, Volume, Writer
+from cubelake.membership.register import Enrolled
+from cubelake.model.arrays import Ints
+from cubelake.node.calls import Vitals
+
+
+class StorageView:
+    """It follows the log: what it gives may change at the caller's next `await`."""
+
+    def __init__(self, state: State) -> None:
+        self._state, self._tables = state, state.tables
+
+    @property
+    def generation(self) -> int:
+        return self._state.generation
+
+    @property
+    def index(self) -> int:
+        """Of the last entry."""
+        return self._state.index
+
+    @property
+    def lake(self) -> str:
+        return self._tables.lake
+
+    @property
+    def site(self) -> str:
+        return self._tables.site
+
+    @property
+    def disks(self) -> Mapping[str, Enrolled]:
+        """By serial."""
+        return self._tables.disks
+
+    @property
+    def draining(self) -> Set[str]:
+        return self._tables.draining
+
+    @property
+    def volumes(self) -> Mapping[int, Volume]:
+        return self._tables.volumes
+
+    @property
+    def next_volume(self) -> int:
+        return self._tables.next_volume
+
+    @property
+    def open_volumes(self) -> Set[int]:
+        return self._state.open_volumes
+
+    @property
+    def opened_by(self) -> Mapping[Writer, Set[int]]:
+        return self._state.opened_by
+
+    @property
+    def volumes_on(self) -> Mapping[str, Set[int]]:
+        """By disk. Empty for a disk that it does not know."""
+        return self._state.volumes_on
+
+    @property
+    def by_holders(self) -> Mapping[int, Set[int]]:
+        """The volumes that are on so many disks."""
+        return self._state.by_holders
+
+    @property
+    def staged(self) -> Mapping[str, Staged]:
+        return self._tables.staged
+
+    def disowns(self, vitals: Vitals) -> bool:
+        return self._state.disowns(vitals)
+
+    def holdings(self, disk: str) -> int:
+        return self._state.holdings(disk)
+
+    def contents(self, number: int) -> tuple[Ints, Ints]:
+        """The pieces of a volume that must be kept, and those that have expired."""
+        return self._state.contents(number)
+
+    def staged_in(self, number: int) -> Ints:
+        return self._state.staged_in(number)
+
+    def is_spent(self, volume: Volume) -> bool:
+        return self._state.is_spent(volume)
+
+    def shrunk_since(self, index: int) -> list[int]:
+        return self._state.shrunk_since(index)
+
+    def missing_copies(self, up: set[str], copies: int) -> int:
+        return self._state.missing_copies(up, copies)
+
+    def estimate_bytes(self, volumes: Ints, counts: Ints) -> int:
+        return self._state.estimate_bytes(volumes, counts)
+
+    def volumes_with_expired_steps(self) -> Iterator[list[int]]:
+        """A stream at a time, so that the caller can pause."""
+        for stream in list(self._tables.streams.values()):
+            yield sorted(stream.volumes_with_expired_steps())
+
+    def expiries_due(self, now: float) -> list[float]:
+        """The first of each stream that has one, ascending."""
+        return [when for when, _ in self._state.live_streams.up_to(now)]
+
+    def due_to_be_forgotten(self) -> list[str]:
+        return forgetting.due(self._state)
