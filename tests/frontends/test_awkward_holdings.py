@@ -115,6 +115,18 @@ def test_a_later_run_begins_before_what_is_left_of_the_first(cluster, http):
     assert valid_times(http, collection, "datetime=../2020-01-03") == ["01-02T00", "01-03T00"]
 
 
+@pytest.mark.parametrize("query", ["position?coords=POINT(10 50)", "cube?bbox=0,0,20,20"])
+def test_no_run_gets_the_steps_of_another(cluster, http, query):
+    steps = [(1, 0), (1, 24), (1, 48), (2, 0), (2, 24), (2, 48)]
+    cluster.connect().ingest([reanalysis("0028", *each) for each in steps])
+    [collection] = collections(http, "0028")
+    got = http.get(f"/edr/collections/{collection}/{query}&datetime=2020-01-02").json()
+    for coverage in got["coverages"]:
+        assert coverage["domain"]["axes"]["t"]["values"] == ["2020-01-02T00:00:00Z"]
+        assert all(None not in own["values"] for own in coverage["ranges"].values())
+    assert len(got["coverages"]) == 2
+
+
 def test_a_run_is_seen_as_soon_as_it_is_acknowledged(cluster, http):
     lake = cluster.connect()
     lake.ingest([reanalysis("0022", 1, step) for step in (0, 24)])

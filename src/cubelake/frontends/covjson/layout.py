@@ -11,7 +11,7 @@ from cubelake.client.export.cube import Cube
 from cubelake.client.export.labels import shared_keys, varying_keys
 from cubelake.client.result import Result
 from cubelake.client.results.series import BLOCK_VALUES, Series, natural
-from cubelake.model.arrays import Floats, Ints
+from cubelake.model.arrays import Flags, Floats, Ints
 
 GEOGRAPHIC = {"type": "GeographicCRS", "id": "http://www.opengis.net/def/crs/OGC/1.3/CRS84"}
 OWN_AXES = ("number", "levelist", "gridspec")
@@ -56,6 +56,15 @@ class Layout:
     @cached_property
     def valid(self) -> np.ndarray:
         return self.time.valid.ravel()
+
+    @cached_property
+    def held(self) -> Flags:
+        """Along the time axis: whether any field is there. Runs need not have the same steps."""
+        held = np.zeros(self.time.size, bool)
+        for members in self._members.values():
+            for _, positions in members:
+                held[positions] = True
+        return held
 
     def runs(self) -> list[slice]:
         """The stretches of the time axis that are each one series: a forecast, or everything."""

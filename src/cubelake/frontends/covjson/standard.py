@@ -83,10 +83,11 @@ class _Coverages:
     def point_series(self) -> Iterator[Json]:
         layout = self.layout
         for run in layout.runs():
-            t = {"t": encoded({"values": layout.valid[run]})}
+            held = layout.held[run]
+            t = {"t": encoded({"values": layout.valid[run][held]})}
             for number, layers, names in self._parts([[layer] for layer in layout.layers]):
                 [layer] = layers
-                blocks = {name: layout.read(name, number, layer, run) for name in names}
+                blocks = {name: layout.read(name, number, layer, run)[held] for name in names}
                 about, z = self._about(number, layers, run), _z(layers)
                 for point, (label, place) in enumerate(self._points(layer)):
                     ranges = {name: _along("t", block[:, point]) for name, block in blocks.items()}
@@ -97,6 +98,8 @@ class _Coverages:
         for number, layers, names in self._parts(list(map(layout.layers_of, layout.grids))):
             points = list(self._points(layers[0]))
             for position, rows in layout.rows(names, number, layers):
+                if not layout.held[position]:
+                    continue
                 when = slice(position, position + 1)
                 about = self._about(number, layers, when)
                 axes = _z(layers) | {"t": {"values": layout.valid[when]}}
@@ -114,7 +117,7 @@ class _Coverages:
             cells = np.concatenate(list(map(self._cells, layers)))[:, : len(coordinates)]
             composite = {"composite": encoded(describe_tuples(coordinates, cells))}
             for run in layout.runs():
-                about, times = self._about(number, layers, run), layout.valid[run]
+                about, times = self._about(number, layers, run), layout.valid[run][layout.held[run]]
                 values = {name: self._joined(name, number, layers, run) for name in names}
                 if layout.time.size == 1:  # and it misreads a MultiPoint that has a `t` axis
                     ranges = {
@@ -151,7 +154,8 @@ class _Coverages:
                     )
                     for name in names
                 }
-                timetables = [np.array(crop.times, "M8[s]")] if crop.times else valid[:, None]
+                each_time = valid[layout.held[run], None]
+                timetables = [np.array(crop.times, "M8[s]")] if crop.times else each_time
                 for timetable in timetables:
                     times = np.broadcast_to(timetable, count)
                     rows = np.searchsorted(valid, times).clip(max=len(valid) - 1)
@@ -184,8 +188,12 @@ class _Coverages:
                     yield number, layers, names
 
     def _joined(self, name: str, number: str, layers: list[Layer], run: slice) -> Joined:
-        stretches = self.layout.stretches(layers, run)
-        return Joined(self.layout.across(name, number, layers, when).ravel() for when in stretches)
+        layout = self.layout
+        blocks = (
+            layout.across(name, number, layers, when)[layout.held[when]]
+            for when in layout.stretches(layers, run)
+        )
+        return Joined(block.ravel() for block in blocks if len(block))
 
     def _about(self, number: str, layers: list[Layer], when: slice) -> Json:
         layout = self.layout

@@ -66,12 +66,13 @@ function frame(vertices, margin) {
 
 /** Draws GeoJSON in place of what was drawn. */
 export function mark(shape, { framed = false } = {}) {
-  const features = shape ? geojson.readFeatures(shape).filter((each) => each.getGeometry()) : [];
+  const isInDegrees = shape && /CRS84|4326/.test(shape.crs?.properties?.name ?? "CRS84"); // Only the gateway transforms.
+  const features = isInDegrees ? geojson.readFeatures({ ...shape, crs: null }).filter((each) => each.getGeometry()) : [];
   marks.clear();
   marks.addFeatures(features);
   const pairs = (part) => part.getGeometries?.().flatMap(pairs) ?? part.getFlatCoordinates().flatMap((x, n, all) => (n % part.getStride() ? [] : [[x, all[n + 1]]]));
   const vertices = features.flatMap((each) => pairs(each.getGeometry()));
-  if (framed && vertices.length) frame(vertices, vertices.length > 1 ? 1 : 12);
+  if (framed && vertices.length && vertices.every(([, y]) => Math.abs(y) <= 90)) frame(vertices, vertices.length > 1 ? 1 : 12);
 }
 
 paint();
