@@ -35,6 +35,10 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Tail latency](tail-latency.md) | A gateway that falls behind reads less ahead, and refuses basins first |
 | [Tokens](tokens.md) | Signed tokens that a site can check while it is cut off |
 | [Front ends](front-ends.md) | Other formats are written by worker processes that are ordinary clients |
+| [Valid times](valid-times.md) | A request key, judged like any other, in place of EDR's own judge |
+| [Simulation listing](simulation-listing.md) | Summaries gain extents only where a stream is uneven |
+| [Web page](web-page.md) | OpenLayers and uPlot, and curves that are split only where they must be |
+| [Process pool](process-pool.md) | One queue of calls, and a thread for each child |
 | [Shapes](shapes.md) | One transformation for every form, our own readers, and no guess at the date line |
 | [NetCDF](netcdf.md) | A variable that CDO cannot read is stored again in parts |
 | [MARS text](mars-text.md) | Held to metkit by a test, with the differences listed |
