@@ -58,5 +58,7 @@ alike set, at half or more. A wrong guess is harmless, because of the [deletion 
 - A whole lake that is copied keeps its id. The catalog's eras tell the two histories apart, not the label.
 - An unlabelled foreign disk passes if it has no journal entries, no volume number beyond ours, and no
   address in common with any node that answers. With one copy of each field, only the first two can tell.
+- A foreign disk without a label has its journal opened, which stamps it. Its records and fields do not change.
+  A labelled one was opened too until the promise check compared its files, and now is not.
 - Of two twins, the one under the node that the catalog recorded serves, even if it is the older.
   It is then mended like any disk that went back.

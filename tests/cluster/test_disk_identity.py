@@ -39,10 +39,9 @@ def put_in(cluster, node, folder):
     shutil.copytree(folder, cluster.data(node))
 
 
-def contents(folder):
-    """But for the files that SQLite makes on opening a journal."""
-    files = [p for p in folder.rglob("*") if not p.name.endswith(("-shm", "-wal", "lock"))]
-    return {path.relative_to(folder): path.is_file() and path.read_bytes() for path in files}
+def contents(folder, but=()):
+    paths = [path for path in folder.rglob("*") if not path.name.startswith(but)]
+    return {path.relative_to(folder): path.is_file() and path.read_bytes() for path in paths}
 
 
 def strip_label(folder):
@@ -87,11 +86,13 @@ def test_another_lake_s_disk_is_refused_and_left_as_it_is(make_cluster, other_la
     cluster, run = make_cluster(), RUNS[0]
     lake = cluster.connect()
     lake.ingest(run.steps(range(3)))
+    eventually(lambda: is_mended(lake))
     cluster.stop(THREE)
     put_in(cluster, THREE, other_lake.data(ONE))
     if not labelled:
         strip_label(cluster.data(THREE))
-    before = contents(cluster.data(THREE))
+    opened = () if labelled else ("journal", "stamp")  # to find out whose disk it is
+    before = contents(cluster.data(THREE), opened)
     cluster.start(THREE, wait=False)
     for _ in range(2):  # The second time, a new gateway has to tell it from the others.
         assert "another lake" in eventually(lambda: nodes_of(lake)[THREE]["refused"])
@@ -101,7 +102,7 @@ def test_another_lake_s_disk_is_refused_and_left_as_it_is(make_cluster, other_la
         cluster.start("kestrel-gateway-1", wait=False)
     eventually(lambda: lake.status()["catalog"]["available"])
     assert lake.status()["missing_copies"] == 2
-    assert contents(cluster.data(THREE)) == before
+    assert contents(cluster.data(THREE), opened) == before
 
 
 def test_another_lake_s_catalog_is_refused_and_deletes_nothing(make_cluster, other_lake):

@@ -194,11 +194,11 @@ class Nodes:
             self.arrived.set()
 
     async def _ask_vitals(self, node: NodeLink, timeout: float) -> Vitals:
-        owner = self._register.owner()
+        owner, accepted = self._register.owner(), "" if node.refusal else node.serial
         call = replace(
             self.pulse(),
-            accepted="" if node.refusal else node.serial,
-            lake=owner.lake if owner.trusted else "",
+            accepted=accepted,
+            lake=owner.lake if owner.trusted or not accepted else "",  # It labels an accepted disk.
             now=self._passed_lately(),
         )
         try:

@@ -77,7 +77,12 @@ class Recogniser:
         if belonging.is_proven(own, self._register.owner()):
             return None
         await self._hear_all()
-        answering, owner = self._answering(), self._register.owner()
+        owner = self._register.owner()
+        answering = {
+            name: one
+            for name, one in self._answering().items()
+            if not owner.lake or one.lake in ("", owner.lake)
+        }
         grounds = (
             owner.lake,
             owner.trusted,

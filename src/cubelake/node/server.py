@@ -5,6 +5,7 @@ import contextlib
 import gc
 import logging
 import secrets
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -55,7 +56,8 @@ class Node:
         self.accepted = asyncio.Event()  # by a gateway, as a disk of its lake
         self.remover = Remover(self.disk, config.settings)
         self._settings = config.settings
-        self.journal = Journal(self.disk.root)
+        self._journal: Journal | None = None
+        self._opening_journal = threading.Lock()
         self.credentials = Credentials.of(config, section.name)
         self.mender = Mender(self.disk, self.credentials, config.settings)
         self.keeper = Keeper(self.disk, config.settings)
@@ -71,8 +73,16 @@ class Node:
         self.other_work = watchdog.pool(None, "call", SYNC_SILENCES * silence)
         self.background = Background()
 
+    @property
+    def journal(self) -> Journal:
+        """Opening it writes to it, so that waits until someone of its own lake asks."""
+        if self._journal is None:
+            with self._opening_journal:
+                self._journal = self._journal or Journal(self.disk.root)
+        return self._journal
+
     def handlers(self) -> dict[type, Handler]:
-        disk, journal = self.disk, self.journal
+        disk = self.disk
         return {
             calls.Pulse: self._pulse,
             calls.Read: traced(self._read, lambda call: call.request, SLOW_READ),
@@ -87,10 +97,13 @@ class Node:
             calls.Inventory: threaded(self._inventory, None),
             calls.Contents: threaded(self._contents, None),
             calls.Witness: threaded(self._save, self._witness),
-            calls.Trim: threaded(lambda call, _: journal.trim(call.index, call.era), self._witness),
-            calls.Testify: threaded(lambda *_: journal.testify(len(disk.numbers())), None),
+            calls.Trim: threaded(
+                lambda call, _: self.journal.trim(call.index, call.era), self._witness
+            ),
+            calls.Testify: threaded(lambda *_: self.journal.testify(len(disk.numbers())), None),
             calls.Recall: threaded(
-                lambda call, _: Reply(None, [journal.recall(call.generation, call.index)]), None
+                lambda call, _: Reply(None, [self.journal.recall(call.generation, call.index)]),
+                None,
             ),
         }
 
@@ -116,6 +129,10 @@ class Node:
 
     async def _pulse(self, call: calls.Pulse, body: memoryview) -> calls.Vitals:
         self.watchdog.check()
+        if self.label.is_foreign_to(call.lake):
+            return self._label_only()
+        if self._journal is None:
+            await asyncio.to_thread(lambda: self.journal)
         if call.accepted in (None, self.label.serial):
             await self._heed(call)
         # In this order, since the journal's thread notes a new era before the entry.
@@ -140,6 +157,11 @@ class Node:
             aside=self.disk.aside_bytes,
             held=len(self.remover.held),
         )
+
+    def _label_only(self) -> calls.Vitals:
+        vitals = calls.Vitals(self._incarnation, time.time(), 0, 0, 0, [], {})
+        vitals.serial, vitals.lake = self.label.serial, self.label.lake
+        return vitals
 
     async def _heed(self, call: calls.Pulse) -> None:
         self.accepted.set()
