@@ -103,7 +103,7 @@ def _in_forks(
                 except BaseException:
                     traceback.print_exc()
                 sys.stdout.flush()
-                install.exit_for_real(0)
+                os._exit(0)
             running[pid] = seed, folder
             continue
         pid, status = os.wait()

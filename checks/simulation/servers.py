@@ -1,6 +1,5 @@
 """The lake's processes on the simulated machine, in place of `local.ProcessTable`."""
 
-import asyncio
 import logging
 import signal
 from collections import defaultdict
@@ -8,8 +7,8 @@ from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from checks.simulation.machine import disks
-from checks.simulation.machine.loop import Loop
 from checks.simulation.machine.scheduler import Process, Thread, current, world
+from checks.simulation.runtime import SimulatedRuntime
 from cubelake.config import load_config
 from cubelake.errors import CubelakeError
 from cubelake.gateway import server as gateway
@@ -83,19 +82,18 @@ class Servers:
 
     def _serve(self, role: str, name: str) -> None:
         current().sleep(START_TIME * world.dice.uniform(0.5, 1.5))
-        loop = Loop()
+        process = current().process
         serving = (
             node.serve(self._config_path, name)
             if role == "node"
             else gateway.serve(self._config_path, name, lambda app: None)
         )
         try:
-            with asyncio.Runner(loop_factory=lambda: loop) as runner:
-                runner.run(serving)
+            SimulatedRuntime(process, disks.mounted[process]).run(serving)
         except CubelakeError as error:
             log.error("refused to start: %s", error)
         finally:
-            current().process.kill()
+            process.kill()
 
 
 class Logs(logging.Handler):

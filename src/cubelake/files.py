@@ -3,6 +3,8 @@
 import os
 from pathlib import Path
 
+from cubelake.runtime import runtime
+
 
 def write_whole(path: Path, content: bytes, *, mode: int = 0o666, sync: bool = True) -> None:
     """Without `sync`, a power loss can leave the name with no content."""
@@ -12,7 +14,7 @@ def write_whole(path: Path, content: bytes, *, mode: int = 0o666, sync: bool = T
         file.write(content)
         if sync:
             file.flush()
-            os.fsync(file.fileno())
+            runtime().fsync(file.fileno())
     draft.replace(path)
 
 

@@ -7,12 +7,12 @@ import math
 import os
 import re
 import signal
-import time
 from collections.abc import Awaitable, Callable, Coroutine, Hashable
 from contextvars import ContextVar
 from typing import Any, NoReturn
 
 from cubelake.errors import PeerBug, Unavailable
+from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
 request_id: ContextVar[str] = ContextVar("request_id", default="")
@@ -52,7 +52,7 @@ def log_as(process_name: str) -> None:
 def halt(reason: str) -> NoReturn:
     """For an exception that leaves memory untrustworthy. As with a kill, nothing else runs."""
     log.critical(reason, exc_info=True)
-    os._exit(os.EX_SOFTWARE)
+    runtime().exit(os.EX_SOFTWARE)
 
 
 async def until_stopped() -> None:
@@ -67,12 +67,12 @@ class Pacer:
 
     def __init__(self, turn: float = 0.002, pause: float = 0.002) -> None:
         self._turn, self._pause = turn, pause
-        self._began = time.monotonic()
+        self._began = runtime().monotonic()
 
     async def rest(self) -> None:
-        if time.monotonic() - self._began > self._turn:
+        if runtime().monotonic() - self._began > self._turn:
             await asyncio.sleep(self._pause)
-            self._began = time.monotonic()
+            self._began = runtime().monotonic()
 
 
 class Failures:
@@ -84,14 +84,14 @@ class Failures:
     def note(self, key: Hashable, job: str, error: Exception, shown_for: float = math.inf) -> None:
         log.error("%s failed", job, exc_info=error)
         text = f"{type(error).__name__}: {error}"[:300]
-        self._latest[key] = job, text, time.monotonic() + shown_for
+        self._latest[key] = job, text, runtime().monotonic() + shown_for
 
     def clear(self, key: Hashable) -> None:
         self._latest.pop(key, None)
 
     def current(self) -> dict[str, str]:
         """The last error of each kind of job."""
-        now = time.monotonic()
+        now = runtime().monotonic()
         return {job: error for job, error, until in list(self._latest.values()) if until > now}
 
 

@@ -9,6 +9,7 @@ from cubelake.client.write import step as client_step
 from cubelake.client.write.affinity import LONGEST_STAY, Affinity
 from cubelake.gateway.writing import balance
 from cubelake.gateway.writing.commit import Terms
+from cubelake.runtime import Runtime
 from tests.cluster.test_unlucky_timing import body, gateway_here, until
 from tests.lake import Simulation
 
@@ -17,8 +18,8 @@ STEP = 100_000_000
 
 @pytest.fixture
 def clock(monkeypatch):
-    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
-    monkeypatch.setattr(balance, "time", clock)
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr(Runtime, "monotonic", lambda _: clock.now)
     return clock
 
 

@@ -1,19 +1,17 @@
 import pytest
 
-from cubelake.gateway.reading import window
 from cubelake.gateway.reading.window import HALF_LIFE, WIDEST_WINDOW, Window
+from cubelake.runtime import Runtime
 
 
 class Clock:
     now = 0.0
 
-    def monotonic(self):
-        return self.now
-
 
 @pytest.fixture
 def clock(monkeypatch):
-    monkeypatch.setattr(window, "time", clock := Clock())
+    clock = Clock()
+    monkeypatch.setattr(Runtime, "monotonic", lambda _: clock.now)
     return clock
 
 

@@ -1,8 +1,8 @@
 """Puts the simulated machine beneath the standard library, for the rest of this process.
 
-The servers reach it through their runtime. The client, aiohttp and PyJWT know nothing of that, so
-the calls that they make are replaced too. This must come before cubelake is imported, since a
-module may make a lock or keep a function as it loads.
+The servers reach it through their runtime. The client, the checks, pathlib, aiohttp and PyJWT know
+nothing of that, so the calls that they make are replaced too. This must come before cubelake is
+imported, since a module may make a lock or keep a function as it loads.
 """
 
 import _sqlite3
@@ -10,19 +10,17 @@ import concurrent.futures
 import contextlib
 import ctypes
 import datetime
-import fcntl
 import gc
 import os
 import random
 import select
 import socket
-import sqlite3
 import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 from types import SimpleNamespace
-from typing import Any, NoReturn
+from typing import Any
 
 from checks.simulation.machine import disks, sockets, threads
 from checks.simulation.machine.scheduler import current, world
@@ -34,7 +32,7 @@ SQLITE_PRNG_SEED = 28
 
 def install() -> None:
     _replace(time, monotonic=world.monotonic, perf_counter=world.monotonic, time=world.wall_time)
-    _replace(time, thread_time=world.monotonic, process_time=world.monotonic, sleep=_sleep)
+    _replace(time, sleep=_sleep)
     _replace(time, strftime=lambda form, at=None: _strftime(form, at or time.gmtime(time.time())))
     _replace(threading, Lock=threads.Lock, _allocate_lock=threads.Lock, RLock=threads.RLock)
     _replace(threading, Thread=threads.Thread, current_thread=lambda: _ANY_THREAD)
@@ -42,14 +40,11 @@ def install() -> None:
     _replace(concurrent.futures, ThreadPoolExecutor=threads.ThreadPool)
     _replace(socket, create_connection=sockets.Socket)
     _replace(select, poll=sockets.Poll)
-    _replace(os, urandom=world.dice.randbytes, _exit=_exit, cpu_count=lambda: 4)
+    _replace(os, urandom=world.dice.randbytes, cpu_count=lambda: 4)
     _replace(random, _urandom=world.dice.randbytes)
     _replace(random.Random, seed=_seed)
-    _replace(os, fsync=_sync, fdatasync=_sync, pwrite=_pwrite, statvfs=_statvfs)
     _replace(os, scandir=_SortedEntries, listdir=lambda path: sorted(_listdir(path)))
-    _replace(os, **{name: _on_disk(getattr(os, name)) for name in ("pread", "preadv", "open")})
-    _replace(fcntl, flock=_flock)
-    _replace(sqlite3, connect=_connect)
+    _replace(os, **{name: _on_disk(getattr(os, name)) for name in ("open", "unlink", "rename")})
     # SQLite salts its log, and which byte a fault flips depends on the bytes.
     ctypes.CDLL(_sqlite3.__file__).sqlite3_test_control(SQLITE_PRNG_SEED, 1, None)
     # Finalizers must run at the same moments in each run, so only the simulator collects garbage.
@@ -87,45 +82,19 @@ def _replace(owner: object, **stand_ins: object) -> None:
         setattr(owner, name, stand_in)
 
 
-exit_for_real, freeze_for_real = os._exit, gc.freeze
-_real_seed, _real_pwrite, _real_statvfs = random.Random.seed, os.pwrite, os.statvfs
+freeze_for_real = gc.freeze
+_real_seed = random.Random.seed
 _scandir, _listdir, _strftime = os.scandir, os.listdir, time.strftime
-_real_connect = sqlite3.connect
 _MAIN = threading.get_ident()
 _ANY_THREAD = SimpleNamespace(name="simulated")
-_locks: dict[int, object] = {}  # the holder of each locked inode
 
 
 def _sleep(seconds: float) -> None:
     current().sleep(seconds)
 
 
-def _exit(status: int) -> NoReturn:
-    thread = current()
-    thread.process.kill()
-    thread.never_return()
-
-
 def _seed(generator: random.Random, seed: Any = None, version: int = 2) -> None:
     _real_seed(generator, world.dice.getrandbits(64) if seed is None else seed, version)
-
-
-def _sync(file: Any) -> None:
-    if disk := disks.own_disk():
-        disk.sync(file if isinstance(file, int) else file.fileno())
-
-
-def _pwrite(fd: int, data: Any, offset: int) -> int:
-    if disk := disks.own_disk():
-        disk.take_room(len(data))
-    return _real_pwrite(fd, data, offset)
-
-
-def _statvfs(path: Any) -> os.statvfs_result:
-    _real_statvfs(path)  # for its errors
-    disk = disks.own_disk()
-    blocks, free = disks.SIZE // 4096, (disk.room if disk else disks.SIZE) // 4096
-    return os.statvfs_result((4096, 4096, blocks, free, free, 0, 0, 0, 0, 255))
 
 
 def _on_disk(call: Callable[..., Any]) -> Callable[..., Any]:
@@ -151,25 +120,3 @@ class _SortedEntries(contextlib.AbstractContextManager["_SortedEntries"]):
 
     def __exit__(self, *_: object) -> None:
         pass
-
-
-def _flock(file: Any, operation: int) -> None:
-    """Only a server's locks count. It keeps them until it dies."""
-    if disks.own_disk():
-        process = current().process
-        inode = os.fstat(file if isinstance(file, int) else file.fileno()).st_ino
-        if _locks.setdefault(inode, process) is not process:
-            raise BlockingIOError
-        process.at_death["lock", inode] = lambda _: _locks.pop(inode)
-
-
-class _Database(sqlite3.Connection):
-    def execute(self, *arguments: Any) -> sqlite3.Cursor:
-        disks.wait_if_hung()
-        return super().execute(*arguments)
-
-
-def _connect(*arguments: Any, **options: Any) -> sqlite3.Connection:
-    database = _real_connect(*arguments, **options, factory=_Database)
-    current().process.at_death[database] = lambda _: database.close()
-    return database

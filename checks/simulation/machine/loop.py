@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import functools
 from collections.abc import Iterable
 from typing import Any
@@ -26,6 +27,7 @@ class Loop(asyncio.BaseEventLoop):
         super().__init__()
         self._selector = self
         self._thread = current()
+        self._context = contextvars.copy_context()
         self._default_executor = ThreadPool()
         self.set_task_factory(lambda loop, work, **options: Task(work, loop=loop, **options))
 
@@ -34,6 +36,18 @@ class Loop(asyncio.BaseEventLoop):
 
     def create_future(self) -> asyncio.Future[Any]:
         return Future(loop=self)
+
+    def call_soon_threadsafe(self, callback: Any, *arguments: Any, context: Any = None) -> Any:  # type: ignore[override]
+        """The caller may be another process, whose context holds another runtime."""
+        return super().call_soon_threadsafe(
+            callback, *arguments, context=self._context if context is None else context
+        )
+
+    def set_default_executor(self, executor: Any) -> None:
+        self._default_executor = executor
+
+    async def shutdown_default_executor(self, *_: object) -> None:
+        """Its threads end with the process."""
 
     def select(self, timeout: float | None) -> list[None]:
         if timeout != 0:

@@ -65,10 +65,11 @@ class Thread:
         self.process = process
         self.number = next(world.numbers)
         self.loop: asyncio.AbstractEventLoop | None = None
+        self.turns = 0
         self.finished = False
         self.joiners: list[Thread] = []
         self.greenlet = greenlet.greenlet(lambda: self._live(work), world.greenlet)
-        self.greenlet.gr_context = contextvars.Context()
+        self.greenlet.gr_context = contextvars.copy_context()  # which holds a server's runtime
         self._generator_hooks: tuple[Any, ...] = (None, None)
         self._wait = 0  # counts waits, so that the timer of an earlier one wakes nothing
         self._waiting = False
@@ -99,6 +100,7 @@ class Thread:
     def run(self) -> None:
         if not self.process.hold_back(self):
             world.thread = self
+            self.turns += 1
             asyncio._set_running_loop(self.loop)
             sys.set_asyncgen_hooks(*self._generator_hooks)
             self.greenlet.switch()

@@ -6,7 +6,6 @@ from concurrent.futures import Executor, Future
 from typing import Any
 
 from checks.simulation.machine import scheduler
-from checks.simulation.machine.disks import wait_if_hung
 from checks.simulation.machine.scheduler import current, wait_until, wake, world
 
 JOB_TIME = 3e-4  # the mean, from when a job has had its effects until its result is known
@@ -89,8 +88,6 @@ class Thread:
 
 
 class ThreadPool(Executor):
-    """A server's pools do its disk work, so they stand still while its disk hangs."""
-
     def __init__(self, max_workers: int | None = None, *_: object, **__: object) -> None:
         """Names and initializers are for real threads."""
         self._most = max_workers or 8
@@ -127,7 +124,6 @@ class ThreadPool(Executor):
 
     @staticmethod
     def _do(future: Future[Any], work: Callable[[], Any]) -> None:
-        wait_if_hung()
         try:
             result = work()
         except Exception as error:

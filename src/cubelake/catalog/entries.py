@@ -1,6 +1,5 @@
 """Records as the bytes of a log entry, and the format that each of them needs."""
 
-import secrets
 import zlib
 from collections.abc import Iterable
 from typing import Any
@@ -11,6 +10,7 @@ from cubelake.catalog import records as r
 from cubelake.errors import CubelakeError
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.formats import NEWEST_FORMAT, OLDEST_FORMAT
+from cubelake.runtime import runtime
 
 # How many fields each type has in format 1, whose readers pass over any more without a word.
 FIELDS_IN_FORMAT_1: dict[type, int] = {
@@ -67,7 +67,7 @@ def encode_entry(records: Iterable[r.Record], version: int = NEWEST_FORMAT) -> b
     """No two entries are equal, so a proposer that lost its reply can look for its own."""
     records = list(records)
     version = max([version, *(one.format for one in records if isinstance(one, r.Upgrade))])
-    return compress(msgspec.msgpack.encode((secrets.token_bytes(12), records)), version)
+    return compress(msgspec.msgpack.encode((runtime().random.randbytes(12), records)), version)
 
 
 def decode_entry(entry: bytes) -> list[r.AnyRecord]:

@@ -5,11 +5,11 @@ Histories that part, as after a restore, therefore differ in their eras from the
 """
 
 import bisect
-import secrets
 from operator import attrgetter
 from typing import NamedTuple
 
 from cubelake.errors import BadRequest
+from cubelake.runtime import runtime
 
 ERAS_KEPT = 4096
 
@@ -40,7 +40,7 @@ class Mark(NamedTuple):
 
 
 def new_era() -> int:
-    return secrets.randbits(30) + 1
+    return runtime().random.getrandbits(30) + 1
 
 
 def mark_at(eras: list[Era], index: int) -> Mark:

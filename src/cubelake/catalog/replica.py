@@ -9,8 +9,6 @@ import asyncio
 import contextlib
 import logging
 import math
-import secrets
-import time
 import zlib
 from collections import Counter
 from collections.abc import Iterator
@@ -31,6 +29,7 @@ from cubelake.errors import Conflict, CubelakeError, TooLarge, Unavailable
 from cubelake.membership.gateways import Memory, Recollect
 from cubelake.model.formats import NEWEST_FORMAT
 from cubelake.process import Background, halt
+from cubelake.runtime import runtime
 from cubelake.transport import Reply
 
 log = logging.getLogger(__name__)
@@ -92,7 +91,7 @@ class Replica:
     @property
     def fresh_index(self) -> int:
         """How far the log had come a moment ago, or 0 if this gateway cannot tell."""
-        fresh = self.ready and time.monotonic() - self._current_at < FRESH_FOR
+        fresh = self.ready and runtime().monotonic() - self._current_at < FRESH_FOR
         return self.state.index if fresh else 0
 
     async def require_format(self, needed: int, feature: str) -> None:
@@ -165,7 +164,7 @@ class Replica:
         """One read of the store serves everyone who asked before it began."""
         await self._wanted["read"].wait()
         self._wanted["read"].clear()
-        readers, self._readers, began = self._readers, [], time.monotonic()
+        readers, self._readers, began = self._readers, [], runtime().monotonic()
         try:
             await self._catch_up()
         except BaseException as error:
@@ -312,16 +311,16 @@ class Replica:
     def _apply(self, state: State, first: int, entries: list[bytes]) -> None:
         for index, entry in enumerate(entries, first):
             if index == state.index + 1:
-                began = time.thread_time()
+                began = (clock := runtime().thread_clock())()
                 try:
                     outcomes = apply_entry(state, entry)
                 except HalfApplied as error:  # Running requests hold the state too.
                     halt(f"{error}, so the gateway stops")
-                self.replay_seconds += time.thread_time() - began
+                self.replay_seconds += clock() - began
                 self.logged_bytes += len(entry)
                 self.trouble = "it did not answer in time"  # Earlier reasons no longer hold.
                 if state.appended == index:
-                    self.last_step = time.monotonic()
+                    self.last_step = runtime().monotonic()
                 if entry in self._outcomes:
                     self._outcomes[entry] = outcomes
                 self.changed.set()
@@ -385,7 +384,7 @@ class Replica:
 
 
 def new_generation() -> int:
-    return secrets.randbits(62) + 1
+    return runtime().random.getrandbits(62) + 1
 
 
 def replay(checkpoint: Checkpoint, entries: list[bytes] | None = None) -> State:

@@ -6,6 +6,7 @@ from pathlib import Path
 import click
 
 from cubelake.config import load_config
+from cubelake.runtime import Runtime
 
 
 @click.command()
@@ -18,14 +19,12 @@ def serve(config: Path, name: str) -> None:
     """
     import resource
 
-    import uvloop
-
     _, role, _ = load_config(config).locate(name)
     # Nodes keep their volumes open and gateways their clients; the usual 1,024 is too few.
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     if most_files != resource.RLIM_INFINITY:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    uvloop.run(_serving(role, config.resolve(), name))
+    Runtime().run(_serving(role, config.resolve(), name))
 
 
 def _serving(role: str, config: Path, name: str) -> Coroutine[None, None, None]:

@@ -1,7 +1,6 @@
 """A gateway's parts, put together."""
 
 import asyncio
-import time
 from pathlib import Path
 
 from cubelake.gateway.access import Access
@@ -20,6 +19,7 @@ from cubelake.gateway.writing.ingest import Ingest
 from cubelake.membership.gateways import Greet, Presence, Recollect
 from cubelake.model.formats import NEWEST_FORMAT
 from cubelake.model.status import SiteStatus
+from cubelake.runtime import runtime
 
 PROBE_PAUSE = 0.01
 
@@ -64,9 +64,9 @@ class Gateway:
         return await self._reporter.status(self._janitor, self.ingest.lag())
 
     async def _probe_loop(self) -> None:
-        began = time.monotonic()
+        began = runtime().monotonic()
         await asyncio.sleep(PROBE_PAUSE)
-        late = max(0.0, time.monotonic() - began - PROBE_PAUSE)
+        late = max(0.0, runtime().monotonic() - began - PROBE_PAUSE)
         self.metrics.count_stall(late)
         self.admission.note_lateness(late)
 

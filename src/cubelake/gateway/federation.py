@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import time
 import weakref
 import zlib
 from dataclasses import dataclass, field
@@ -26,6 +25,7 @@ from cubelake.grib.naming.streams import is_operational_forecast
 from cubelake.model.api import Listing, Sighting, SiteListing, StreamListing
 from cubelake.process import Pacer
 from cubelake.query import Request, VariableIndex
+from cubelake.runtime import runtime
 from cubelake.transport import Call
 
 REFRESH_PAUSE = 2.0
@@ -168,7 +168,7 @@ class Federation:
                 summary = await ask_site(self._site, name, call, expected=3.0)
                 heard.take(call, summary)
                 more = summary.more
-            heard.when = time.time()
+            heard.when = runtime().wall_time()
         return not more
 
     async def _summarize(self, call: Summarize, body: memoryview) -> Summary:

@@ -32,6 +32,7 @@ from cubelake.model.pieces import expand, pieces_at, table_of
 from cubelake.node import table
 from cubelake.node.calls import Contents, Fetch, Inventory, Testimony
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH, LENGTH
+from cubelake.runtime import runtime
 from cubelake.transport import Peer, Reply
 
 T = TypeVar("T")
@@ -138,9 +139,9 @@ async def save_unrecorded(findings: Findings, folder: Path) -> int:
             for node, places in copies.items():
                 done |= await _copy_fields(node, number, sorted(places.keys() - done), file)
             file.flush()
-            os.fsync(file.fileno())
+            runtime().fsync(file.fileno())
         saved += len(done)
-    os.fsync(names := os.open(folder, os.O_RDONLY))
+    runtime().fsync(names := os.open(folder, os.O_RDONLY))
     os.close(names)
     return saved
 

@@ -2,10 +2,8 @@
 
 import asyncio
 import contextlib
-import secrets
 from collections import defaultdict
 from collections.abc import Callable, Container, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -25,6 +23,7 @@ from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Enrolled, Register
 from cubelake.node.calls import Pulse
 from cubelake.process import Background
+from cubelake.runtime import runtime
 from cubelake.transport import Credentials
 from cubelake.transport.server import Handler
 
@@ -39,7 +38,7 @@ class Site:
         self.settings = config.settings
         self.name = config.locate(gateway)[0]
         self.gateway = gateway
-        self.incarnation = secrets.randbits(48)
+        self.incarnation = runtime().random.getrandbits(48)
         self.credentials = Credentials.of(config, gateway)
         self.background = Background()
         self.metrics = Metrics()
@@ -58,9 +57,9 @@ class Site:
         # By kind of read. The series copy and the page cache move it a hundredfold.
         self.read_paces: defaultdict[tuple[str, bool], Pace] = defaultdict(Pace)
         self.handlers: dict[type, Handler] = {}  # for calls from gateways, this one included
-        self._threads = ThreadPoolExecutor(self.settings.threads, "work")
+        self._threads = runtime().thread_pool(self.settings.threads, "work")
         # Apart, since an upload may wait long for ecCodes, and reads must not queue behind it.
-        self.upload_threads = ThreadPoolExecutor(self.settings.threads, "upload")
+        self.upload_threads = runtime().thread_pool(self.settings.threads, "upload")
 
     @property
     def view(self) -> View:

@@ -1,7 +1,6 @@
 """The site's health, for operators."""
 
 import asyncio
-import time
 
 from cubelake.catalog.supervisor.coordinator import statuses
 from cubelake.errors import Unavailable
@@ -18,6 +17,7 @@ from cubelake.model.status import (
     NodeStatus,
     SiteStatus,
 )
+from cubelake.runtime import runtime
 from cubelake.security import tls
 from cubelake.transport import Peer
 
@@ -75,7 +75,7 @@ class Reporter:
             missing_copies=missing + losses.faulty_copies,
             repairs_waiting=sum(one.repairs_waiting for one in keepers) + unchecked,
             repairs_sweeping=sum(one.repairs_sweeping for one in keepers),
-            since_last_step=None if last_step is None else time.monotonic() - last_step,
+            since_last_step=None if last_step is None else runtime().monotonic() - last_step,
             ingest_lag=ingest_lag,
             copies=site.nodes.copies,
             certificate_end=self._certificate_end,
@@ -126,7 +126,7 @@ class Reporter:
             used_bytes=vitals.used if vitals else 0,
             free_bytes=node.free,
             damaged_volumes=len(vitals.damaged) if vitals else 0,
-            clock_offset=vitals.clock + time.monotonic() - node.heard - now if vitals else 0.0,
+            clock_offset=vitals.clock + runtime().monotonic() - node.heard - now if vitals else 0.0,
             counters=vitals.counters if vitals else {},
             trouble=None if node.up else node.trouble,
             disk=disk,

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 
 from cubelake.catalog import cursors
 from cubelake.catalog.eras import Mark
@@ -12,6 +11,7 @@ from cubelake.catalog.stream import EXPIRED
 from cubelake.errors import BadRequest, Conflict, NotFound, TooLarge
 from cubelake.gateway.site import Site
 from cubelake.model.api import Cursor, Event, Events
+from cubelake.runtime import runtime
 from cubelake.transport import Call
 
 EVENTS_A_CALL = 1000
@@ -52,14 +52,14 @@ class Subscriptions:
         """Keeps this gateway's catalog near the head, and nearer while subscribers wait."""
         await self._site.catalog.sync()
         # In short naps, since a subscriber that this sync has served is back within the first.
-        until = time.monotonic() + self._site.settings.heartbeat / 2
-        while (left := until - time.monotonic()) > 0:
+        until = runtime().monotonic() + self._site.settings.heartbeat / 2
+        while (left := until - runtime().monotonic()) > 0:
             await asyncio.sleep(min(left, LOOK_EVERY))
             if self._waiting:
                 return
 
     async def _events(self, call: AwaitEvents, body: memoryview) -> Events:
-        site, until = self._site, time.monotonic() + call.wait
+        site, until = self._site, runtime().monotonic() + call.wait
         view = await site.catalog.sync()
         after = call.after
         if call.cursor is not None:
@@ -70,9 +70,9 @@ class Subscriptions:
         self._check_history(call, after)
         self._waiting += 1
         try:
-            while self._last(call.stream) <= after and time.monotonic() < until:
+            while self._last(call.stream) <= after and runtime().monotonic() < until:
                 with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(until - time.monotonic()):
+                    async with asyncio.timeout(until - runtime().monotonic()):
                         await site.catalog.changed.wait()
         finally:
             self._waiting -= 1

@@ -1,11 +1,11 @@
 """Connections to one process, watched by a heartbeat."""
 
 import asyncio
-import time
 from collections.abc import Iterable
 
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
+from cubelake.runtime import runtime
 from cubelake.transport import Peer
 
 
@@ -22,7 +22,7 @@ class Link:
         self.trouble: str | None = None  # why its last heartbeat failed
         self.outages = 0
         self.tried = asyncio.Event()
-        self.heard = time.monotonic()
+        self.heard = runtime().monotonic()
         self.round_trip = 0.0
         self._others = others
         self._pulse = pulse or control
@@ -33,16 +33,16 @@ class Link:
         raise NotImplementedError
 
     async def check(self) -> None:
-        began = time.monotonic()
+        began = runtime().monotonic()
         try:
             await self.beat(self._settings.silence)
         except Unavailable as error:
             self.trouble = str(error)
             # A late timer means that this process was stalled, which says nothing of the peer.
-            if time.monotonic() - began < 1.5 * self._settings.silence:
+            if runtime().monotonic() - began < 1.5 * self._settings.silence:
                 self.close()
         else:
-            self.up, self.heard, self.trouble = True, time.monotonic(), None
+            self.up, self.heard, self.trouble = True, runtime().monotonic(), None
             self.round_trip = self.heard - began
             for peer in self._others:
                 peer.warm()
@@ -54,7 +54,7 @@ class Link:
         return self._pulse.refused
 
     def silent_for(self) -> float:
-        return 0.0 if self.up else time.monotonic() - self.heard
+        return 0.0 if self.up else runtime().monotonic() - self.heard
 
     def close(self) -> None:
         self.disconnect()

@@ -1,7 +1,6 @@
 """One storage node as a gateway sees it: its connections, its disk, and how well it does."""
 
 import logging
-import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -10,6 +9,7 @@ from cubelake.errors import Unavailable
 from cubelake.membership.link import Link
 from cubelake.model.formats import OLDEST_FORMAT
 from cubelake.node.calls import Source, Vitals, addressee
+from cubelake.runtime import runtime
 from cubelake.transport import Credentials, Peer
 
 log = logging.getLogger(__name__)
@@ -102,36 +102,36 @@ class NodeLink(Link):
 
     @property
     def writable(self) -> bool:
-        return self.up and time.monotonic() > self._shunned_until
+        return self.up and runtime().monotonic() > self._shunned_until
 
     @property
     def lagging(self) -> bool:
         """It takes writes, but so slowly that any other node would do better."""
-        return time.monotonic() < self._lagging_until
+        return runtime().monotonic() < self._lagging_until
 
     async def race(self, write: Awaitable[T], finishes: list[float]) -> T:
         """`finishes` is shared by the writes of one thing's copies."""
-        began = time.monotonic()
+        began = runtime().monotonic()
         try:
             result = await write
         except Unavailable:
-            if self.up and time.monotonic() - began > self._settings.silence:  # It timed out.
-                self._lagging_until = time.monotonic() + AVOID_FOR
+            if self.up and runtime().monotonic() - began > self._settings.silence:  # It timed out.
+                self._lagging_until = runtime().monotonic() + AVOID_FOR
             raise
-        finishes.append(time.monotonic() - began)
+        finishes.append(runtime().monotonic() - began)
         if finishes[-1] > max(LAG_SECONDS, LAG_RATIO * finishes[0]):
-            self._lagging_until = time.monotonic() + AVOID_FOR
+            self._lagging_until = runtime().monotonic() + AVOID_FOR
         return result
 
     def slowness(self) -> float:
         """How many times longer than expected its reads have taken lately; at least 1."""
-        return self._slowness ** (0.5 ** ((time.monotonic() - self._observed) / FORGIVE_IN))
+        return self._slowness ** (0.5 ** ((runtime().monotonic() - self._observed) / FORGIVE_IN))
 
     def observe(self, took: float, expected: float, *, finished: bool) -> None:
         ratio, before = max(1.0, took / (expected + CALL_COST)), self.slowness()
         if finished or ratio > before:
-            self._slowness, self._observed = (before + ratio) / 2, time.monotonic()
+            self._slowness, self._observed = (before + ratio) / 2, runtime().monotonic()
 
     def shun(self) -> None:
         """It failed a write, though it may still answer heartbeats."""
-        self._shunned_until = time.monotonic() + SHUN_FOR
+        self._shunned_until = runtime().monotonic() + SHUN_FOR

@@ -3,7 +3,6 @@
 import asyncio
 import math
 import statistics
-import time
 from collections.abc import Callable, Iterable, Mapping
 
 from msgspec.structs import replace
@@ -17,6 +16,7 @@ from cubelake.membership.recognition import POLL, Recogniser
 from cubelake.membership.register import Claim, Enrolled, Register, assign_disks, new_disk_name
 from cubelake.node.calls import Pulse, Vitals
 from cubelake.process import Background
+from cubelake.runtime import runtime
 from cubelake.transport import Credentials
 
 FORKED = (
@@ -109,8 +109,8 @@ class Nodes:
 
     async def await_names(self) -> None:
         """Briefly, since a disk that is not enrolled is of no use until it has been told apart."""
-        give_up = time.monotonic() + self._settings.silence
-        while self.unnamed() and time.monotonic() < give_up:
+        give_up = runtime().monotonic() + self._settings.silence
+        while self.unnamed() and runtime().monotonic() < give_up:
             await asyncio.sleep(POLL)
 
     def name_disk(self, node: NodeLink, name: str | None) -> None:
@@ -166,13 +166,15 @@ class Nodes:
 
     def _passed_lately(self) -> float | None:
         """Worked out once a round, since every node's heartbeat carries it."""
-        if time.monotonic() > self._passed[0] + self._settings.heartbeat:
-            self._passed = time.monotonic(), self.passed_by_most()
+        if runtime().monotonic() > self._passed[0] + self._settings.heartbeat:
+            self._passed = runtime().monotonic(), self.passed_by_most()
         return self._passed[1]
 
     def _clocks(self) -> list[float]:
-        now = time.monotonic()
-        return [time.time()] + [n.vitals.clock + now - n.heard for n in self.up() if n.vitals]
+        now = runtime().monotonic()
+        return [runtime().wall_time()] + [
+            n.vitals.clock + now - n.heard for n in self.up() if n.vitals
+        ]
 
     async def _beat(self, node: NodeLink, timeout: float) -> None:
         """A node leaves its disk untouched until a heartbeat says that the disk is accepted."""

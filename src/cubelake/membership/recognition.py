@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -18,6 +17,7 @@ from cubelake.model.arrays import Ints
 from cubelake.model.pieces import table_of
 from cubelake.node.calls import Contents, Inventory, Testify, Vitals
 from cubelake.node.table import AT_COLUMN, AT_POSITION, DIGEST, ENTRY_WIDTH
+from cubelake.runtime import runtime
 
 CALL_WAIT = 10.0
 SAMPLED_VOLUMES = 8
@@ -89,7 +89,7 @@ class Recogniser:
             [(name, one.incarnation) for name, one in answering.items()],
         )
         before, when, why = self._refused.get(node.name, (None, 0.0, ""))
-        if before == grounds and time.monotonic() < when + HOLDS_FOR:
+        if before == grounds and runtime().monotonic() < when + HOLDS_FOR:
             return why
         found = await asyncio.gather(
             *[self._survey(self._nodes[n], v) for n, v in answering.items()]
@@ -100,7 +100,7 @@ class Recogniser:
             node.name, disks, await self._compare(node, disks), owner
         )
         if refusal:
-            self._refused[node.name] = grounds, time.monotonic(), refusal
+            self._refused[node.name] = grounds, runtime().monotonic(), refusal
         return refusal
 
     async def _compare(self, node: NodeLink, disks: dict[str, Evidence]) -> dict[str, bool]:
@@ -119,7 +119,7 @@ class Recogniser:
 
     async def _survey(self, node: NodeLink, vitals: Vitals) -> Evidence | None:
         """One serves all who ask at about the same time, as a starting gateway's heartbeats do."""
-        last, now = self._surveys.get(node.name), time.monotonic()
+        last, now = self._surveys.get(node.name), runtime().monotonic()
         if not last or last.incarnation != vitals.incarnation or last.began + HOLDS_FOR < now:
             asking = asyncio.create_task(_evidence(node, vitals))
             last = self._surveys[node.name] = Survey(vitals.incarnation, now, asking)

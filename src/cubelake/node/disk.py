@@ -3,8 +3,6 @@
 import contextlib
 import errno
 import logging
-import shutil
-import threading
 import weakref
 from collections import Counter
 from collections.abc import Callable, Iterable
@@ -21,6 +19,7 @@ from cubelake.node.recent import Recent, announce
 from cubelake.node.series.shelf import Shelf
 from cubelake.node.table import OFFSET
 from cubelake.node.volume import Volume, address_keys, volume_files
+from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
 
@@ -58,14 +57,16 @@ class Disk:
         self.counters: Counter[str] = Counter()
         self.series = Shelf(self.root / "series", self.counters)
         # The series copy leaves this much spare, so that appends seldom have to displace it.
-        self.headroom = min(MOST_HEADROOM, (capacity or shutil.disk_usage(self.root).total) // 20)
+        self.headroom = min(
+            MOST_HEADROOM, (capacity or runtime().disk_space(self.root).total) // 20
+        )
         self.on_append: Callable[[int, Ints], None] = lambda number, entries: None
         self.damage: dict[int, set[int]] = {}  # address keys by volume
         self.finished: set[int] = set()  # volumes that a late writer must not add to
         self.whole: set[int] = set()  # closed volumes in which a Fill left nothing lacking
         self._open: weakref.WeakValueDictionary[int, Volume] = weakref.WeakValueDictionary()
         self._recent: Recent[int, Volume] = Recent()
-        self._lock = threading.Lock()
+        self._lock = runtime().lock()
 
     def upgrade(self, newer: int) -> None:
         """From here on the disk may hold what that format adds."""
@@ -89,7 +90,7 @@ class Disk:
 
     def spare(self) -> int:
         """Bytes that nothing takes. Negative on a disk that is overfull."""
-        spare = shutil.disk_usage(self.root).free - RESERVE_BYTES
+        spare = runtime().disk_space(self.root).free - RESERVE_BYTES
         return spare if self._capacity is None else min(spare, self._capacity - self.used)
 
     def free(self) -> int:

@@ -10,6 +10,7 @@ from typing import IO
 
 from cubelake.errors import BadRequest
 from cubelake.model.answer import Buffer
+from cubelake.runtime import runtime
 
 PAGE = mmap.PAGESIZE
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -19,7 +20,7 @@ _PUNCH_HOLE_KEEP_SIZE = 0x03
 def write_at(fd: int, data: Buffer, offset: int) -> None:
     view = memoryview(data)
     while view:
-        written = os.pwrite(fd, view, offset)
+        written = runtime().pwrite(fd, view, offset)
         view, offset = view[written:], offset + written
 
 
@@ -27,7 +28,7 @@ def read_into(fd: int, view: memoryview, offset: int) -> bool:
     """False if the file is too short or the disk cannot read it."""
     try:
         while view:
-            count = os.preadv(fd, [view], offset)
+            count = runtime().preadv(fd, [view], offset)
             if not count:
                 return False
             view, offset = view[count:], offset + count
@@ -39,7 +40,7 @@ def read_into(fd: int, view: memoryview, offset: int) -> bool:
 def sync_folder(folder: Path) -> None:
     fd = os.open(folder, os.O_RDONLY)
     try:
-        os.fsync(fd)
+        runtime().fsync(fd)
     except OSError as error:
         if error.errno != errno.EINVAL:  # by which a file system says that folders need no sync
             raise
@@ -50,7 +51,7 @@ def sync_folder(folder: Path) -> None:
 def lock_folder(folder: Path) -> IO[str] | None:
     """Held for as long as the result is open. None if another process holds it."""
     file = (folder / "lock").open("a")
-    for lock in (fcntl.flock, fcntl.lockf):
+    for lock in (runtime().flock, fcntl.lockf):
         try:
             lock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except OSError as error:

@@ -4,13 +4,13 @@ import contextlib
 import logging
 import os
 import sqlite3
-import threading
 import zlib
 from pathlib import Path
 from typing import Any
 
 from cubelake.errors import Conflict, Unavailable
 from cubelake.node.calls import Testimony
+from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
 
@@ -48,7 +48,7 @@ class Journal:
         self._path = folder / "journal.sqlite"
         self._ballast = folder / "ballast"
         self._stamp_path = folder / "stamp"
-        self._lock = threading.RLock()
+        self._lock = runtime().reentrant_lock()
         self.highest = 0
         self.floor = 0
         self.era = 0, 0  # the latest: its first known index, and its name
@@ -157,13 +157,14 @@ class Journal:
 
     def _files(self) -> str:
         """What no copy keeps: a file's number, and the time at which the system last changed it."""
-        stamp = self._stamp_path.stat() if self._stamp_path.exists() else None
-        return f"{self._path.stat().st_ino} {stamp and stamp.st_ctime_ns}"
+        identify = runtime().file_identity
+        changed = identify(self._stamp_path).changed if self._stamp_path.exists() else None
+        return f"{identify(self._path).inode} {changed}"
 
     def _stamp(self) -> None:
         with contextlib.suppress(OSError), self._stamp_path.open("wb") as file:
             os.utime(file.fileno())
-            os.fsync(file.fileno())
+            runtime().fsync(file.fileno())
         self._run("INSERT OR REPLACE INTO stamp VALUES (1, ?)", self._files())
         self.restored = False
 
@@ -194,7 +195,7 @@ class Journal:
         return True
 
     def _connect(self) -> sqlite3.Connection:
-        return sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
+        return runtime().open_database(self._path)
 
     def _reset(self) -> None:
         """SQLite reports a read that the disk fails as damage, though the disk may recover."""

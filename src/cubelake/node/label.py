@@ -1,10 +1,10 @@
 """Whose disk this is, and which: the names of empty files, which no flipped bit can change."""
 
-import secrets
 from pathlib import Path
 
 from cubelake.errors import BadRequest
 from cubelake.node.files import sync_folder
+from cubelake.runtime import runtime
 
 
 class Label:
@@ -22,7 +22,9 @@ class Label:
                 f"{root.parent} holds the files of two disks, {marks[0]} and {marks[1]}:"
                 " was one copied over the other? Start the node on an empty folder"
             )
-        self.lake, self.serial = marks[0].split(".")[1:3] if marks else ("", secrets.token_hex(8))
+        self.lake, self.serial = (
+            marks[0].split(".")[1:3] if marks else ("", runtime().random_name(8))
+        )
 
     def is_foreign_to(self, lake: str) -> bool:
         return bool(lake and self.lake) and lake != self.lake

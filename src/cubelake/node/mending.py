@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import threading
 from collections.abc import Iterator
 from weakref import WeakValueDictionary
 
@@ -17,12 +16,13 @@ from cubelake.node.calls import Fetch, Fill, Restore, Source, Verify
 from cubelake.node.disk import Disk
 from cubelake.node.table import ENTRY_WIDTH, LENGTH, OFFSET
 from cubelake.node.volume import Volume, address_keys
+from cubelake.runtime import runtime
 from cubelake.transport import Credentials, Peer, Reply
 
 BATCH_BYTES = 8 << 20
 FETCH_FIELDS = 4096
 FETCH_WAIT = 30.0
-_restoring = threading.Lock()
+_restoring = runtime().lock()
 
 
 def first_batch(entries: Ints) -> Ints:

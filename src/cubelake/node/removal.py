@@ -8,10 +8,7 @@ an operator lets it go on. tests/node/test_removal.py holds the rest of the code
 import contextlib
 import logging
 import re
-import secrets
 import shutil
-import threading
-import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -28,6 +25,7 @@ from cubelake.node.files import sync_folder
 from cubelake.node.mending import batches
 from cubelake.node.table import DIGEST, LENGTH
 from cubelake.node.volume import Volume, address_keys
+from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
 
@@ -82,7 +80,7 @@ class Remover:
         self._aside = list_aside(disk.root)
         self._site_time: float | None = None
         self._permitted_until = 0.0
-        self._lock = threading.RLock()
+        self._lock = runtime().reentrant_lock()
         disk.aside_bytes = sum(one.bytes for one in self._aside.values())
 
     def kept(self) -> list[KeptAside]:
@@ -130,7 +128,7 @@ class Remover:
     def go_on(self) -> None:
         """Nothing goes yet: the janitor checks the other copies again, and asks again."""
         log.warning("an operator lets the clean-up go on")
-        self._permitted_until = time.monotonic() + PERMIT_LAPSES
+        self._permitted_until = runtime().monotonic() + PERMIT_LAPSES
         self.held.clear()
 
     def restore(self) -> None:
@@ -175,8 +173,8 @@ class Remover:
         return True
 
     def _may_go(self, number: int, reason: str) -> bool:
-        if time.monotonic() < self._permitted_until:
-            self._permitted_until = time.monotonic() + PERMIT_LAPSES
+        if runtime().monotonic() < self._permitted_until:
+            self._permitted_until = runtime().monotonic() + PERMIT_LAPSES
         elif reason != "drained":
             lately = [one for one in self._aside.values() if one.since + DAY > self._now()]
             if self.held or is_unusual(
@@ -192,7 +190,7 @@ class Remover:
     @contextlib.contextmanager
     def _new_folder(self, number: int, reason: str) -> Iterator[Path]:
         since = int(self._now())
-        folder = self._disk.root / ASIDE / f"{since}-{number}-{reason}-{secrets.token_hex(4)}"
+        folder = self._disk.root / ASIDE / f"{since}-{number}-{reason}-{runtime().random_name(4)}"
         folder.mkdir(parents=True)
         for parent in (folder.parent, self._disk.root):
             sync_folder(parent)
@@ -223,7 +221,7 @@ class Remover:
         self._disk.aside_bytes -= self._aside.pop(folder).bytes
 
     def _now(self) -> float:
-        return self._site_time or time.time()
+        return self._site_time or runtime().wall_time()
 
 
 def _without(entries: Ints, others: Ints) -> Ints:

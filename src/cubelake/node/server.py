@@ -4,11 +4,8 @@ import asyncio
 import contextlib
 import gc
 import logging
-import secrets
-import threading
-import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +25,7 @@ from cubelake.node.series.keeper import TICK, Keeper
 from cubelake.node.table import ENTRY_WIDTH
 from cubelake.node.watchdog import PROBE_PAUSE, Watchdog
 from cubelake.process import Background, halt, log_as, until_stopped
+from cubelake.runtime import runtime
 from cubelake.security import tls
 from cubelake.transport import Credentials, Reply, Server
 from cubelake.transport.server import Handler
@@ -40,7 +38,7 @@ ASIDE_PAUSE = 10.0  # between looks at what has been kept aside for long enough
 READ_SILENCES, SYNC_SILENCES = 2, 8
 
 
-def threaded(work: Callable[[Any, memoryview], Any], pool: ThreadPoolExecutor | None) -> Handler:
+def threaded(work: Callable[[Any, memoryview], Any], pool: Executor | None) -> Handler:
     """A cancelled call that is still queued never reaches the disk."""
 
     async def handle(call: Any, body: memoryview) -> Any:
@@ -57,11 +55,11 @@ class Node:
         self.remover = Remover(self.disk, config.settings)
         self._settings = config.settings
         self._journal: Journal | None = None
-        self._opening_journal = threading.Lock()
+        self._opening_journal = runtime().lock()
         self.credentials = Credentials.of(config, section.name)
         self.mender = Mender(self.disk, self.credentials, config.settings)
         self.keeper = Keeper(self.disk, config.settings)
-        self._incarnation = secrets.randbits(48)
+        self._incarnation = runtime().random.getrandbits(48)
         self._told = self._restorations = 0
         # Apart, so that neither reads nor commits wait behind the other's disk work.
         self.watchdog = watchdog = Watchdog()
@@ -139,7 +137,7 @@ class Node:
         witnessed, (era_seen, era) = self.journal.highest, self.journal.era
         return calls.Vitals(
             incarnation=self._incarnation + self.journal.resets + self._restorations,
-            clock=time.time(),
+            clock=runtime().wall_time(),
             free=self.disk.free(),
             used=self.disk.used,
             witnessed=witnessed,
@@ -159,7 +157,7 @@ class Node:
         )
 
     def _label_only(self) -> calls.Vitals:
-        vitals = calls.Vitals(self._incarnation, time.time(), 0, 0, 0, [], {})
+        vitals = calls.Vitals(self._incarnation, runtime().wall_time(), 0, 0, 0, [], {})
         vitals.serial, vitals.lake = self.label.serial, self.label.lake
         return vitals
 

@@ -3,7 +3,6 @@
 import contextlib
 import io
 import os
-import threading
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -26,6 +25,7 @@ from cubelake.node.table import (
     Table,
 )
 from cubelake.node.uncached import DirectWriter, are_large, whole_pages
+from cubelake.runtime import runtime
 
 
 def volume_files(folder: Path, number: int) -> tuple[Path, Path]:
@@ -41,7 +41,7 @@ def _synced(file: io.FileIO) -> Iterator[None]:
     """Linux reports a failed write-back once a descriptor, so writers must not share theirs."""
     with io.FileIO(f"/proc/self/fd/{file.fileno()}", "r+") as own:
         yield
-        os.fdatasync(own.fileno())
+        runtime().fdatasync(own.fileno())
 
 
 def address_keys(entries: Ints) -> Ints:
@@ -66,7 +66,7 @@ class Volume:
         self._data_end = max(os.fstat(self.fd).st_size, claimed)
         self._being_written: dict[int, int] = {}
         self._name_is_synced = False
-        self._lock = threading.Lock()
+        self._lock = runtime().lock()
 
     def look_up(self, pieces: Ints) -> Ints:
         with self._lock:
@@ -166,7 +166,7 @@ class Volume:
     def table_matches_disk(self) -> bool:
         """Whether a restart would find every field that is known now."""
         with self._lock:
-            stored = os.pread(self._rows.fileno(), self._rows_end, 0)
+            stored = runtime().pread(self._rows.fileno(), self._rows_end, 0)
             known = self._table.entries()
         on_disk = Table()
         on_disk.put(table.decode_rows(stored, self.number)[0])

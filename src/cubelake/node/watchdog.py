@@ -7,17 +7,15 @@ on a hung disk uses none at all.
 
 import errno
 import logging
-import os
 import tempfile
-import threading
-import time
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Executor, Future
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
 from cubelake.errors import Unavailable
+from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -30,53 +28,56 @@ BROKEN = (errno.EIO, errno.EROFS, errno.ENXIO, errno.ENODEV)  # A full disk stil
 class _Work:
     kind: str
     deadline: float
-    clock: int  # its thread's processor time
-    used: int = -1
+    clock: Callable[[], float]  # its thread's processor time
+    used: float = -1
     still_for: float = 0.0
 
 
 class Watchdog:
     def __init__(self) -> None:
         self.trouble: str | None = None
-        self._running: dict[int, _Work] = {}  # by thread
-        self._looked = time.monotonic()
+        self._running: dict[int, _Work] = {}
+        self._looked = runtime().monotonic()
         self._failure: str | None = None  # of the last probe
 
-    def pool(self, threads: int | None, kind: str, deadline: float) -> ThreadPoolExecutor:
+    def pool(self, threads: int | None, kind: str, deadline: float) -> Executor:
         """Threads whose work counts as hung once it has stood still for `deadline` seconds."""
-        running = self._running
+        running, pool = self._running, runtime().thread_pool(threads, kind)
 
         def watched(work: Callable[..., T], *arguments: Any, **named: Any) -> T:
-            thread = threading.get_ident()
-            running[thread] = _Work(kind, deadline, time.pthread_getcpuclockid(thread))
+            job = _Work(kind, deadline, runtime().thread_clock())
+            running[id(job)] = job
             try:
                 return work(*arguments, **named)
             finally:
-                del running[thread]
+                del running[id(job)]
 
-        class Pool(ThreadPoolExecutor):
+        class Pool(Executor):
             def submit(self, work: Callable[..., T], /, *arguments: Any, **named: Any) -> Future[T]:
-                return super().submit(watched, work, *arguments, **named)
+                return pool.submit(watched, work, *arguments, **named)
 
-        return Pool(threads, kind)
+            def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+                pool.shutdown(wait, cancel_futures=cancel_futures)
+
+        return Pool()
 
     def probe(self, folder: Path) -> None:
         """Writes, syncs and reads a file that has no name. Run it in one of the pools."""
         try:
             with tempfile.TemporaryFile(dir=folder, buffering=0) as file:
                 file.write(b"probe")
-                os.fdatasync(file.fileno())
-                os.pread(file.fileno(), 1, 0)
+                runtime().fdatasync(file.fileno())
+                runtime().pread(file.fileno(), 1, 0)
             self._failure = None
         except OSError as error:
             self._failure = f"its disk fails: {error.strerror}" if error.errno in BROKEN else None
 
     def check(self) -> None:
         """Raises Unavailable for as long as the disk is in trouble. Call it at each heartbeat."""
-        now, before, self.trouble = time.monotonic(), self.trouble, self._failure
+        now, before, self.trouble = runtime().monotonic(), self.trouble, self._failure
         passed, self._looked = min(now - self._looked, LONGEST_GAP), now
         for work in list(self._running.values()):
-            used = time.clock_gettime_ns(work.clock)
+            used = work.clock()
             work.still_for = work.still_for + passed if used == work.used else 0.0
             work.used = used
             if work.still_for >= work.deadline:

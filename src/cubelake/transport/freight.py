@@ -5,13 +5,12 @@ The event loop would spend all its time encrypting them. A thread does that with
 
 import asyncio
 import contextlib
-import select
 import socket
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 from cubelake.model.answer import Buffer
+from cubelake.runtime import runtime
 from cubelake.transport.call import Credentials
 from cubelake.transport.connection import CONNECT_WAIT, PREFIX, Kind, Outcome
 
@@ -39,9 +38,7 @@ class Carrier:
     def is_open(self) -> bool:
         """An idle connection is readable only once the peer has closed it."""
         assert self._handle
-        poller = select.poll()
-        poller.register(self._handle, select.POLLIN)
-        return not poller.poll(0)
+        return not runtime().is_readable(self._handle)
 
     def carry(self, head: bytes, body: Sequence[Buffer]) -> Outcome:
         try:
@@ -68,7 +65,7 @@ class Carrier:
 
     def _connect(self) -> None:
         to = self._destination
-        self._handle = socket.create_connection((to.host, to.port), CONNECT_WAIT)
+        self._handle = runtime().connect((to.host, to.port), CONNECT_WAIT)
         if self._aborted:
             raise ConnectionAbortedError
         self._socket = self._handle.dup()
@@ -105,7 +102,7 @@ class Freight:
 
     def __init__(self, destination: Destination) -> None:
         self._destination = destination
-        self._threads = ThreadPoolExecutor(CARRIERS, "freight")
+        self._threads = runtime().thread_pool(CARRIERS, "freight")
         self._turns = asyncio.Semaphore(CARRIERS)
         self._idle: list[Carrier] = []
         self._busy: set[Carrier] = set()

@@ -2,12 +2,12 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Callable
 from typing import Any
 
 from cubelake.errors import CubelakeError
 from cubelake.process import request_id
+from cubelake.runtime import runtime
 from cubelake.transport.server import Handler
 
 log = logging.getLogger(__name__)
@@ -18,7 +18,7 @@ def traced(handler: Handler, id_of: Callable[[Any], str], slow: float = 0.0) -> 
 
     async def handle(call: Any, body: memoryview) -> Any:
         request_id.set(id_of(call))
-        began, facts = time.monotonic(), {"call": type(call).__name__, "outcome": "ok"}
+        began, facts = runtime().monotonic(), {"call": type(call).__name__, "outcome": "ok"}
         try:
             return await handler(call, body)
         except asyncio.CancelledError:
@@ -29,7 +29,7 @@ def traced(handler: Handler, id_of: Callable[[Any], str], slow: float = 0.0) -> 
             facts |= {"outcome": code, "error": str(error)[:300]}
             raise
         finally:
-            seconds = time.monotonic() - began
+            seconds = runtime().monotonic() - began
             if seconds >= slow or "error" in facts:
                 log.info("call", extra={"facts": facts | {"seconds": round(seconds, 4)}})
 

@@ -7,15 +7,14 @@ import logging
 import operator
 import os
 import sqlite3
-import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar
 
 from cubelake.catalog.stores.base import Checkpoint, LogStore, Page, check_entry
 from cubelake.errors import CubelakeError, Unavailable
+from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
 
@@ -187,9 +186,7 @@ class _Handle:
         if self._open:
             self.put_aside("its write-ahead log was removed or replaced")
         with self._alone():
-            db = sqlite3.connect(
-                self._path, timeout=0, isolation_level=None, check_same_thread=False
-            )
+            db = runtime().open_database(self._path, timeout=0)
             try:
                 self._tried = _inode(self._files[0])
                 self._prepare(db)
@@ -205,7 +202,7 @@ class _Handle:
             in_place = self._tried is not None and self._tried == _inode(self._files[0])
             if in_place and not self._path.stat().st_size % SMALLEST_PAGE:
                 log.error("putting the catalog %s aside: %s", self._path, reason)
-                aside = f"{self._path}.aside-{time.time_ns()}"
+                aside = f"{self._path}.aside-{runtime().wall_time():.6f}"
                 for suffix in (*SIDE_FILES, ""):
                     with contextlib.suppress(FileNotFoundError):
                         os.rename(f"{self._path}{suffix}", aside + suffix)
@@ -220,7 +217,7 @@ class _Handle:
         self._path.parent.mkdir(parents=True, exist_ok=True)
         folder = os.open(self._path.parent, os.O_RDONLY)
         try:
-            fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            runtime().flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
             yield
         finally:
             os.close(folder)
@@ -257,14 +254,14 @@ class _Worker:
         self._begin = begin
         self._patience = patience
         self._handle = _Handle(path, synced)
-        self._thread = ThreadPoolExecutor(1, "catalog")
+        self._thread = runtime().thread_pool(1, "catalog")
         self._closed = False
 
     async def run(self, work: Work[T]) -> T:
         if self._closed:
             raise Unavailable(f"the catalog {self._path} is closed")
         # Counted from now, so that calls queued behind a stuck one do not each wait in turn.
-        deadline = time.monotonic() + self._patience
+        deadline = runtime().monotonic() + self._patience
         return await asyncio.wrap_future(self._thread.submit(self._persist, work, deadline))
 
     async def close(self) -> None:
@@ -286,6 +283,6 @@ class _Worker:
                     with contextlib.suppress(OSError):
                         self._handle.put_aside(str(error))
                 busy = code == sqlite3.SQLITE_BUSY or isinstance(error, BlockingIOError)
-                if not busy or time.monotonic() > deadline:
+                if not busy or runtime().monotonic() > deadline:
                     raise Unavailable(f"cannot use the catalog {self._path}: {error}") from error
-            time.sleep(0.001)
+            runtime().sleep(0.001)

@@ -3,14 +3,13 @@
 import asyncio
 import contextlib
 import logging
-import secrets
-import time
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from cubelake.gateway.http.common import GATEWAY, facts
 from cubelake.process import request_id
+from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
 HUNG_UP = 499  # as nginx has it: the client left before it was answered
@@ -19,8 +18,8 @@ POLLED = {"/v1/health", "/metrics"}  # logged only when they are refused
 
 @web.middleware
 async def observe(request: web.Request, handler: Handler) -> web.StreamResponse:
-    request_id.set(secrets.token_hex(6))
-    metrics, began = request.app[GATEWAY].metrics, time.monotonic()
+    request_id.set(runtime().random_name(6))
+    metrics, began = request.app[GATEWAY].metrics, runtime().monotonic()
     noted: dict[str, object] = {}
     facts.set(noted)
     status = HUNG_UP
@@ -45,7 +44,7 @@ async def observe(request: web.Request, handler: Handler) -> web.StreamResponse:
         return web.Response(status=HUNG_UP)
     finally:
         metrics.running.dec()
-        _record(request, status, time.monotonic() - began, noted)
+        _record(request, status, runtime().monotonic() - began, noted)
 
 
 def _record(request: web.Request, status: int, seconds: float, noted: dict[str, object]) -> None:

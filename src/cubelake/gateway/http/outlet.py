@@ -1,12 +1,12 @@
 """Frames onto a streaming response, uncopied."""
 
 import asyncio
-import time
 from collections.abc import Sequence
 
 from aiohttp import web
 
 from cubelake.model.answer import Buffer
+from cubelake.runtime import runtime
 from cubelake.transport import LongLink
 
 
@@ -28,7 +28,7 @@ class ResponseOutlet:
     @property
     def idle_for(self) -> float:
         waiting = self._draining and not self._draining.done()
-        return time.monotonic() - self._waited_since if waiting else 0.0
+        return runtime().monotonic() - self._waited_since if waiting else 0.0
 
     def abort(self) -> None:
         """With no End frame, the client knows that its answer is cut short."""
@@ -38,7 +38,7 @@ class ResponseOutlet:
     async def drain(self) -> None:
         # aiohttp's waiters share one future, so cancelling any would cancel them all.
         if self._draining is None or self._draining.done():
-            self._waited_since = time.monotonic()
+            self._waited_since = runtime().monotonic()
             self._draining = asyncio.ensure_future(self._request.writer.drain())
             self._draining.add_done_callback(lambda done: done.cancelled() or done.exception())
         await asyncio.shield(self._draining)

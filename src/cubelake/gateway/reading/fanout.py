@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import time
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -18,6 +17,7 @@ from cubelake.model.arrays import Ints
 from cubelake.model.pieces import COUNT, VOLUME, Address, pieces_at, rows_of, table_of
 from cubelake.node.calls import Read, Tiles
 from cubelake.query.gaps import LOST, UNREACHABLE
+from cubelake.runtime import runtime
 from cubelake.transport import Reply
 
 LEAST_PATIENCE = 0.04
@@ -122,16 +122,16 @@ class Fanout:
     async def _ask(self, node: NodeLink, pieces: Ints, asked: Asked, cost: float) -> Fetched:
         call = msgspec.structs.replace(self._call, pieces=pieces.tobytes(), bulk=self._bulk)
         node.reading += cost
-        began, queued = time.monotonic(), node.reading
+        began, queued = runtime().monotonic(), node.reading
         expected = self._pace.ratio * queued
         try:
             reply = await (node.bulk if self._bulk else node.reads).call(call)
         except asyncio.CancelledError:
-            node.observe(time.monotonic() - began, expected, finished=False)
+            node.observe(runtime().monotonic() - began, expected, finished=False)
             raise
         finally:
             node.reading -= cost
-        took = time.monotonic() - began
+        took = runtime().monotonic() - began
         node.observe(took, expected, finished=True)
         self._pace.observe(late=took > expected)
         fetched = Fetched([reply])

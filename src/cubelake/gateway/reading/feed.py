@@ -1,8 +1,6 @@
 """One site's share of an answer, as the entry gateway draws it in."""
 
 import asyncio
-import secrets
-import time
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -20,6 +18,7 @@ from cubelake.process import request_id
 from cubelake.query import Request
 from cubelake.query.gaps import Gap
 from cubelake.reductions.runs import omission_cuts
+from cubelake.runtime import runtime
 from cubelake.transport import Reply
 
 STALL = 0.5  # a client that takes nothing for this long loses what was read ahead for it
@@ -70,7 +69,7 @@ class Feed:
         self._read_ahead = read_ahead  # for every batch in flight but the first
         self._window = window
         self._short = False
-        self._ticket = secrets.token_hex(8)
+        self._ticket = runtime().random_name(8)
         self._announced = False
         self._sent = 0
         self._cuts: dict[str, bytes] = {}
@@ -179,10 +178,10 @@ class Feed:
             self._batches.append(asyncio.create_task(self._draw(call)))
 
     async def _draw(self, call: ReadBatch) -> Drawn:
-        began = time.monotonic()
+        began = runtime().monotonic()
         batch = await self._door.call(call, bulk=True)
         if self._short and batch.body:
-            self._window.note_short_answer(time.monotonic() - began)
+            self._window.note_short_answer(runtime().monotonic() - began)
         return batch
 
     def _take_first(self) -> asyncio.Task[Drawn]:

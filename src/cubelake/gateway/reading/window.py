@@ -1,6 +1,6 @@
 """How many batches a long answer may have on their way from one site."""
 
-import time
+from cubelake.runtime import runtime
 
 FIRST_WINDOW = 4  # An answer of no more batches is a short one.
 WIDEST_WINDOW = 10
@@ -17,14 +17,17 @@ class Window:
 
     def __init__(self) -> None:
         self._took = 0.0
-        self._noted = time.monotonic()
+        self._noted = runtime().monotonic()
 
     def note_short_answer(self, batch_seconds: float) -> None:
         took = self._recent()
-        self._took, self._noted = took + NEWEST_SHARE * (batch_seconds - took), time.monotonic()
+        self._took, self._noted = (
+            took + NEWEST_SHARE * (batch_seconds - took),
+            runtime().monotonic(),
+        )
 
     def width(self) -> int:
         return max(1, round(WIDEST_WINDOW * (UNHURRIED / max(self._recent(), UNHURRIED)) ** 2))
 
     def _recent(self) -> float:
-        return float(self._took * 0.5 ** ((time.monotonic() - self._noted) / HALF_LIFE))
+        return float(self._took * 0.5 ** ((runtime().monotonic() - self._noted) / HALF_LIFE))

@@ -7,7 +7,6 @@ lets the catalog record them.
 import asyncio
 import contextlib
 import logging
-import secrets
 
 from cubelake.catalog.records import Enrol, Identify
 from cubelake.catalog.view import View
@@ -17,6 +16,7 @@ from cubelake.gateway.upkeep.decisions import names_by_contents
 from cubelake.membership.belonging import Owner, lake_of_site
 from cubelake.membership.node_link import NodeLink
 from cubelake.node.calls import Inventory
+from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
 CALL_WAIT = 10.0
@@ -72,7 +72,7 @@ async def _name(site: Site, view: View, nodes: list[NodeLink]) -> None:
 async def _identify(site: Site) -> None:
     """Disks have a lake that the catalog lacks only if it was rescued or restored."""
     labels = [node.vitals.lake for node in site.nodes.up() if node.vitals]
-    lake = lake_of_site(Owner(), labels) or secrets.token_hex(8)
+    lake = lake_of_site(Owner(), labels) or runtime().random_name(8)
     if await site.catalog.propose(Identify(lake, site.name)):
         log.info("the catalog and disks of %s belong to the lake %s", site.name, lake)
 

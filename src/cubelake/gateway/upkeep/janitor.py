@@ -5,7 +5,6 @@ breaks if two gateways do this at once, or if one wakes from a pause.
 """
 
 import contextlib
-import time
 from typing import NamedTuple
 
 from cubelake.catalog.records import Close, Drain
@@ -21,6 +20,7 @@ from cubelake.layout import Health
 from cubelake.membership.node_link import NodeLink
 from cubelake.model.status import Losses
 from cubelake.process import Pacer
+from cubelake.runtime import runtime
 
 CHECKPOINT_ENTRIES = 10_000
 CHECKPOINT_BYTES = 4 << 20
@@ -85,17 +85,17 @@ class Janitor:
     async def checkpoint(self) -> None:
         """When the log has grown as large as the state, or a witness may have lost its records."""
         catalog = self._site.catalog
-        routine = time.monotonic() > self._next_checkpoint and (
+        routine = runtime().monotonic() > self._next_checkpoint and (
             self._site.nodes.blank()  # It missed the last checkpoint's notice.
             or catalog.view.index - catalog.checkpointed > CHECKPOINT_ENTRIES
             or catalog.replay_seconds > CHECKPOINT_REPLAY
             or catalog.logged_bytes > max(CHECKPOINT_BYTES, self._checkpoint_bytes)
         )
         if self._view and (routine or self._owes_checkpoint):
-            began, changes = time.monotonic(), self._witness_changes
+            began, changes = runtime().monotonic(), self._witness_changes
             self._checkpoint_bytes = await catalog.checkpoint()
             self._witness_changes -= changes
-            self._next_checkpoint = time.monotonic() + 10 * (time.monotonic() - began)
+            self._next_checkpoint = runtime().monotonic() + 10 * (runtime().monotonic() - began)
 
     @property
     def repairs_waiting(self) -> int:
@@ -253,7 +253,7 @@ class Janitor:
 
     async def _close_orphans(self, view: View) -> None:
         """Volumes whose writer is gone. Closing them frees its half steps."""
-        site, now = self._site, time.monotonic()
+        site, now = self._site, runtime().monotonic()
         writers = {(site.gateway, site.incarnation)} | {
             (link.name, link.presence.incarnation)
             for link in site.gateways.siblings

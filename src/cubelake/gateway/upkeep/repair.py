@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import random
 from collections import OrderedDict
 
 from msgspec.structs import replace
@@ -17,6 +16,7 @@ from cubelake.gateway.upkeep.strays import Strays
 from cubelake.gateway.upkeep.worklist import Worklist
 from cubelake.membership.node_link import NodeLink
 from cubelake.node.calls import Fill
+from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
 LEAST_WORKERS = 4
@@ -74,7 +74,9 @@ class Repairer:
 
     async def _ask(self, node: NodeLink, call: Fill, sources: list[NodeLink]) -> int | None:
         """How many fields the node still lacks, if it answers."""
-        random.shuffle(sources)  # Volumes that share a home would else all come from one node.
+        runtime().random.shuffle(
+            sources
+        )  # Volumes that share a home would else all come from one node.
         try:
             return await node.control.ask(replace(call, sources=[one.source for one in sources]))
         except CubelakeError as error:

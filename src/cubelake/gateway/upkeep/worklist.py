@@ -1,11 +1,11 @@
 """Volumes that need some job done, a few at a time."""
 
 import asyncio
-import time
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Iterable
 
 from cubelake.process import Background
+from cubelake.runtime import runtime
 
 RETRY_PAUSE = 2.0
 # A second, so that a long list takes a small part of the event loop.
@@ -21,7 +21,7 @@ class Allowance:
         self._next = 0.0
 
     def take(self) -> bool:
-        now = time.monotonic()
+        now = runtime().monotonic()
         if now < self._next:
             return False
         self._next = max(self._next, now - BURST * self.gap) + self.gap

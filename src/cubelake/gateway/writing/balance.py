@@ -1,9 +1,9 @@
 """Sends writers of large steps from a busy gateway to a lighter one."""
 
 import math
-import random
-import time
 from collections.abc import Mapping
+
+from cubelake.runtime import runtime
 
 MEMORY = 15.0  # seconds over which the rate is averaged
 PAUSE = 10.0  # between two writers sent away, so that the first shows in the rates
@@ -17,22 +17,22 @@ class Intake:
     def __init__(self) -> None:
         self.total = 0
         self._rate = 0.0
-        self._counted = time.monotonic()
+        self._counted = runtime().monotonic()
         self._advised = -math.inf
 
     def rate(self) -> float:
-        return self._rate * math.exp((self._counted - time.monotonic()) / MEMORY)
+        return self._rate * math.exp((self._counted - runtime().monotonic()) / MEMORY)
 
     def count(self, size: int) -> None:
         self.total += size
-        self._rate, self._counted = self.rate() + size / MEMORY, time.monotonic()
+        self._rate, self._counted = self.rate() + size / MEMORY, runtime().monotonic()
 
     def lighter(self, step: int, meanwhile: int, rates: Mapping[str, float]) -> str | None:
         """A gateway with less to do than this would have without the step's writer.
 
         `meanwhile` is what all uploads brought while the step's bytes came.
         """
-        if step < LARGE_STEP or time.monotonic() - self._advised < PAUSE:
+        if step < LARGE_STEP or runtime().monotonic() - self._advised < PAUSE:
             return None
         others = max(0.0, 1 - step / meanwhile)
         rest = self.rate() * others
@@ -40,5 +40,5 @@ class Intake:
         if not choices:
             return None
         self._rate *= others
-        self._advised = time.monotonic()
-        return random.choice(choices)  # Busy gateways would all choose the lightest.
+        self._advised = runtime().monotonic()
+        return runtime().random.choice(choices)  # Busy gateways would all choose the lightest.

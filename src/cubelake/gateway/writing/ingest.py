@@ -1,6 +1,5 @@
 """What a writer can do at this site: save steps, and lengthen their expiry."""
 
-import time
 from collections.abc import AsyncIterator
 
 import numpy as np
@@ -15,6 +14,7 @@ from cubelake.gateway.writing.upload import Upload
 from cubelake.gateway.writing.volumes import Volumes
 from cubelake.model.api import Extended, Extension, Receipt
 from cubelake.query import parse_expiry
+from cubelake.runtime import runtime
 
 LONGEST_NAME = 200
 MOST_PARTS = 10_000
@@ -34,7 +34,7 @@ class Ingest:
         self._uploads: set[Upload] = set()
 
     def lag(self) -> float:
-        return max((time.monotonic() - upload.began for upload in self._uploads), default=0.0)
+        return max((runtime().monotonic() - upload.began for upload in self._uploads), default=0.0)
 
     async def save(self, chunks: AsyncIterator[bytes], terms: Terms) -> Receipt:
         self._check(terms)

@@ -1,12 +1,12 @@
 """The nodes for a new volume, as layout/placement.py chooses them."""
 
-import random
 from collections import Counter
 from collections.abc import Collection
 
 from cubelake.gateway.site import Site
 from cubelake.layout.placement import Policy, Predecessor, choose_disks
 from cubelake.membership.node_link import NodeLink
+from cubelake.runtime import runtime
 
 
 def choose_nodes(
@@ -17,5 +17,5 @@ def choose_nodes(
     policy = Policy(site.name, nodes.copies, nodes.least_copies, site.settings.volume_bytes)
     written = site.view.open_volumes - set(closing)
     writing = Counter(name for number in written for name in volumes[number].disks)
-    chosen = choose_disks(policy, nodes.health(), writing, size, after, random.random)
+    chosen = choose_disks(policy, nodes.health(), writing, size, after, runtime().random.random)
     return {name: nodes.by_disk[name] for name in chosen}

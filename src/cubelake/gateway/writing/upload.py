@@ -1,7 +1,6 @@
 """Takes a stream of GRIB onto nodes: split, describe, index and sync, a few batches at a time."""
 
 import asyncio
-import time
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Collection
 from dataclasses import dataclass
@@ -23,6 +22,7 @@ from cubelake.model.field import FieldHeader, Identity, Variable
 from cubelake.model.pieces import Address
 from cubelake.node import table
 from cubelake.node.calls import Append
+from cubelake.runtime import runtime
 
 BATCH_BYTES = 2 << 20
 SLICE_BYTES = 128 << 10  # of the first batch, so that new variables are named in parallel
@@ -71,7 +71,7 @@ class Upload:
     def __init__(
         self, site: Site, volumes: Volumes, terms: Terms, uploads: Collection["Upload"]
     ) -> None:
-        self.began = time.monotonic()
+        self.began = runtime().monotonic()
         self._site = site
         self._volumes = volumes
         self._terms = terms
@@ -101,7 +101,7 @@ class Upload:
         abandon([*self._preparing, *(task for task, _ in self._batches)])
         for volume in self._used:
             volume.uploads -= 1
-            volume.used = time.monotonic()
+            volume.used = runtime().monotonic()
             volume.retired |= not committed
 
     def bytes_in_flight(self) -> int:

@@ -1,7 +1,6 @@
 """The volumes that this gateway is appending to."""
 
 import asyncio
-import time
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -14,6 +13,7 @@ from cubelake.layout.placement import Predecessor
 from cubelake.membership.node_link import NodeLink
 from cubelake.model.field import Identity
 from cubelake.model.pieces import PLAIN_COLUMN, Address
+from cubelake.runtime import runtime
 
 VOLUME_STEPS = 4096
 SPENT_PAUSE = 5.0
@@ -31,7 +31,7 @@ class OpenVolume:
     uploads: int = 0
     retired: bool = False  # takes no more fields, and closes after its last upload
     judged_by: "Standard | None" = None
-    used: float = field(default_factory=time.monotonic)
+    used: float = field(default_factory=lambda: runtime().monotonic())
     incarnations: dict[NodeLink, int] = field(default_factory=dict)
 
     @property
@@ -131,7 +131,7 @@ class Volumes:
         await self.review()
         for volume in self._open:
             self._standard.judge(volume)
-        idle_since = time.monotonic() - self._site.settings.abandon_after
+        idle_since = runtime().monotonic() - self._site.settings.abandon_after
         unused = (volume for volume in self._open if not volume.uploads)
         done = {v for v in unused if v.retired or v.used < idle_since or self._has_expired(v)}
         for volume in done:
@@ -145,7 +145,7 @@ class Volumes:
 
     def _has_expired(self, volume: OpenVolume) -> bool:
         """All that it holds, and its writer has paused."""
-        if time.monotonic() - volume.used < SPENT_PAUSE:
+        if runtime().monotonic() - volume.used < SPENT_PAUSE:
             return False
         view = self._site.view
         saved = view.volumes.get(volume.number)

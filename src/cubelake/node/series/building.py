@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import secrets
 
 import numpy as np
 
@@ -17,6 +16,7 @@ from cubelake.node.series.segment import STEP, Slot, encode_header, header_bytes
 from cubelake.node.table import DIGEST, LENGTH
 from cubelake.node.uncached import DirectWriter, Sweep, are_large, whole_pages
 from cubelake.node.volume import Volume, address_keys
+from cubelake.runtime import runtime
 
 FEWEST_STEPS = 16  # fewer are read as fast through their byte indexes
 
@@ -93,7 +93,7 @@ def _write(
     cells: int,
 ) -> bool:
     """Marks the steps that turn out damaged. False if the draft was given up."""
-    seed, directory = secrets.randbits(32), header_bytes(len(steps))
+    seed, directory = runtime().random.getrandbits(32), header_bytes(len(steps))
     end = directory + segments.count_runs(len(steps), cells) * segments.RUN_ENTRY.itemsize
     large = are_large(fields.message_lengths)
     end = whole_pages(end) if large else end
@@ -112,5 +112,5 @@ def _write(
                 sweep.reach(band.stop / cells)
     os.ftruncate(fd, end)
     write_at(fd, encode_header(slot, seed, skipped, cells, steps), 0)
-    os.fdatasync(fd)
+    runtime().fdatasync(fd)
     return True

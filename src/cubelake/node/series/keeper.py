@@ -4,10 +4,7 @@ import asyncio
 import contextlib
 import os
 import sys
-import threading
-import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 
 from cubelake.config import Settings
 from cubelake.model.arrays import Ints
@@ -19,15 +16,16 @@ from cubelake.node.series.segment import SEGMENT_STEPS, DamagedSegment, Slot
 from cubelake.node.table import AT_COLUMN, AT_POSITION, LENGTH
 from cubelake.node.uncached import are_large
 from cubelake.process import Failures
+from cubelake.runtime import runtime
 
 TICK = 0.25
 NICENESS = 10  # not the lowest priority, since a starved thread may be holding the GIL
 
 
 def _yield_to_others() -> None:
-    if sys.platform == "linux":  # Only there is a priority one thread's own.
+    if sys.platform == "linux":  # Only there is this the calling thread's alone.
         with contextlib.suppress(OSError):
-            os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), NICENESS)
+            os.setpriority(os.PRIO_PROCESS, 0, NICENESS)
 
 
 class Keeper:
@@ -40,9 +38,9 @@ class Keeper:
         self._settings = settings
         self._schedule = Schedule()
         self._building: set[Slot] = set()
-        self._lock = threading.Lock()
+        self._lock = runtime().lock()
         workers = max(1, settings.threads // 2)
-        self._pool = ThreadPoolExecutor(workers, "series", _yield_to_others)
+        self._pool = runtime().thread_pool(workers, "series", _yield_to_others)
         for number in disk.series.volumes():
             if not (settings.series_copy and disk.holds(number)):
                 disk.series.remove_volume(number)
@@ -65,7 +63,7 @@ class Keeper:
             for at in range(-(-positions // SEGMENT_STEPS)):
                 if is_outdated(self._disk, volume, slot := Slot(number, column, at)):
                     with self._lock:
-                        self._schedule.ask(slot, time.monotonic())
+                        self._schedule.ask(slot, runtime().monotonic())
         for slot in self._disk.series.slots(number):
             if not slot.entries(volume).any():
                 self._disk.series.remove(slot)
@@ -93,7 +91,7 @@ class Keeper:
         if disk.series.bytes and (short := disk.headroom // 2 - disk.spare()) > 0:
             await asyncio.to_thread(disk.series.give_up, short)
         with self._lock:
-            for slot in set(self._schedule.due(time.monotonic())) - self._building:
+            for slot in set(self._schedule.due(runtime().monotonic())) - self._building:
                 self._schedule.take(slot)
                 self._building.add(slot)
                 self._pool.submit(self._refresh, slot)
@@ -124,7 +122,7 @@ class Keeper:
         numbers, offsets = divmod(entries[:, AT_POSITION], SEGMENT_STEPS)
         places = list(zip(columns, numbers.tolist(), strict=True))
         ended = {places[at] for at in (offsets == SEGMENT_STEPS - 1).nonzero()[0]}
-        now, large = time.monotonic(), are_large(entries[:, LENGTH])
+        now, large = runtime().monotonic(), are_large(entries[:, LENGTH])
         with self._lock:
             for place, steps in Counter(places).items():
                 if not place[0] & PLAIN_COLUMN:
@@ -133,7 +131,7 @@ class Keeper:
 
     def _lost(self, slot: Slot) -> None:
         with self._lock:
-            self._schedule.ask(slot, time.monotonic(), urgently=True)
+            self._schedule.ask(slot, runtime().monotonic(), urgently=True)
 
     def _refresh(self, slot: Slot) -> None:
         steps, failed = 0, False

@@ -18,6 +18,7 @@ from cubelake.model.arrays import Flags, Ints
 from cubelake.node.files import read_into
 from cubelake.node.table import DIGEST, INDEX_LENGTH, LENGTH
 from cubelake.node.volume import Volume
+from cubelake.runtime import runtime
 
 SEGMENT_STEPS = 1024
 MAGIC = b"series\x00\x01"  # ends with the format's version
@@ -73,7 +74,7 @@ class Segment:
         fd = self._file.fileno()
         if hasattr(os, "posix_fadvise"):  # The kernel announces just what it will read.
             os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_RANDOM)
-        header = os.pread(fd, header_bytes(SEGMENT_STEPS), 0)
+        header = runtime().pread(fd, header_bytes(SEGMENT_STEPS), 0)
         magic, *named, seed, skipped, steps, cells = FACTS.unpack_from(header.ljust(FACTS.size))
         end = header_bytes(steps) - CHECK_BYTES
         checksum = xxhash.xxh3_64_digest(header[:end])

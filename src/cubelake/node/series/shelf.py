@@ -6,7 +6,6 @@ import logging
 import os
 import re
 import tempfile
-import threading
 from collections import Counter
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -15,6 +14,7 @@ from weakref import WeakKeyDictionary
 
 from cubelake.node.recent import Recent, announce
 from cubelake.node.series.segment import SEGMENT_STEPS, DamagedSegment, Segment, Slot, header_bytes
+from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
 
@@ -35,7 +35,7 @@ class Shelf:
         self._opened_as: WeakKeyDictionary[Segment, object] = WeakKeyDictionary()
         self._open: Recent[Slot, Segment] = Recent()
         self._erasures = itertools.count()
-        self._lock = threading.Lock()
+        self._lock = runtime().lock()
         for path in folder.glob("*"):
             if re.fullmatch(r"\d+-\d+-\d+", path.name):
                 slot, size = Slot(*map(int, path.name.split("-"))), path.stat().st_size

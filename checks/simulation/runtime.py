@@ -1,0 +1,112 @@
+"""The runtime that a server gets on the simulated machine."""
+
+import contextlib
+import fcntl
+import os
+import sqlite3
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NoReturn
+
+from checks.simulation.machine import disks, sockets
+from checks.simulation.machine.loop import Loop
+from checks.simulation.machine.scheduler import Process, current, world
+from checks.simulation.machine.threads import Lock, RLock, ThreadPool
+from cubelake.runtime.system import DiskSpace, FileIdentity, Runtime
+
+_lockers: dict[int, Process] = {}  # who last locked each descriptor
+_numbers: dict[tuple[int, ...], int] = {}  # for inodes and their times, which differ between runs
+
+
+class SimulatedRuntime(Runtime):
+    random = world.dice
+
+    def __init__(self, process: Process, disk: disks.Disk) -> None:
+        self._process, self._disk = process, disk
+
+    def exit(self, status: int) -> NoReturn:
+        self._process.kill()
+        current().never_return()
+
+    def monotonic(self) -> float:
+        return world.monotonic()
+
+    def wall_time(self) -> float:
+        return world.wall_time()
+
+    def thread_clock(self) -> Callable[[], float]:
+        thread = current()
+        return lambda: thread.turns * 1e-5
+
+    def thread_pool(self, threads: int | None, name: str, prepare: object = None) -> Any:
+        return ThreadPool(threads)
+
+    def lock(self) -> Any:
+        return Lock()
+
+    def reentrant_lock(self) -> Any:
+        return RLock()
+
+    def sleep(self, seconds: float) -> None:
+        current().sleep(seconds)
+
+    def event_loop(self) -> Loop:
+        return Loop()
+
+    def connect(self, address: tuple[str, int], timeout: float) -> Any:
+        return sockets.Socket(address, timeout)
+
+    def is_readable(self, sock: Any) -> bool:
+        return sock.is_readable()
+
+    def pread(self, fd: int, size: int, offset: int) -> bytes:
+        self._disk.touch()
+        return super().pread(fd, size, offset)
+
+    def preadv(self, fd: int, buffers: list[memoryview], offset: int) -> int:
+        self._disk.touch()
+        return super().preadv(fd, buffers, offset)
+
+    def pwrite(self, fd: int, data: bytes | memoryview, offset: int) -> int:
+        self._disk.take_room(len(data))
+        return super().pwrite(fd, data, offset)
+
+    def fsync(self, fd: int) -> None:
+        self._disk.sync(fd)
+
+    fdatasync = fsync
+
+    def flock(self, fd: Any, operation: int) -> None:
+        """A dead process's files stay open here, so its locks are taken from it."""
+        super().flock(fd, operation)
+        number = fd if isinstance(fd, int) else fd.fileno()
+        _lockers[number] = self._process
+
+        def unlock(_: bool) -> None:
+            with contextlib.suppress(OSError):
+                if _lockers[number] is self._process:
+                    fcntl.flock(number, fcntl.LOCK_UN)
+
+        self._process.at_death["lock", number] = unlock
+
+    def disk_space(self, path: Path) -> DiskSpace:
+        os.stat(path)  # for its errors
+        return DiskSpace(disks.SIZE, self._disk.room)
+
+    def file_identity(self, path: Path) -> FileIdentity:
+        inode, changed = super().file_identity(path)
+        number = _numbers.setdefault((inode,), len(_numbers))
+        return FileIdentity(number, _numbers.setdefault((inode, changed), len(_numbers)))
+
+    def open_database(self, path: Path, timeout: float = 5.0) -> sqlite3.Connection:
+        database = sqlite3.connect(
+            path, 0, isolation_level=None, check_same_thread=False, factory=_Database
+        )
+        self._process.at_death[database] = lambda _: database.close()
+        return database
+
+
+class _Database(sqlite3.Connection):
+    def execute(self, *arguments: Any) -> sqlite3.Cursor:
+        disks.wait_if_hung()
+        return super().execute(*arguments)

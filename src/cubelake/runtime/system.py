@@ -1,0 +1,131 @@
+"""The runtime of a real machine."""
+
+import asyncio
+import fcntl
+import os
+import select
+import shutil
+import socket
+import sqlite3
+import threading
+import time
+from collections.abc import Callable, Coroutine
+from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import AbstractContextManager
+from contextvars import ContextVar
+from pathlib import Path
+from random import Random, SystemRandom
+from typing import IO, Any, NamedTuple, NoReturn
+
+
+class DiskSpace(NamedTuple):
+    total: int
+    free: int
+
+
+class FileIdentity(NamedTuple):
+    """What no copy of a file keeps."""
+
+    inode: int
+    changed: int  # when the system last changed it
+
+
+class Runtime:
+    random: Random = SystemRandom()
+
+    def run(self, server: Coroutine[Any, Any, None]) -> None:
+        _current.set(self)
+        with asyncio.Runner(loop_factory=self.event_loop) as runner:
+            runner.run(server)
+
+    def exit(self, status: int) -> NoReturn:
+        """At once: as with a kill, nothing else runs."""
+        os._exit(status)
+
+    def random_name(self, size: int) -> str:
+        """`size` random bytes, in hexadecimal."""
+        return self.random.randbytes(size).hex()
+
+    # Clocks
+
+    def monotonic(self) -> float:
+        return time.monotonic()
+
+    def wall_time(self) -> float:
+        """Seconds since 1970. It may be wrong, and may jump."""
+        return time.time()
+
+    def thread_clock(self) -> Callable[[], float]:
+        """Reads the processor time of the calling thread, from any thread, while that one lives."""
+        clock = time.pthread_getcpuclockid(threading.get_ident())
+        return lambda: time.clock_gettime(clock)
+
+    # Threads
+
+    def thread_pool(
+        self, threads: int | None, name: str, prepare: Callable[[], object] | None = None
+    ) -> Executor:
+        return ThreadPoolExecutor(threads, name, prepare)
+
+    def lock(self) -> AbstractContextManager[object]:
+        return threading.Lock()
+
+    def reentrant_lock(self) -> AbstractContextManager[object]:
+        return threading.RLock()
+
+    def sleep(self, seconds: float) -> None:
+        """Blocks the thread."""
+        time.sleep(seconds)
+
+    # Connections
+
+    def event_loop(self) -> asyncio.AbstractEventLoop:
+        """It makes and accepts every connection but those of `connect`."""
+        import uvloop
+
+        return uvloop.new_event_loop()
+
+    def connect(self, address: tuple[str, int], timeout: float) -> socket.socket:
+        """A blocking socket, for a thread."""
+        return socket.create_connection(address, timeout)
+
+    def is_readable(self, sock: socket.socket) -> bool:
+        poller = select.poll()
+        poller.register(sock, select.POLLIN)
+        return bool(poller.poll(0))
+
+    # Disks
+
+    def pread(self, fd: int, size: int, offset: int) -> bytes:
+        return os.pread(fd, size, offset)
+
+    def preadv(self, fd: int, buffers: list[memoryview], offset: int) -> int:
+        return os.preadv(fd, buffers, offset)
+
+    def pwrite(self, fd: int, data: bytes | memoryview, offset: int) -> int:
+        return os.pwrite(fd, data, offset)
+
+    def fsync(self, fd: int) -> None:
+        os.fsync(fd)
+
+    def fdatasync(self, fd: int) -> None:
+        os.fdatasync(fd)
+
+    def flock(self, fd: int | IO[Any], operation: int) -> None:
+        fcntl.flock(fd, operation)
+
+    def disk_space(self, path: Path) -> DiskSpace:
+        usage = shutil.disk_usage(path)
+        return DiskSpace(usage.total, usage.free)
+
+    def file_identity(self, path: Path) -> FileIdentity:
+        status = path.stat()
+        return FileIdentity(status.st_ino, status.st_ctime_ns)
+
+    def open_database(self, path: Path, timeout: float = 5.0) -> sqlite3.Connection:
+        """For any thread, with transactions left to the caller."""
+        return sqlite3.connect(path, timeout, isolation_level=None, check_same_thread=False)
+
+
+_current = ContextVar("runtime", default=Runtime())  # noqa: B039
+runtime: Callable[[], Runtime] = _current.get
