@@ -76,7 +76,7 @@ export function show(curves) {
     ...size(),
     ms: 1,
     pxAlign: false,
-    padding: [8, 14, 0, 0],
+    padding: [8, 18, 0, 0],
     tzDate: (ms) => uPlot.tzDate(new Date(ms), "Etc/UTC"),
     legend: { show: false },
     focus: { alpha: 0.15 },
