@@ -1,5 +1,57 @@
 """Each takes out the fix of a bug that the lake once had, to show that the simulator finds it."""
 
-from collections.abc import Callable
+# mypy: disable-error-code="assignment, method-assign, attr-defined, misc"
 
-BUGS: dict[str, Callable[[], None]] = {}
+from collections.abc import Callable
+from typing import Any
+
+import xxhash
+
+from checks.simulation.machine.install import rebind
+from checks.simulation.machine.scheduler import current
+from cubelake.catalog import belief
+from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
+from cubelake.gateway.upkeep.strays import Strays
+from cubelake.membership.link import Link
+from cubelake.node.label import Label
+from cubelake.node.mending import Mender
+
+
+def dropped_repairs() -> None:
+    """A janitor that was cut off finds each node as before, and queues no repairs."""
+    Link.outages = property(lambda link: 0, lambda link, count: None)
+
+
+def overlapping_repairs() -> None:
+    """Two repairs of one volume each find a field absent."""
+    Mender.fill = Mender._fill
+
+
+def rollback() -> None:
+    """An older copy of the catalog is believed before the nodes with later entries answer."""
+    rebind(belief.doubt, lambda *_, **__: None)
+
+
+def last_copy_deletion() -> None:
+    """A disk is known by its node's name, and a copy that is out of place goes unchecked."""
+    read_label = Label.__init__
+
+    def label_by_name(label: Label, *arguments: Any) -> None:
+        read_label(label, *arguments)
+        label.serial = xxhash.xxh64_hexdigest(current().process.name.encode())
+
+    def never_adopt(*arguments: Any) -> Stray:
+        fate = fate_of_stray(*arguments)
+        return Stray.VERIFY if fate is Stray.ADOPT else fate
+
+    async def unchecked(*_: object) -> bool:
+        return True
+
+    Label.__init__, Strays._is_complete = label_by_name, unchecked
+    rebind(fate_of_stray, never_adopt)
+
+
+BUGS: dict[str, Callable[[], None]] = {
+    bug.__name__: bug
+    for bug in (dropped_repairs, overlapping_repairs, rollback, last_copy_deletion)
+}
