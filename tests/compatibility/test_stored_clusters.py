@@ -27,9 +27,13 @@ GLOBE = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
 
 @pytest.fixture(params=RELEASES)
 def cluster(request, make_cluster):
+    return unpacked(request.param, make_cluster)
+
+
+def unpacked(name, make_cluster):
     """The stored disks and config, with new ports and a new secret. Nothing runs yet."""
     cluster = make_cluster(start=False)
-    with tarfile.open(STORED / f"{request.param}.tar.xz") as archive:
+    with tarfile.open(STORED / f"{name}.tar.xz") as archive:
         archive.extractall(cluster.folder, filter="data")
     config = cluster.config_path.read_text().replace(PLACEHOLDER, str(cluster.folder))
     cluster.config_path.write_text(

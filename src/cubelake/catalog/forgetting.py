@@ -65,6 +65,8 @@ def forget(state: State, names: list[str]) -> None:
     tables = state.tables
     gone = [s for name in dict.fromkeys(names) if (s := tables.streams.get(name)) and is_spent(s)]
     tables.forgotten += np.array([(name_hash(s.name), s.last) for s in gone], TRACE).tobytes()
+    for stream in gone:
+        tables.unread.pop(stream.name, None)
     unheld = set(state.remove_streams(gone)).difference(state.staged_fields()[:, 0].tolist())
     variables = {number: tables.variables[number].variable for number in sorted(unheld)}
     state.searchable.remove_all(variables)

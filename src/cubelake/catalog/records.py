@@ -113,6 +113,23 @@ class Commit(Record):
     completes: tuple[str, float] | None = None  # a staged step, and when it was begun
 
 
+class Relabelling(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """From each of the steps `firsts` on, a variable's fields are those of another."""
+
+    variable: int
+    firsts: list[int]
+    becomes: list[int]
+
+
+class Relabel(Record):
+    """Some of a stream's variables have been read again from their messages."""
+
+    stream: str
+    unread: tuple[int, int]  # its entry in Tables.unread, as the proposer saw it
+    next: int | None  # the first variable that is still to be read
+    changes: list[Relabelling]
+
+
 class Abandon(Record):
     step: str
     begun: float
@@ -168,6 +185,7 @@ AnyRecord = (
     | Lengthen
     | Stage
     | Commit
+    | Relabel
     | Abandon
     | Expire
     | Forget

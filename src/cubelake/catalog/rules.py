@@ -7,7 +7,7 @@ from sys import intern
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog import cursors
+from cubelake.catalog import cursors, revising
 from cubelake.catalog import records as r
 from cubelake.catalog.entries import decode_entry
 from cubelake.catalog.eras import ERAS_KEPT, Era
@@ -47,6 +47,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
     match record:
         case r.Commit():
             return _commit(state, record)
+        case r.Relabel():
+            return revising.apply_relabel(state, record)
         case r.Stage():
             return _stage(state, record)
         case r.Open():
@@ -85,6 +87,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.BeginEra():
             tables.eras = [*tables.eras[1 - ERAS_KEPT :], Era(state.index, record.name)]
         case r.Upgrade():
+            if record.format > tables.format:
+                revising.begin(tables)
             tables.format = max(tables.format, record.format)
             cursors.drop_useless(tables)
     return True
@@ -117,9 +121,8 @@ def _define(state: State, record: r.Define) -> None:
         if number is None:
             state.tables.variables.append(Known(variable.with_shared_texts()))
             state.index_variable(variable)
-        elif variable.corrects((known := state.tables.variables[number]).variable):
-            corrected = replace(known.variable, step_type=variable.step_type)
-            state.tables.variables[number] = replace(known, variable=corrected)
+        else:
+            revising.redescribe(state, number, variable)
 
 
 def _open(state: State, record: r.Open) -> int:
@@ -212,6 +215,9 @@ def _commit(state: State, record: r.Commit) -> bool:
     for append in record.appends:
         _append(state, append)
     _fill_volumes(state, record)
+    if record.completes:
+        streams = [append.stream for append in record.appends]
+        revising.finish_staged(state.tables, record.completes[0], streams)
     for lengthen in record.lengthen:
         _lengthen(state, lengthen)
     return True

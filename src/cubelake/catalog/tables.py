@@ -65,6 +65,10 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     staged: dict[str, Staged] = {}
     cursors: dict[str, dict[str, int]] = {}  # of format 1, and so nobody's: by stream, then name
     own_cursors: dict[str, Cursors] = {}  # by subject; each is replaced when it changes
+    # What an older release named, until it has been read again.
+    unread: dict[str, tuple[int, int]] = {}  # by stream: from which variable, and up to which step
+    outdated: set[int] = set()  # variables
+    staged_by_older: set[str] = set()
     draining: set[str] = set()  # nodes
     revoked: dict[str, float] = {}
 

@@ -37,6 +37,15 @@ class View(StorageView):
     def revoked(self) -> Mapping[str, float]:
         return self._tables.revoked
 
+    @property
+    def unread(self) -> Mapping[str, tuple[int, int]]:
+        """The streams whose fields an older release named. See revising.py."""
+        return self._tables.unread
+
+    def needs_defining(self, variable: Identity) -> bool:
+        number = self._state.numbers.get(variable)
+        return number is None or number in self._tables.outdated
+
     def mark(self, index: int | None = None) -> Mark:
         return self._state.mark(index)
 

@@ -120,6 +120,11 @@ def _summary(seen: SiteStatus) -> list[str]:
             if (older := catalog.upgrade_waits_for)
             else []
         ),
+        *(
+            [f"upgrade: {counted(unread, 'stream')} to read again"]
+            if (unread := catalog.streams_to_reread)
+            else []
+        ),
         *([f"members: {', '.join(members)}"] if members else []),
         f"space:   {size_text(used)} used, {size_text(free)} free:"
         f" room for {size_text(free // seen.copies)} of GRIB, {seen.copies} times over",

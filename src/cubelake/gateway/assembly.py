@@ -14,6 +14,7 @@ from cubelake.gateway.subscriptions import Subscriptions
 from cubelake.gateway.upkeep.enrolment import enrol_disks
 from cubelake.gateway.upkeep.forgetting import forget_spent_streams
 from cubelake.gateway.upkeep.janitor import Janitor
+from cubelake.gateway.upkeep.rereading import reread_stored_fields
 from cubelake.gateway.upkeep.upgrade import upgrade_when_ready
 from cubelake.gateway.writing.ingest import Ingest
 from cubelake.membership.gateways import Greet, Presence, Recollect
@@ -52,6 +53,7 @@ class Gateway:
         site.background.repeat(self._janitor.checkpoint, beat)
         site.background.repeat(self._janitor.take_stock, site.settings.scrub_pause)
         site.background.repeat(lambda: upgrade_when_ready(site), beat)
+        site.background.repeat(lambda: reread_stored_fields(site), beat)
         site.background.repeat(lambda: forget_spent_streams(site), 10 * beat)
         site.background.repeat(site.reload_if_behind, 10 * beat)
         site.background.repeat(self.access.spread_revocations, 2 * beat)

@@ -62,6 +62,7 @@ class Reporter:
                 members=members,
                 format=site.catalog.format,
                 lake=view.lake or None,
+                streams_to_reread=len(view.unread),
                 upgrade_waits_for=upgrade_waits_for(site),
                 trouble=None if available else site.catalog.trouble,
             ),

@@ -34,10 +34,6 @@ class Variable(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
     def identity(self) -> Identity:
         return tuple(sorted(self.key.items())), self.axes
 
-    def corrects(self, stored: "Variable") -> bool:
-        """The first release did not mark statistics over runs."""
-        return self.step_type == stored.step_type + ACROSS_RUNS
-
     def with_shared_texts(self) -> "Variable":
         """An equal one that takes a third of the memory, among many."""
         key = dict(zip(map(intern, self.key), map(intern, self.key.values()), strict=True))

@@ -47,6 +47,7 @@ class CatalogStatus(msgspec.Struct):
     volumes: int
     members: list[MemberStatus] = []  # of etcd
     format: int = 1  # that the site uses
+    streams_to_reread: int = 0  # whose fields an older release named
     upgrade_waits_for: list[str] = []  # processes that are down, or run an older release
     trouble: str | None = None  # why it is not available
     lake: str | None = None  # as on the labels of the site's disks

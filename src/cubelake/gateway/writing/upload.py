@@ -200,11 +200,6 @@ class Upload:
             return False
         return {variable.key["param"], variable.short_name}.isdisjoint(map(str, chosen))
 
-    def _is_news(self, header: FieldHeader, variable: Identity) -> bool:
-        view = self._site.view
-        number = view.numbers.get(variable)
-        return number is None or header.variable.corrects(view.variable(number))
-
     async def _are_saved(self, prepared: list[Prepared]) -> list[bool]:
         """A key counts only if it has expired, or a node has just read a sound copy of it."""
         view, saved, live = self._site.view, [], {}
@@ -241,7 +236,7 @@ class Upload:
     async def _numbered(self) -> list[Field]:
         site = self._site
         headers = {one.variable: one.header for one in self._received}
-        new = [header for identity, header in headers.items() if self._is_news(header, identity)]
+        new = [header for identity, header in headers.items() if site.view.needs_defining(identity)]
         if new:
             grids = {h.grid.name: h.grid for h in new if h.grid.name not in site.view.grids}
             await site.catalog.propose(Define([h.variable for h in new], list(grids.values())))

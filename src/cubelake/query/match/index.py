@@ -62,20 +62,6 @@ class VariableIndex:
         _take_away(self._without_levels, leaving._without_levels)
         self._alphabets.clear()
 
-    def remove(self, id: int, variable: Variable) -> None:
-        posted = [(canonical_key(name), value) for name, value in variable.key.items()]
-        posted = [(name, fold(name, value)) for name, value in posted]
-        for name, value in [*posted, ("param", variable.short_name.lower())]:
-            values = self._postings.get(name, {})
-            values.get(value, set()).discard(id)
-            if not values.get(value, True):
-                del values[value]
-                self._alphabets.pop(name, None)
-            if not values:
-                self._postings.pop(name, None)
-        for ids in [self._by_axes[variable.axes], *self._without_levels.values()]:
-            ids.discard(id)
-
     def match(self, request: Request) -> list[int]:
         """Ascending."""
         # A match is in some set of every clause. Starting from the rarest keeps the work small.

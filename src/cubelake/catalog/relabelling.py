@@ -1,0 +1,86 @@
+"""Gives a stream's stored fields to other variables. Steps, addresses and expiries stay."""
+
+from itertools import pairwise
+
+import numpy as np
+
+from cubelake.catalog.records import Relabelling
+from cubelake.catalog.roster import Roster
+from cubelake.catalog.runs import AT, IN_COLUMN, IN_VOLUME, LENGTH, RUN, sequences_of
+from cubelake.catalog.stream import Stream
+from cubelake.model.arrays import Ints, ramps, run_starts
+from cubelake.model.pieces import table_of
+
+FIELD = np.dtype([(name, np.int64) for name in ("sequence", "volume", "column", "position")])
+Fields = np.ndarray  # of FIELD, by sequence
+
+
+def fields_of(stream: Stream, variable: int) -> Fields:
+    """Expired ones too. Those of a reclaimed volume have the address (0, 0, 0)."""
+    track, column = stream.roster.seat(variable) or (None, 0)
+    runs = table_of(b"" if track is None else stream.tracks[track])
+    fields = np.zeros(runs[:, LENGTH].sum(), FIELD)
+    each = np.repeat(runs, runs[:, LENGTH], axis=0)
+    stored = each[:, IN_VOLUME] != 0
+    fields["sequence"], fields["volume"] = sequences_of(runs), each[:, IN_VOLUME]
+    fields["column"] = stored * (each[:, IN_COLUMN] + column)
+    fields["position"] = stored * (each[:, AT] + ramps(runs[:, LENGTH]))
+    return fields
+
+
+def relabel(stream: Stream, changes: list[Relabelling], last: int) -> dict[int, Fields]:
+    """Of the steps up to `last`. Returns all that each variable concerned now has in the stream."""
+    held: dict[int, Fields] = {}
+
+    def own(variable: int) -> Fields:
+        return held[variable] if variable in held else fields_of(stream, variable)
+
+    for change in changes:
+        fields = own(change.variable)
+        stretch = np.searchsorted(change.firsts, fields["sequence"], "right") - 1
+        targets = np.array(change.becomes)[np.maximum(stretch, 0)]
+        targets[fields["sequence"] > last] = change.variable
+        stays = np.ones(len(fields), bool)
+        for target in sorted(set(change.becomes) - {change.variable}):
+            there = own(target)
+            moves = (targets == target) & ~np.isin(fields["sequence"], there["sequence"])
+            joined = np.concatenate([there, fields[moves]])
+            held[target] = joined[np.argsort(joined["sequence"])]
+            stays &= ~moves
+        held[change.variable] = fields[stays]
+    _reseat(stream, held)
+    return held
+
+
+def _reseat(stream: Stream, held: dict[int, Fields]) -> None:
+    """Variables with the same runs share a track again, and one with no field leaves."""
+    seats = stream.roster.table[:, ~np.isin(stream.roster.variables, list(held))].astype(np.int64)
+    tracks = list(stream.tracks)
+    numbers = {track: number for number, track in enumerate(tracks)}
+    added = []
+    for variable, fields in held.items():
+        if len(fields):
+            column = int(fields["column"][(fields["volume"] != 0).argmax()])
+            track = _track(fields, column)
+            if numbers.setdefault(track, len(tracks)) == len(tracks):
+                tracks.append(track)
+            added.append((variable, numbers[track], column))
+    seats = np.concatenate([seats, np.array(added, np.int64).reshape(-1, 3).T], axis=1)
+    used, seats[1] = np.unique(seats[1], return_inverse=True)
+    stream.tracks = tuple(tracks[number] for number in used.tolist())
+    stream.roster = Roster.of(seats[:, np.argsort(seats[0])].astype("<i4").tobytes())
+
+
+def _track(fields: Fields, column: int) -> bytes:
+    volume, position = fields["volume"], fields["position"]
+    continues = (np.diff(volume) == 0) & (np.diff(fields["column"]) == 0)
+    continues &= np.diff(position) == (volume[1:] != 0)
+    runs = []
+    for start, stop in pairwise([0, *(np.flatnonzero(~continues) + 1).tolist(), len(fields)]):
+        sequences: Ints = fields["sequence"][start:stop]
+        for first, end in pairwise([*run_starts(sequences).tolist(), len(sequences)]):
+            sequence, number, own_column, at = fields[start + first].tolist()
+            spacing = int(sequences[first + 1]) - sequence if end - first > 1 else 1
+            relative = own_column - column if number else 0
+            runs.append(RUN.pack(sequence, end - first, spacing, number, relative, at))
+    return b"".join(runs)

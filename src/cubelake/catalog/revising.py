@@ -1,0 +1,90 @@
+"""The rules by which stored fields get new names, times and grids after an upgrade."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.catalog.records import Relabel
+from cubelake.catalog.relabelling import relabel
+from cubelake.catalog.state import State
+from cubelake.catalog.stream import Stream
+from cubelake.catalog.tables import VARIABLES_A_PAGE, Known, Tables
+from cubelake.model.field import Variable
+from cubelake.query import Cadence
+
+
+def begin(tables: Tables) -> None:
+    """All that an older release has named is now to be read again."""
+    tables.unread = {name: (0, own.last) for name, own in tables.streams.items() if own.expiries}
+    tables.outdated = set(range(len(tables.variables)))
+    tables.staged_by_older = set(tables.staged)
+
+
+def finish_staged(tables: Tables, step: str, streams: list[str]) -> None:
+    if step in tables.staged_by_older:
+        tables.staged_by_older.remove(step)
+        tables.unread |= {name: (0, tables.streams[name].last) for name in streams}
+
+
+def redescribe(state: State, number: int, variable: Variable) -> None:
+    """The first description by this release replaces that of an older one."""
+    tables, known = state.tables, state.tables.variables[number]
+    if number in tables.outdated:
+        tables.outdated.remove(number)
+        tables.variables[number] = replace(known, variable=variable.with_shared_texts())
+        if known.latest and variable != known.variable:
+            state.searchable.remove_all({number: known.variable})
+            state.searchable.add(number, variable)
+            tables.reshaped[number // VARIABLES_A_PAGE] = state.index
+            for stream in state.streams_of[number]:
+                state.note_change(stream)
+
+
+def apply_relabel(state: State, record: Relabel) -> bool:
+    tables = state.tables
+    if tables.unread.get(record.stream) != record.unread:
+        return False
+    if not all(tables.variables[n].variable.key for own in record.changes for n in own.becomes):
+        return False  # One was forgotten meanwhile.
+    first, last = record.unread
+    if record.next is None:
+        del tables.unread[record.stream]
+    else:
+        tables.unread[record.stream] = record.next, last
+    stream = tables.streams[record.stream]
+    numbers = stream.roster.variables
+    read = (numbers >= first) & (record.next is None or numbers < record.next)
+    tables.outdated.difference_update(numbers[read].tolist())
+    if record.changes:
+        before = stream.roster
+        for number, fields in relabel(stream, record.changes, last).items():
+            if len(fields):
+                _hold(state, stream, number, fields["sequence"], before.seat(number) is None)
+            elif before.seat(number):
+                _let_go(state, stream, number)
+            tables.reshaped[number // VARIABLES_A_PAGE] = state.index
+        state.note_change(stream)
+        state.note_new_steps()
+    return True
+
+
+def _hold(state: State, stream: Stream, number: int, sequences: np.ndarray, is_new: bool) -> None:
+    known = state.tables.variables[number]
+    if known.latest is None:
+        state.searchable.add(number, known.variable)
+    if is_new:
+        state.enrol((stream,), [number])
+        key = known.variable.key
+        stream.key = {name: value for name, value in stream.key.items() if key.get(name) == value}
+    latest = stream.moment(int(sequences[-1]))
+    cadence = Cadence.unpack(known.cadence).merge(Cadence.of(stream.moments(sequences)))
+    latest = max(known.latest or latest, latest)
+    state.tables.variables[number] = replace(known, latest=latest, cadence=cadence.pack())
+
+
+def _let_go(state: State, stream: Stream, number: int) -> None:
+    """A variable that no stream holds any more is as if it had only been defined."""
+    state.streams_of[number] = tuple(own for own in state.streams_of[number] if own is not stream)
+    if not state.streams_of[number]:
+        variable = state.tables.variables[number].variable
+        state.searchable.remove_all({number: variable})
+        state.tables.variables[number] = Known(variable)

@@ -1,0 +1,163 @@
+"""After an upgrade, reads every stored field's header again, and corrects the catalog by it.
+
+No stored byte changes. Each correction is one entry of the log, which also says how far the work
+has got, so any gateway can carry it on after a crash.
+"""
+
+import asyncio
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from cubelake import grib
+from cubelake.catalog.records import Define, Relabel, Relabelling
+from cubelake.catalog.relabelling import Fields, fields_of
+from cubelake.catalog.stream import Stream
+from cubelake.errors import BadGrib
+from cubelake.gateway.reading.fanout import Fanout, read_digests
+from cubelake.gateway.site import Site
+from cubelake.grib.naming.revision import revised
+from cubelake.model.field import GridSpec, Variable
+from cubelake.model.pieces import Address, pieces_at, rows_of
+from cubelake.node.calls import Read
+from cubelake.query.gaps import LOST
+
+FIELDS_A_READ = 512
+FIELDS_AN_ENTRY = 20_000  # and then the rest of that variable's
+CHANGES_AN_ENTRY = 64
+HEADER_COST = 1e-4  # seconds
+
+
+class Stored(NamedTuple):
+    variable: int
+    sequence: int
+    address: Address
+
+
+class Label(NamedTuple):
+    variable: Variable
+    grid: GridSpec
+
+
+@dataclass
+class Findings:
+    """By stored variable, each step from which its fields have another label than the last."""
+
+    labels: dict[int, list[tuple[int, Label]]] = field(default_factory=dict)
+    changing: set[int] = field(default_factory=set)
+    fields: int = 0
+
+
+async def reread_stored_fields(site: Site) -> None:
+    while site.catalog.ready and site.gateways.leads() and site.view.unread:
+        view = await site.catalog.sync()
+        if name := next(iter(view.unread), None):
+            await _Rereading(site, view.stream_or_blank(name), view.unread[name]).advance()
+
+
+class _Rereading:
+    """Of some of one stream's variables."""
+
+    def __init__(self, site: Site, stream: Stream, unread: tuple[int, int]) -> None:
+        self._site, self._stream, self._unread = site, stream, unread
+        self._first, self._last = unread
+        self._found = Findings()
+        self._next: int | None = None  # the first variable left for another entry
+
+    async def advance(self) -> None:
+        batch: list[Stored] = []
+        for stored in self._fields():
+            batch.append(stored)
+            if len(batch) == FIELDS_A_READ:
+                await self._read(batch)
+                batch = []
+        await self._read(batch)
+        await self._record()
+
+    def _fields(self) -> Iterator[Stored]:
+        found, numbers = self._found, self._stream.roster.variables
+        for number in numbers[numbers >= self._first].tolist():
+            if found.fields >= FIELDS_AN_ENTRY or len(found.changing) >= CHANGES_AN_ENTRY:
+                self._next = number
+                return
+            fields: Fields = fields_of(self._stream, number)
+            live = self._stream.are_live(fields["sequence"]) & (fields["sequence"] <= self._last)
+            for sequence, *address in fields[live].tolist():
+                found.fields += 1
+                yield Stored(number, sequence, tuple(address))
+
+    async def _read(self, batch: list[Stored]) -> None:
+        """A field that is lost, or that can no longer be read, goes with the one before it."""
+        view = self._site.view
+        for stored, label in zip(batch, await self._labels(batch), strict=True):
+            known = self._found.labels.setdefault(stored.variable, [])
+            old = view.variable(stored.variable)
+            if label and label.variable != old and not (known and known[-1][1] == label):
+                [label] = await self._labels([stored], verify=True)  # It may be damage.
+            if label and await self._has_rival(stored, label):
+                label = Label(old, view.grids[old.key["gridspec"]])
+            if label and not (known and known[-1][1] == label):
+                known.append((stored.sequence, label))
+                if label.variable != old:
+                    self._found.changing.add(stored.variable)
+
+    async def _labels(self, batch: list[Stored], *, verify: bool = False) -> list[Label | None]:
+        headers = await _read_headers(self._site, [one.address for one in batch], verify=verify)
+        variables = [self._site.view.variable(one.variable) for one in batch]
+        return await asyncio.wrap_future(
+            self._site.upload_threads.submit(lambda: list(map(_label, variables, headers)))
+        )
+
+    async def _has_rival(self, stored: Stored, label: Label) -> bool:
+        """Whether other bytes have been saved under the new key. Both then keep their own."""
+        view = self._site.view
+        number = view.numbers.get(label.variable.identity)
+        if number is None or number == stored.variable:
+            return False
+        saved = view.locate(number, self._stream.moment(stored.sequence))
+        if not (saved and saved.address):
+            return False
+        ours, theirs = await read_digests(self._site, [stored.address, saved.address])
+        return ours != theirs
+
+    async def _record(self) -> None:
+        site = self._site
+        changing = {number: self._found.labels[number] for number in sorted(self._found.changing)}
+        labels = [label for own in changing.values() for _, label in own]
+        if labels:
+            variables = {label.variable.identity: label.variable for label in labels}
+            grids = {label.grid.name: label.grid for label in labels}
+            await site.catalog.propose(Define(list(variables.values()), list(grids.values())))
+        changes = []
+        for number, own in changing.items():
+            becomes = [site.view.numbers[label.variable.identity] for _, label in own]
+            if set(becomes) != {number}:
+                changes.append(Relabelling(number, [first for first, _ in own], becomes))
+        name = self._stream.name
+        await site.catalog.propose(Relabel(name, self._unread, self._next, changes))
+
+
+def _label(stored: Variable, header: bytes | None) -> Label | None:
+    try:
+        fresh = grib.identify(header) if header else None
+    except BadGrib:
+        return None
+    return fresh and Label(revised(stored, fresh[0]), fresh[1])
+
+
+async def _read_headers(
+    site: Site, addresses: list[Address], *, verify: bool
+) -> list[bytes | None]:
+    headers: list[bytes | None] = [None] * len(addresses)
+    if not addresses:
+        return headers
+    fanout = Fanout(site, Read("headers", b"", verify=verify), HEADER_COST, bulk=True)
+    for reply in (await fanout.read(pieces_at(addresses))).insist(LOST).replies:
+        tiles = reply.value.tiles
+        rows = rows_of(b"".join(tile.spans for tile in tiles)).tolist()
+        lengths = np.frombuffer(b"".join(tile.lengths for tile in tiles), "<i8")
+        for row, end, length in zip(rows, lengths.cumsum().tolist(), lengths.tolist(), strict=True):
+            headers[row] = bytes(reply.body[end - length : end])
+    return headers

@@ -1,0 +1,71 @@
+"""On upgrade, what an older release stored is named as if it had been ingested today."""
+
+import time
+
+import pytest
+
+from cubelake import grib
+from cubelake.grib.messages.skimming import header_of, skim
+from cubelake.grib.naming.revision import revised
+from tests import gribs
+from tests.compatibility.store_a_cluster import SITE
+from tests.compatibility.store_misread_fields import ARCHIVE, cases, overrides
+from tests.compatibility.test_stored_clusters import GLOBE, canonical, unpacked
+from tests.lake import eventually
+
+
+def is_done(lake):
+    catalog = lake.status()["catalog"]
+    return catalog["format"] == 2 and not catalog["streams_to_reread"]
+
+
+def check(lake):
+    for case, messages in cases().items():
+        headers = [grib.describe(message, overrides(case)) for message in messages]
+        keys = [header.variable.key_at(header.base, header.lead) for header in headers]
+        assert sorted(map(canonical, lake.keys({"case": case}))) == sorted(map(canonical, keys))
+        assert [bytes(lake.download(key)) for key in keys] == messages
+        asked = {"case": case, "param": "all", "date": "all", "step": "all"}
+        result = lake.extract(asked, feature=GLOBE)
+        assert len(result) == len(messages)
+        assert all(each.variable in [h.variable for h in headers] for each in result.series())
+        receipt = lake.ingest(messages, stream=case, set=overrides(case))
+        assert {step.status for step in receipt.steps} == {"replayed"}
+
+
+def test_stored_fields_are_corrected_though_the_gateway_that_began_it_dies(make_cluster):
+    cluster, late = unpacked(ARCHIVE, make_cluster), f"{SITE}-node-3"
+    cluster.start(*[name for name in cluster.names() if name != late])
+    lake = cluster.connect()
+    eventually(lambda: lake.status()["catalog"]["upgrade_waits_for"] == [late])
+    assert {key["timespan"] for key in lake.keys({"case": "months"})} == {"fs"}
+    events = [(e.sequence, e.key["date"]) for e in lake.subscribe("winds", after=0, timeout=0)]
+    cluster.start(late)
+    while lake.status()["catalog"]["format"] == 1:
+        time.sleep(0.02)
+    cluster.kill(f"{SITE}-gateway-1")
+    eventually(lambda: is_done(lake))
+    check(lake)
+    again = [(e.sequence, e.key["date"]) for e in lake.subscribe("winds", after=0, timeout=0)]
+    assert again == events
+    cluster.down()
+    check(cluster.up().connect())
+
+
+def test_a_field_gets_the_grid_that_its_message_gives_and_keeps_what_was_set():
+    fresh = grib.describe(gribs.message()).variable
+    stored = grib.describe(gribs.message(), {"param": "msl", "timespan": "3h"}).variable
+    misplaced = type(stored)(stored.key | {"gridspec": "n48-0"}, stored.axes, stored.short_name)
+    assert revised(misplaced, fresh).key == stored.key
+    assert revised(misplaced, fresh).short_name == "msl"
+
+
+@pytest.mark.parametrize("edition", [1, 2])
+@pytest.mark.parametrize("missing", [0, 0.2])
+@pytest.mark.parametrize("grid", ["regular_ll", "reduced_gg"])
+def test_skimming_finds_the_whole_header(edition, missing, grid, tmp_path, monkeypatch):
+    monkeypatch.setattr("cubelake.grib.messages.skimming._FIRST_READ", 64)
+    message = gribs.message(edition=edition, missing=missing, grid=grid)
+    (path := tmp_path / "data").write_bytes(b"before" + message)
+    with path.open("rb") as file:
+        assert skim(file.fileno(), 6, len(message)) == header_of(message)
