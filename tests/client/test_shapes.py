@@ -137,10 +137,10 @@ def test_a_geopackage_may_be_on_a_rotated_pole(tmp_path):
 def test_only_the_columns_that_are_needed_are_sent(tmp_path):
     TOWNS.to_file(tmp_path / "towns.shp")
     for form in (TOWNS, tmp_path / "towns.shp"):
-        features = sent({"reduce": {"by": "seen"}}, form)["feature"]["features"]
+        features = sent({"reduce": {"area": "mean", "by": "seen"}}, form)["feature"]["features"]
         assert features[1]["properties"] == {"name": "Łódź", "seen": 1}
         with pytest.raises(BadRequest, match="no column ID; it has admin_name, city, seen"):
-            sent({"reduce": [{"by": "ID"}]}, form)
+            sent({"reduce": [{"area": "mean", "by": "ID"}]}, form)
 
 
 def test_a_frames_index_names_its_points():

@@ -19,7 +19,7 @@ def test_an_unreachable_field_takes_its_step_and_a_lost_one_only_itself():
         Gap("g", np.array([0, 1]).tobytes(), "lost"),
         Gap("g", np.array([2, 1]).tobytes(), "unreachable"),
     ]
-    verdict = with_gaps(Verdict([], [], []), [share], {"orca": gaps}, use_twins=True)
+    verdict = with_gaps(Verdict([], [], []), [share], {"orca": gaps})
     assert [(one.reason, one.key, one.count) for one in verdict.missing] == [
         ("lost", {"param": "1", "date": "19700101"}, 1),
         ("unreachable", {"param": "1/2", "date": "19700103"}, 2),

@@ -1,10 +1,8 @@
 """Reductions on real clusters, against the lines of NumPy that the manual prints."""
 
 import json
-import re
 from datetime import datetime, timedelta
 from functools import cache
-from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -14,12 +12,12 @@ import xarray as xr
 import cubelake
 from cubelake.grib.synthetic import climate_field
 from tests import gribs
+from tests.reductions.definition import check
 
 BOX = {"type": "boundingbox", "points": [[-35, -45], [75, 65]]}
+EUROPE = {"type": "boundingbox", "points": [[36, 0], [60, 30]]}  # within the regional grid
 EVERY = ["mean", "sum", "min", "max"]
 STEPS = 4 * 62  # six-hourly, December and January
-MANUAL = (Path(__file__).parents[2] / "docs" / "reductions.md").read_text()
-exec(re.search(r"```python\n(import math.*?)```", MANUAL, re.S)[1], DEFINITION := {})
 
 
 @cache
@@ -37,27 +35,6 @@ def load(lake, name, layout):
     for number, (site, steps) in enumerate(layout):
         lake.ingest(map(field, steps), site, stream=f"{name}-{number}", set={"case": name})
     return {"case": name, "date": "20191201/to/20200131", "time": "all", "feature": BOX}
-
-
-def defined(plain, series):
-    values, how = plain.values, series.reduced
-    if how.area:
-        over_area = DEFINITION["over_area"]
-        values = np.array([[over_area(row, series.region.weights)[how.area]] for row in values])
-    if not how.time:
-        return values
-    periods = plain.times.astype(f"M8[{how.asked.period[0].upper()}]")
-    assert np.array_equal(series.times, np.unique(periods))
-    runs = [values[periods == period] for period in np.unique(periods)]
-    return np.array([[DEFINITION["over_period"](cell)[how.time] for cell in run.T] for run in runs])
-
-
-def check(lake, request, reduce, partial=False):
-    [plain] = lake.extract(request, partial).series()
-    result = lake.extract(request, partial, reduce=reduce)
-    for series in result.series():
-        assert series.values.tobytes() == defined(plain, series).tobytes(), series.name
-    return result
 
 
 LAYOUTS = {
@@ -91,6 +68,18 @@ def requests(lake):
         ({"time": EVERY, "period": "month"}, 4),
         ({"time": "max", "period": "month"}, 1),
         ({"area": EVERY, "time": EVERY, "period": "month"}, 16),
+        ({"area": "mean", "time": ["std", "p90", "p25", "trend", "max"], "period": "month"}, 5),
+        ({"time": ["std", "trend"], "period": "all"}, 2),
+        ({"area": "max", "time": ["count", "fraction", "spell"], "above": 1, "period": "all"}, 3),
+        (
+            [
+                {"time": ["min", "mean"], "period": "day"},
+                {"time": "spell", "below": 0, "period": "month"},
+            ],
+            2,
+        ),
+        ([{"time": "p90", "period": "month"}, {"area": ["mean", "max"]}, "overall-mean"], 2),
+        (["area-mean/daily-mean", {"time": "anomaly", "baseline": "20191201/to/20191210"}], 1),
     ],
 )
 def test_every_layout_gives_the_documented_bits(lake, requests, reduce, count):
@@ -162,13 +151,13 @@ def test_accumulations_count_where_they_fell(lake):
     def load_ranges(name, ranges):
         keys = [{"stepType": "accum", "stepRange": span} for span in ranges]
         lake.ingest([gribs.message(own, values=np.ones(496)) for own in keys], set={"case": name})
-        return {"case": name, "step": "all", "feature": BOX, "reduce": "area-max/daily-sum"}
+        return {"case": name, "step": "all", "feature": EUROPE, "reduce": "area-max/daily-sum"}
 
     spans = ["0-12", "12-24", "24-36", "36-48", "48-60"]
     [series] = lake.extract(load_ranges("tiled", spans), partial=True).series()
     assert series.values[:, 0].tolist() == [2, 2, 1] and series.whole.tolist() == [1, 1, 0]
     with pytest.raises(cubelake.BadRequest, match="overlap in time"):
-        lake.extract(load_ranges("running", ["0-12", "0-24"]))
+        lake.extract(load_ranges("sliding", ["0-12", "6-18"]))
 
 
 def test_means_over_successive_runs_count_where_they_start(lake):
@@ -182,7 +171,12 @@ def test_means_over_successive_runs_count_where_they_start(lake):
             ],
             set={"case": name},
         )
-        request = {"case": name, "date": "all", "feature": BOX, "reduce": "area-max/monthly-mean"}
+        request = {
+            "case": name,
+            "date": "all",
+            "feature": EUROPE,
+            "reduce": "area-max/monthly-mean",
+        }
         [series] = lake.extract(request).series()
         assert series.times.astype("M8[D]").astype(str).tolist() == ["2020-01-01"]
         return series.values[:, 0].tolist()

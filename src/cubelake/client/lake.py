@@ -22,6 +22,7 @@ from cubelake.client.read.assembly import assemble
 from cubelake.client.read.download import Download, GribBytes, download_bytes, download_file
 from cubelake.client.read.listing import Keys
 from cubelake.client.result import Result
+from cubelake.client.results.regions import Asked
 from cubelake.client.subscription import Subscription
 from cubelake.client.write.affinity import Affinity
 from cubelake.client.write.step import Step
@@ -135,6 +136,7 @@ class Lake:
                     progress=report,
                     memory_limit=self._memory_limit,
                     most_values=most_values,
+                    asked=Asked(query, self.download),
                 ),
             )
         result.query = query

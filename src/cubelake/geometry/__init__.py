@@ -3,12 +3,13 @@
 from cubelake.geometry.features import Circles, Feature, Points, Polygons, Trajectory, is_points
 from cubelake.geometry.grids.cache import needs_coordinates
 from cubelake.geometry.parsing.polytope import parse_feature
-from cubelake.geometry.selection import Selection, select
+from cubelake.geometry.selection import OffGrid, Selection, select
 from cubelake.geometry.trajectory import on_path
 
 __all__ = [
     "Circles",
     "Feature",
+    "OffGrid",
     "Points",
     "Polygons",
     "Selection",

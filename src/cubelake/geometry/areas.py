@@ -43,6 +43,11 @@ class Area(ABC):
     def bounds(self) -> Box:
         """A box that holds the area, tolerance aside."""
 
+    def spans_of_parts(self, latitudes: Floats) -> tuple[Spans, Ints]:
+        """With the part that each span belongs to."""
+        spans = self.spans(latitudes)
+        return spans, np.zeros_like(spans.row)
+
 
 class TooManyCrossings(TooLarge):
     """Fewer parallels at a time would pass."""
@@ -84,6 +89,9 @@ class Outline(Area):
         return Box(self._south.min(), self._north.max(), self._x.min(), self._x.max())
 
     def spans(self, latitudes: Floats) -> Spans:
+        return self.spans_of_parts(latitudes)[0]
+
+    def spans_of_parts(self, latitudes: Floats) -> tuple[Spans, Ints]:
         edge, row = _crossings(latitudes, self._south, self._north)
         y, south, north = latitudes[row], self._south[edge], self._north[edge]
         start = self._from[edge]
@@ -99,10 +107,12 @@ class Outline(Area):
         through = (south <= y) & (y < north)
         x, row = edge_at(0)[through], row[through]
         order = x.argsort()
-        line = self._part[edge[through]] * len(latitudes) + row
+        part = self._part[edge]
+        line = part[through] * len(latitudes) + row
         order = order[line[order].argsort(kind="stable")]
         entering, leaving = order[::2], order[1::2]
-        return _joined(Spans(row[entering], x[entering], x[leaving]), boundary)
+        spans = _joined(Spans(row[entering], x[entering], x[leaving]), boundary)
+        return spans, np.concatenate([part[through][entering], part])
 
 
 class Discs(Area):

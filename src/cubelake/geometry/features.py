@@ -18,13 +18,15 @@ class Points(msgspec.Struct, frozen=True, tag="points"):
         return np.frombuffer(self.packed).reshape(-1, 2)
 
 
-class Polygons(msgspec.Struct, frozen=True, tag="polygons"):
+class Polygons(msgspec.Struct, frozen=True, omit_defaults=True, tag="polygons"):
     """A union of parts. A part is what an odd number of its rings enclose, and their edges."""
 
     kind: str  # polygon, boundingbox or frame
     packed: bytes
     ring_lengths: bytes  # int32 vertices in each ring
     ring_parts: bytes  # int32 part of each ring
+    regions: list[str] | None = None  # their names, where each is to have a result of its own
+    part_regions: bytes = b""  # int32 region of each part
 
     @property
     def coordinates(self) -> Floats:

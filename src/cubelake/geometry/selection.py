@@ -16,7 +16,11 @@ from cubelake.model.answer import Cells
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.field import GridSpec
 
-_grids = GridCache()
+grids = GridCache()
+
+
+class OffGrid(BadRequest):
+    """The feature takes no cell of one grid, or has points beyond it. It may fit another."""
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -32,9 +36,7 @@ class Selection:
 
     def weights(self) -> Floats:
         """The cells' areas in m². They depend on the grid and the cell, never the feature."""
-        areas = self.grid.areas(Found(self.index, self.latitude, self.longitude))
-        # Rounded, because sites' processors may differ in the last bit of a sine.
-        return areas.astype(np.float32).astype(np.float64)
+        return self.grid.weights(Found(self.index, self.latitude, self.longitude))
 
     def cells(self) -> Cells:
         return Cells(
@@ -52,19 +54,28 @@ def select(grid: GridSpec, feature: Feature, coordinates: Coordinates | None = N
     A grid that `needs_coordinates` takes them as (latitude, longitude), with cell areas as an
     optional third array. Its search tree is kept while the same array objects are passed.
     """
-    placed = _grids.get(grid, coordinates)
+    placed = grids.get(grid, coordinates)
     order = None
     if isinstance(feature, Points):
         cells, order = _distinct(_stations(placed, grid.name, feature))
-    elif isinstance(feature, Trajectory) and feature.inflation is None:
-        passed, outside = placed.nearest(*sample_path(feature, placed.spacing).T)
-        cells, _ = _distinct(passed if outside is None else passed.take(~outside))
     else:
-        cells = placed.inside(_area(feature))
-        cells = cells.take(cells.index.argsort())
+        cells = cells_under(placed, feature)
     if not len(cells.index):
-        raise _nothing_inside(placed, grid.name, feature)
+        raise nothing_inside(placed, grid.name, feature)
     return Selection(*cells, to_ranges(cells.index), order, placed)
+
+
+def cells_under(grid: Grid, feature: Polygons | Circles | Trajectory) -> Found:
+    if is_line(feature):
+        assert isinstance(feature, Trajectory)
+        passed, outside = grid.nearest(*sample_path(feature, grid.spacing).T)
+        return _distinct(passed if outside is None else passed.take(~outside))[0]
+    cells = grid.inside(area_of(feature))
+    return cells.take(cells.index.argsort())
+
+
+def is_line(feature: Feature) -> bool:
+    return isinstance(feature, Trajectory) and feature.inflation is None
 
 
 def _distinct(cells: Found) -> tuple[Found, Ints]:
@@ -74,7 +85,7 @@ def _distinct(cells: Found) -> tuple[Found, Ints]:
     return cells.take(first), order
 
 
-def _area(feature: Polygons | Circles | Trajectory) -> Area:
+def area_of(feature: Polygons | Circles | Trajectory) -> Area:
     if isinstance(feature, Circles):
         return Discs(feature.coordinates, feature.radius)
     if isinstance(feature, Polygons):
@@ -93,7 +104,7 @@ def _stations(grid: Grid, name: str, feature: Points) -> Found:
         return cells
     first, others = int(outside.argmax()), int(outside.sum()) - 1
     label = repr(feature.names[first]) if feature.names else str(first + 1)
-    raise BadRequest(
+    raise OffGrid(
         f"point {label} ({_place(*points[first])}) is outside the regional grid {name}"
         + (f", as are {others:,} more" if others else "")
         + f"; the nearest cell is at {_place(cells.latitude[first], cells.longitude[first])}"
@@ -101,14 +112,14 @@ def _stations(grid: Grid, name: str, feature: Points) -> Found:
     )
 
 
-def _nothing_inside(grid: Grid, name: str, feature: Feature) -> BadRequest:
+def nothing_inside(grid: Grid, name: str, feature: Feature) -> OffGrid:
     vertices = feature.coordinates[:, :2]
     vertices = vertices[:: max(len(vertices) // 1024, 1)]
     # The vertex closest to a cell, for a shape of many parts has nothing at its middle.
     cells, outside = grid.nearest(*vertices.T)
     best = separation(vertices[:, 0], vertices[:, 1], cells.latitude, cells.longitude).argmin()
     off_grid = outside is not None and outside.all()
-    return BadRequest(
+    return OffGrid(
         f"the {feature.kind} holds no cell centre of grid {name}; the nearest is cell "
         f"{cells.index[best]} at {_place(cells.latitude[best], cells.longitude[best])}"
         + (_swap_hint(grid, vertices) if off_grid else ", which a point feature would take")

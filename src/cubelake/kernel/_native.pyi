@@ -73,4 +73,15 @@ def gather(
     /,
 ) -> tuple[bytes, int, int]: ...
 def runs_are_intact(seed: int, place: int, entries: NDArray[np.void], runs: Buffer, /) -> bool: ...
-def weighted_sums(values: NDArray, weights: NDArray, scratch: NDArray, out: NDArray, /) -> None: ...
+def region_sums(
+    values: NDArray[np.float64],
+    width: int,
+    columns: NDArray[np.int32],
+    weights: NDArray[np.float64],
+    bounds: NDArray[np.int64],
+    scratch: NDArray[np.float64],
+    totals: NDArray[np.float64],
+    areas: NDArray[np.float64],
+    hard: NDArray[np.bool_],
+    /,
+) -> None: ...

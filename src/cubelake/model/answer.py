@@ -1,8 +1,10 @@
 """The frames of an answer, as they travel from gateway to client.
 
-An answer is a Share from each site, then Values, Partials or Messages in any order,
+An answer is a Share from each site, then Values or Messages in any order,
 then End or Failure. A later Share from the same site replaces the earlier one and all
 that was sent under it. A site that End does not list is withdrawn whole.
+
+A reduced answer has a Basis, and Partials for values. A later Basis replaces all before it.
 """
 
 import struct
@@ -10,7 +12,9 @@ import struct
 import msgspec
 
 from cubelake.errors import Missing, Problem
-from cubelake.model.field import Variable
+from cubelake.model.api import Sighting
+from cubelake.model.field import GridSpec, Variable
+from cubelake.model.job import JobGround, PartialHead
 from cubelake.model.reduction import Reduction
 
 CONTENT_TYPE = "application/vnd.cubelake.frames.v1"
@@ -27,7 +31,6 @@ class Cells(msgspec.Struct, array_like=True):
     latitude: bytes  # float64 for each column
     longitude: bytes
     order: bytes | None = None  # int64 columns in the order asked, duplicates kept
-    weights: bytes | None = None  # float64 areas in m², where a reduction weighs the cells
 
 
 class Series(msgspec.Struct, array_like=True):
@@ -39,6 +42,16 @@ class Series(msgspec.Struct, array_like=True):
     expired: int  # in Share.timelines: the moments asked for that have expired
     cadence: int  # in Share.cadences
     row: int  # the first
+
+
+class Reach(msgspec.Struct, array_like=True):
+    """What a reduction takes of each field of one grid."""
+
+    columns: int  # the cells
+    seconds: float  # of a node's work
+    regions: int = 0  # if it is over an area
+    shares: bytes = b""  # float64 share of each region that is on the grid, unless all are 1
+    grid: GridSpec | None = None  # from which the client can list a region's cells
 
 
 class Share(msgspec.Struct, tag="share"):
@@ -53,7 +66,8 @@ class Share(msgspec.Struct, tag="share"):
     whole_bytes: int = 0  # about the size of these fields as GRIB
     # For each key of the request that matched nothing here, values that the site does hold.
     alternatives: dict[str, list[str]] = {}
-    reduction: Reduction | None = None  # over an area, it leaves a column for each statistic
+    reach: dict[str, Reach] = {}  # by gridspec, for a reduction
+    off_grid: dict[str, str] = {}  # why the feature takes nothing from a grid
 
 
 class Values(msgspec.Struct, tag="values"):
@@ -65,11 +79,12 @@ class Values(msgspec.Struct, tag="values"):
 
 
 class Partials(msgspec.Struct, tag="partials"):
-    """Each span is reduced over time. The body is float64, as in `reductions.partials`."""
+    """Results of a reduction, and states of the groups that one site could not finish."""
 
-    site: str
-    grid: str
-    spans: bytes
+    flow: int
+    heads: list[PartialHead]
+    fields: int  # that went into them
+    ground: JobGround | None = None  # if some states are yet to be reduced over an area
 
 
 class Messages(msgspec.Struct, tag="messages"):
@@ -89,11 +104,15 @@ class Omission(msgspec.Struct, array_like=True):
     rows: bytes | None = None  # int64, counted within the series; None for all of it
 
 
-class ShortPeriods(msgspec.Struct, array_like=True):
-    """The periods of one series that lack steps."""
+class Basis(msgspec.Struct, tag="basis"):
+    """All that the plan of a reduction follows from."""
 
-    variable: Variable
-    starts: bytes  # int64 seconds
+    reduction: Reduction
+    points: bool  # whether the feature is
+    shares: list[Share]  # without their cells
+    omitted: list[Omission] = []
+    sightings: list[Sighting] = []  # of the sites that are silent
+    lacking: bool = False  # some key that was asked for is not delivered
 
 
 class End(msgspec.Struct, tag="end"):
@@ -102,14 +121,13 @@ class End(msgspec.Struct, tag="end"):
     omitted: list[Omission] = []
     site_bytes: int = 0  # received from other sites
     read_bytes: int = 0  # read by storage nodes
-    short: list[ShortPeriods] = []
 
 
 class Failure(msgspec.Struct, tag="failure"):
     problem: Problem
 
 
-Frame = Share | Values | Partials | Messages | End | Failure
+Frame = Share | Basis | Values | Partials | Messages | End | Failure
 decode_header = msgspec.msgpack.Decoder(Frame).decode
 
 

@@ -60,6 +60,15 @@ def cut(pieces: Ints, start: int, stop: int) -> Ints:
     return part
 
 
+def picked(pieces: Ints, rows: Ints) -> Ints:
+    """The part that fills these ascending rows, of pieces in row order."""
+    if rows[-1] - rows[0] == len(rows) - 1:
+        return cut(pieces, int(rows[0]), int(rows[-1]) + 1)
+    held = pieces[pieces[:, ROW].searchsorted(rows, "right") - 1].T
+    positions = held[POSITION] + (rows - held[ROW]) * held[STRIDE]
+    return gather(np.stack([held[VOLUME], held[COLUMN], positions, rows]))
+
+
 def spans_of(rows: Ints) -> bytes:
     """Rows as int64 (first, count) pairs."""
     starts = np.flatnonzero(np.diff(rows, prepend=-2) != 1)

@@ -1,23 +1,69 @@
-"""What a request asks to have reduced: over the area first, and then over each period."""
+"""What a request asks to have reduced: stages, each of which takes the last one's results."""
 
+from itertools import product
 from typing import Literal
 
 import msgspec
 
-Statistic = Literal["mean", "sum", "min", "max"]
-Period = Literal["day", "month", "year"]
-INCOMPLETE = "incomplete"  # the reason that is given for a period that lacks steps
+Period = Literal["day", "month", "season", "year", "all", "calendar_month", "calendar_season"]
+Comparison = Literal["above", "below", "at_least", "at_most"]
+Threshold = tuple[Comparison, float]
+
+MEMBER_KEYS = ("number", "realization", "model")
+INCOMPLETE = "incomplete"  # the reason that is given for a result that lacks steps or members
+UNCOVERED = "uncovered"  # and for an area that a grid covers in part, or not at all
 
 
-class Reduction(msgspec.Struct, frozen=True, omit_defaults=True):
-    area: tuple[Statistic, ...] = ()
-    time: tuple[Statistic, ...] = ()
-    period: Period | None = None  # given exactly when `time` is
+class Mask(msgspec.Struct, frozen=True):
+    """The cells at which one stored field meets the thresholds."""
+
+    selector: dict[str, str]
+    thresholds: tuple[Threshold, ...]
+
+
+class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
+    over: str  # `area`, `time`, one of MEMBER_KEYS, or `fields` for what is derived from several
+    statistics: tuple[str, ...]
+    thresholds: tuple[Threshold, ...] = ()  # all of which a value must meet
+    period: Period | None = None
+    utc_offset: int = 0  # seconds by which local time is ahead
+    baseline: tuple[int, int] | None = None  # an anomaly's, as [start, stop) in seconds
+    members: tuple[str, ...] = ()  # those that the request lists
+    by: str | None = None  # the property that names each polygon
+    fractions: bool = False  # a cell counts by its share in the polygon, not by its centre
+    mask: Mask | None = None
+
+
+DIFFERENCE = Stage("fields", ("difference",))
+WIND_SPEED = Stage("fields", ("wind_speed",))
+Branch = tuple[tuple[Stage, str], ...]  # one statistic of each stage
+
+
+class Reduction(msgspec.Struct, frozen=True):
+    stages: tuple[Stage, ...]
+    dates_given: bool = False  # so a gap is either the request's choice, or a missing key
+    span: tuple[int, int] | None = None  # what begins outside [start, stop) is left out
 
     @property
-    def weighs_cells(self) -> bool:
-        return "mean" in self.area or "sum" in self.area
+    def area(self) -> Stage | None:
+        return next((stage for stage in self.stages if stage.over == "area"), None)
 
-    def width(self, cells: int) -> int:
-        """The numbers left of each field."""
-        return len(self.area) or cells
+    @property
+    def first_period(self) -> Stage | None:
+        """The first stage that joins steps."""
+        return next((stage for stage in self.stages if joins_steps(stage)), None)
+
+
+def joins_steps(stage: Stage) -> bool:
+    return stage.over == "time" and stage.baseline is None
+
+
+def branches(stages: tuple[Stage, ...]) -> list[Branch]:
+    """Every way through the stages. The last stage's statistic changes slowest."""
+    choices = [[(stage, name) for name in stage.statistics] for stage in reversed(stages)]
+    return [backwards[::-1] for backwards in product(*choices)]
+
+
+def quantile_of(statistic: str) -> float | None:
+    """0.9 for `p90`."""
+    return float(statistic[1:] + "e-2") if statistic[0] == "p" and statistic[1].isdigit() else None

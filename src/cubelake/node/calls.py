@@ -9,7 +9,7 @@ import msgspec
 import xxhash
 
 from cubelake.model.formats import OLDEST_FORMAT
-from cubelake.model.reduction import Reduction
+from cubelake.model.job import Job
 from cubelake.transport import Call
 
 
@@ -98,10 +98,13 @@ class Read(Call[Tiles]):
     ranges: bytes = b""  # int64 [start, stop) of cells
     request: str = ""
     bulk: bool = False  # part of a large answer, which small reads must not wait behind
-    reduce: Reduction | None = None
-    weights: bytes = b""  # float64 for each cell
-    cuts: bytes = b""  # ascending int64 rows, each the first of a run that is reduced over time
+    reduce: Job | None = None  # Each tile is then partial results, which `spans` describes.
+    weights: bytes = b""  # Only the first release sends this, and `cuts`.
+    cuts: bytes = b""
     verify: bool = False  # give a digest only of a message that has just been read and matches it
+
+    def needs_format(self) -> int:
+        return 2 if self.reduce else 1
 
 
 class Fetch(Call[bytes]):

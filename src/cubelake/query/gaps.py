@@ -25,13 +25,11 @@ class Gap(msgspec.Struct, array_like=True):
 
     grid: str
     spans: bytes
-    reason: str  # lost, or unreachable if a node that may hold them did not answer
+    reason: str  # lost, uncovered, or unreachable if a node that may hold them did not answer
 
 
-def with_gaps(
-    verdict: Verdict, shares: list[Share], gaps: dict[str, list[Gap]], *, use_twins: bool
-) -> Verdict:
-    """`gaps` are by site. With `use_twins`, another site's copy of a key takes a gap's place."""
+def with_gaps(verdict: Verdict, shares: list[Share], gaps: dict[str, list[Gap]]) -> Verdict:
+    """`gaps` are by site. Another site's copy of a key takes a gap's place."""
     if not any(gaps.values()):
         return verdict
     by_site = {share.site: share for share in shares}
@@ -55,7 +53,7 @@ def with_gaps(
     for one in verdict.omitted:
         which = slice(None) if one.rows is None else np.frombuffer(one.rows, "<i8")
         omitted_at((one.site, one.series))[which] = True
-    for twin in verdict.twins if use_twins else ():
+    for twin in verdict.twins:
         a, b = (twin.site_a, twin.series_a), (twin.site_b, twin.series_b)
         swap = (unread_at(a) & ~omitted_at(a))[twin.rows_a] & ~unread_at(b)[twin.rows_b]
         omitted_at(a)[twin.rows_a[swap]], omitted_at(b)[twin.rows_b[swap]] = True, False

@@ -10,6 +10,8 @@ MAX_SPANS = 100  # ranges without `by`, for one key other than time
 MAX_PERIODS = 1_000  # different timespans
 MAX_COMBINATIONS = 200_000  # of the keys other than time
 MAX_MOMENTS = 5_000_000  # of one series; a century of hours is 876,600
+MAX_STAGES = 8  # of a reduction
+MAX_STATISTICS = 64  # of all its stages, multiplied
 MAX_FIELDS = 1_000_000_000
 
 

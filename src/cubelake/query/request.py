@@ -9,7 +9,7 @@ from cubelake.model.arrays import Flags
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
-from cubelake.model.reduction import Period, Reduction
+from cubelake.model.reduction import Reduction
 from cubelake.query.selection import Axis, Values, column, days_of_years
 from cubelake.query.spelling import DAY, FIRST_DAY, LAST_DAY
 from cubelake.query.window import Window
@@ -41,10 +41,6 @@ class Request(msgspec.Struct, omit_defaults=True):
     reduce: Reduction | None = None
     format: str | None = None
     valid: Window | None = None
-
-    @property
-    def period(self) -> Period | None:
-        return self.reduce.period if self.reduce else None
 
     def timing(self, variable: Variable) -> Timing:
         return Timing(variable.axes, dating_of(variable) if self.valid else None)

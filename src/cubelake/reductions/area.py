@@ -1,34 +1,70 @@
-"""One number a field for each statistic. Missing cells are left out; if all are, it is NaN."""
+"""Folds the cells of rows into the aggregator's states, with a column for each region."""
 
 import numpy as np
 
-from cubelake.kernel.sums import weighted_sums
-from cubelake.model.arrays import Floats
-from cubelake.model.reduction import Statistic
-from cubelake.reductions.exact import canonical, rounded, sum_terms
+from cubelake.kernel.sums import Entries, region_sums
+from cubelake.model.arrays import Floats, Ints, aranges
+from cubelake.model.regions import RUN, Runs
+from cubelake.reductions.aggregator import Aggregator, States, component
+from cubelake.reductions.exact import sum_terms
 
-EXTREMES: dict[Statistic, np.ufunc] = {"min": np.fmin, "max": np.fmax}
-
-
-def over_area(values: Floats, statistics: tuple[Statistic, ...], weights: Floats) -> Floats:
-    """From [field, cell] to [field, statistic]. Only means and sums need `weights`."""
-    found = {name: EXTREMES[name].reduce(values, axis=1) for name in EXTREMES.keys() & statistics}
-    if len(found) < len(statistics):
-        with np.errstate(over="ignore", invalid="ignore"):
-            total, area = _sums(values, weights).T
-            found["sum"] = np.where(area > 0, total, np.nan)
-            found["mean"] = found["sum"] / area
-    return canonical(np.stack([found[statistic] for statistic in statistics], axis=1))
+_EXTREMES = {"min": np.fmin, "max": np.fmax}
 
 
-def row_sums(block: Floats) -> Floats:
-    return rounded(sum_terms(block, block.shape[1], lambda part: part.sum(axis=1)))
+def within(runs: Runs, start: int, stop: int) -> Runs:
+    """Their parts from `start` up to `stop`."""
+    runs = runs[(runs["start"] < stop) & (runs["stop"] > start)].astype(RUN)
+    runs["start"], runs["stop"] = runs["start"].clip(start), runs["stop"].clip(None, stop)
+    return runs
 
 
-def _sums(values: Floats, weights: Floats) -> Floats:
-    sums = weighted_sums(values, weights)
-    if (hard := np.isnan(sums).any(axis=1)).any():
-        present = ~np.isnan(rest := values[hard])
-        sums[hard, 0] = row_sums(np.where(present, rest * weights, 0.0))
-        sums[hard, 1] = row_sums(weights * present)
+def entries_of(runs: Runs, regions: int, start: int, stop: int) -> Entries:
+    """For a matrix of the columns from `start` up to `stop`."""
+    runs = within(runs, start, stop)
+    counts = runs["stop"] - runs["start"]
+    columns = aranges(runs["start"] - start, counts)
+    bounds = np.append(0, counts.cumsum())[runs["region"].searchsorted(np.arange(regions + 1))]
+    plain = np.array_equal(columns, np.arange(stop - start))
+    return Entries(None if plain else columns, runs["weight"].repeat(counts), bounds)
+
+
+def fold_cells(aggregator: Aggregator, values: Floats, entries: Entries) -> States:
+    """From values[row, branch, column]. Missing cells are left out."""
+    flat, wanted = values.reshape(-1, values.shape[2]), aggregator.ingredients
+    found: States = {}
+    for name in wanted & {"sine", "cosine"}:
+        found[name], found["weight"] = _sums(component(name, flat), entries)
+    if not found:
+        found["weighted"], found["weight"] = _sums(flat, entries)
+    for name in wanted & _EXTREMES.keys():
+        found[name] = _by_region(_EXTREMES[name], _taken(flat, entries), entries.bounds)[None]
+    regions = len(entries.bounds) - 1
+    return {name: found[name].reshape(-1, *values.shape[:2], regions) for name in wanted}
+
+
+def _sums(values: Floats, entries: Entries) -> tuple[Floats, Floats]:
+    totals, areas, hard = region_sums(values, entries)
+    if hard.any():
+        present = ~np.isnan(rest := _taken(values[hard], entries))
+        totals = _with_rows(totals, hard, np.where(present, rest * entries.weights, 0.0), entries)
+        areas = _with_rows(areas, hard, entries.weights * present, entries)
+    return totals, areas if areas[1:].any() else areas[:1]
+
+
+def _with_rows(sums: Floats, which: np.ndarray, terms: Floats, entries: Entries) -> Floats:
+    exact = sum_terms(terms, terms.shape[1], lambda part: _by_region(np.add, part, entries.bounds))
+    sums[:, which] = 0
+    sums = np.pad(sums, [(0, max(0, len(exact) - len(sums))), (0, 0), (0, 0)])
+    sums[: len(exact), which] = exact
     return sums
+
+
+def _taken(values: Floats, entries: Entries) -> Floats:
+    return values if entries.columns is None else values.take(entries.columns, axis=1)
+
+
+def _by_region(operation: np.ufunc, values: Floats, bounds: Ints) -> Floats:
+    out = np.full((len(values), len(bounds) - 1), 0.0 if operation is np.add else np.nan)
+    if len(filled := np.flatnonzero(np.diff(bounds))):
+        out[:, filled] = operation.reduceat(values, bounds[filled], axis=1)
+    return out

@@ -1,7 +1,8 @@
 """`math.fsum` for whole arrays: sums kept exactly as a few terms, and rounded once."""
 
+import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -46,6 +47,22 @@ def rounded(terms: list[Floats]) -> Floats:
         return np.where(np.isfinite(plain), _round_expansion(_expansion(terms)) + 0.0, plain)
 
 
+def products(left: Iterable[Floats], right: Iterable[Floats]) -> list[Floats]:
+    """Arrays whose exact total is that of `left` times that of `right` (Dekker, 1971)."""
+    terms = []
+    for a, b in itertools.product(left, right):
+        (a_high, a_low), (b_high, b_low) = _halves(a), _halves(b)
+        near = a * b
+        error = ((a_high * b_high - near) + a_high * b_low + a_low * b_high) + a_low * b_low
+        terms += [near, error]
+    return terms
+
+
+def fewest_terms(terms: Floats) -> Floats:
+    """With the same exact total along the first axis."""
+    return np.stack(sum_terms(terms, len(terms), lambda part: part.sum(axis=0)))
+
+
 def canonical(results: Floats) -> Floats:
     """With one NaN and one zero, whose signs would otherwise depend on the order of the terms."""
     return np.where(np.isnan(results), np.nan, results + 0.0)
@@ -53,6 +70,13 @@ def canonical(results: Floats) -> Floats:
 
 def _magnitude(values: Floats) -> float:
     return float(np.maximum(values.max(), -values.min()))
+
+
+def _halves(values: Floats) -> tuple[Floats, Floats]:
+    """Each of 26 bits at most, so that a product of two is exact."""
+    spread = values * (2.0**27 + 1)
+    high = spread - (spread - values)
+    return high, values - high
 
 
 def _two_sum(a: Floats, b: Floats) -> tuple[Floats, Floats]:

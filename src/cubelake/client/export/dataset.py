@@ -25,7 +25,7 @@ from cubelake.model.arrays import Floats
 WHILE_SAVING = 128 << 20  # bytes of values that may be rearranged in memory
 SPARSEST, MOST_PADDING = 100, 1 << 26  # a cube that is both this sparse and this large is refused
 CHUNK_VALUES = 1 << 19
-PERIOD_FACTS = {"steps": "fields in the period", "whole": "whether the period has all its steps"}
+PERIOD_FACTS = {"steps": "steps in the period", "whole": "whether no step or member is lacking"}
 NOT_A_TIME = np.datetime64("NaT", "s")
 # The same units everywhere, as CF asks of bounds.
 TIME_ENCODING = {"units": "seconds since 1970-01-01", "dtype": "int64"}
@@ -43,6 +43,8 @@ def to_dataset(
         return xr.Dataset(attrs=attributes)
     cube = Cube(series, by_valid_time=result.by_valid_time)
     across = "point" if result.feature is not None and is_points(result.feature) else "cell"
+    if regions := series[0].region and series[0].region.names:
+        across = "region"
     coordinates = _key_coordinates(cube) | _time_coordinates(cube)
     coordinates |= _cell_coordinates(cube, across, result.stations)
     budget, tally = budget or Budget(result.memory_limit), tally or Tally(result, None)
@@ -67,9 +69,13 @@ def to_dataset(
                     facts,
                     {"long_name": meaning_of},
                 )
+        if regions or any(each.share is not None and (each.share < 1).any() for each in own):
+            meaning = {"long_name": f"share of the area that had values of {name}", "units": "1"}
+            shares = _by_value(cube, axes, own, [each.share for each in own])
+            coordinates[f"{name}_share"] = ((*dimensions, across), shares, meaning)
         if own[0].on_path is not None:
             meaning = {"long_name": "whether the path sweeps the cell at this level and step"}
-            swept = _on_path(cube, axes, own)
+            swept = _by_value(cube, axes, own, [each.on_path for each in own])
             coordinates[f"{name}_on_path"] = ((*dimensions, across), swept, meaning)
         if (bounds := _bounds(cube, axes, own)) is not None:
             along = dimensions[len(dimensions) + 1 - bounds.ndim :]
@@ -80,6 +86,9 @@ def to_dataset(
     if series[0].region is None:
         return dataset
     dataset = dataset.drop_vars("cell_index")
+    if regions:
+        names = np.array(regions * len(cube.cells.grids), object)
+        return dataset.assign_coords(region=("region", names, {"long_name": "region"}))
     return dataset.squeeze(across) if cube.cells.size == 1 else dataset
 
 
@@ -155,12 +164,13 @@ def _by_field(
     return placed.reshape(*outer, *cube.time.shape, *([grids] if grids > 1 else []))
 
 
-def _on_path(cube: Cube, axes: list[KeyAxis], variable: list[Series]) -> NDArray[np.bool_]:
+def _by_value(cube: Cube, axes: list[KeyAxis], variable: list[Series], facts: list[Any]) -> NDArray:
+    """Lays out a fact about each value of each series."""
     outer = [len(axis.labels) for axis in axes]
-    swept = np.zeros((*outer, cube.time.size, cube.cells.size), bool)
-    for each in variable:
-        swept[_slot(axes, each)][cube.time.positions(each), cube.cells.columns(each)] = each.on_path
-    return swept.reshape(*outer, *cube.time.shape, cube.cells.size)
+    placed = np.zeros((*outer, cube.time.size, cube.cells.size), facts[0].dtype)
+    for each, own in zip(variable, facts, strict=True):
+        placed[_slot(axes, each)][cube.time.positions(each), cube.cells.columns(each)] = own
+    return placed.reshape(*outer, *cube.time.shape, cube.cells.size)
 
 
 def _bounds(cube: Cube, axes: list[KeyAxis], variable: list[Series]) -> NDArray | None:

@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from cubelake.client.export.labels import Tally, cell_methods
 from cubelake.client.export.lazy_json import Joined, encoded, write_json
@@ -41,4 +42,8 @@ def _labels(series: Series) -> dict[str, Any]:
         labels["cell_methods"] = methods
     if series.steps is not None and series.whole is not None:
         labels |= {"steps": series.steps, "whole": series.whole}
+    if series.region and series.region.names:
+        labels["regions"] = series.region.names
+    if series.share is not None and ("regions" in labels or (series.share < 1).any()):
+        labels["share"] = np.ascontiguousarray(series.share)
     return labels

@@ -7,10 +7,10 @@ import msgspec
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series
+from cubelake.client.results.statistics import METHODS
 from cubelake.model.arrays import Floats
 
 ABSENT = ""  # the label of a key that a series does not have
-METHODS = {"total": "sum", "sum": "sum", "mean": "mean", "max": "maximum", "min": "minimum"}
 
 
 def partial_mark(result: Extraction) -> dict[str, str]:
@@ -43,11 +43,10 @@ def by_quantity(series: Iterable[Series]) -> list[list[Series]]:
 
 
 def cell_methods(series: Series) -> str:
-    """In CF's words, and in the order applied: the field's own, then area, then period."""
-    reduced = series.reduced
-    applied: list[tuple[str, str]] = [("time", series.meaning.statistic)]
-    applied += [("area", reduced.area or ""), ("time", reduced.time or "")] if reduced else []
-    return " ".join(f"{over}: {METHODS[how]}" for over, how in applied if how in METHODS)
+    """In CF's words, and in the order applied: the field's own, then each stage's."""
+    own = METHODS.get(series.meaning.statistic)
+    applied = [f"time: {own}"] * bool(own) + (series.reduced.methods if series.reduced else [])
+    return " ".join(applied)
 
 
 def is_forecast(series: Iterable[Series]) -> bool:

@@ -112,7 +112,7 @@ def _label(series: Series, keys: list[str]) -> list[str]:
 
 def _place(series: Series, point: int, stations: list[str] | None) -> str:
     if series.region:
-        return f"{len(series.region.index):,} cells"
+        return series.region.names[point] if series.region.names else "the area"
     if stations and stations[point]:
         return stations[point]
     north, east = series.latitude[point], (series.longitude[point] + 180) % 360 - 180

@@ -49,8 +49,12 @@ class _Table:
             columns |= {"steps": pa.int64(), "whole": pa.bool_()}
         if any(each.reduced for each in series):
             columns["cell_methods"] = TEXT
-        if result.stations:
-            columns["station"] = TEXT
+        regions = series[0].region.names if series and series[0].region else None
+        self._places = "region" if regions else "station", regions or result.stations or []
+        if self._places[1]:
+            columns[self._places[0]] = TEXT
+        if regions or any(each.share is not None and (each.share < 1).any() for each in series):
+            columns["share"] = pa.float64()
         columns |= dict.fromkeys(["latitude", "longitude", "value"], pa.float64()) | {"units": TEXT}
         same = [name for name in always if name in shared_keys(series)]
         self._keys += same
@@ -59,7 +63,7 @@ class _Table:
 
     def batches(self, progress: Progress | None = None) -> Iterator[pa.RecordBatch]:
         tally = Tally(self._result, progress)
-        stations = pa.array(map(self._spell, self._result.stations or []), pa.string())
+        stations = pa.array(map(self._spell, self._places[1]), pa.string())
         stations = stations.dictionary_encode()
         for series in self._result.series():
             labels = {name: series.key.get(name, ABSENT) for name in ["param", *self._keys]}
@@ -77,7 +81,9 @@ class _Table:
                 for name in by_time.keys() & self.schema.names:
                     columns[name] = by_time[name][rows].repeat(width)
                 if len(stations):
-                    columns["station"] = stations.take(cells)
+                    columns[self._places[0]] = stations.take(cells)
+                if "share" in self.schema.names and series.share is not None:
+                    columns["share"] = series.share[rows].ravel()
                 columns["latitude"] = series.latitude[cells]
                 columns["longitude"] = series.longitude[cells]
                 columns["value"] = pa.array(block.ravel(), from_pandas=True)  # NaN is null

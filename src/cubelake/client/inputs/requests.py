@@ -12,6 +12,7 @@ from cubelake.errors import BadRequest
 from cubelake.model.api import Query
 from cubelake.query import jsonable
 from cubelake.query.parse.native import plain_value
+from cubelake.query.parse.reduce import read_stages, regions_by
 
 RequestLike = Mapping[str, Any] | str | os.PathLike[str] | Query
 
@@ -43,6 +44,5 @@ def encode_query(
 
 
 def _columns_named(reduce: Any) -> list[str]:
-    stages = reduce if isinstance(reduce, list | tuple) else [reduce]
-    named = (stage.get("by") for stage in stages if isinstance(stage, Mapping))
-    return [column for column in named if isinstance(column, str)]
+    by = regions_by(read_stages(reduce))
+    return [by] if by else []

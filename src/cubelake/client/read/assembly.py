@@ -2,7 +2,6 @@
 
 from collections import deque
 from concurrent.futures import Future
-from contextlib import closing
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,13 +12,12 @@ from cubelake.client.read.frames import FrameReader, Source
 from cubelake.client.result import Result
 from cubelake.client.results.ledger import Ledger
 from cubelake.client.results.memory import Budget
-from cubelake.client.results.reduced import PartialsSpool, area_series, period_series
+from cubelake.client.results.reduced import ReducedAssembly
+from cubelake.client.results.regions import Asked
 from cubelake.client.threads import pool
 from cubelake.errors import TooLarge
-from cubelake.model.answer import End, Partials, Share, Values
+from cubelake.model.answer import Basis, End, Partials, Share, Values
 from cubelake.model.arrays import Ints
-from cubelake.model.reduction import Reduction
-from cubelake.reductions.runs import period_cuts
 
 HAND_OVER_FROM = 1 << 18  # a smaller tile decodes faster than another thread wakes
 IN_FLIGHT = 32 << 20  # bytes of tiles that may wait for a thread
@@ -62,52 +60,49 @@ def assemble(
     progress: Progress | None = None,
     memory_limit: int | None = None,
     most_values: int | None = None,
+    asked: Asked | None = None,
 ) -> Result:
     """Read one answer. Raises Unavailable if it is cut short or lacks a row that it announced."""
     budget = Budget(memory_limit)
     sizes: dict[str, int] = {}
     reader, ledger = FrameReader(source), Ledger(_width, budget.matrix)
     decoder = _TileDecoder(reader)
-    reduction = series = None
-    with closing(PartialsSpool()) as spool:
-        for frame, length in reader:
-            if isinstance(frame, Values | Partials):
-                place = ledger.receive(frame)
-                if isinstance(frame, Values):
-                    decoder.decode_next(length, *place)
-                else:
-                    spool.add(frame, reader.read(length))
-                if progress:
-                    progress(*ledger.progress(frame))
-            elif isinstance(frame, Share):
-                if most_values is not None:
-                    sizes[frame.site] = _values_in(frame)
-                    if sum(sizes.values()) > most_values:
-                        raise TooLarge(f"the answer has more than {most_values:,} values")
-                reduction = reduction or frame.reduction
-                ledger.announce(frame)
-                spool.withdraw(frame.site)
-            elif isinstance(frame, End):
-                ledger.close(frame)
-        decoder.finish()
-        if reduction and reduction.time:
-            series = period_series(ledger, reduction, spool, budget)
-        elif reduction:
-            series = area_series(ledger, reduction)
+    reducing = None
+    for frame, length in reader:
+        if isinstance(frame, Values):
+            decoder.decode_next(length, *ledger.receive(frame))
+            if progress:
+                progress(*ledger.progress(frame))
+        elif isinstance(frame, Share):
+            if most_values is not None:
+                sizes[frame.site] = _values_in(frame)
+                _check_size(sum(sizes.values()), most_values)
+            ledger.announce(frame)
+        elif isinstance(frame, Basis):
+            reducing = ReducedAssembly(frame, ledger.cells(), Budget(memory_limit))
+            _check_size(reducing.size, most_values)
+        elif isinstance(frame, Partials) and reducing:
+            reducing.add(frame, reader.read(length))
+            if progress:
+                progress(*reducing.progress)
+        elif isinstance(frame, End):
+            ledger.close(frame, expect_rows=reducing is None)
+    decoder.finish()
+    series = reducing.series(asked or Asked()) if reducing else None
     return Result(ledger, reader.bytes_read, memory_limit, series)
 
 
+def _check_size(values: int, most: int | None) -> None:
+    if most is not None and values > most:
+        raise TooLarge(f"the answer has more than {most:,} values")
+
+
 def _width(share: Share, grid: str) -> int:
-    """Periods are spooled, and take no columns."""
-    cells, reduction = share.cells.get(grid), share.reduction or Reduction()
-    return reduction.width(cells.count) if cells and not reduction.period else 0
+    """The rows of a reduction never arrive."""
+    return share.cells[grid].count if grid in share.cells and not share.reach else 0
 
 
 def _values_in(share: Share) -> int:
-    """Once points are repeated as asked, and reductions made."""
-    reduction, rows = share.reduction or Reduction(), share.rows
-    if reduction.period:
-        cuts = period_cuts(share, reduction.period)
-        rows = {grid: len(own) * len(reduction.time) for grid, own in cuts.items()}
+    """Once points are repeated as asked."""
     asked = {g: len(c.order) // 8 if c.order else c.count for g, c in share.cells.items()}
-    return sum(rows.get(grid, 0) * reduction.width(cells) for grid, cells in asked.items())
+    return 0 if share.reach else sum(share.rows[grid] * cells for grid, cells in asked.items())

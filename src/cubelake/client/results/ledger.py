@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.errors import Conflict, CubelakeError, Unavailable
-from cubelake.model.answer import Cells, End, Messages, Partials, Share, Values
+from cubelake.model.answer import Cells, End, Messages, Share, Values
 from cubelake.model.arrays import Ints
 from cubelake.model.delivery import Delivery, deliveries
 from cubelake.model.field import Variable
@@ -56,7 +56,7 @@ class Ledger:
     def announce(self, share: Share) -> None:
         self._accounts[share.site] = self._waiting[share.site] = _Account(share)
 
-    def receive(self, frame: Values | Partials | Messages) -> tuple[NDArray, Ints]:
+    def receive(self, frame: Values | Messages) -> tuple[NDArray, Ints]:
         """Note a frame's rows as arrived, and return the matrix and spans that they go to."""
         self._make_matrices()
         account = self._accounts.get(frame.site)
@@ -67,7 +67,7 @@ class Ledger:
         spans = frame.spans if places is None else spans_of(places[rows_of(frame.spans)])
         return account.matrices[frame.grid], table_of(spans, 2)
 
-    def progress(self, frame: Values | Partials | Messages) -> tuple[int, int]:
+    def progress(self, frame: Values | Messages) -> tuple[int, int]:
         """Count a frame in, and return the fields received and announced so far."""
         self._accounts[frame.site].rows_received += int(
             np.frombuffer(frame.spans, "<i8")[1::2].sum()
@@ -97,6 +97,10 @@ class Ledger:
         return {
             (s.site, own.stream) for s in shares for own in s.series if s.timelines[own.timeline]
         }
+
+    def cells(self) -> dict[str, Cells]:
+        """By grid."""
+        return {grid: own for a in self._accounts.values() for grid, own in a.share.cells.items()}
 
     def pieces(self) -> Iterator[Piece]:
         for own in self._deliveries():

@@ -1,211 +1,197 @@
-"""Series of reduced values. The partials of a period's runs meet here, from every site."""
+"""Series of reduced values. The groups that span sites are finished here."""
 
-import tempfile
-from collections.abc import Iterator
-from dataclasses import dataclass, replace
-from itertools import product
-from typing import NamedTuple
+from dataclasses import dataclass
+from itertools import accumulate
 
 import numpy as np
 
-from cubelake.client.results.ledger import Ledger, Piece
+from cubelake.client.results.ledger import Piece
 from cubelake.client.results.memory import Budget
-from cubelake.client.results.series import Reduced, Region, Series, merge
+from cubelake.client.results.regions import Asked, Region
+from cubelake.client.results.series import Series
+from cubelake.client.results.statistics import Reduced
 from cubelake.errors import Unavailable
-from cubelake.geometry.sphere import to_degrees, to_vectors
-from cubelake.model.answer import Buffer, Cells, Partials
-from cubelake.model.arrays import Flags, Floats, Ints
-from cubelake.model.field import Identity, Variable
-from cubelake.model.moments import Moments
-from cubelake.model.pieces import table_of
-from cubelake.model.reduction import Reduction, Statistic
-from cubelake.reductions.partials import Folder, joined
-from cubelake.reductions.periods import period_of, period_variable
+from cubelake.model.answer import Basis, Buffer, Cells, Partials
+from cubelake.model.arrays import Floats, Ints
+from cubelake.model.reduction import MEMBER_KEYS, Branch, branches
+from cubelake.reductions import wire
+from cubelake.reductions.aggregator import COVER, VALUES
+from cubelake.reductions.cascade import Cascade, Partial
+from cubelake.reductions.planning import Flow, plan_reduction
+from cubelake.reductions.planning.tracks import Track
 
-IN_MEMORY = 64 << 20  # bytes of partials; more wait in a temporary file
-SHARED_BYTES = 32 << 20  # of partials of periods that are still open, before they are merged
+CHUNK_VALUES = 1 << 21  # that go through a stage of the client's own at a time
 
 
-class PartialsSpool:
-    """Partials as they arrived. Only the answer's End tells which of them count."""
+@dataclass(slots=True)
+class _Rows:
+    """The results of one series."""
 
-    def __init__(self) -> None:
-        self._file = tempfile.SpooledTemporaryFile(IN_MEMORY, prefix="cubelake-")  # noqa: SIM115
-        self._frames: list[tuple[Partials, int, int]] = []
+    values: Floats  # [branch, row, column]
+    cover: Floats | None  # [row, region], unless it is all 1
+
+
+class _Results:
+    """Those of one flow, as they arrive."""
+
+    def __init__(self, flow: Flow, width: int, budget: Budget) -> None:
+        program = flow.program
+        count = len(branches((*program.earlier, *(step.stage for step in program.steps))))
+        self._flow, self.cascade = flow, Cascade(program)
+        self._firsts = [0, *accumulate(len(track.times) for track in flow.outputs)]
+        rows = self._firsts[-1]
+        self.values = budget.matrix(count * rows, width).reshape(count, rows, width)
+        self._cover: Floats | None = None
+        self._filled = 0
+
+    def settle(self) -> None:
+        self.cascade.settle()
+        for done in self.cascade.take_results():
+            self._write(done)
+
+    def by_track(self) -> dict[Track, _Rows]:
+        if self._filled != self.values[0].size:
+            raise Unavailable("the answer lacks part of a result")
+        found = {}
+        for track, start in zip(self._flow.outputs, self._firsts, strict=False):
+            rows = slice(start, start + len(track.times))
+            cover = None if self._cover is None else self._cover[rows]
+            found[track] = _Rows(self.values[:, rows], cover)
+        return found
+
+    def _write(self, done: Partial) -> None:
+        columns = slice(*done.columns)
+        self.values[:, done.firsts, columns] = done.states[VALUES][0].swapaxes(0, 1)
+        self._filled += len(done.firsts) * (columns.stop - columns.start)
+        if COVER in done.states:
+            if self._cover is None:
+                self._cover = np.ones(self.values.shape[1:])
+            self._cover[done.firsts, columns] = done.states[COVER][0, :, 0]
+
+
+class ReducedAssembly:
+    def __init__(self, basis: Basis, cells: dict[str, Cells], budget: Budget) -> None:
+        self._basis, self._cells, self._budget = basis, cells, budget
+        self._plan = plan_reduction(basis)
+        self._reach = {g: (own, s.site) for s in basis.shares for g, own in s.reach.items()}
+        self._results: dict[int, _Results] = {}
+        self._fields, self._all_fields = 0, sum(len(f.leaves) for f in self._plan.distributed)
+
+    @property
+    def size(self) -> int:
+        """The values of the answer, once points are repeated as asked."""
+        ways = len(branches(self._basis.reduction.stages))
+        return ways * sum(len(t.times) * len(self._order(t.grid)) for t in self._plan.results)
+
+    @property
+    def progress(self) -> tuple[int, int]:
+        return self._fields, self._all_fields
 
     def add(self, frame: Partials, body: Buffer) -> None:
-        self._frames.append((frame, self._file.tell(), len(body)))
-        self._file.write(body)
+        results = self._results_of(frame.flow)
+        if frame.ground:
+            results.cascade.ground = wire.unpack_ground(frame.ground)
+        for partial in wire.decode(frame.heads, body):
+            results.cascade.add(partial)
+        results.settle()
+        self._fields += frame.fields
 
-    def withdraw(self, site: str) -> None:
-        self._frames = [entry for entry in self._frames if entry[0].site != site]
-
-    def read(self, grid: str, width: int) -> Iterator[tuple[str, Ints, Floats]]:
-        for frame, offset, length in self._frames:
-            if frame.grid == grid:
-                self._file.seek(offset)
-                spans, body = table_of(frame.spans, 2), self._file.read(length)
-                yield frame.site, spans, np.frombuffer(body).reshape(-1, len(spans), width)
-
-    def close(self) -> None:
-        self._file.close()
-
-
-@dataclass(frozen=True)
-class _Periods:
-    """One series of periods, at rows of its grid's results from `first` on."""
-
-    variable: Variable
-    pieces: list[Piece]
-    starts: Ints
-    first: int
-
-
-class _Runs(NamedTuple):
-    """For each: its period's place in the results, its count of fields, and its partial."""
-
-    places: Ints
-    counts: Ints
-    partials: Floats
-
-    def where(self, chosen: Flags) -> "_Runs":
-        if chosen.all():
-            return self
-        return _Runs(self.places[chosen], self.counts[chosen], self.partials[:, chosen])
-
-
-def area_series(ledger: Ledger, reduction: Reduction) -> list[Series]:
-    found = []
-    regions: dict[str, Region] = {}
-    for whole in merge(ledger.pieces()):
-        region = _region(regions, whole.pieces[0])
-        for column, statistic in enumerate(reduction.area):
-            pieces = [_one_column(piece, column, region) for piece in whole.pieces]
-            found.append(Series(pieces, reduced=Reduced(reduction, statistic, None, region)))
-    return found
-
-
-def period_series(
-    ledger: Ledger, reduction: Reduction, spool: PartialsSpool, budget: Budget
-) -> list[Series]:
-    assert reduction.period
-    by_grid: dict[str, dict[Identity, list[Piece]]] = {}
-    for piece in ledger.pieces():
-        variable = period_variable(piece.variable, reduction.period)
-        own = by_grid.setdefault(variable.key["gridspec"], {})
-        own.setdefault(variable.identity, []).append(piece)
-    found = [
-        series
-        for grid, groups in by_grid.items()
-        for series in _GridPeriods(ledger, reduction, grid, [*groups.values()]).fill(spool, budget)
-    ]
-    return sorted(found, key=lambda series: series.rank)
-
-
-class _GridPeriods:
-    def __init__(
-        self, ledger: Ledger, reduction: Reduction, grid: str, groups: list[list[Piece]]
-    ) -> None:
-        assert reduction.period
-        self._reduction, self._grid, self._folder = reduction, grid, Folder(reduction.time)
-        self._short = {each.variable.identity: each.starts for each in ledger.end.short}
-        self._series: list[_Periods] = []
-        self._targets: dict[str, Ints] = {}  # by site: each row's place in the results, or -1
-        count = 0
-        for pieces in groups:
-            periods = [period_of(p.variable, p.moments, reduction.period) for p in pieces]
-            starts = np.unique(np.concatenate(periods))
-            for piece, own in zip(pieces, periods, strict=True):
-                if piece.site not in self._targets:
-                    self._targets[piece.site] = np.full(len(piece.matrix), -1)
-                self._targets[piece.site][piece.rows] = count + starts.searchsorted(own)
-            variable = period_variable(pieces[0].variable, reduction.period)
-            self._series.append(_Periods(variable, pieces, starts, count))
-            count += len(starts)
-        kept = np.concatenate([own[own >= 0] for own in self._targets.values()])
-        self._steps = np.bincount(kept, minlength=count)
-
-    def fill(self, spool: PartialsSpool, budget: Budget) -> Iterator[Series]:
-        reduction, cells = self._reduction, self._series[0].pieces[0].cells
-        assert cells
-        width, count = reduction.width(cells.count), len(self._steps)
-        results = budget.matrix(len(reduction.time) * count, width).reshape(-1, count, width)
-        waiting: list[_Runs] = []
-        held, allowed = 0, SHARED_BYTES
-        for site, spans, partials in spool.read(self._grid, width):
-            if site in self._targets:
-                waiting.append(self._settle(results, self._place(site, spans, partials)))
-                held += waiting[-1].partials.nbytes
-            if held > allowed:
-                waiting = [self._settle(results, self._merge(waiting))]
-                held = waiting[0].partials.nbytes
-                allowed = SHARED_BYTES + 2 * held
-        if len(self._settle(results, self._merge(waiting)).places):
-            raise Unavailable("the answer lacks part of a period")
+    def series(self, asked: Asked) -> list[Series]:
+        rows: dict[Track, _Rows] = {}
+        for number in range(len(self._plan.distributed)):
+            rows |= self._results_of(number).by_track()
+        self._spread_out(rows)
+        for flow in self._plan.local:
+            rows |= self._run(flow, [rows.pop(track) for track in flow.inputs])
         regions: dict[str, Region] = {}
-        for periods in self._series:
-            region = _region(regions, periods.pieces[0]) if reduction.area else None
-            yield from self._labelled(periods, results, region)
+        if area := self._basis.reduction.area:
+            for grid, (reach, site) in self._reach.items():
+                assert reach.grid
+                regions[grid] = Region(asked, area, reach.grid, site)
+        found = [
+            series
+            for track in self._plan.results
+            for series in self._labelled(track, rows[track], regions.get(track.grid))
+        ]
+        return sorted(found, key=lambda series: series.rank)
 
-    def _place(self, site: str, spans: Ints, partials: Floats) -> _Runs:
-        """The runs that are not omitted."""
-        low, high = spans[:, 0].min(), spans.sum(axis=1).max()
-        targets, first, counts = self._targets[site][low:high], spans[:, 0] - low, spans[:, 1]
-        changes = np.cumsum(np.diff(targets, prepend=0) != 0)
-        if (changes[first] != changes[first + counts - 1]).any():
-            raise Unavailable(f"a site was lost after {site} had left its fields out of a period")
-        return _Runs(targets[first], counts, partials).where(targets[first] >= 0)
+    def _results_of(self, number: int) -> _Results:
+        if number not in self._results:
+            flow = self._plan.distributed[number]
+            reach = self._reach[flow.grid][0]
+            self._results[number] = _Results(flow, reach.regions or reach.columns, self._budget)
+        return self._results[number]
 
-    def _merge(self, waiting: list[_Runs]) -> _Runs:
-        places = np.concatenate([each.places for each in waiting])
-        counts = np.concatenate([each.counts for each in waiting])
-        partials, order = joined([each.partials for each in waiting]), places.argsort()
-        distinct, starts = np.unique(places[order], return_index=True)
-        if not len(distinct):
-            return _Runs(places, counts, partials)
-        merged = self._folder.merge(partials[:, order], starts)
-        return _Runs(distinct, np.add.reduceat(counts[order], starts), merged)
+    def _order(self, grid: str) -> Ints:
+        """The column of each point, cell or region."""
+        reach, cells = self._reach[grid][0], self._cells.get(grid)
+        if cells and cells.order is not None:
+            return np.frombuffer(cells.order, "<i8")
+        return np.arange(reach.regions or reach.columns)
 
-    def _settle(self, results: Floats, runs: _Runs) -> _Runs:
-        """Writes the periods that have all their fields, and returns the others."""
-        full = runs.counts == self._steps[runs.places]
-        done = runs.where(full)
-        results[:, done.places] = self._folder.finish(done.partials, done.counts)
-        return runs.where(~full)
+    def _spread_out(self, rows: dict[Track, _Rows]) -> None:
+        """Gives the rows of all grids the same columns, and the same measure of cover."""
+        for track, own in rows.items():
+            if self._basis.points:
+                own.values = own.values.take(self._order(track.grid), axis=2)
+            if shares := self._reach[track.grid][0].shares:
+                cover = np.ones(own.values.shape[1:]) if own.cover is None else own.cover
+                own.cover = cover * np.frombuffer(shares)
 
-    def _labelled(
-        self, periods: _Periods, results: Floats, region: Region | None
-    ) -> Iterator[Series]:
-        reduction, starts = self._reduction, periods.starts
-        rows = periods.first + np.arange(len(starts))
-        short = np.frombuffer(self._short.get(periods.variable.identity, b""), "<i8")
-        moments, whole = Moments(starts, np.zeros_like(starts)), ~np.isin(starts, short)
-        columns: list[tuple[int, Statistic | None]] = [*enumerate(reduction.area)] or [(0, None)]
-        for (column, area), (layer, time) in product(columns, enumerate(reduction.time)):
-            cells = periods.pieces[0].cells
-            piece = Piece(periods.variable, "", moments, rows, results[layer], cells)
-            reduced = Reduced(reduction, area, time, region, self._steps[rows], whole)
-            series = Series(
-                [_one_column(piece, column, region) if region else piece], None, reduced
+    def _run(self, flow: Flow, inputs: list[_Rows]) -> dict[Track, _Rows]:
+        if flow.baseline:
+            inputs = [*inputs, *self._run(flow.baseline, inputs).values()]
+        values = np.concatenate([own.values for own in inputs], axis=1)
+        count, _, width = values.shape
+        cover = None
+        if any(own.cover is not None for own in inputs):
+            ones = np.ones(width)
+            cover = np.concatenate(
+                [
+                    np.broadcast_to(ones if o.cover is None else o.cover, o.values.shape[1:])
+                    for o in inputs
+                ]
             )
-            series.sites = sorted({piece.site for piece in periods.pieces})
-            yield series
+        results, step = _Results(flow, width, self._budget), 1 + CHUNK_VALUES // (count * width)
+        for start in range(0, len(flow.leaves), step):
+            leaves = flow.leaves[start : start + step]
+            states = {VALUES: values[:, leaves].swapaxes(0, 1)[None]}
+            states |= {} if cover is None else {COVER: cover[None, leaves, None]}
+            results.cascade.feed(start + np.arange(len(leaves)), (0, width), states)
+            results.settle()
+        return results.by_track()
+
+    def _labelled(self, track: Track, rows: _Rows, region: Region | None) -> list[Series]:
+        reduction, times = self._basis.reduction, track.times
+        order, share = np.arange(len(times)), None
+        marked = any(stage.over in ("time", *MEMBER_KEYS) for stage in reduction.stages)
+        facts = (times.steps, times.whole) if marked else (None, None)
+        bounds = (times.begin, times.end) if reduction.first_period else None
+        if region:
+            share = np.broadcast_to(
+                1.0 if rows.cover is None else rows.cover, rows.values.shape[1:]
+            )
+        ways, found = branches(reduction.stages), []
+        for at in sorted(range(len(ways)), key=lambda at: _as_asked(ways[at])):
+            piece = Piece(
+                track.variable, "", times.moments, order, rows.values[at], self._cells_of(track)
+            )
+            series = Series(
+                [piece], None, Reduced(ways[at], track.meaning, region, share, bounds, *facts)
+            )
+            series.sites = sorted(track.sites)
+            found.append(series)
+        return found
+
+    def _cells_of(self, track: Track) -> Cells | None:
+        cells = self._cells.get(track.grid)
+        if cells is None or cells.order is None:
+            return cells
+        order = self._order(track.grid)
+        columns = cells.index, cells.latitude, cells.longitude
+        index, north, east = (np.frombuffer(own, "<i8")[order].tobytes() for own in columns)
+        return Cells(len(order), index, north, east)
 
 
-def _region(known: dict[str, Region], piece: Piece) -> Region:
-    cells, grid = piece.cells, piece.variable.key["gridspec"]
-    assert cells
-    if grid not in known:
-        latitude, longitude = np.frombuffer(cells.latitude), np.frombuffer(cells.longitude)
-        weights = np.frombuffer(cells.weights) if cells.weights else None
-        middle = np.average(to_vectors(latitude, longitude), axis=0, weights=weights)
-        north, east = to_degrees(middle[None])
-        centre = Cells(1, np.array([-1]).tobytes(), north.tobytes(), (east % 360).tobytes())
-        known[grid] = Region(
-            np.frombuffer(cells.index, "<i8"), latitude, longitude, weights, centre
-        )
-    return known[grid]
-
-
-def _one_column(piece: Piece, column: int, region: Region) -> Piece:
-    return replace(piece, matrix=piece.matrix[:, column : column + 1], cells=region.centre)
+def _as_asked(way: Branch) -> list[int]:
+    return [stage.statistics.index(name) for stage, name in way]

@@ -6,19 +6,17 @@ from functools import cached_property, lru_cache
 from itertools import pairwise
 from typing import TYPE_CHECKING
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.client.results.ledger import Piece
+from cubelake.client.results.statistics import Reduced
 from cubelake.client.threads import concatenate
-from cubelake.model.answer import Cells
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.dating import Dating
 from cubelake.model.field import SOFT_KEYS, Identity, key_text
 from cubelake.model.meaning import Meaning, meaning_of
 from cubelake.model.moments import Moments
-from cubelake.model.reduction import Reduction, Statistic
 
 if TYPE_CHECKING:
     from cubelake.geometry import Trajectory
@@ -35,42 +33,6 @@ class Field:
     short_name: str = ""
 
 
-@dataclass(frozen=True, slots=True, eq=False)
-class Region:
-    """The cells that an area was reduced over."""
-
-    index: Ints
-    latitude: Floats
-    longitude: Floats
-    weights: Floats | None  # their areas in m², if a mean or a sum was asked for
-    centre: Cells
-
-
-@dataclass(frozen=True, slots=True, eq=False)
-class Reduced:
-    """Which of a request's statistics a series holds."""
-
-    asked: Reduction
-    area: Statistic | None
-    time: Statistic | None
-    region: Region | None
-    steps: Ints | None = None
-    whole: NDArray[np.bool_] | None = None
-
-    @property
-    def suffix(self) -> str:
-        """Tells it from the others."""
-        over_area = f"_area_{self.area}" * (len(self.asked.area) > 1)
-        return over_area + f"_{self.asked.period}_{self.time}" * (len(self.asked.time) > 1)
-
-    @property
-    def words(self) -> str:
-        """Such as `monthly sum of area mean`."""
-        every = "daily" if self.asked.period == "day" else f"{self.asked.period}ly"
-        stages = [(every, self.time), ("area", self.area)]
-        return " of ".join(f"{over} {statistic}" for over, statistic in stages if statistic)
-
-
 class Series:
     """`values[time, cell]`, with `times` down and `latitude` and `longitude` across."""
 
@@ -80,13 +42,13 @@ class Series:
         self._path = path
         self.reduced = reduced
         self.region = reduced.region if reduced else None
+        self.share = reduced.share if reduced else None  # [time, region] of it that had values
         self.steps = reduced.steps if reduced else None  # the fields in each period
         self.whole = reduced.whole if reduced else None  # whether those are all of its steps
         self.pieces = sorted(pieces, key=lambda piece: _moment(piece, 0))
         self.variable = pieces[0].variable
-        if reduced and reduced.area == "sum":
-            units = f"{self.variable.units} m**2".strip()
-            self.variable = msgspec.structs.replace(self.variable, units=units, standard_name="")
+        if reduced:
+            self.variable = reduced.describe(self.variable)
         self.key = self.variable.key
         self.sites = sorted({piece.site for piece in pieces})
 
@@ -135,11 +97,11 @@ class Series:
     @property
     def meaning(self) -> Meaning:
         """Of the stored fields, before any reduction."""
-        return meaning_of(self.variable)
+        return self.reduced.meaning if self.reduced else meaning_of(self.variable)
 
     @property
     def _dating(self) -> Dating:
-        return Dating() if self.reduced and self.reduced.asked.period else self.meaning.dating
+        return Dating() if self.reduced and self.reduced.bounds is not None else self.meaning.dating
 
     @cached_property
     def values(self) -> Floats:
@@ -256,6 +218,8 @@ class Series:
         return None if np.array_equal(order, np.arange(cells.count)) else order
 
     def _per_cell(self, name: str, dtype: str) -> NDArray:
+        if self.region:
+            return getattr(self.region.centres, name)
         column = np.frombuffer(getattr(self.pieces[0].cells, name), dtype)
         return column if self._order is None else column[self._order]
 

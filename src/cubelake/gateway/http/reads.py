@@ -20,6 +20,7 @@ from cubelake.gateway.http.outlet import ResponseOutlet
 from cubelake.gateway.reading.answer import Answer
 from cubelake.gateway.reading.calls import Want
 from cubelake.gateway.reading.feed import Order
+from cubelake.gateway.reading.reduced_answer import ReducedAnswer
 from cubelake.model.answer import CONTENT_TYPE, Failure, frame_head
 from cubelake.model.api import Query
 from cubelake.query import parse_request
@@ -78,7 +79,8 @@ async def _new_answer(request: web.Request, want: Want) -> Answer:
         else:
             parsed = await gateway.site.compute(parse_request, query.request)
     order = Order(parsed, want, analyst, query.partial or want == "cost")
-    return Answer(gateway.site, gateway.federation, gateway.admission, order)
+    kind = ReducedAnswer if parsed.reduce and want != "keys" else Answer
+    return kind(gateway.site, gateway.federation, gateway.admission, order)
 
 
 async def _answer(request: web.Request, want: Want) -> web.StreamResponse:

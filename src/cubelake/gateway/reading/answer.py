@@ -15,12 +15,13 @@ from cubelake.gateway.reading.admission import Admission, Place
 from cubelake.gateway.reading.calls import Digests
 from cubelake.gateway.reading.feed import Feed, Order, Outlet
 from cubelake.gateway.site import Site
-from cubelake.model.answer import End, ShortPeriods, frame_head
-from cubelake.model.api import Cost, SiteCost
+from cubelake.model.answer import End, Share, frame_head
+from cubelake.model.api import Cost, Sighting, SiteCost
+from cubelake.model.delivery import Delivery, deliveries
 from cubelake.model.field import key_text
 from cubelake.model.moments import Moments
+from cubelake.model.reduction import UNCOVERED
 from cubelake.query.gaps import LOST, UNREACHABLE, with_gaps
-from cubelake.reductions.wholeness import as_missing, short_periods
 
 log = logging.getLogger(__name__)
 CELLS_A_LARGE_ANSWER = 100_000  # whose coordinates take as much memory as a batch
@@ -49,18 +50,12 @@ class Answer:
         self._names = list(dict.fromkeys(map(site.check_site, request.sites or site.config.sites)))
         self._feeds: dict[str, Feed] = {}
         self._verdict: query.Verdict | None = None
-        self._short: list[ShortPeriods] = []
         self._place: Place | None = None  # among the large answers
 
     async def open(self) -> None:
         analyst = self._order.analyst
         async with self._admission.opening(analyst, large=self._order.may_be_large):
-            try:
-                await all_of([self._open_feed(name) for name in self._names])
-            except BadRequest:
-                await self._refuse_if_ambiguous()
-                raise
-            self._feeds = self._feeds_in_order()  # not in that of their replies
+            await self._open_feeds()
             await self._judge()
         if any(feed.opened.batches for feed in self._feeds.values()):
             cells = [c.count for feed in self._feeds.values() for c in feed.share.cells.values()]
@@ -72,12 +67,16 @@ class Answer:
         total = SiteCost(*map(sum, zip(*map(astuple, [SiteCost(), *shares.values()]), strict=True)))
         return Cost(total, shares, (await self._judge()).missing)
 
+    async def deliveries(self) -> list[Delivery]:
+        omitted = (await self._judge()).omitted
+        return list(deliveries([feed.share for feed in self._feeds.values()], omitted))
+
     async def relay(self, outlet: Outlet) -> End:
         if self._place:  # With every Share first, the client can put a series' rows together.
             self._place.client = outlet
             for feed in self._feeds.values():
                 feed.announce(outlet)
-        await all_of([self._relay_feed(name, outlet) for name in list(self._feeds)])
+        await self._relay_feeds(outlet)
         verdict, feeds = await self._judge(), self._feeds.values()
         end = End(
             list(self._feeds),
@@ -85,7 +84,6 @@ class Answer:
             verdict.omitted,
             sum(feed.site_bytes for feed in feeds),
             sum(feed.read_bytes for feed in feeds),
-            self._short,
         )
         outlet.write([frame_head(end)])
         return end
@@ -96,11 +94,17 @@ class Answer:
         if self._place:
             self._admission.large_answers.leave(self._place)
 
+    async def _open_feeds(self) -> None:
+        try:
+            await all_of([self._open_feed(name) for name in self._names])
+        except BadRequest:
+            await self._refuse_if_ambiguous()
+            raise
+        self._feeds = self._feeds_in_order()  # not in that of their replies
+
     async def _open_feed(self, name: str, *, last_try: bool = False) -> None:
         """Fields on silent nodes are given up last, since another gateway may reach them."""
-        # They take their whole steps with them, which a period's partial results do not allow.
-        divisible = last_try and not self._order.request.period
-        tolerated = [LOST, UNREACHABLE] if divisible else [LOST]
+        tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try
         try:
             self._feeds[name] = await Feed.open(
                 self._site, name, self._order, self._admission, tolerated
@@ -116,36 +120,43 @@ class Answer:
             log.warning("%s is left out of an answer: %s", name, error)
 
     async def _refuse_if_ambiguous(self) -> None:
-        """A feature that misses some grid is beside the point if that grid may not be meant."""
+        """A grid that cannot be cut is beside the point if it may not be meant."""
         self.close()
         self._feeds, self._order = {}, replace(self._order, want="keys")
         await all_of([self._open_feed(name) for name in self._names])
         if len(self._feeds) == len(self._names):
             query.judge(self._order.request, [f.share for f in self._feeds_in_order().values()], {})
 
+    async def _relay_feeds(self, outlet: Outlet) -> None:
+        await all_of([self._relay_feed(name, outlet) for name in list(self._feeds)])
+
     async def _relay_feed(self, name: str, outlet: Outlet) -> None:
         for restarts in range(RESTARTS + 1):
-            omitted = (await self._judge()).omitted if self._order.request.period else []
             if name not in self._feeds:
                 break
-            self._feeds[name].set_apart(omitted)
-            try:
-                feed = self._feeds[name]
-                known = len(feed.gaps)
-                await feed.relay(outlet)
-                if len(feed.gaps) == known:
-                    return
-                self._verdict = None
+            if await self._draw_feed(name, outlet, again=restarts < RESTARTS):
                 break
-            except PeerBug:
-                raise
-            except Unavailable as error:
-                log.warning("the share of %s broke off: %s", name, error)
-                self._withdraw(name)
-                if restarts < RESTARTS:
-                    await self._open_feed(name, last_try=isinstance(error, NodesSilent))
-                    self._verdict = None
-        await self._judge()  # Refuse now, not after the other sites' values.
+        if self._verdict is None:
+            await self._judge()  # Refuse now, not after the other sites' values.
+
+    async def _draw_feed(self, name: str, outlet: Outlet, *, again: bool) -> bool:
+        """False if it broke off. With `again`, the site is then asked anew."""
+        feed = self._feeds[name]
+        known = len(feed.gaps)
+        try:
+            await feed.relay(outlet)
+        except PeerBug:
+            raise
+        except Unavailable as error:
+            log.warning("the share of %s broke off: %s", name, error)
+            self._withdraw(name)
+            if again:
+                await self._open_feed(name, last_try=isinstance(error, NodesSilent))
+                self._verdict = None
+            return False
+        if len(feed.gaps) > known:
+            self._verdict = None
+        return True
 
     def _feeds_in_order(self) -> dict[str, Feed]:
         return {name: self._feeds[name] for name in self._names if name in self._feeds}
@@ -168,21 +179,21 @@ class Answer:
             else:
                 verdict = judge(request, shares, sighted)
             twins, gaps = verdict.twins, {name: list(feed.gaps) for name, feed in feeds.items()}
-            # A period's partial results cannot be taken apart to let another site's field in.
-            verdict = with_gaps(verdict, shares, gaps, use_twins=not request.period)
-            short = []
-            if request.period and self._order.want != "keys":
-                seen = [each for own in sighted.values() for each in own]
-                facts = request.period, shares, verdict.omitted, seen
-                short = await self._site.compute(short_periods, *facts)
-                verdict.missing += as_missing(short, request.period)
+            verdict = with_gaps(verdict, shares, gaps)
+            verdict.hints += _off_grid(verdict, shares)
+            await self._weigh(verdict, shares, [each for own in sighted.values() for each in own])
             if verdict.missing and not self._order.partial:
                 raise query.incomplete(verdict.missing, verdict.hints)
             if self._order.want in ("values", "messages"):
                 await all_of([self._compare(twin, feeds) for twin in twins])
             if feeds == self._feeds and all(gaps[n] == feed.gaps for n, feed in feeds.items()):
-                self._verdict, self._short = verdict, short
+                self._verdict = verdict
         return self._verdict
+
+    async def _weigh(
+        self, verdict: query.Verdict, shares: list[Share], sightings: list[Sighting]
+    ) -> None:
+        """Where a kind of answer adds what else is missing from it."""
 
     async def _compare(self, twin: query.Twin, feeds: dict[str, Feed]) -> None:
         share = feeds[twin.site_a].share
@@ -209,3 +220,13 @@ class Answer:
                     f"{twin.site_a} and {twin.site_b} hold different bytes for {key}:"
                     " add `site` to the request"
                 )
+
+
+def _off_grid(verdict: query.Verdict, shares: list[Share]) -> list[str]:
+    """Why some fields are uncovered. Raises BadRequest if all are."""
+    reasons = [reason for share in shares for reason in share.off_grid.values()]
+    if not reasons or all(entry.reason != UNCOVERED for entry in verdict.missing):
+        return []
+    if not any(deliveries(shares, verdict.omitted)):
+        raise BadRequest(reasons[0])
+    return [f"{reason[0].upper()}{reason[1:]}." for reason in dict.fromkeys(reasons)]

@@ -1,30 +1,35 @@
 """Decides how each grid of a plan is read, what that costs, and which rows travel together."""
 
+import logging
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
-import msgspec
 import numpy as np
 
 from cubelake import geometry
-from cubelake.errors import TooLarge
-from cubelake.gateway.reading.calls import OpenShare
+from cubelake.errors import NodesSilent, TooLarge, Unavailable
+from cubelake.gateway.reading.calls import OpenShare, ShortBatch
+from cubelake.gateway.reading.fanout import Fetched
 from cubelake.gateway.reading.gridfiles import GridFiles
 from cubelake.gateway.reading.plan import Plan
 from cubelake.gateway.site import Site
-from cubelake.model.answer import Cells, Share
+from cubelake.geometry.grids.cache import Coordinates
+from cubelake.geometry.regions.selection import Regions, in_columns, select_regions
+from cubelake.geometry.regions.shapes import Shape
+from cubelake.model.answer import Buffer, Reach, Share
 from cubelake.model.api import SiteCost
 from cubelake.model.arrays import Ints
 from cubelake.model.field import GridSpec
-from cubelake.model.reduction import Reduction
+from cubelake.model.pieces import COUNT, ROW
+from cubelake.model.reduction import UNCOVERED, Stage
 from cubelake.node.calls import Read
-from cubelake.reductions.runs import period_cuts
+from cubelake.query.gaps import Gap
+from cubelake.transport import Reply
 
+log = logging.getLogger(__name__)
 BATCH_BYTES = 2 << 20
-SHRINKING = 8  # a batch may read this many times its size, if its results are that small
 # About the seconds that a node takes, through its byte index.
 A_FIELD, A_RANGE, A_CELL, A_REDUCED_CELL, A_MESSAGE_BYTE = 4e-6, 1e-6, 1e-8, 3e-9, 2e-9
-NO_CUTS = np.zeros(0, np.int64)
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,16 +39,8 @@ class GridRead:
     call: Read  # without its pieces
     seconds: float
     sent_bytes: int
-    batch_bytes: int
-    cuts: Ints | None = None  # for a reduction: the rows that start a series or a period
-
-    def call_for(self, part: "Slice", further_cuts: bytes) -> Read:
-        if self.cuts is None:
-            return self.call
-        cuts = self.cuts[slice(*self.cuts.searchsorted([part.start, part.stop]))]
-        if further_cuts:
-            cuts = np.union1d(cuts, np.frombuffer(further_cuts, "<i8"))
-        return msgspec.structs.replace(self.call, cuts=cuts.tobytes())
+    values: int
+    regions: Regions | None = None  # of a reduction over an area
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,6 +57,29 @@ class Batches:
     reads: dict[str, GridRead] = field(default_factory=dict)
     slices: list[list[Slice]] = field(default_factory=list)  # of each batch
     cost: SiteCost = field(default_factory=SiteCost)
+    gaps: list[Gap] = field(default_factory=list)  # the grids that the feature misses
+
+
+@dataclass(slots=True)
+class Batch:
+    frames: list[Buffer] = field(default_factory=list)
+    read_bytes: int = 0
+    gaps: list[Gap] = field(default_factory=list)
+
+    def note(self, fetched: Fetched, grid: str, call: OpenShare, site: str) -> None:
+        """Its bytes, and its gaps if the caller can bear them."""
+        self.read_bytes += sum(reply.value.read_bytes for reply in fetched.replies)
+        for reason, pieces in fetched.gaps:
+            if reason not in call.tolerated:
+                # Only a caller that knows of gaps can do better by asking again.
+                kind_of_failure = NodesSilent if call.tolerated else Unavailable
+                raise kind_of_failure(f"fields at {site} are {reason}")
+            log.warning("%d fields of a read are %s", pieces[:, COUNT].sum(), reason)
+            self.gaps.append(Gap(grid, pieces[:, [ROW, COUNT]].tobytes(), reason))
+
+    def reply(self) -> Reply[int | ShortBatch]:
+        short = ShortBatch(self.read_bytes, self.gaps)
+        return Reply(short if self.gaps else self.read_bytes, self.frames)
 
 
 class Batcher:
@@ -71,30 +91,41 @@ class Batcher:
     async def divide(self, plan: Plan, call: OpenShare) -> Batches:
         """Also completes the plan's Share with its cells. The catalog must be pinned."""
         site, share, request = self._site, plan.share, call.request
-        share.reduction = reduction = request.reduce
-        cuts = await site.compute(period_cuts, share, request.period) if request.period else {}
-        reads, total = {}, SiteCost(whole_bytes=share.whole_bytes)
+        reads, total, gaps = {}, SiteCost(whole_bytes=share.whole_bytes), []
         for name in plan.pieces:
             grid, rows = site.state.tables.grids[name], share.rows[name]
-            if request.feature is None:
-                read = _whole_fields(grid, share, call.request_id)
-            else:
-                selection = await self._select(grid, request.feature)
-                share.cells[name] = cells = selection.cells()
-                total.values += rows * cells.count
-                read = _values(selection, call.request_id)
-                if reduction:
-                    if reduction.weighs_cells:
-                        cells.weights = (await site.compute(selection.weights)).tobytes()
-                    read = _reduced(read, reduction, rows, cells, cuts.get(name, NO_CUTS))
+            try:
+                reads[name] = read = await self._read_of(grid, share, call)
+            except geometry.OffGrid as error:
+                if UNCOVERED not in call.tolerated:
+                    raise
+                share.off_grid[name] = str(error)
+                gaps.append(Gap(name, np.array([0, rows]).tobytes(), UNCOVERED))
+                continue
+            total.values += rows * read.values
             if total.values > site.settings.most_values:
-                raise TooLarge(f"the answer has over {site.settings.most_values:,} values")
-            reads[name] = read
+                raise TooLarge(f"the request reads over {site.settings.most_values:,} values")
             total.fields += rows
             total.answer_bytes += rows * read.sent_bytes
             total.node_seconds += rows * read.seconds
-        sizes = [(name, share.rows[name], read.batch_bytes) for name, read in reads.items()]
-        return Batches(reads, _fill_batches(sizes), total)
+        sizes = [(name, share.rows[name], read.sent_bytes) for name, read in reads.items()]
+        return Batches(reads, [] if request.reduce else _fill_batches(sizes), total, gaps)
+
+    async def _read_of(self, grid: GridSpec, share: Share, call: OpenShare) -> GridRead:
+        feature, reduction = call.request.feature, call.request.reduce
+        if feature is None:
+            return _whole_fields(grid, share, call.request_id)
+        if reduction and reduction.area:
+            coordinates = await self._grid_files.coordinates(grid)
+            facts = grid, feature, coordinates, reduction.area, call.request_id
+            read, share.reach[grid.name] = await self._site.compute(_over_area, *facts)
+            return read
+        selection = await self._select(grid, feature)
+        share.cells[grid.name] = selection.cells()
+        read = _values(selection.ranges, call.request_id, reduced=reduction is not None)
+        if reduction:
+            share.reach[grid.name] = Reach(read.values, read.seconds)
+        return read
 
     async def _select(self, grid: GridSpec, feature: geometry.Feature) -> geometry.Selection:
         coordinates = await self._grid_files.coordinates(grid)
@@ -108,26 +139,24 @@ class Batcher:
 
 def _whole_fields(grid: GridSpec, share: Share, request_id: str) -> GridRead:
     size = max(2 * grid.size, share.whole_bytes // sum(share.rows.values()))
-    return GridRead(Read("messages", b"", request=request_id), size * A_MESSAGE_BYTE, size, size)
+    return GridRead(Read("messages", b"", request=request_id), size * A_MESSAGE_BYTE, size, 0)
 
 
-def _values(selection: geometry.Selection, request_id: str) -> GridRead:
-    cells, ranges = len(selection.index), selection.ranges
+def _values(ranges: Ints, request_id: str, *, reduced: bool) -> GridRead:
+    cells = int((ranges[:, 1] - ranges[:, 0]).sum())
     size = min(8 * cells, 2 * cells + 16)  # as floats, or as packed integers and their scaling
-    seconds = A_FIELD + A_RANGE * len(ranges) + A_CELL * cells
-    return GridRead(Read("values", b"", ranges.tobytes(), request_id), seconds, size, size)
+    seconds = A_FIELD + A_RANGE * len(ranges) + (A_CELL + A_REDUCED_CELL * reduced) * cells
+    return GridRead(Read("values", b"", ranges.tobytes(), request_id), seconds, size, cells)
 
 
-def _reduced(read: GridRead, reduction: Reduction, rows: int, cells: Cells, cuts: Ints) -> GridRead:
-    results = len(cuts) * (len(reduction.time) + 1) if reduction.time else rows
-    sent_bytes = -(-8 * reduction.width(cells.count) * results // rows)
-    return GridRead(
-        msgspec.structs.replace(read.call, reduce=reduction, weights=cells.weights or b""),
-        read.seconds + A_REDUCED_CELL * cells.count,
-        sent_bytes,
-        max(sent_bytes, read.batch_bytes // SHRINKING),
-        cuts,
-    )
+def _over_area(
+    grid: GridSpec, feature: Shape, coordinates: Coordinates | None, stage: Stage, request_id: str
+) -> tuple[GridRead, Reach]:
+    regions = select_regions(grid, feature, coordinates, stage)
+    read = _values(in_columns(regions.runs)[0], request_id, reduced=True)
+    shares = regions.shares.tobytes() if (regions.shares < 1).any() else b""
+    reach = Reach(read.values, read.seconds, len(regions.areas), shares, grid)
+    return replace(read, regions=regions), reach
 
 
 def _fill_batches(grids: Iterable[tuple[str, int, int]]) -> list[list[Slice]]:

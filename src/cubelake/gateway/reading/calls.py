@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from cubelake.model.answer import Share
+from cubelake.model.answer import Basis, Share
 from cubelake.model.api import SiteCost
 from cubelake.model.field import Variable
 from cubelake.query import Request
@@ -17,7 +17,7 @@ Want = Literal["values", "messages", "keys", "cost"]
 class Opened(msgspec.Struct):
     share: Share
     cost: SiteCost
-    batches: int  # still to be read; if none, the body has all the frames
+    batches: int  # still to be read; if none, the body has all the frames. 1 for a reduction
     read_bytes: int = 0
     gaps: list[Gap] = []
 
@@ -36,7 +36,7 @@ class OpenShare(Call[Opened]):
     tolerated: list[str] = []  # reasons for a gap. Any other makes the call fail
 
     def needs_format(self) -> int:
-        return 2 if self.request.valid else 1
+        return 2 if self.request.reduce or self.request.valid else 1
 
 
 class HoldShare(Call[None]):
@@ -50,7 +50,22 @@ class ReadBatch(Call[int | ShortBatch]):
 
     ticket: str
     number: int
-    cuts: dict[str, bytes] = {}  # as from `reductions.runs.omission_cuts`
+    cuts: dict[str, bytes] = {}  # Only the first release sends this.
+
+
+class Brief(msgspec.Struct):
+    """What a site must know of the whole answer, to reduce its share."""
+
+    basis: Basis
+    masks: dict[str, bytes] = {}  # by grid, as from `masks.pack_ranges`
+
+
+class ReduceBatch(Call[int | ShortBatch]):
+    """As ReadBatch, for a reduction."""
+
+    ticket: str
+    number: int
+    brief: bytes  # encoded, so that a site sees at once whether it has the plan already
 
 
 class Digests(Call[list[bytes | None]]):

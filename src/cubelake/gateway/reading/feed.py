@@ -10,14 +10,21 @@ from cubelake import geometry
 from cubelake.gateway.doors import Door, through_any
 from cubelake.gateway.racing import abandon
 from cubelake.gateway.reading.admission import Admission, Quota
-from cubelake.gateway.reading.calls import HoldShare, Opened, OpenShare, ReadBatch, ShortBatch, Want
+from cubelake.gateway.reading.calls import (
+    HoldShare,
+    Opened,
+    OpenShare,
+    ReadBatch,
+    ReduceBatch,
+    ShortBatch,
+    Want,
+)
 from cubelake.gateway.reading.window import FIRST_WINDOW, WIDEST_WINDOW, Window
 from cubelake.gateway.site import Site
-from cubelake.model.answer import Buffer, Omission, Share, frame_head
+from cubelake.model.answer import Buffer, Share, frame_head
 from cubelake.process import request_id
 from cubelake.query import Request
 from cubelake.query.gaps import Gap
-from cubelake.reductions.runs import omission_cuts
 from cubelake.runtime import runtime
 from cubelake.transport import Reply
 
@@ -55,7 +62,7 @@ class Order:
     def may_be_large(self) -> bool:
         feature = self.request.feature
         area = feature is not None and not geometry.is_points(feature)
-        held = area or self.request.period is not None
+        held = area or self.request.reduce is not None
         return self.want == "messages" or (self.want == "values" and held)
 
 
@@ -72,7 +79,8 @@ class Feed:
         self._ticket = runtime().random_name(8)
         self._announced = False
         self._sent = 0
-        self._cuts: dict[str, bytes] = {}
+        self._count = 0  # of batches
+        self._brief = b""
         self._batches: deque[asyncio.Task[Drawn]] = deque()
         self._hold: list[asyncio.Task[Reply[None]]] = []
         self._opened: Reply[Opened]
@@ -107,11 +115,10 @@ class Feed:
     def share(self) -> Share:
         return self.opened.share
 
-    def set_apart(self, omitted: list[Omission]) -> None:
-        """Before `relay`: no partial of a period may mix omitted fields with others."""
-        self._cuts = omission_cuts(self.share, omitted)
-        if self._cuts:
-            self._forget_batches()
+    def start_round(self, brief: bytes, batches: int) -> None:
+        """Before each `relay` of a reduction."""
+        self._forget_batches()
+        self._brief, self._count, self._sent = brief, batches, 0
 
     def announce(self, outlet: Outlet) -> None:
         """Sends the Share ahead of `relay`."""
@@ -121,7 +128,7 @@ class Feed:
         """Sends the Share and all its frames. Reads ahead only while the client keeps up."""
         self._pass_on(outlet, self.opened.read_bytes, [*self._share_once(), *self._opened.buffers])
         window = WIDEST_WINDOW
-        while self._sent < self.opened.batches:
+        while self._sent < self._count:
             if outlet.full:
                 try:
                     async with asyncio.timeout(STALL):
@@ -132,7 +139,7 @@ class Feed:
                     await outlet.drain()
                 continue
             width = FIRST_WINDOW if self._short else self._window.width()
-            self._ask_ahead(min(window, width, self.opened.batches - self._sent))
+            self._ask_ahead(min(window, width, self._count - self._sent))
             if not self._batches[0].done():
                 await asyncio.wait([self._batches[0]])
                 window = min(window + 1, WIDEST_WINDOW)
@@ -145,7 +152,8 @@ class Feed:
             self._pass_on(outlet, read, batch.buffers)
             self._sent += 1
             del batch
-        self.close()
+        if not self._brief:  # A reduction may need another round.
+            self.close()
 
     def close(self) -> None:
         self._forget_batches()
@@ -153,14 +161,16 @@ class Feed:
 
     async def _open(self, tolerated: list[str]) -> None:
         order = self._order
-        if order.may_be_large:
+        if order.may_be_large and not order.request.reduce:
             self._ask_ahead(FIRST_WINDOW)  # Saves a round trip if it is.
         call = OpenShare(
             self._ticket, order.request, order.want, order.analyst, request_id.get(), tolerated
         )
         self._opened = await self._door.call(call)
         self.gaps += self.opened.gaps
-        self._short = order.want == "values" and self.opened.batches <= FIRST_WINDOW
+        self._count = self.opened.batches
+        plain = order.want == "values" and not order.request.reduce
+        self._short = plain and self._count <= FIRST_WINDOW
         if self.opened.batches:
             self._hold.append(asyncio.create_task(self._door.call(HoldShare(self._ticket))))
         else:
@@ -174,10 +184,11 @@ class Feed:
         while len(self._batches) < window and (
             not self._batches or self._read_ahead.take(self._order.analyst)
         ):
-            call = ReadBatch(self._ticket, self._sent + len(self._batches), self._cuts)
+            place = self._ticket, self._sent + len(self._batches)
+            call = ReduceBatch(*place, self._brief) if self._brief else ReadBatch(*place)
             self._batches.append(asyncio.create_task(self._draw(call)))
 
-    async def _draw(self, call: ReadBatch) -> Drawn:
+    async def _draw(self, call: ReadBatch | ReduceBatch) -> Drawn:
         began = runtime().monotonic()
         batch = await self._door.call(call, bulk=True)
         if self._short and batch.body:

@@ -6,32 +6,31 @@ pinned while the asking gateway holds it, and is read only as fast as that asks.
 
 import asyncio
 import contextlib
-import logging
 from dataclasses import dataclass, field
 
-from cubelake.errors import NodesSilent, Unavailable
+from cubelake.errors import Unavailable
 from cubelake.gateway.racing import all_of
 from cubelake.gateway.reading.admission import FairQueue
-from cubelake.gateway.reading.batches import Batcher, Batches, Slice
+from cubelake.gateway.reading.batches import Batch, Batcher, Batches, Slice
 from cubelake.gateway.reading.calls import (
     Digests,
     HoldShare,
     Opened,
     OpenShare,
     ReadBatch,
+    ReduceBatch,
     ShortBatch,
 )
 from cubelake.gateway.reading.fanout import Fanout, read_digests
 from cubelake.gateway.reading.plan import Plan, Planner
+from cubelake.gateway.reading.reducing import Reducer
 from cubelake.gateway.site import Site
-from cubelake.model.answer import Buffer, Messages, Partials, Values, frame_head
+from cubelake.model.answer import Messages, Values, frame_head
 from cubelake.model.moments import Moments
-from cubelake.model.pieces import COUNT, ROW, cut
+from cubelake.model.pieces import cut
 from cubelake.process import request_id
-from cubelake.query.gaps import Gap
 from cubelake.transport import Reply
 
-log = logging.getLogger(__name__)
 HOLD_WAIT = 15.0
 SMALL_TURNS, SMALL_WAIT = 24, 1.0
 BATCH_TURNS = 8
@@ -44,13 +43,7 @@ class Snapshot:
     batches: Batches
     pin: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
     lapse: asyncio.TimerHandle | None = None
-
-
-@dataclass(slots=True)
-class Batch:
-    frames: list[Buffer] = field(default_factory=list)
-    read_bytes: int = 0
-    gaps: list[Gap] = field(default_factory=list)
+    reducer: Reducer | None = None
 
 
 class Shares:
@@ -65,6 +58,7 @@ class Shares:
             OpenShare: self._open,
             HoldShare: self._hold,
             ReadBatch: self._read_batch,
+            ReduceBatch: self._reduce_batch,
             Digests: self._digests,
         }
 
@@ -78,21 +72,23 @@ class Shares:
             plan = await planner.plan_in_turns()
             batches = Batches() if call.want == "keys" else await self._batcher.divide(plan, call)
             snapshot, cost = Snapshot(plan, call, batches), batches.cost
-            if call.want == "cost" or not batches.slices:
-                return Reply(Opened(plan.share, cost, 0))
-            # Periods stay open to be read again, in case some of their fields are omitted.
-            if len(batches.slices) == 1 and not call.request.period:
+            count = len(batches.slices)
+            if call.request.reduce and batches.reads:
+                # What to read is known only once the entry gateway has judged all shares.
+                snapshot.reducer, count = Reducer(site, plan, call, batches, self._batch_turns), 1
+            if call.want == "cost" or not count:
+                return Reply(Opened(plan.share, cost, 0, 0, batches.gaps))
+            if len(batches.slices) == 1:
                 async with self._small_turns.turn(call.analyst, cost.node_seconds):
-                    batch = await self._read(snapshot, 0, {})
-                return Reply(
-                    Opened(plan.share, cost, 0, batch.read_bytes, batch.gaps), batch.frames
-                )
+                    batch = await self._read(snapshot, 0)
+                gaps = batches.gaps + batch.gaps
+                return Reply(Opened(plan.share, cost, 0, batch.read_bytes, gaps), batch.frames)
             snapshot.pin = pin.pop_all()
         snapshot.lapse = asyncio.get_running_loop().call_later(HOLD_WAIT, self._drop, call.ticket)
         self._held[call.ticket] = snapshot
         self._opened.set()
         self._opened = asyncio.Event()
-        return Reply(Opened(plan.share, cost, len(batches.slices)))
+        return Reply(Opened(plan.share, cost, count, 0, batches.gaps))
 
     async def _hold(self, call: HoldShare, body: memoryview) -> None:
         snapshot = self._held.get(call.ticket)
@@ -107,46 +103,41 @@ class Shares:
         self._held.pop(ticket).pin.close()
 
     async def _read_batch(self, call: ReadBatch, body: memoryview) -> Reply[int | ShortBatch]:
+        snapshot = await self._snapshot(call.ticket)
+        cost = snapshot.batches.cost.node_seconds / len(snapshot.batches.slices)
+        async with self._batch_turns.turn(snapshot.call.analyst, cost):
+            return (await self._read(snapshot, call.number)).reply()
+
+    async def _reduce_batch(self, call: ReduceBatch, body: memoryview) -> Reply[int | ShortBatch]:
+        reducer = (await self._snapshot(call.ticket)).reducer
+        assert reducer
+        return (await reducer.read(call.brief, call.number)).reply()
+
+    async def _snapshot(self, ticket: str) -> Snapshot:
         try:
             async with asyncio.timeout(HOLD_WAIT):
-                while call.ticket not in self._held:
+                while ticket not in self._held:
                     await self._opened.wait()
         except TimeoutError:
             raise Unavailable("the request's snapshot is gone") from None
-        snapshot = self._held[call.ticket]
-        cost = snapshot.batches.cost.node_seconds / len(snapshot.batches.slices)
-        async with self._batch_turns.turn(snapshot.call.analyst, cost):
-            batch = await self._read(snapshot, call.number, call.cuts)
-        short = ShortBatch(batch.read_bytes, batch.gaps)
-        return Reply(short if batch.gaps else batch.read_bytes, batch.frames)
+        return self._held[ticket]
 
-    async def _read(self, snapshot: Snapshot, number: int, cuts: dict[str, bytes]) -> Batch:
+    async def _read(self, snapshot: Snapshot, number: int) -> Batch:
         batches, batch = snapshot.batches.slices, Batch()
         slices = batches[number] if number < len(batches) else []
-        await all_of([self._read_slice(snapshot, one, cuts, batch) for one in slices])
+        await all_of([self._read_slice(snapshot, one, batch) for one in slices])
         return batch
 
-    async def _read_slice(
-        self, snapshot: Snapshot, part: Slice, cuts: dict[str, bytes], batch: Batch
-    ) -> None:
+    async def _read_slice(self, snapshot: Snapshot, part: Slice, batch: Batch) -> None:
         read = snapshot.batches.reads[part.grid]
-        call = read.call_for(part, cuts.get(part.grid, b""))
-        kind = Partials if call.reduce and call.reduce.time else Values
-        fanout = Fanout(self._site, call, read.seconds, bulk=len(snapshot.batches.slices) > 1)
+        fanout = Fanout(self._site, read.call, read.seconds, bulk=len(snapshot.batches.slices) > 1)
         fetched = await fanout.read(cut(snapshot.plan.pieces[part.grid], part.start, part.stop))
-        for reason, pieces in fetched.gaps:
-            if reason not in snapshot.call.tolerated:
-                # Only a caller that knows of gaps can do better by asking again.
-                kind_of_failure = NodesSilent if snapshot.call.tolerated else Unavailable
-                raise kind_of_failure(f"fields at {self._site.name} are {reason}")
-            log.warning("%d fields of a read are %s", pieces[:, COUNT].sum(), reason)
-            batch.gaps.append(Gap(part.grid, pieces[:, [ROW, COUNT]].tobytes(), reason))
+        batch.note(fetched, part.grid, snapshot.call, self._site.name)
         for reply in fetched.replies:
-            batch.read_bytes += reply.value.read_bytes
             at = 0
             for tile in reply.value.tiles:
                 place = (self._site.name, part.grid, tile.spans)
-                frame = Messages(*place, tile.lengths) if tile.lengths else kind(*place)
+                frame = Messages(*place, tile.lengths) if tile.lengths else Values(*place)
                 batch.frames += [frame_head(frame, tile.length), reply.body[at : at + tile.length]]
                 at += tile.length
 

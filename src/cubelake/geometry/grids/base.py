@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.geometry.areas import Area
+from cubelake.geometry.grids.lattice import Lattice
 from cubelake.model.arrays import Flags, Floats, Ints
 
 
@@ -27,6 +28,7 @@ class Found(NamedTuple):
 class Grid(ABC):
     size: int
     spacing: float  # degrees between neighbouring cells, roughly
+    is_global = False  # if so, no point is off it
 
     @abstractmethod
     def nearest(self, latitude: Floats, longitude: Floats) -> tuple[Found, Flags | None]:
@@ -38,4 +40,16 @@ class Grid(ABC):
 
     @abstractmethod
     def areas(self, cells: Found) -> Floats:
-        """The cells' areas in m²."""
+        """The cells' areas in m². A cell that repeats another's ground has none."""
+
+    def lattice(self) -> Lattice | None:
+        """None if the cells' outlines are not known."""
+        return None
+
+    def weights(self, cells: Found, shares: Floats | float = 1.0) -> Floats:
+        """Rounded, because sites' processors may differ in the last bit of a sine."""
+        return rounded_areas(self.areas(cells) * shares)
+
+
+def rounded_areas(areas: Floats) -> Floats:
+    return areas.astype(np.float32).astype(np.float64)

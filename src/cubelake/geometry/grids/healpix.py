@@ -2,9 +2,12 @@
 
 import numpy as np
 
+from cubelake.geometry.areas import Box
+from cubelake.geometry.grids.lattice import Lattice
+from cubelake.geometry.grids.nested import Nested
 from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.grids.scanning import Scan
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Floats, Ints
 
 
 def healpix_grid(nside: int, order: str) -> RowGrid:
@@ -17,39 +20,31 @@ def healpix_grid(nside: int, order: str) -> RowGrid:
     latitude = np.where(quarter < nside, np.copysign(in_cap, 2 * nside - ring), in_belt)
     shifted = ((quarter < nside) | ((ring - nside) % 2 == 0)).astype(np.int64)
     step = 90 / quarter
-    storage = _Nested(nside, ring, quarter, shifted) if order == "nested" else Scan(0, 4 * quarter)
+    storage = Nested(nside, ring, quarter, shifted) if order == "nested" else Scan(0, 4 * quarter)
     weight = np.full(len(ring), np.pi / (3 * nside**2))
-    return RowGrid(latitude, 4 * quarter, shifted * step / 2, step, storage, weight, None)
+    west = shifted * step / 2
+    return RowGrid(latitude, 4 * quarter, west, step, storage, weight, None, _Diamonds(nside))
 
 
-class _Nested:
-    """Nested indices, through the two diagonal axes of the HEALPix projection.
+class _Diamonds(Lattice):
+    """The HEALPix projection, which keeps areas, turned by 45 degrees."""
 
-    The high part of the diagonal coordinates names one of the twelve faces. Their
-    low parts, with bits interleaved, give the place within it.
-    """
+    def __init__(self, nside: int) -> None:
+        self._nside = nside
 
-    def __init__(self, nside: int, ring: Ints, quarter: Ints, shifted: Ints) -> None:
-        if nside & (nside - 1):
-            raise ValueError(f"nested order needs Nside to be a power of 2, not {nside}")
-        self._quarter = quarter
-        self._gap = nside - quarter  # between two faces of a polar cap
-        self._falling = (self._gap + shifted - nside + ring) // 2
-        self._rising = (self._gap + shifted + 3 * nside - ring) // 2
+    def sheets(self) -> list[Box]:
+        return [Box(-90, 90, west, west + 90) for west in range(0, 360, 90)]
 
-        within = np.arange(nside)
-        spread = np.zeros(nside, dtype=np.int64)
-        for bit in range(nside.bit_length()):
-            spread |= ((within >> bit) & 1) << (2 * bit)
-        self._x_bits, self._y_bits = np.tile(spread, 5), np.tile(2 * spread[::-1], 5)
+    def place(self, latitude: Floats, longitude: Floats, sheet: Ints) -> tuple[Floats, Floats]:
+        narrowing = np.minimum(np.sqrt(6) * np.sin(np.radians(90 - np.abs(latitude)) / 2), 1)
+        x = sheet + 0.5 + (longitude / 90 - sheet - 0.5) * narrowing
+        in_belt = 0.75 * np.sin(np.radians(latitude))
+        y = np.where(narrowing < 1, np.copysign(1 - narrowing / 2, latitude), in_belt)
+        return self._nside * (0.5 + x - y), self._nside * (0.5 + x + y)
 
-        falling, rising = np.indices((5, 5))
-        polar = np.where(falling < rising, falling, rising + 8)
-        self._face_start = np.where(falling == rising, falling % 4 + 4, polar) * nside**2
-        self._band = np.arange(5).repeat(nside)
-
-    def __call__(self, row: Ints, column: Ints) -> Ints:
-        along = column + column // self._quarter[row] * self._gap[row]
-        falling, rising = along + self._falling[row], along + self._rising[row]
-        start = self._face_start[self._band[falling], self._band[rising]]
-        return start + self._x_bits[rising] + self._y_bits[falling]
+    def centres(self, row: Ints, column: Ints, sheet: Ints) -> tuple[Floats, Floats]:
+        x, y = (row + column + 1) / (2 * self._nside) - 0.5, (row - column) / (2 * self._nside)
+        narrowing = np.clip(2 - 2 * np.abs(y), 1e-9, 1)
+        height = np.where(narrowing < 1, np.copysign(1 - narrowing**2 / 3, y), y / 0.75)
+        longitude = 90 * (sheet + 0.5 + (x - sheet - 0.5) / narrowing)
+        return np.degrees(np.arcsin(height)), longitude

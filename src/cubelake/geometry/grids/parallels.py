@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from cubelake.geometry.areas import Box
+from cubelake.geometry.grids.lattice import Lattice
 from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.grids.scanning import NORTHWARD, Scan
 from cubelake.model.arrays import Floats, Ints
@@ -52,7 +53,46 @@ def parallels_grid(parameters: Mapping[str, Any], size: int) -> RowGrid:
     whole = width == 360 and edges[0] == -90 and edges[-1] == 90
     extent = None if whole else Box(edges[0], edges[-1], west, west + width)
     weight = np.diff(np.sin(np.radians(edges))) * np.radians(step)
-    return RowGrid(latitude, count, first, step, Scan(parameters["scan"], count), weight, extent)
+    storage = Scan(parameters["scan"], count)
+    lattice = _Rectangles(latitude, edges, first, step, count, west + width / 2)
+    return RowGrid(latitude, count, first, step, storage, weight, extent, lattice)
+
+
+class _Rectangles(Lattice):
+    """u is the longitude until `along` counts it in steps, and v follows the latitude's sine."""
+
+    def __init__(
+        self, rows: Floats, edges: Floats, west: Floats, step: Floats, count: Ints, middle: float
+    ) -> None:
+        self._rows, self._edges, self._middle = rows, edges, middle
+        self._west, self._step, self._count = west, step, count
+
+    def sheets(self) -> list[Box]:
+        return [Box(self._edges[0], self._edges[-1], self._middle - 180, self._middle + 180)]
+
+    def place(self, latitude: Floats, longitude: Floats, sheet: Ints) -> tuple[Floats, Floats]:
+        # Beyond the edges, where only a rotated grid's shapes reach, v goes on rising.
+        heights = np.sin(np.radians(self._edges))
+        heights = np.concatenate([heights[:1] - 2, heights, heights[-1:] + 2])
+        rows = len(self._rows)
+        beyond = 2 / np.diff(heights)[[1, -2]]
+        levels = np.concatenate([-beyond[:1], np.arange(rows + 1), rows + beyond[1:]])
+        return longitude, np.asarray(
+            np.interp(np.sin(np.radians(latitude)), heights, levels), float
+        )
+
+    def along(self, u: Floats, row: Ints) -> Floats:
+        row = row.clip(0, len(self._rows) - 1)
+        return (u - self._west[row]) / self._step[row] + 0.5
+
+    def centres(self, row: Ints, column: Ints, sheet: Ints) -> tuple[Floats, Floats]:
+        own = row.clip(0, len(self._rows) - 1)
+        lap = np.rint(360 / self._step[own]).astype(np.int64)
+        column = np.where(self._count[own] >= lap, column % lap, column)
+        there = (row == own) & (column >= 0) & (column < self._count[own])
+        # Just east of the centre, so that of a repeated meridian the first is nearest.
+        longitude = self._west[own] + (column + 1e-3) * self._step[own]
+        return np.where(there, self._rows[own], np.nan), longitude
 
 
 def spans_its_sub_area(parameters: Mapping[str, Any], size: int) -> bool:

@@ -6,8 +6,10 @@ from typing import Any
 import numpy as np
 import pyproj
 
+from cubelake.geometry.areas import Box
 from cubelake.geometry.arrays import batches
 from cubelake.geometry.grids.base import Found
+from cubelake.geometry.grids.lattice import Lattice
 from cubelake.geometry.grids.scanning import NORTHWARD, WESTWARD, Scan
 from cubelake.geometry.grids.scattered import ScatteredGrid
 from cubelake.geometry.sphere import fold, separation, tidy
@@ -18,7 +20,7 @@ _CORNERS = np.array([[0, 0, 1, 1], [0, 1, 0, 1]])
 _EDGE = 0.5 + 1e-6  # cells beyond the outermost centres that are still on the grid
 
 
-class ProjectedGrid(ScatteredGrid):
+class ProjectedGrid(ScatteredGrid, Lattice):
     def __init__(self, parameters: Mapping[str, Any]) -> None:
         self._columns, self._rows = parameters["ni"], parameters["nj"]
         self._dx, self._dy = parameters["dx"], parameters["dy"]
@@ -50,10 +52,7 @@ class ProjectedGrid(ScatteredGrid):
         return Found.joined([self._cells(*divmod(ordinals[p], self._columns)) for p in parts])
 
     def nearest(self, latitude: Floats, longitude: Floats) -> tuple[Found, Flags | None]:
-        # As lists, since pyproj mistakes an array of one element for a scalar.
-        x, y = self._map(((longitude + 180) % 360 - 180).tolist(), latitude.tolist())
-        column = np.nan_to_num((np.array(x) - self._left) / self._dx, nan=-1)
-        row = np.nan_to_num((np.array(y) - self._bottom) / self._dy, nan=-1)
+        column, row = self._on_map(latitude, longitude)
         outside = (np.minimum(column, row) < -_EDGE) | (column > self._columns - 1 + _EDGE)
         outside |= row > self._rows - 1 + _EDGE
         # The map keeps shapes closely enough that the nearest is one of the four around a point.
@@ -67,3 +66,25 @@ class ProjectedGrid(ScatteredGrid):
     def areas(self, cells: Found) -> Floats:
         factors = self._map.get_factors(cells.longitude.tolist(), cells.latitude.tolist())
         return self._dx * self._dy / np.array(factors.areal_scale)
+
+    def lattice(self) -> Lattice:
+        return self
+
+    def sheets(self) -> list[Box]:
+        return [self.bounds()]
+
+    def place(self, latitude: Floats, longitude: Floats, sheet: Ints) -> tuple[Floats, Floats]:
+        column, row = self._on_map(latitude, longitude)
+        return (column + 0.5).clip(-1, self._columns + 1), (row + 0.5).clip(-1, self._rows + 1)
+
+    def centres(self, row: Ints, column: Ints, sheet: Ints) -> tuple[Floats, Floats]:
+        there = (np.minimum(row, column) >= 0) & (row < self._rows) & (column < self._columns)
+        cells = self._cells(row * there, column * there)
+        return np.where(there, cells.latitude, np.nan), cells.longitude
+
+    def _on_map(self, latitude: Floats, longitude: Floats) -> tuple[Floats, Floats]:
+        """In columns and rows from the first centre."""
+        # As lists, since pyproj mistakes an array of one element for a scalar.
+        x, y = self._map(((longitude + 180) % 360 - 180).tolist(), latitude.tolist())
+        column = np.nan_to_num((np.array(x) - self._left) / self._dx, nan=-1)
+        return column, np.nan_to_num((np.array(y) - self._bottom) / self._dy, nan=-1)

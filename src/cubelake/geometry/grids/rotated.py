@@ -2,17 +2,19 @@
 
 import numpy as np
 
+from cubelake.geometry.areas import Box
 from cubelake.geometry.grids.base import Found
+from cubelake.geometry.grids.lattice import Lattice
 from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.grids.scattered import ScatteredGrid
 from cubelake.geometry.sphere import fold, tidy, to_degrees, to_vectors
-from cubelake.model.arrays import Flags, Floats
+from cubelake.model.arrays import Flags, Floats, Ints
 
 
-class RotatedGrid(ScatteredGrid):
+class RotatedGrid(ScatteredGrid, Lattice):
     def __init__(self, rows: RowGrid, south_pole: list[float], rotation: float) -> None:
         super().__init__(rows.size, rows.spacing)
-        self._rows = rows
+        self._rows, self.is_global = rows, rows.is_global
         # Like ecCodes, take the angle of rotation from the geographic longitude.
         tilt, turn = np.radians([90 + south_pole[0], south_pole[1] - rotation])
         tilting = [[np.cos(tilt), 0, -np.sin(tilt)], [0, 1, 0], [np.sin(tilt), 0, np.cos(tilt)]]
@@ -31,7 +33,27 @@ class RotatedGrid(ScatteredGrid):
         return self._geographic(cells), outside
 
     def areas(self, cells: Found) -> Floats:
-        return self._rows.areas_at(_turned(self._to_geographic.T, *cells[1:])[0])
+        return self._rows.areas(Found(cells.index, *_turned(self._to_geographic.T, *cells[1:])))
+
+    def lattice(self) -> Lattice | None:
+        """None if a shape could cross the turned grid's own seam."""
+        box = self.bounds()
+        return self if box.east - box.west < 360 and not self.is_global else None
+
+    def sheets(self) -> list[Box]:
+        return [self.bounds()]
+
+    def place(self, latitude: Floats, longitude: Floats, sheet: Ints) -> tuple[Floats, Floats]:
+        flat = self._rows.lattice()
+        latitude, longitude = _turned(self._to_geographic.T, latitude, longitude)
+        west = flat.sheets()[0].west
+        return flat.place(latitude, west + (longitude - west) % 360, sheet)
+
+    def along(self, u: Floats, row: Ints) -> Floats:
+        return self._rows.lattice().along(u, row)
+
+    def centres(self, row: Ints, column: Ints, sheet: Ints) -> tuple[Floats, Floats]:
+        return _turned(self._to_geographic, *self._rows.lattice().centres(row, column, sheet))
 
 
 def _turned(matrix: Floats, latitude: Floats, longitude: Floats) -> tuple[Floats, Floats]:

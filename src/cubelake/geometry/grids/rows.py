@@ -1,18 +1,28 @@
 """Any grid whose cells lie evenly along parallels, as a table with one entry a row."""
 
-from collections.abc import Callable
+from typing import Protocol
 
 import numpy as np
 
-from cubelake.geometry.areas import TOLERANCE, Area, Box
+from cubelake.geometry.areas import TOLERANCE, Area, Box, Spans
 from cubelake.geometry.arrays import batches, merge
-from cubelake.geometry.grids.base import Found, Grid
+from cubelake.geometry.grids.base import Found, Grid, rounded_areas
+from cubelake.geometry.grids.lattice import Lattice
 from cubelake.geometry.limits import MAX_CELLS, check_limit
 from cubelake.geometry.sphere import EARTH_RADIUS, fold, haversine, tidy
 from cubelake.model.arrays import Flags, Floats, Ints, aranges
+from cubelake.model.regions import Runs, runs_of
 
 _BATCH = 1 << 16  # cells worked on at once, which keeps temporaries in the CPU's cache
 _FIRST_REACH = 2  # rows searched on each side of a point, until that proves too few
+
+
+class Storage(Protocol):
+    def __call__(self, row: Ints, column: Ints) -> Ints:
+        """The cells' indices."""
+
+    def ranges(self, region: Ints, row: Ints, first: Ints, stop: Ints) -> tuple[Ints, Ints, Ints]:
+        """Spans of columns as [start, stop) of indices, each with its region."""
 
 
 class RowGrid(Grid):
@@ -24,11 +34,13 @@ class RowGrid(Grid):
         count: Ints,
         west: Floats,
         step: Floats,
-        storage: Callable[[Ints, Ints], Ints],
+        storage: Storage,
         weight: Floats,
         extent: Box | None,
+        lattice: Lattice,
     ) -> None:
-        """`storage` gives the index of a row and column. `extent` is None on a global grid."""
+        """`extent` is None on a global grid."""
+        self.is_global, self._lattice = extent is None, lattice
         self.size = int(count.sum())
         gaps = np.diff(latitude)
         self.spacing = float(min(step.min(), gaps.min() if len(gaps) else 180))
@@ -41,6 +53,8 @@ class RowGrid(Grid):
         self._turns = (0, 360, -360) if self._width.max() >= 360 else (0, 360)
         self._start = self._count.cumsum() - self._count
         self._storage, self._weight, self._extent = storage, weight[filled], extent
+        # The columns of one lap. Any others repeat the first ones' ground.
+        self._lap = np.minimum(np.ceil(360 / self._step - 1e-3), self._count).astype(np.int64)
 
     def _cells(self, row: Ints, column: Ints) -> Found:
         longitude = fold(self._west[row] + column * self._step[row])
@@ -59,8 +73,16 @@ class RowGrid(Grid):
                 whole[batch] = part
         return found
 
+    def lattice(self) -> Lattice:
+        return self._lattice
+
     def areas(self, cells: Found) -> Floats:
-        return self.areas_at(cells.latitude)
+        areas = self.areas_at(cells.latitude)
+        if len(wide := np.flatnonzero(self._lap < self._count)):
+            beyond = self._count[wide] - self._lap[wide]
+            repeats = self._cells(wide.repeat(beyond), aranges(self._lap[wide], beyond))
+            areas[np.isin(cells.index, repeats.index)] = 0
+        return areas
 
     def areas_at(self, latitude: Floats) -> Floats:
         """The area of a cell in the row nearest to each latitude."""
@@ -68,10 +90,32 @@ class RowGrid(Grid):
         return EARTH_RADIUS**2 * self._weight[between.searchsorted(latitude)]
 
     def inside(self, area: Area) -> Found:
-        row, west, east = area.spans(self._latitude)
+        first, stop = self._ordinals(area.spans(self._latitude), 0, self._count)
+        check_limit(int((stop - first).sum()), MAX_CELLS, "cells on this grid")
+        return self._numbered(aranges(first, stop - first))
+
+    def runs_inside(self, area: Area, part_regions: Ints) -> Runs:
+        """As `inside` with `weights`, for the region of each of the area's parts, in no order."""
+        spans, parts = area.spans_of_parts(self._latitude)
+        rows = len(self._count)  # A gap after each row keeps its spans from the next one's.
+        before = part_regions[parts] * (self.size + rows) + spans.row
+        first, stop = self._ordinals(spans, before, self._lap)
+        region, place = np.divmod(first, self.size + rows)
+        row = (self._start + np.arange(rows)).searchsorted(place, "right") - 1
+        column = place - self._start[row] - row
+        columns, weights = (column, column + stop - first), self._weight * EARTH_RADIUS**2
+        if (weights == weights[0]).all():
+            region, first, stop = self._storage.ranges(region, self._filled[row], *columns)
+            return runs_of(region, first, stop, rounded_areas(weights[:1]))
+        span, first, stop = self._storage.ranges(np.arange(len(row)), self._filled[row], *columns)
+        return runs_of(region[span], first, stop, rounded_areas(weights)[row[span]])
+
+    def _ordinals(self, spans: Spans, before: Ints | int, columns: Ints) -> tuple[Ints, Ints]:
+        """Disjoint [start, stop) of places in the table, each plus its span's `before`."""
+        row, west, east = spans
         low = (west - TOLERANCE - self._west[row]) % 360
         high = low + (east - west + 2 * TOLERANCE)
-        step, count, start = self._step[row], self._count[row], self._start[row]
+        step, count, start = self._step[row], columns[row], self._start[row] + before
         starts, stops = [], []
         for turn in self._turns:
             first = np.maximum(np.ceil((low - turn) / step), 0)
@@ -79,9 +123,7 @@ class RowGrid(Grid):
             held = first < stop
             starts.append(start[held] + first[held].astype(np.int64))
             stops.append(start[held] + stop[held].astype(np.int64))
-        first, stop = merge(np.concatenate(starts), np.concatenate(stops))
-        check_limit(int((stop - first).sum()), MAX_CELLS, "cells on this grid")
-        return self._numbered(aranges(first, stop - first))
+        return merge(np.concatenate(starts), np.concatenate(stops))
 
     def nearest(self, latitude: Floats, longitude: Floats) -> tuple[Found, Flags | None]:
         row, column = self._search(latitude, longitude, _FIRST_REACH)

@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from cubelake.model.arrays import Ints
+from cubelake.geometry.arrays import owners
+from cubelake.model.arrays import Ints, aranges
 
 WESTWARD = 128
 NORTHWARD = 64
@@ -38,3 +39,12 @@ class Scan:
         if self._mode & ALTERNATING:
             j = np.where(i % 2 == 1, rows - 1 - j, j)
         return i * rows + j
+
+    def ranges(self, region: Ints, row: Ints, first: Ints, stop: Ints) -> tuple[Ints, Ints, Ints]:
+        """Spans of columns as [start, stop) of indices, in no order, each with its region."""
+        if self._mode & BY_COLUMNS:
+            span = owners(stop - first)
+            index = self(row[span], aranges(first, stop - first))
+            return region[span], index, index + 1
+        ends = self(row, first), self(row, stop - 1)
+        return region, np.minimum(*ends), np.maximum(*ends) + 1

@@ -8,7 +8,7 @@ from typing import Any, Generic, TypeVar
 import numpy as np
 
 from cubelake.errors import TooLarge
-from cubelake.geometry.areas import TOLERANCE, Area, TooManyCrossings
+from cubelake.geometry.areas import TOLERANCE, Area, Box, TooManyCrossings
 from cubelake.geometry.grids.base import Found, Grid
 from cubelake.geometry.limits import MAX_CELLS, MAX_PLACED_CELLS, MAX_SCATTERED_SPANS, check_limit
 from cubelake.model.arrays import Flags, Floats, Ints
@@ -51,6 +51,18 @@ class ScatteredGrid(Grid):
             )
         cells = self.everything()
         return cells.take(cells.latitude.argsort())
+
+    def bounds(self) -> Box:
+        """A box that holds every cell whole."""
+        _, latitude, longitude = self._by_latitude()
+        known, margin = np.isfinite(latitude), 3 * self.spacing
+        latitude, longitude = latitude[known], longitude[known]
+        south, north = max(latitude[0] - margin, -90), min(latitude[-1] + margin, 90)
+        middle = longitude[len(longitude) // 2]
+        east_of = (longitude - middle + 180) % 360 - 180
+        margin /= max(np.cos(np.radians(max(-south, north))), 1e-9)
+        west, east = max(east_of.min() - margin, -180), min(east_of.max() + margin, 180)
+        return Box(south, north, middle + west, middle + east)
 
     def inside(self, area: Area) -> Found:
         cells = self._by_latitude()

@@ -4,10 +4,11 @@ from collections.abc import Iterator, Mapping
 from itertools import accumulate, chain
 from typing import Any
 
+import msgspec
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.geometry.features import Feature, Points, Trajectory
+from cubelake.geometry.features import Feature, Points, Polygons, Trajectory
 from cubelake.geometry.limits import MAX_POINTS, check_limit
 from cubelake.geometry.parsing.coordinates import (
     LAT_LON,
@@ -47,8 +48,7 @@ def read_geojson(raw: Any) -> Feature:
         raise BadRequest(f"the GeoJSON mixes {' and '.join(kinds)} geometries; send one kind")
     shapes = [shape for _, shape, _ in found]
     if kinds == ["polygon"]:
-        parts = [[_flattened(ring) for ring in rings] for rings in shapes]
-        return read_polygons("polygon", parts, LON_LAT, "the GeoJSON")
+        return _polygons(shapes)
     positions = shapes if kinds == ["point"] else list(chain.from_iterable(shapes))
     check_limit(len(positions), MAX_POINTS, "points")
     table = read_rows(_flattened(positions), LON_LAT, "the GeoJSON")
@@ -59,6 +59,44 @@ def read_geojson(raw: Any) -> Feature:
     breaks = tuple(accumulate(map(len, shapes[:-1])))
     across_seam(table, np.array(list(map(len, shapes))), False, "a leg of the GeoJSON")
     return Trajectory("trajectory", table.tobytes(), LAT_LON, None, breaks=breaks)
+
+
+def read_regions(raw: Any, by: str) -> Polygons:
+    """Polygons with the same value of the property `by` are one region."""
+    found = list(_shapes(raw, {}, 0))
+    if {kind for kind, _, _ in found} != {"polygon"}:
+        raise BadRequest("reduce: `by` needs a file or GeoJSON of polygons, and nothing else")
+    titles = list(dict.fromkeys(chain.from_iterable(own for _, _, own in found)))
+    title = property_named(by, titles[:_MAX_PROPERTIES])
+    names = [property_text(own.get(title)) for _, _, own in found]
+    if None in names:
+        raise BadRequest(f"reduce: polygon {names.index(None) + 1} has no {shown(title)}")
+    numbers = {str(name): at for at, name in enumerate(dict.fromkeys(names))}
+    check_limit(len(numbers), MAX_POINTS, "regions")
+    owners = np.array([numbers[str(name)] for name in names], np.int32).tobytes()
+    polygons = _polygons([shape for _, shape, _ in found])
+    return msgspec.structs.replace(polygons, regions=list(numbers), part_regions=owners)
+
+
+def property_named(wanted: str, titles: list[Any]) -> Any:
+    """As it is spelled, or else in any case."""
+    for title in [wanted] * (wanted in titles) + titles:
+        if str(title).lower() == wanted.lower():
+            return title
+    known = ", ".join(shown(title) for title in titles[:40]) or "none"
+    raise BadRequest(f"reduce: the polygons have no property {shown(wanted)}; they have {known}")
+
+
+def property_text(value: Any) -> str | None:
+    """Tables often hold whole numbers as floats, and nothing as NaN."""
+    if isinstance(value, float):
+        return None if value != value else f"{value:.15g}"
+    return None if value is None or str(value) == "<NA>" else str(value)
+
+
+def _polygons(shapes: list[Any]) -> Polygons:
+    parts = [[_flattened(ring) for ring in rings] for rings in shapes]
+    return read_polygons("polygon", parts, LON_LAT, "the GeoJSON")
 
 
 def _names(properties: list[Mapping[Any, Any]]) -> list[str] | None:

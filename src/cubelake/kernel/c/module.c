@@ -113,14 +113,19 @@ static PyObject *py_decode_tile(PyObject *module, PyObject *args) {
     }
 }
 
-static PyObject *py_weighted_sums(PyObject *module, PyObject *args) {
-    Py_buffer values, weights, scratch, out;
-    if (!PyArg_ParseTuple(args, "y*y*w*w*", &values, &weights, &scratch, &out)) return NULL;
+static PyObject *py_region_sums(PyObject *module, PyObject *args) {
+    Py_buffer values, columns, weights, bounds, scratch, totals, areas, hard;
+    Py_ssize_t width;
+    if (!PyArg_ParseTuple(args, "y*ny*y*y*w*w*w*w*", &values, &width, &columns, &weights, &bounds,
+                          &scratch, &totals, &areas, &hard))
+        return NULL;
+    Entries entries = {columns.len ? columns.buf : NULL, weights.buf, bounds.buf,
+                       bounds.len / sizeof(int64_t) - 1};
     Py_BEGIN_ALLOW_THREADS
-    weighted_sums(values.buf, values.len / weights.len, weights.buf, weights.len / sizeof(double),
-                  scratch.buf, out.buf);
+    region_sums(values.buf, hard.len, width, &entries, scratch.buf, totals.buf, areas.buf,
+                hard.buf);
     Py_END_ALLOW_THREADS
-    RELEASE(&values, &weights, &scratch, &out);
+    RELEASE(&values, &columns, &weights, &bounds, &scratch, &totals, &areas, &hard);
     Py_RETURN_NONE;
 }
 
@@ -129,7 +134,7 @@ static PyMethodDef methods[] = {
     {"seal", py_seal, METH_VARARGS, NULL},
     {"extract", py_extract, METH_VARARGS, NULL},
     {"decode_tile", py_decode_tile, METH_VARARGS, NULL},
-    {"weighted_sums", py_weighted_sums, METH_VARARGS, NULL},
+    {"region_sums", py_region_sums, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 

@@ -2,69 +2,96 @@
 #include "sums.h"
 
 #include <math.h>
-#include <stdint.h>
-#include <string.h>
 
 #define LARGEST 1e280
-#define LANES 2
+#define LANES 4
 
-typedef double Lanes __attribute__((vector_size(8 * LANES)));
-typedef int64_t Bits __attribute__((vector_size(8 * LANES)));
+typedef double Lanes __attribute__((vector_size(8 * LANES), aligned(8)));
+typedef int64_t Bits __attribute__((vector_size(8 * LANES), aligned(8)));
 
-/* Zeros stand for what lies past the end. */
-static inline Lanes load(const double *from, size_t left) {
-    Lanes lanes = {*from, 0};
-    if (left >= LANES) memcpy(&lanes, from, sizeof lanes);
-    return lanes;
-}
-
-static double exact_sum(const double *terms, size_t count, double bound) {
-    if (!(bound <= LARGEST)) return NAN;
-    int exponent, headroom = 64 - __builtin_clzll(count + 1);
-    frexp(bound, &exponent);
-    /* The bound is the sum of magnitudes, so no partial sum passes a quarter of the pivot. */
-    double coarse = ldexp(1, exponent + 2), fine = ldexp(coarse, headroom - 53);
-    Lanes high = {0}, low = {0};
-    Bits left_over = {0};
-    for (size_t i = 0; i < count; i += LANES) {
-        Lanes term = load(terms + i, LANES);
-        Lanes top = (term + coarse) - coarse, rest = term - top, bottom = (rest + fine) - fine;
-        high += top;
-        low += bottom;
-        left_over |= (Bits)(rest != bottom);
-    }
-    return left_over[0] | left_over[1] ? NAN : (high[0] + high[1]) + (low[0] + low[1]);
-}
+#define ACROSS(lanes, op) ((lanes)[0] op(lanes)[1] op(lanes)[2] op(lanes)[3])
 
 /* Writes each value times its weight, or only the weight, with 0 for NaN cells. Returns the sum
  * of the magnitudes, roughly. */
-static inline double weigh(const double *values, const double *weights, size_t cells,
-                           int weights_only, double *terms, int *all_present) {
+INLINE double weigh(const double *values, const int32_t *at, const double *weights, size_t count,
+                    bool weights_only, double *terms, bool *all_present) {
     Lanes bound = {0};
-    Bits every = {-1, -1};
-    for (size_t i = 0; i < cells; i += LANES) {
-        Lanes value = load(values + i, cells - i), weight = load(weights + i, cells - i);
+    Bits every = {-1, -1, -1, -1};
+    size_t i = 0;
+    for (; i + LANES <= count; i += LANES) {
+        Lanes weight = *(const Lanes *)(weights + i);
+        Lanes value = at ? (Lanes){values[at[i]], values[at[i + 1]], values[at[i + 2]],
+                                   values[at[i + 3]]}
+                         : *(const Lanes *)(values + i);
         Bits present = (Bits)(value == value);
         Bits term = (Bits)(weights_only ? weight : value * weight) & present;
-        memcpy(terms + i, &term, sizeof term);
+        *(Bits *)(terms + i) = term;
         bound += (Lanes)(term & INT64_MAX);
         every &= present;
     }
-    *all_present = every[0] && every[1];
-    return bound[0] + bound[1];
+    double total = ACROSS(bound, +);
+    *all_present = ACROSS(every, &&);
+    for (; i < count; i++) {
+        double value = at ? values[at[i]] : values[i];
+        *all_present &= !isnan(value);
+        terms[i] = isnan(value) ? 0 : weights_only ? weights[i] : value * weights[i];
+        total += fabs(terms[i]);
+    }
+    return total;
 }
 
-void weighted_sums(const double *values, size_t rows, const double *weights, size_t cells,
-                   double *scratch, double *out) {
-    int all_present;
-    double bound = weigh(weights, weights, cells, 1, scratch, &all_present);
-    double whole_area = exact_sum(scratch, cells, bound);
-    for (size_t row = 0; row < rows; row++, values += cells, out += 2) {
-        bound = weigh(values, weights, cells, 0, scratch, &all_present);
-        out[0] = exact_sum(scratch, cells, bound);
-        out[1] = whole_area;
-        if (all_present) continue;
-        bound = weigh(values, weights, cells, 1, scratch, &all_present);
-        out[1] = exact_sum(scratch, cells, bound);
+/* False unless `highs[r] + lows[r]` is the exact sum of each region's terms. */
+INLINE bool add_up(const double *terms, const Entries *entries, double bound, double *highs,
+                   double *lows) {
+    if (!(bound <= LARGEST)) return false;
+    int exponent, headroom = bit_length(entries->bounds[entries->regions] + 1);
+    frexp(bound, &exponent);
+    /* The bound is the sum of magnitudes, so no partial sum passes a quarter of the pivot. */
+    double coarse = ldexp(1, exponent + 2), fine = ldexp(coarse, headroom - 53);
+    Bits left_over = {0};
+    bool exact = true;
+    for (size_t region = 0; region < entries->regions; region++) {
+        int64_t i = entries->bounds[region], stop = entries->bounds[region + 1];
+        Lanes high = {0}, low = {0};
+        for (; i + LANES <= stop; i += LANES) {
+            Lanes term = *(const Lanes *)(terms + i);
+            Lanes top = (term + coarse) - coarse, rest = term - top;
+            high += top;
+            low += rest;
+            left_over |= (Bits)(rest != (rest + fine) - fine);
+        }
+        double all_high = ACROSS(high, +), all_low = ACROSS(low, +);
+        for (; i < stop; i++) {
+            double top = (terms[i] + coarse) - coarse, rest = terms[i] - top;
+            all_high += top;
+            all_low += rest;
+            exact &= rest == (rest + fine) - fine;
+        }
+        highs[region] = all_high;
+        lows[region] = all_low;
+    }
+    return exact && !ACROSS(left_over, ||);
+}
+
+VECTORISED void region_sums(const double *values, size_t rows, size_t width,
+                            const Entries *entries, double *scratch, double *totals, double *areas,
+                            uint8_t *hard) {
+    const int32_t *at = entries->columns;
+    const double *weights = entries->weights, *whole_area = NULL;
+    size_t regions = entries->regions, count = entries->bounds[regions], plane = rows * regions;
+    for (size_t row = 0; row < rows; row++, values += width, totals += regions, areas += regions) {
+        bool all_present;
+        double bound = at ? weigh(values, at, weights, count, false, scratch, &all_present)
+                          : weigh(values, NULL, weights, count, false, scratch, &all_present);
+        bool exact = add_up(scratch, entries, bound, totals, totals + plane);
+        if (all_present && whole_area) {
+            memcpy(areas, whole_area, regions * sizeof *areas);
+            memcpy(areas + plane, whole_area + plane, regions * sizeof *areas);
+        } else {
+            bound = weigh(values, at, weights, count, true, scratch, &all_present);
+            exact &= add_up(scratch, entries, bound, areas, areas + plane);
+            if (exact && all_present) whole_area = areas;
+        }
+        hard[row] = !exact;
     }
 }

@@ -1,10 +1,18 @@
-/* Correctly rounded weighted sums of rows, for the values that GRIB usually holds. */
+/* Exact weighted sums over regions, as two terms each. */
 #pragma once
 
-#include <stddef.h>
+#include "machine.h"
 
-/* For each row, out gets the sum of value * weight and the sum of the weights, both over the
- * cells that are not NaN. A sum is NaN if its terms are too wide in range for this method.
- * `scratch` has room for a row and one more number. */
-void weighted_sums(const double *values, size_t rows, const double *weights, size_t cells,
-                   double *scratch, double *out);
+/* The cells of some regions. Those of region r are entries bounds[r] to bounds[r + 1]. */
+typedef struct {
+    const int32_t *columns; /* of each entry; NULL if entry i is column i */
+    const double *weights;
+    const int64_t *bounds;
+    size_t regions;
+} Entries;
+
+/* For each row of `values` and each region, sums value * weight into `totals` and the weights into
+ * `areas`, where the value is not NaN. Both are [2][rows][regions]. `hard` marks each row that two
+ * terms cannot hold. `scratch` has room for a double for each entry. */
+void region_sums(const double *values, size_t rows, size_t width, const Entries *entries,
+                 double *scratch, double *totals, double *areas, uint8_t *hard);

@@ -7,7 +7,7 @@ from typing import Any
 
 from cubelake.errors import BadRequest
 from cubelake.geometry import Feature, parse_feature
-from cubelake.geometry.parsing.geojson import as_mapping
+from cubelake.geometry.parsing.geojson import as_mapping, read_regions
 from cubelake.model.moments import TIME_AXES
 from cubelake.query import limits
 from cubelake.query.limits import check_limit
@@ -21,7 +21,7 @@ from cubelake.query.parse.lists import (
     split_periods,
 )
 from cubelake.query.parse.native import plain_times, plain_value
-from cubelake.query.parse.reduce import read_reduction
+from cubelake.query.parse.reduce import read_stages, reduction_of, regions_by
 from cubelake.query.parse.text import read_structure, read_text
 from cubelake.query.parse.valid import read_window
 from cubelake.query.request import Part, Request
@@ -48,12 +48,12 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
             raise bad_value(key, given[key], why)
     for key in _IGNORED_KEYS:
         given.pop(key, None)
+    stages = read_stages(given.pop("reduce", None))
     request = Request(
-        feature=_take_feature(given),
+        feature=_take_feature(given, regions_by(stages)),
         sites=_take_names(given, "site"),
         streams=_take_names(given, "source"),
     )
-    request.reduce = read_reduction(given.pop("reduce", None), request.feature)
     if request.sites:
         request.sites = list(dict.fromkeys(site.lower() for site in request.sites))
     if "valid" in given:
@@ -84,6 +84,8 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
     request.axes = {k: read_axis(k, terms[k], today) for k in TIME_AXES if k in terms}
     _divide_into_parts(request, plain_steps, periods)
     _check_size(request)
+    if stages:
+        request.reduce = reduction_of(stages, request)
     return request
 
 
@@ -130,7 +132,7 @@ def _take_names(given: dict[str, Any], key: str) -> list[str] | None:
     return None if [name.lower() for name in names] == [ALL] else names
 
 
-def _take_feature(given: dict[str, Any]) -> Feature | None:
+def _take_feature(given: dict[str, Any], by: str | None) -> Feature | None:
     raw, area = given.pop("feature", None), given.pop("area", None)
     if area is not None:
         if raw is not None:
@@ -143,6 +145,8 @@ def _take_feature(given: dict[str, Any]) -> Feature | None:
     raw = as_mapping(raw)
     if not isinstance(raw, Mapping):
         raise bad_value("feature", raw, "expected a mapping with a `type`")
+    if by:  # Polytope's polygon may hold the GeoJSON.
+        return read_regions(raw.get("shape") or raw.get("geojson") or raw, by)
     feature, implied = parse_feature(
         {name: own if name in _VERTICES else plain_value(own) for name, own in raw.items()}
     )

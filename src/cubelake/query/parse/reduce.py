@@ -1,77 +1,271 @@
-"""The `reduce` key: a mapping, or words such as `area-mean/monthly-sum`."""
+"""The `reduce` key: a mapping, words such as `area-mean/monthly-sum`, or a list of stages."""
 
-from typing import Any
+import math
+import re
+from collections.abc import Iterator
+from typing import Any, get_args
+
+import msgspec
 
 from cubelake.errors import BadRequest
-from cubelake.geometry import Feature, Trajectory, is_points
-from cubelake.model.reduction import Period, Reduction, Statistic
+from cubelake.geometry import Polygons, Trajectory, is_points
+from cubelake.model.reduction import (
+    MEMBER_KEYS,
+    WIND_SPEED,
+    Comparison,
+    Mask,
+    Reduction,
+    Stage,
+    Threshold,
+    joins_steps,
+    quantile_of,
+)
+from cubelake.query.limits import MAX_STAGES, MAX_STATISTICS, check_limit
 from cubelake.query.parse.lists import split_items
 from cubelake.query.parse.native import plain_value
 from cubelake.query.parse.text import read_structure
-from cubelake.query.spelling import shorten
+from cubelake.query.request import Request
+from cubelake.query.selection import Axis, days_of_years
+from cubelake.query.spelling import DAY, parse_date, shorten
 
-_STATISTICS: dict[str, Statistic] = {
-    **{"mean": "mean", "average": "mean", "avg": "mean", "sum": "sum", "total": "sum"},
-    **{"min": "min", "minimum": "min", "max": "max", "maximum": "max"},
-}
-_PERIODS: dict[str, Period] = {
-    **{"day": "day", "daily": "day", "month": "month", "monthly": "month"},
-    **{"year": "year", "yearly": "year", "annual": "year"},
-}
+_SYNONYMS = {"average": "mean", "avg": "mean", "minimum": "min", "maximum": "max", "median": "p50"}
+_SYNONYMS |= {"stdev": "std", "sd": "std", "spread": "std", "probability": "fraction"}
+_SYNONYMS |= {"longest_spell": "spell", "daily": "day", "monthly": "month", "yearly": "year"}
+_SYNONYMS |= {"seasonal": "season", "annual": "year", "overall": "all", "whole": "all"}
+_SYNONYMS |= {"month_of_year": "calendar_month", "center": "centre", "ensemble": "number"}
+_BASIC = ("mean", "sum", "min", "max")
+_OVER_MEMBERS = (*_BASIC, "std", "p90", "count", "fraction")
+_STATISTICS = {"area": _BASIC, "time": (*_OVER_MEMBERS, "total", "spell", "trend", "anomaly")}
+_STATISTICS |= dict.fromkeys(MEMBER_KEYS, _OVER_MEMBERS)
+_PERIODS = ("day", "month", "season", "year", "all", "calendar_month", "calendar_season")
+_PERCENTILE = re.compile(r"p(100|[0-9]{1,2}(\.[0-9]{1,6})?)")
+_COUNTS = {"count", "fraction", "spell"}
+_THRESHOLDS = (*get_args(Comparison), "equals")
+_OPTIONS = {"area": ("by", "weights", "mask"), "time": ("period", "utc_offset", "baseline")}
+_KEYS = ("derive", *_STATISTICS, *_OPTIONS["area"], *_OPTIONS["time"], *_THRESHOLDS)
 
 
-def read_reduction(raw: Any, feature: Feature | None) -> Reduction | None:
+def read_stages(raw: Any) -> tuple[Stage, ...] | None:
     raw = plain_value(raw)
     if raw is None:
         return None
-    if isinstance(raw, str) and raw.lstrip().startswith("{"):
+    if isinstance(raw, str) and raw.lstrip().startswith(("{", "[")):
         raw = read_structure("reduce", raw)
-    given = _from_mapping(raw) if isinstance(raw, dict) else _from_words(_words(raw))
-    area, time = (_look_up(given[name], _STATISTICS, "statistic") for name in ("area", "time"))
-    periods = _look_up(given["period"], _PERIODS, "period")
-    if not (area or time):
-        raise BadRequest("reduce needs a statistic over `area`, over `time`, or both")
-    if len(periods) != bool(time):
-        raise BadRequest("reduce: `time` and one `period` (day, month or year) go together")
+    items = raw if isinstance(raw, list) else [raw]
+    if any(isinstance(item, dict) for item in items):
+        check_limit(len(items), MAX_STAGES, "stages in `reduce`")
+        given = [d for i in items for d in ([i] if isinstance(i, dict) else _from_words(i))]
+    else:
+        given = _from_words(items)
+    stages = tuple(stage for mapping in given for stage in _from_mapping(mapping))
+    check_limit(len(stages), MAX_STAGES, "stages in `reduce`")
+    ways = math.prod(len(stage.statistics) for stage in stages)
+    check_limit(ways, MAX_STATISTICS, "combinations of statistics")
+    return _chained(stages)
+
+
+def regions_by(stages: tuple[Stage, ...] | None) -> str | None:
+    """The property that names the feature's polygons, if each is to have its own result."""
+    return next((stage.by for stage in stages or () if stage.by), None)
+
+
+def reduction_of(stages: tuple[Stage, ...], request: Request) -> Reduction:
+    """Checks the stages against the rest of the request."""
+    feature = request.feature
     if feature is None:
         raise BadRequest("reduce needs a feature to extract; whole fields cannot be reduced")
-    if area and is_points(feature):
-        raise BadRequest(f"reduce: a {feature.kind} is points, and has no area to reduce over")
     if isinstance(feature, Trajectory) and len(feature.axes) > 2:
         raise BadRequest("reduce: a trajectory through levels or steps cannot be reduced")
-    return Reduction(area, time, periods[0] if periods else None)
+    for stage in stages:
+        if stage.over == "area" and is_points(feature):
+            raise BadRequest(f"reduce: a {feature.kind} is points, and has no area to reduce over")
+        if stage.fractions and not isinstance(feature, Polygons):
+            raise BadRequest(f"reduce: weights by fraction need polygons, not a {feature.kind}")
+    listed = {key: request.keys[key].listed for key in MEMBER_KEYS if key in request.keys}
+    stages = tuple(msgspec.structs.replace(s, members=listed.get(s.over, ())) for s in stages)
+    dated = any(not request.axes.get(axis, Axis()).every for axis in ("date", "year"))
+    return Reduction(stages, dated or request.valid is not None)
 
 
-def _words(raw: Any) -> list[str]:
-    return [] if raw is None else [word.lower() for word in split_items("reduce", raw)]
-
-
-def _from_mapping(raw: dict[str, Any]) -> dict[str, list[str]]:
-    given: dict[str, list[str]] = {"area": [], "time": [], "period": []}
-    for name, value in raw.items():
-        if name.lower() not in given:
-            raise BadRequest(f"reduce has no key {shorten(name)!r}: it takes area, time and period")
-        given[name.lower()] += _words(value)
-    return given
-
-
-def _from_words(words: list[str]) -> dict[str, list[str]]:
-    given: dict[str, list[str]] = {"area": [], "time": [], "period": []}
-    for word in words:
-        over, _, statistic = word.replace("_", "-").replace(" ", "-").partition("-")
-        if not statistic or over not in ("area", *_PERIODS):
+def _from_words(raw: Any) -> list[dict[str, Any]]:
+    """Statistics over the same thing are one stage, and an area comes before any period."""
+    stages: dict[str, list[str]] = {"wind": [], "area": []}
+    for word in split_items("reduce", raw):
+        over, _, statistic = _spelled(word).rpartition("_")
+        over = _SYNONYMS.get(over, over)
+        if over not in ("wind", "area", *MEMBER_KEYS, *_PERIODS):
             raise BadRequest(
-                f"reduce={shorten(word)}: write area-, daily-, monthly- or yearly- before"
-                " mean, sum, min or max, as in area-mean/monthly-sum"
+                f"reduce={shorten(word)}: write area-, daily-, monthly-, seasonal-, yearly-,"
+                " overall- or ensemble- before a statistic, as in area-mean/monthly-sum"
             )
-        given["area" if over == "area" else "time"].append(statistic)
-        given["period"] += [over] * (over != "area")
-    return given
+        stages.setdefault(over, []).append(statistic)
+    return [
+        {"derive": f"wind_{names[0]}"}
+        if over == "wind"
+        else {"time": names, "period": over}
+        if over in _PERIODS
+        else {over: names}
+        for over, names in stages.items()
+        if names
+    ]
 
 
-def _look_up(words: list[str], meanings: dict[str, Any], what: str) -> tuple[Any, ...]:
-    for word in words:
-        if word not in meanings:
-            choices = ", ".join(dict.fromkeys(meanings.values()))
-            raise BadRequest(f"reduce: unknown {what} {shorten(word)!r}; choose from {choices}")
-    return tuple(dict.fromkeys(meanings[word] for word in words))
+def _from_mapping(raw: dict[str, Any]) -> Iterator[Stage]:
+    given = {_spelled(name): value for name, value in raw.items() if value is not None}
+    for name in given.keys() - {*_KEYS}:
+        raise BadRequest(f"reduce has no key {shorten(name)!r}: it takes {', '.join(_KEYS)}")
+    if not given.keys() & {"derive", *_STATISTICS}:
+        raise BadRequest("reduce needs a statistic over `area`, `time`, `number` or `model`")
+    for over, options in _OPTIONS.items():
+        for name in given.keys() & options if over not in given else ():
+            raise BadRequest(f"reduce: `{name}` goes with a statistic over `{over}`")
+    if "derive" in given:
+        _choose(given["derive"], ("wind_speed",), "thing to derive")
+        yield WIND_SPEED
+    thresholds, counting = _thresholds(given), 0
+    for over in filter(given.__contains__, _STATISTICS):
+        stage = Stage(over, _statistics(over, given[over]))
+        if _COUNTS.intersection(stage.statistics):
+            stage, counting = msgspec.structs.replace(stage, thresholds=thresholds), counting + 1
+        yield {"area": _area, "time": _time}.get(over, lambda stage, _: stage)(stage, given)
+    if counting != bool(thresholds):
+        raise BadRequest(
+            "reduce: a threshold (above, below, at_least, at_most or equals) and one count,"
+            ' fraction, probability or spell go together, as in {"time": "count", "above": 293.15,'
+            ' "period": "year"}'
+        )
+
+
+def _area(stage: Stage, given: dict[str, Any]) -> Stage:
+    by = given.get("by")
+    if by is not None and not (isinstance(by, str) and by):
+        raise BadRequest("reduce: `by` is the name of one property of the polygons")
+    weights = given.get("weights", "fraction" if by else "centre")
+    fractions = _choose(weights, ("centre", "fraction"), "kind of weights") == "fraction"
+    mask = _mask(given["mask"]) if "mask" in given else None
+    return msgspec.structs.replace(stage, by=by, fractions=fractions, mask=mask)
+
+
+def _mask(raw: Any) -> Mask:
+    given = {str(name).lower(): own for name, own in raw.items()} if isinstance(raw, dict) else {}
+    keys = {name: "/".join(split_items(name, own)) for name, own in given.items()}
+    keys = {name: own for name, own in keys.items() if name not in _THRESHOLDS}
+    if "param" not in keys or not (thresholds := _thresholds(given)) or keys.keys() & _NOT_KEYS:
+        raise BadRequest(
+            "reduce: a mask is the keys of one stored field and a threshold, as in"
+            ' {"param": "lsm", "above": 0.5}'
+        )
+    return Mask(keys, thresholds)
+
+
+_NOT_KEYS = {"feature", "area", "reduce", "format"}
+
+
+def _time(stage: Stage, given: dict[str, Any]) -> Stage:
+    anomaly = "anomaly" in stage.statistics
+    if anomaly != ("baseline" in given) or (anomaly and len(stage.statistics) > 1):
+        raise BadRequest(
+            "reduce: an anomaly is a stage of its own, with a baseline, as in"
+            ' {"time": "anomaly", "baseline": "1991/to/2020", "period": "calendar_month"}'
+        )
+    if "period" not in given and not anomaly:
+        raise BadRequest(f"reduce: `time` and one `period` ({', '.join(_PERIODS)}) go together")
+    period = _choose(given.get("period", "all"), _PERIODS, "period")
+    if anomaly:
+        period = f"calendar_{period}" if period in ("month", "season") else period
+        if period in ("day", "year") or "utc_offset" in given:
+            raise BadRequest(
+                "reduce: an anomaly is from the mean of all, of a month or of a season"
+            )
+        return msgspec.structs.replace(stage, period=period, baseline=_baseline(given["baseline"]))
+    hours = _number("utc_offset", given.get("utc_offset", 0))
+    if not -14 <= hours <= 14:
+        raise BadRequest(f"reduce: utc_offset is in hours, from -14 to 14, not {hours:g}")
+    return msgspec.structs.replace(stage, period=period, utc_offset=round(hours * 60) * 60)
+
+
+def _baseline(raw: Any) -> tuple[int, int]:
+    items = [item for item in split_items("baseline", raw) if item.lower() != "to"]
+    if len(items) == 1 and re.fullmatch("[0-9]{4}-[0-9]{4}", items[0]):
+        items = items[0].split("-")
+    if len(items) in (1, 2):
+        if all(re.fullmatch("[0-9]{4}", item) for item in items):
+            first, last = days_of_years(Axis(spans=((int(items[0]), int(items[-1])),)))
+        else:
+            first, last = parse_date(items[0], None), parse_date(items[-1], None)
+        if first <= last:
+            return first * DAY, (last + 1) * DAY
+    raise BadRequest("reduce: a baseline is a range of years or dates, as in 1991/to/2020")
+
+
+def _chained(stages: tuple[Stage, ...]) -> tuple[Stage, ...]:
+    """Later periods keep the first one's local time."""
+    overs = [stage.over for stage in stages]
+    for over in ("area", "fields", *MEMBER_KEYS):
+        if overs.count(over) > 1:
+            raise BadRequest(f"reduce: only one stage can be over `{over}`")
+    if "fields" in overs[1:]:
+        raise BadRequest("reduce: `derive` must be the first stage")
+    timed = [stage for stage in stages if stage.over == "time"]
+    periods = [stage for stage in timed if joins_steps(stage)]
+    if any(stage.period not in ("day", "month", "season", "year") for stage in periods[:-1]) or (
+        periods and periods[-1].period not in _PERIODS[:4] and timed[-1] is not periods[-1]
+    ):
+        raise BadRequest("reduce: no stage over time can follow one that joins the years")
+    ranks = [_PERIODS.index(str(stage.period).removeprefix("calendar_")) for stage in periods]
+    if ranks != sorted(ranks):
+        raise BadRequest("reduce: a period cannot be shorter than that of an earlier stage")
+    if any(stage.utc_offset not in (0, periods[0].utc_offset) for stage in periods):
+        raise BadRequest("reduce: give `utc_offset` in the first stage over time")
+    offset = periods[0].utc_offset if periods else 0
+    return tuple(
+        msgspec.structs.replace(stage, utc_offset=offset) if joins_steps(stage) else stage
+        for stage in stages
+    )
+
+
+def _statistics(over: str, raw: Any) -> tuple[str, ...]:
+    found = []
+    for word in split_items("reduce", raw):
+        name = _SYNONYMS.get(_spelled(word), _spelled(word))
+        name = "sum" if name == "total" and over != "time" else name
+        percentile = (
+            over != "area" and _PERCENTILE.fullmatch(name) and quantile_of(name) is not None
+        )
+        if not percentile and name not in _STATISTICS[over]:
+            raise BadRequest(
+                f"reduce: unknown statistic {shorten(word)!r} over {over};"
+                f" choose from {', '.join(_STATISTICS[over])}"
+            )
+        found.append(name)
+    return tuple(dict.fromkeys(found))
+
+
+def _thresholds(given: dict[str, Any]) -> tuple[Threshold, ...]:
+    found: list[Threshold] = [(n, _number(n, given[n])) for n in get_args(Comparison) if n in given]
+    if "equals" in given:
+        value = _number("equals", given["equals"])
+        found += [("at_least", value), ("at_most", value)]
+    return tuple(found)
+
+
+def _number(name: str, raw: Any) -> float:
+    try:
+        if not isinstance(raw, bool) and math.isfinite(number := float(raw)):
+            return number
+    except (TypeError, ValueError, OverflowError):
+        pass
+    raise BadRequest(f"reduce: `{name}` must be a number, without units, not {shorten(str(raw))!r}")
+
+
+def _choose(raw: Any, choices: tuple[str, ...], what: str) -> Any:
+    word = _spelled("/".join(split_items("reduce", raw)))
+    if (word := _SYNONYMS.get(word, word) if word not in choices else word) not in choices:
+        raise BadRequest(
+            f"reduce: unknown {what} {shorten(word)!r}; choose from {', '.join(choices)}"
+        )
+    return word
+
+
+def _spelled(word: str) -> str:
+    return word.strip().lower().replace("-", "_").replace(" ", "_")

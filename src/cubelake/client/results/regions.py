@@ -1,0 +1,94 @@
+"""The cells that an area was reduced over. They do not travel, but are worked out when needed."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cached_property
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+import numpy as np
+
+from cubelake.geometry import needs_coordinates
+from cubelake.geometry.grids.base import Found
+from cubelake.model.arrays import Floats, Ints
+from cubelake.model.field import GridSpec
+from cubelake.model.reduction import Stage
+from cubelake.query import parse_request
+
+if TYPE_CHECKING:
+    from cubelake.geometry.regions.selection import Listing
+    from cubelake.geometry.regions.shapes import Shape
+
+
+@dataclass
+class Asked:
+    query: bytes = b'{"request": {}}'  # the JSON that was sent
+    download: Callable[..., Any] | None = None  # the lake's, for a grid file
+
+    @cached_property
+    def shape(self) -> "Shape":
+        feature: Any = parse_request(msgspec.json.decode(self.query)["request"]).feature
+        return feature
+
+    @cached_property
+    def centres(self) -> Found:
+        from cubelake.geometry.regions.sampling import centres
+
+        latitude, longitude = centres(self.shape)
+        return Found(np.full(len(latitude), -1), latitude, longitude)
+
+
+class Region:
+    """With `by` there are several, and `number` says which of `names` each cell is in."""
+
+    def __init__(self, asked: Asked, stage: Stage, grid: GridSpec, site: str) -> None:
+        # Only for a grid file is the lake kept, so that other results can be pickled.
+        self._asked = asked if needs_coordinates(grid) else Asked(asked.query)
+        self._stage, self._grid, self._site = stage, grid, site
+
+    @property
+    def names(self) -> list[str] | None:
+        return getattr(self._asked.shape, "regions", None) if self._stage.by else None
+
+    @property
+    def centres(self) -> Found:
+        return self._asked.centres
+
+    @property
+    def number(self) -> Ints:
+        return self._listing.regions
+
+    @property
+    def index(self) -> Ints:
+        return self._listing.cells.index
+
+    @property
+    def latitude(self) -> Floats:
+        return self._listing.cells.latitude
+
+    @property
+    def longitude(self) -> Floats:
+        return self._listing.cells.longitude
+
+    @property
+    def weights(self) -> Floats | None:
+        """In m², if a mean or a sum was asked for."""
+        from cubelake.geometry.regions.selection import weighs_cells
+
+        return self._listing.weights if weighs_cells(self._stage) else None
+
+    @cached_property
+    def _listing(self) -> "Listing":
+        from cubelake.geometry.regions.selection import list_regions
+
+        return list_regions(self._grid, self._asked.shape, self._coordinates(), self._stage)
+
+    def _coordinates(self) -> tuple[Floats, ...] | None:
+        if not (needs_coordinates(self._grid) and self._asked.download):
+            return None
+        from cubelake.grib.grids import gridfields
+
+        keys = gridfields.selector(self._grid.name) | {"param": "all", "step": "all"}
+        messages = self._asked.download(keys | {"site": self._site}).messages()
+        versions = len(messages) // 3  # They come by param, and then by version.
+        return gridfields.from_fields(messages[versions - 1 :: versions])

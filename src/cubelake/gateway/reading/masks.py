@@ -1,0 +1,51 @@
+"""A mask's field, read once by the entry gateway and handed to the sites as ranges of cells."""
+
+import io
+import zlib
+from collections.abc import Sequence
+
+import numpy as np
+
+from cubelake.model.answer import PREFIX, Buffer, Messages, decode_header
+from cubelake.model.arrays import Ints
+from cubelake.model.reduction import Mask
+from cubelake.reductions.aggregator import hits
+
+
+class Collector:
+    """An outlet that keeps the frames of a download."""
+
+    full, idle_for = False, 0.0
+
+    def __init__(self) -> None:
+        self._held = io.BytesIO()
+
+    def abort(self) -> None:
+        pass
+
+    async def drain(self) -> None:
+        pass
+
+    def write(self, frames: Sequence[Buffer]) -> None:
+        self._held.writelines(frames)
+
+    def last_message(self) -> bytes:
+        message = b""
+        self._held.seek(0)
+        while prefix := self._held.read(PREFIX.size):
+            head, body = map(self._held.read, PREFIX.unpack(prefix))
+            message = body if isinstance(decode_header(head), Messages) else message
+        return message
+
+
+def pack_ranges(message: bytes, mask: Mask) -> bytes:
+    """Of the cells that meet the mask's thresholds. A missing one does not."""
+    from cubelake.grib import decode  # ecCodes is slow to load
+
+    kept = hits(decode(message), mask.thresholds) == 1
+    edges = np.flatnonzero(np.diff(kept, prepend=False, append=False))
+    return zlib.compress(np.diff(edges, prepend=0).astype("<u4").tobytes())
+
+
+def unpack_ranges(packed: bytes) -> Ints:
+    return np.frombuffer(zlib.decompress(packed), "<u4").cumsum(dtype=np.int64).reshape(-1, 2)

@@ -1,0 +1,124 @@
+"""An answer that is reduced. The sites work from one plan, which follows from the verdict.
+
+If the verdict changes while they do, since a site or a field was lost, all start another round.
+"""
+
+import contextlib
+from dataclasses import dataclass, replace
+
+import msgspec
+
+from cubelake import query
+from cubelake.errors import BadRequest, Missing, Unavailable
+from cubelake.gateway.racing import all_of
+from cubelake.gateway.reading.answer import RESTARTS, Answer
+from cubelake.gateway.reading.calls import Brief
+from cubelake.gateway.reading.feed import Outlet
+from cubelake.gateway.reading.masks import Collector, pack_ranges
+from cubelake.geometry import is_points
+from cubelake.model.answer import Basis, Share, frame_head
+from cubelake.model.api import Cost, Sighting
+from cubelake.model.reduction import Mask
+from cubelake.reductions.planning import plan_reduction
+from cubelake.reductions.planning.dates import for_days_wanted
+from cubelake.reductions.planning.portions import work_of
+from cubelake.reductions.planning.shortfalls import incomplete_results, uncovered_regions
+
+ROUNDS = 8
+
+
+@dataclass(frozen=True, slots=True)
+class _Round:
+    basis: Basis
+    missing: list[Missing]
+    batches: dict[str, int]  # by site
+    answer_bytes: dict[str, int]
+
+
+class _Reworded(Exception):
+    def __init__(self, request: query.Request) -> None:
+        self.request = request
+
+
+class ReducedAnswer(Answer):
+    _round: _Round
+    _masks: dict[str, bytes]
+    _settled = False  # on what the request's dates mean
+
+    async def open(self) -> None:
+        try:
+            await super().open()
+        except _Reworded as reworded:
+            self.close()
+            self._feeds, self._order = {}, replace(self._order, request=reworded.request)
+            await super().open()
+        self._masks = {}
+        await self._read_masks()
+
+    async def cost(self) -> Cost:
+        for name, feed in self._feeds.items():
+            labels = len(frame_head(feed.share))
+            feed.opened.cost.answer_bytes = self._round.answer_bytes[name] + labels
+        return await super().cost()
+
+    async def _weigh(
+        self, verdict: query.Verdict, shares: list[Share], sightings: list[Sighting]
+    ) -> None:
+        request = self._order.request
+        assert request.reduce and request.feature
+        bare = [msgspec.structs.replace(share, cells={}, alternatives={}) for share in shares]
+        facts = verdict.omitted, sightings, bool(verdict.missing)
+        basis = Basis(request.reduce, is_points(request.feature), bare, *facts)
+        settled, self._settled = self._settled, True
+        self._round = await self._site.compute(_plan_round, request, basis, settled)
+        verdict.missing += self._round.missing
+
+    async def _relay_feeds(self, outlet: Outlet) -> None:
+        failures = dict.fromkeys(self._feeds, 0)
+
+        async def draw(name: str) -> None:
+            if not await self._draw_feed(name, outlet, again=failures[name] < RESTARTS):
+                failures[name] += 1
+
+        for _ in range(ROUNDS):
+            verdict = await self._judge()
+            await self._read_masks()
+            brief = msgspec.msgpack.encode(Brief(self._round.basis, self._masks))
+            for name, feed in self._feeds.items():
+                feed.announce(outlet)
+                feed.start_round(brief, self._round.batches[name])
+            outlet.write([frame_head(self._round.basis)])
+            await all_of([draw(name) for name in list(self._feeds)])
+            if self._verdict is verdict:
+                return
+        raise Unavailable("sites or fields kept being lost during the reduction")
+
+    async def _read_masks(self) -> None:
+        basis = self._round.basis
+        if basis.reduction.area and (mask := basis.reduction.area.mask):
+            for grid in dict.fromkeys(grid for share in basis.shares for grid in share.reach):
+                if grid not in self._masks:
+                    self._masks[grid] = await self._read_mask(mask, grid)
+
+    async def _read_mask(self, mask: Mask, grid: str) -> bytes:
+        request = query.parse_request(mask.selector | {"gridspec": grid})
+        order = replace(self._order, request=request, want="messages", partial=False)
+        answer, outlet = Answer(self._site, self._federation, self._admission, order), Collector()
+        with contextlib.closing(answer):
+            await answer.open()
+            fields = sum(len(own.rows) for own in await answer.deliveries())
+            if fields != 1:
+                raise BadRequest(f"reduce: a mask is one field, and its keys name {fields:,}")
+            await answer.relay(outlet)
+        return await self._site.compute(pack_ranges, outlet.last_message(), mask)
+
+
+def _plan_round(request: query.Request, basis: Basis, settled: bool) -> _Round:
+    if not settled and (reworded := for_days_wanted(request, basis)):
+        raise _Reworded(reworded)
+    plan = plan_reduction(basis)
+    names = getattr(request.feature, "regions", None)
+    missing = [*incomplete_results(plan), *uncovered_regions(plan, basis, names)]
+    work = {share.site: work_of(plan, share) for share in basis.shares}
+    batches = {site: len(own.batches) for site, own in work.items()}
+    return _Round(basis, missing, batches, {site: own.answer_bytes for site, own in work.items()})

@@ -1,0 +1,147 @@
+"""This site's side of a reduction: has nodes reduce slices of it, and merges what they return."""
+
+import asyncio
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from itertools import pairwise
+
+import msgspec
+import numpy as np
+
+from cubelake.gateway.racing import all_of
+from cubelake.gateway.reading.admission import FairQueue
+from cubelake.gateway.reading.batches import Batch, Batches
+from cubelake.gateway.reading.calls import Brief, OpenShare
+from cubelake.gateway.reading.fanout import Fanout, Fetched
+from cubelake.gateway.reading.masks import unpack_ranges
+from cubelake.gateway.reading.plan import Plan
+from cubelake.gateway.site import Site
+from cubelake.geometry.regions.selection import in_columns, only_within
+from cubelake.kernel.segments import RUN_STEPS
+from cubelake.model.answer import Buffer, Partials, frame_head
+from cubelake.model.arrays import Ints
+from cubelake.model.job import PartialHead
+from cubelake.model.pieces import picked, table_of
+from cubelake.model.regions import ranges_between
+from cubelake.node.calls import Read
+from cubelake.query.selection import distinct
+from cubelake.reductions import wire
+from cubelake.reductions.cascade import Cascade, Columns, Ground, Program
+from cubelake.reductions.planning import plan_reduction
+from cubelake.reductions.planning.portions import Portion, work_of
+
+SLICE_SECONDS = 0.1  # of work for each three nodes, after which other analysts get their turn
+SLICES_AT_ONCE = 6  # of one batch
+_decode_heads = msgspec.msgpack.Decoder(list[PartialHead]).decode
+
+
+@dataclass(frozen=True, slots=True)
+class _Flow:
+    grid: str
+    program: Program
+    ranges: Ints  # of the cells that are read
+    columns: int
+
+
+@dataclass(frozen=True, slots=True)
+class _Work:
+    flows: dict[int, _Flow]
+    batches: list[list[Portion]]
+
+
+class Reducer:
+    """Of one snapshot."""
+
+    def __init__(
+        self, site: Site, plan: Plan, call: OpenShare, batches: Batches, turns: FairQueue
+    ) -> None:
+        self._site, self._plan, self._call, self._reads = site, plan, call, batches.reads
+        self._turns = turns
+        self._planned: tuple[bytes, asyncio.Future[_Work]] | None = None
+
+    async def read(self, brief: bytes, number: int) -> Batch:
+        if self._planned is None or self._planned[0] != brief:
+            self._planned = brief, self._site.compute(self._work, brief)
+        work, batch = await asyncio.shield(self._planned[1]), Batch()
+        at_once = asyncio.Semaphore(SLICES_AT_ONCE)
+        portions = work.batches[number]
+        await all_of([self._reduce(work.flows[p.flow], p, at_once, batch) for p in portions])
+        return batch
+
+    def _work(self, packed: bytes) -> _Work:
+        brief = msgspec.msgpack.decode(packed, type=Brief)
+        plan, flows = plan_reduction(brief.basis), {}
+        for number, flow in enumerate(plan.distributed):
+            if read := self._reads.get(flow.grid):
+                ranges, program = table_of(read.call.ranges, 2), flow.program
+                if read.regions:
+                    runs = read.regions.runs
+                    if flow.grid in brief.masks:
+                        kept = only_within(runs, unpack_ranges(brief.masks[flow.grid]))
+                        # All sites read the same columns, whatever the mask leaves of them.
+                        runs = in_columns(np.concatenate([kept, runs]))[1][: len(kept)]
+                    else:
+                        runs = in_columns(runs)[1]
+                    program = replace(program, ground=Ground(read.values, read.regions.areas, runs))
+                flows[number] = _Flow(flow.grid, program, ranges, read.values)
+        return _Work(flows, work_of(plan, self._plan.share).batches)
+
+    async def _reduce(
+        self, flow: _Flow, portion: Portion, at_once: asyncio.Semaphore, batch: Batch
+    ) -> None:
+        site, cascade, merging = self._site, Cascade(flow.program), asyncio.Lock()
+        a_row = self._reads[flow.grid].seconds
+
+        async def reduce_slice(inputs: slice, columns: Columns) -> None:
+            seconds = a_row * (columns[1] - columns[0]) / flow.columns
+            async with at_once:
+                cost = seconds * len(portion.rows[inputs])
+                async with self._turns.turn(self._call.analyst, cost):
+                    call, pieces = self._read_of(flow, portion, inputs, columns)
+                    fetched = await Fanout(site, call, seconds, bulk=True).read(pieces)
+                batch.note(fetched, flow.grid, self._call, site.name)
+                async with merging:
+                    await site.compute(_merge, cascade, fetched)
+
+        most = SLICE_SECONDS * max(1, len(site.config.sites[site.name].nodes) / 3)
+        await all_of([reduce_slice(*own) for own in _slices(portion, a_row / flow.columns, most)])
+        fields = len(portion.rows) * (portion.columns[0] == 0)
+        batch.frames += await site.compute(_frames, cascade, flow.program, portion.flow, fields)
+
+    def _read_of(
+        self, flow: _Flow, portion: Portion, inputs: slice, columns: Columns
+    ) -> tuple[Read, Ints]:
+        rows = portion.rows[inputs]
+        job = wire.job_for(flow.program, rows, portion.inputs[inputs], columns)
+        ranges = ranges_between(flow.ranges, *columns).tobytes()
+        call = msgspec.structs.replace(self._reads[flow.grid].call, ranges=ranges, reduce=job)
+        return call, picked(self._plan.pieces[flow.grid], distinct(rows))
+
+
+def _slices(portion: Portion, a_value: float, most: float) -> Iterator[tuple[slice, Columns]]:
+    """Each is about `most` seconds of work. Wide rows are cut by cells, to keep runs of steps."""
+    (start, stop), count = portion.columns, len(portion.rows)
+    values = most / a_value
+    band = max(1, min(portion.band, int(values / min(count, 2 * RUN_STEPS))))
+    edges = np.linspace(start, stop, math.ceil((stop - start) / band) + 1).astype(int).tolist()
+    parts = math.ceil(count / max(1, values // (edges[1] - edges[0])))
+    for columns in pairwise(edges):
+        for first, end in pairwise(np.linspace(0, count, parts + 1).astype(int).tolist()):
+            yield slice(first, end), columns
+
+
+def _merge(cascade: Cascade, fetched: Fetched) -> None:
+    for reply in fetched.replies:
+        for partial in wire.decode(_decode_heads(reply.value.tiles[0].spans), reply.body):
+            cascade.add(partial)
+    cascade.settle()
+
+
+def _frames(cascade: Cascade, program: Program, flow: int, fields: int) -> list[Buffer]:
+    heads, body = wire.encode(cascade.drain())
+    frame = Partials(flow, heads, fields)
+    left = program.steps[min((head.level for head in heads), default=len(program.steps)) :]
+    if program.ground and any(step.stage.over == "area" for step in left):
+        frame.ground = wire.pack_ground(program.ground, (0, program.ground.columns))
+    return [frame_head(frame, sum(map(len, body))), *body]

@@ -1,0 +1,108 @@
+"""HEALPix's nested order, and the ranges of it that hold spans of its rings."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from cubelake.geometry.arrays import merge, owners
+from cubelake.model.arrays import Ints, aranges
+
+
+class Nested:
+    """Nested indices, through the two diagonal axes of the HEALPix projection.
+
+    The high part of the diagonal coordinates names one of the twelve faces. Their
+    low parts, with bits interleaved, give the place within it.
+    """
+
+    def __init__(self, nside: int, ring: Ints, quarter: Ints, shifted: Ints) -> None:
+        if nside & (nside - 1):
+            raise ValueError(f"nested order needs Nside to be a power of 2, not {nside}")
+        self._nside, self._quarter = nside, quarter
+        self._gap = nside - quarter  # between two faces of a polar cap
+        self._falling = (self._gap + shifted - nside + ring) // 2
+        self._rising = (self._gap + shifted + 3 * nside - ring) // 2
+
+        within = np.arange(nside)
+        spread = np.zeros(nside, dtype=np.int64)
+        for bit in range(nside.bit_length()):
+            spread |= ((within >> bit) & 1) << (2 * bit)
+        self._x_bits, self._y_bits = np.tile(spread, 5), np.tile(2 * spread[::-1], 5)
+
+        falling, rising = np.indices((5, 5))
+        polar = np.where(falling < rising, falling, rising + 8)
+        self._face_start = np.where(falling == rising, falling % 4 + 4, polar) * nside**2
+        self._band = np.arange(5).repeat(nside)
+
+    def __call__(self, row: Ints, column: Ints) -> Ints:
+        along = self._along(row, column)
+        return self._index(along + self._falling[row], along + self._rising[row])
+
+    def ranges(self, region: Ints, row: Ints, first: Ints, stop: Ints) -> tuple[Ints, Ints, Ints]:
+        """Each region's indices as [start, stop), from disjoint spans of columns.
+
+        Four cells that are all there make one of twice the size, and so on. Only those left
+        over at each size are listed, so the work follows the outline.
+        """
+        quarter = self._quarter[row]
+        counts = (stop - 1) // quarter - first // quarter + 1
+        span, part = owners(counts), aranges(first // quarter, counts)
+        region, row, quarter = region[span], row[span], quarter[span]
+        first = np.maximum(first[span], part * quarter)
+        stop = np.minimum(stop[span], (part + 1) * quarter)
+        ring = self._rising[row] - self._falling[row]
+        falling = self._along(row, first) + self._falling[row]
+        spans = _Spans(region, ring, falling, falling + stop - first)
+        size, level, found = 12 * self._nside**2 + 1, 0, [np.zeros((2, 0), np.int64)]
+        while len(spans.region):
+            lone, spans = _halved(spans, self._nside, at_top=self._nside >> level == 1)
+            region, ring, falling = lone
+            index = self._index(falling << level, (falling + ring) << level)
+            start = region * size + (index >> 2 * level << 2 * level)
+            found.append(np.stack([start, start + 4**level]))
+            level += 1
+        starts, stops = merge(*np.concatenate(found, axis=1))
+        region = starts // size
+        return region, starts - region * size, stops - region * size
+
+    def _along(self, row: Ints, column: Ints) -> Ints:
+        return column + column // self._quarter[row] * self._gap[row]
+
+    def _index(self, falling: Ints, rising: Ints) -> Ints:
+        start = self._face_start[self._band[falling], self._band[rising]]
+        return start + self._x_bits[rising] + self._y_bits[falling]
+
+
+class _Spans(NamedTuple):
+    """Of cells of one size. A ring is a cell's rising coordinate minus its falling one."""
+
+    region: Ints
+    ring: Ints
+    first: Ints  # falling
+    stop: Ints
+
+
+def _halved(spans: _Spans, nside: int, *, at_top: bool) -> tuple[Ints, _Spans]:
+    """The region, ring and falling of each cell that lacks a sibling, and the others' parents."""
+    side, edges, steps = 16 * nside, [], []
+    for odd in (0, 1):  # The children at even and at odd places of a span have different parents.
+        ring, child = np.divmod(spans.ring + odd, 2)
+        line = (spans.region * side + ring + side // 2) * side
+        edges += [line + (spans.first + 1 - odd) // 2, line + (spans.stop + 1 - odd) // 2]
+        steps += [1 << (2 * odd + child), -1 << (2 * odd + child)]
+    order = (keys := np.concatenate(edges)).argsort(kind="stable")
+    keys, present = keys[order], np.concatenate(steps)[order].cumsum()[:-1]
+    lengths = np.diff(keys) * (present > 0)
+    whole = (present == 15) & (not at_top)
+
+    def parts(keys: Ints) -> tuple[Ints, Ints, Ints]:
+        line, falling = np.divmod(keys, side)
+        return line // side, line % side - side // 2, falling
+
+    at = np.flatnonzero(lengths * whole)
+    region, ring, first = parts(keys[at])
+    parents = _Spans(region, ring, first, first + lengths[at])
+    at = np.flatnonzero(lengths * ~whole)
+    parent, child = np.nonzero(present[at].repeat(lengths[at])[:, None] >> np.arange(4) & 1)
+    region, ring, falling = parts(aranges(keys[at], lengths[at])[parent])
+    return np.stack([region, 2 * ring + child % 2 - child // 2, 2 * falling + child // 2]), parents

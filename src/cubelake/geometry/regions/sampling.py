@@ -1,0 +1,63 @@
+"""What an even scatter of points over a region says of it: its centre, and its share on a grid."""
+
+import numpy as np
+
+from cubelake.geometry.areas import Area
+from cubelake.geometry.arrays import merge, owners
+from cubelake.geometry.features import Polygons
+from cubelake.geometry.grids.base import Grid
+from cubelake.geometry.regions.shapes import Shape, boxes, each_region, region_count
+from cubelake.geometry.selection import area_of, is_line
+from cubelake.geometry.sphere import to_degrees, to_vectors
+from cubelake.model.arrays import Floats, ramps
+
+FINE, COARSE, PROBES = 256, 32, 12  # points across a region
+_APART = 4096.0  # degrees between the spans of two parallels, when they are merged as one line
+
+
+def shares_on_grid(grid: Grid, feature: Shape) -> Floats:
+    """Of each region's area, to about a thousandth. It is 1 only if no point is off the grid."""
+    shares = np.ones(region_count(feature))
+    if grid.is_global or is_line(feature):
+        return shares
+    doubtful = None
+    if isinstance(feature, Polygons):
+        low, high = (corner[:, None] for corner in boxes(feature))
+        steps = np.indices((PROBES, PROBES)).reshape(2, -1).T / (PROBES - 1)
+        outside = grid.nearest(*(low + steps * (high - low)).reshape(-1, 2).T)[1]
+        assert outside is not None
+        doubtful = np.flatnonzero(outside.reshape(len(shares), -1).any(axis=1))
+    for number, shape in each_region(feature, doubtful):
+        latitude, longitude, areas = _scatter(area_of(shape), FINE if len(shares) < COARSE else 64)
+        outside = grid.nearest(latitude, longitude)[1] if len(areas) else None
+        if outside is not None and outside.any():
+            shares[number] = min(round(1 - areas[outside].sum() / areas.sum(), 3), 0.999)
+    return shares
+
+
+def centres(feature: Shape) -> tuple[Floats, Floats]:
+    """Each region's latitude and longitude, in [0, 360)."""
+    middles = []
+    for _, shape in each_region(feature):
+        vectors, areas = to_vectors(*shape.coordinates.T[:2]), None
+        if not is_line(shape) and len((scatter := _scatter(area_of(shape), COARSE))[2]):
+            vectors, areas = to_vectors(*scatter[:2]), scatter[2]
+        middles.append(np.average(vectors, axis=0, weights=areas))
+    latitude, longitude = to_degrees(np.array(middles))
+    return latitude.round(6) + 0.0, longitude.round(6) % 360
+
+
+def _scatter(area: Area, across: int) -> tuple[Floats, Floats, Floats]:
+    """Points inside it, and how much of it each stands for."""
+    south, north, west, east = area.bounds()
+    south, north = max(south, -90), min(north, 90)
+    parallels = south + (np.arange(across) + 0.5) * (north - south) / across
+    spans = area.spans(parallels)
+    starts, stops = merge(spans.west + spans.row * _APART, spans.east + spans.row * _APART)
+    row = np.rint(starts / _APART).astype(np.int64)
+    counts = np.ceil((stops - starts - 1e-6) * across / max(east - west, 1e-6)).astype(np.int64)
+    span = owners(counts := counts.clip(0))
+    step = (stops - starts)[span] / counts[span]
+    longitude = (starts - row * _APART)[span] + (ramps(counts) + 0.5) * step
+    latitude = parallels[row[span]]
+    return latitude, longitude, step * np.cos(np.radians(latitude))

@@ -1,0 +1,39 @@
+"""What a node is told of a reduction, and what describes the partial results that come back.
+
+`reductions/wire.py` makes these, and `reductions/cascade.py` explains their parts.
+"""
+
+import msgspec
+
+from cubelake.model.reduction import Stage
+
+
+class JobStep(msgspec.Struct, array_like=True):
+    stage: Stage
+    starts: bytes  # int64
+    factors: dict[str, bytes]  # float64
+    first_group: int
+    first_input: int
+
+
+class JobGround(msgspec.Struct, array_like=True):
+    columns: int
+    areas: bytes  # float64
+    runs: bytes  # of model.regions.RUN
+
+
+class Job(msgspec.Struct):
+    steps: list[JobStep]
+    direction: bool
+    ground: JobGround | None
+    inputs: bytes  # pairs of a row of the read and its number as an input of the first step
+    first_column: int  # that of the first cell of the read's ranges
+
+
+class PartialHead(msgspec.Struct, array_like=True):
+    """Its arrays follow each other in a body of float64."""
+
+    level: int
+    columns: tuple[int, int]
+    inputs: bytes  # pairs of a first input and a count
+    shapes: dict[str, tuple[int, ...]]

@@ -1,0 +1,26 @@
+"""Regions as runs of cells, so that their size follows their outlines."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cubelake.model.arrays import Floats, Ints
+
+# Consecutive cells [start, stop) that each have this weight, in m², in one region.
+RUN = np.dtype([("region", "<i8"), ("start", "<i8"), ("stop", "<i8"), ("weight", "<f8")])
+Runs = NDArray[np.void]  # sorted by region, then by start
+
+
+def ranges_between(ranges: Ints, start: int, stop: int) -> Ints:
+    """Of rows of [start, stop), those that hold the cells from the `start`th up to the `stop`th."""
+    ends = np.cumsum(ranges[:, 1] - ranges[:, 0])
+    first, last = ends.searchsorted([start + 1, stop])
+    part = ranges[first : last + 1].copy()
+    part[0, 0] = ranges[first, 1] - (ends[first] - start)
+    part[-1, 1] -= ends[last] - stop
+    return part
+
+
+def runs_of(region: Ints | int, start: Ints, stop: Ints, weight: Floats | float) -> Runs:
+    runs = np.empty(len(start), RUN)
+    runs["region"], runs["start"], runs["stop"], runs["weight"] = region, start, stop, weight
+    return runs

@@ -1,0 +1,273 @@
+"""The one aggregator: folds inputs into states, merges states, and finishes them into results.
+
+A state holds what a stage's statistics need of some inputs of a group. Many are kept together,
+as a dict of arrays [term, state, branch, column]. Rows of results are states too: their one
+ingredient is `values`.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
+
+import numpy as np
+
+from cubelake.model.arrays import Flags, Floats, Ints, ramps
+from cubelake.model.reduction import Stage, Threshold, branches, quantile_of
+from cubelake.reductions.exact import canonical, fewest_terms, products, rounded, sum_terms
+
+States = dict[str, Floats]
+Factors = dict[str, Floats]  # a number for each input, under the names below
+
+WEIGHTS = "weights"  # in a mean; absent if all are 1
+SECONDS = "seconds"  # by which a rate becomes a total
+CENTRED = "centred"  # years from the middle of its group, for a trend
+FOLLOWS = "follows"  # 0 after a gap in time, which ends a spell
+SIGNS = "signs"  # its factor in a difference
+
+VALUES = "values"
+COVER = "cover"  # the least share of a region that had values; absent if it is all
+LOOP_FROM = 1024  # values in a run, from which `reduceat` is the slower way
+
+_INGREDIENTS = {
+    "sum": ("sum",),
+    "min": ("min",),
+    "max": ("max",),
+    "mean": ("weighted", "weight"),
+    "total": ("total",),
+    "count": ("hits",),
+    "fraction": ("hits",),
+    "spell": ("spell",),
+    "std": ("sum", "squares"),
+    "trend": ("moment", "spread"),
+}
+_TERMS = {"min": 1, "max": 1, "hits": 1, "spell": 3, "squares": 3, "weight": 0, "spread": 0}
+_COMPARISONS = {
+    "above": np.greater,
+    "below": np.less,
+    "at_least": np.greater_equal,
+    "at_most": np.less_equal,
+}
+_NO_LONGER_MEANS = {"sum", "total", "min", "max", "count", "spell", "std", "trend"}
+_NO_LONGER_RATES = {"sum", "total", "count", "fraction", "spell", "trend"}
+
+
+class Aggregator:
+    """For the last of `stages`. With `direction`, values are degrees, and means are of vectors."""
+
+    def __init__(self, stages: tuple[Stage, ...], direction: bool) -> None:
+        self.stage, self.direction = stages[-1], direction
+        asked = self.stage.statistics
+        # Percentiles need all their inputs at once, so these wait as they are.
+        self.keeps_inputs = not _INGREDIENTS.keys() >= set(asked)
+        self.needs_order = "spell" in asked  # only the states of adjacent inputs can merge
+        self.ingredients = {each for name in asked for each in _INGREDIENTS.get(name, ())}
+        if direction and "mean" in asked:
+            self.ingredients = {"sine", "cosine", "weight"}
+        if self.stage.over == "area":
+            self.ingredients = {"weighted" if i == "sum" else i for i in self.ingredients}
+            self.ingredients.add("weight")
+        earlier = [{how for s, how in way if s.over == "time"} for way in branches(stages[:-1])]
+        self._are_means = np.array([not way & _NO_LONGER_MEANS for way in earlier])[:, None]
+        self._are_rates = np.array([not way & _NO_LONGER_RATES for way in earlier])[:, None]
+
+    @property
+    def usual_terms(self) -> int:
+        """About how many numbers a state has for each column."""
+        return sum(_TERMS.get(name, 2) for name in self.ingredients)
+
+    def fold(self, rows: States, starts: Ints, factors: Factors) -> States:
+        """A state for the rows from each of `starts` up to the next. NaN spreads."""
+        values = rows[VALUES][0]
+        single = {name: self._alone(name, values, factors) for name in self.ingredients}
+        if COVER in rows:
+            single[COVER] = rows[COVER]
+        return self.merge(single, starts, np.ones(len(values), np.int64))
+
+    def merge(self, states: States, starts: Ints, counts: Ints) -> States:
+        """Joins the states from each of `starts` up to the next. `counts` are their inputs."""
+        if len(starts) == len(counts):
+            return states
+        return {name: self._merged(name, own, starts, counts) for name, own in states.items()}
+
+    def finish(self, states: States, counts: Ints) -> States:
+        """Rows of results, from one state for each group."""
+        found = [self._statistic(name, states, counts) for name in self.stage.statistics]
+        return _rows(found, states.get(COVER))
+
+    def compute(self, rows: States, starts: Ints, factors: Factors) -> States:
+        """Rows of results, from all the inputs of each group."""
+        values = rows[VALUES][0]
+        states, counts = self.fold(rows, starts, factors), np.diff(starts, append=len(values))
+        found = [
+            self._statistic(name, states, counts)
+            if name in _INGREDIENTS
+            else _of_all_inputs(name, values, starts, counts, factors)
+            for name in self.stage.statistics
+        ]
+        return _rows(found, states.get(COVER))
+
+    def _alone(self, ingredient: str, values: Floats, factors: Factors) -> Floats:
+        """That of each input by itself."""
+
+        def factor(name: str, applies: Flags | bool = True) -> Floats:
+            if name not in factors:
+                return np.ones((len(values), 1, 1))
+            return np.where(applies, factors[name][:, None, None], 1.0)
+
+        match ingredient:
+            case "weighted" if WEIGHTS in factors:
+                values = values * factor(WEIGHTS, self._are_means)
+            case "total" if SECONDS in factors:
+                values = values * factor(SECONDS, self._are_rates)
+            case "weight":
+                values = factor(WEIGHTS, self._are_means)
+            case "sine" | "cosine":
+                values = component(ingredient, values) * factor(WEIGHTS)
+            case "moment":
+                values = values * factor(CENTRED)
+            case "spread":
+                values = factor(CENTRED) ** 2
+            case "hits":
+                values = hits(values, self.stage.thresholds)
+            case "squares":
+                return np.stack(products([values], [values]))
+            case "spell":  # those that begin the inputs, that end them, and the longest
+                met = hits(values, self.stage.thresholds)
+                return np.stack([met * factor(FOLLOWS), met, met])
+        return values[None]
+
+    def _merged(self, ingredient: str, own: Floats, starts: Ints, counts: Ints) -> Floats:
+        area = self.stage.over == "area"  # where missing cells are left out
+        match ingredient:
+            case "min" | "cover":
+                return by_run(np.fmin if area else np.minimum, own[0], starts)[None]
+            case "max":
+                return by_run(np.fmax if area else np.maximum, own[0], starts)[None]
+            case "hits":
+                return by_run(np.add, own[0], starts)[None]
+            case "spell":
+                return _merged_spells(own, starts, counts)
+        terms, starts = own.swapaxes(0, 1).reshape(-1, *own.shape[2:]), starts * len(own)
+        longest = int(np.diff(starts, append=len(terms)).max())
+        return np.stack(sum_terms(terms, longest, partial(by_run, np.add, starts=starts)))
+
+    def _statistic(self, name: str, states: States, counts: Ints) -> Floats:
+        def exact(ingredient: str) -> Floats:
+            return rounded(list(states[ingredient]))
+
+        inputs = counts[:, None, None].astype(np.float64)
+        match name:
+            case "mean" if self.direction:
+                degrees = np.degrees(np.arctan2(exact("sine"), exact("cosine"))) % 360 % 360
+                return np.where(exact("weight") > 0, degrees, np.nan)
+            case "mean":
+                return exact("weighted") / exact("weight")
+            case "sum" if self.stage.over == "area":
+                return np.where(exact("weight") > 0, exact("weighted"), np.nan)
+            case "count":
+                return states["hits"][0]
+            case "fraction":
+                return states["hits"][0] / inputs
+            case "spell":
+                return states["spell"][2]
+            case "trend":
+                return exact("moment") / exact("spread")
+            case "std":
+                terms = products([inputs], states["squares"])
+                terms += products(-states["sum"], states["sum"])
+                return np.sqrt(rounded(list(fewest_terms(np.stack(terms))))) / inputs
+        return exact(name)
+
+
+def component(which: str, degrees: Floats) -> Floats:
+    return (np.sin if which == "sine" else np.cos)(np.radians(degrees))
+
+
+def hits(values: Floats, thresholds: Sequence[Threshold]) -> Floats:
+    """1 where a value meets all thresholds, 0 where it does not, and NaN where it is missing."""
+    met = np.logical_and.reduce([_COMPARISONS[how](values, limit) for how, limit in thresholds])
+    return np.where(np.isnan(values), np.nan, met)
+
+
+def by_run(operation: np.ufunc, values: Floats, starts: Ints) -> Floats:
+    """Reduces values[starts[i]:starts[i + 1]] for each i."""
+    if values[0].size == 1 or values.size < LOOP_FROM:
+        return operation.reduceat(values, starts)
+    out = np.empty((len(starts), *values.shape[1:]))
+    for which, block in _equal_runs(values, starts, np.diff(starts, append=len(values))):
+        out[which] = operation.reduce(block, axis=1)
+    return out
+
+
+def joined(several: Sequence[States]) -> States:
+    """End to end. A sum with fewer terms gets zeros."""
+    if len(several) == 1:
+        return several[0]
+    stops = np.cumsum([next(iter(states.values())).shape[1] for states in several])
+    out = {}
+    for name in dict.fromkeys(name for states in several for name in states):
+        shapes = [states[name].shape for states in several if name in states]
+        terms, _, *each = np.max(shapes, axis=0)
+        out[name] = whole = np.full((terms, stops[-1], *each), float(name == COVER))
+        for states, stop in zip(several, stops, strict=True):
+            if (own := states.get(name)) is not None:
+                whole[: len(own), stop - own.shape[1] : stop] = own
+    return out
+
+
+def _rows(statistics: list[Floats], cover: Floats | None) -> States:
+    rows = {VALUES: canonical(np.concatenate(statistics, axis=1))[None]}
+    return rows if cover is None else rows | {COVER: cover}
+
+
+def _equal_runs(values: Floats, starts: Ints, counts: Ints) -> Iterator[tuple[Ints, Floats]]:
+    """Some runs of one length, and their values as [run, input, ...]."""
+    changes = np.flatnonzero(np.diff(counts, prepend=-1))
+    if values.size >= LOOP_FROM * len(changes):  # Neighbours need no copy.
+        for which in np.split(np.arange(len(starts)), changes[1:]):
+            first, length = starts[which[0]], counts[which[0]]
+            block = values[first : first + len(which) * length]
+            yield which, block.reshape(len(which), length, *values.shape[1:])
+    else:
+        for length in np.unique(counts):
+            which = np.flatnonzero(counts == length)
+            yield which, values[starts[which, None] + np.arange(length)]
+
+
+def _of_all_inputs(
+    name: str, values: Floats, starts: Ints, counts: Ints, factors: Factors
+) -> Floats:
+    if (quantile := quantile_of(name)) is not None:
+        out = np.empty((len(starts), *values.shape[1:]))
+        for which, block in _equal_runs(values, starts, counts):
+            out[which] = np.quantile(block, quantile, axis=1)
+        return out
+    combine: Callable[[Floats, Floats], Floats] = _speed
+    if name != "wind_speed":  # a difference or an anomaly
+        values, combine = values * factors[SIGNS][:, None, None], np.add
+    first, last = values[starts], values[starts + counts - 1]
+    return np.where((counts == 1)[:, None, None], first, combine(first, last))
+
+
+def _speed(u: Floats, v: Floats) -> Floats:
+    return np.sqrt(u * u + v * v)
+
+
+def _merged_spells(spells: Floats, starts: Ints, counts: Ints) -> Floats:
+    """Joins neighbours in pairs, until one is left of each run."""
+    sizes, lengths = np.diff(starts, append=len(counts)), counts[:, None, None]
+    while len(lengths) > len(sizes):
+        rank = ramps(sizes)
+        late = np.flatnonzero(rank % 2)
+        early, kept = late - 1, np.flatnonzero(rank % 2 == 0)
+        (head, tail, best), (next_head, next_tail, next_best) = spells[:, early], spells[:, late]
+        across = tail + next_head
+        pairs = [
+            np.where(head == lengths[early], across, head),
+            np.where(next_head == lengths[late], across, next_tail),
+            np.maximum(np.maximum(best, next_best), across),
+        ]
+        places, added = kept.searchsorted(early), lengths[late]
+        spells, lengths, sizes = spells[:, kept], lengths[kept], (sizes + 1) // 2
+        spells[:, places] = pairs
+        lengths[places] += added
+    return spells

@@ -1,0 +1,221 @@
+"""Carries fields and partial results through the stages, as far as what is at hand allows."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from cubelake.kernel.sums import Entries
+from cubelake.model.arrays import Flags, Floats, Ints
+from cubelake.model.reduction import Stage
+from cubelake.model.regions import Runs
+from cubelake.reductions.aggregator import COVER, VALUES, Aggregator, Factors, States, joined
+from cubelake.reductions.area import entries_of, fold_cells
+from cubelake.reductions.exact import rounded
+
+Columns = tuple[int, int]  # [start, stop) of the cells that are read, or of the regions
+
+
+@dataclass(frozen=True, slots=True)
+class Step:
+    """A stage, and which of its inputs form groups. Inputs and groups are numbered from 0.
+
+    It may be a window on the whole. A stage over an area makes a group of each input's cells.
+    """
+
+    stage: Stage
+    starts: Ints  # the first input of each group, and the end of the last
+    factors: Factors = field(default_factory=dict)
+    first_group: int = 0  # the one that `starts` begins with
+    first_input: int = 0  # the one that `factors` begin with
+
+    def groups_of(self, inputs: Ints) -> Ints:
+        if self.stage.over == "area":
+            return inputs
+        return self.starts.searchsorted(inputs, "right") + (self.first_group - 1)
+
+    def factors_of(self, inputs: Ints) -> Factors:
+        return {name: own[inputs - self.first_input] for name, own in self.factors.items()}
+
+
+@dataclass(frozen=True, slots=True)
+class Ground:
+    """The regions of a stage over an area."""
+
+    columns: int  # all the cells that are read
+    areas: Floats  # of each region, before any mask
+    runs: Runs  # in columns; only of those that will be folded here
+
+
+@dataclass(frozen=True, slots=True)
+class Program:
+    steps: tuple[Step, ...]
+    earlier: tuple[Stage, ...]  # those that its inputs have been through
+    direction: bool
+    ground: Ground | None = None
+
+
+class Partial(NamedTuple):
+    """States of one step, or past the last step, rows of results."""
+
+    level: int  # the step
+    columns: Columns
+    firsts: Ints  # each state's first input
+    counts: Ints  # its inputs; over an area, its cells
+    states: States
+
+    def take(self, which: Ints | Flags) -> "Partial":
+        if which.dtype == bool and which.all():
+            return self
+        states = {name: own[:, which] for name, own in self.states.items()}
+        return Partial(self.level, self.columns, self.firsts[which], self.counts[which], states)
+
+    def narrowed(self, start: int, stop: int) -> "Partial":
+        """An ingredient that is the same in all columns has only one."""
+        part = slice(start - self.columns[0], stop - self.columns[0])
+        states = {n: own[..., part] if own.shape[3] > 1 else own for n, own in self.states.items()}
+        return self._replace(columns=(start, stop), states=states)
+
+
+class Cascade:
+    """Inputs may come in any order, and cut in any way by rows and by columns, but only once."""
+
+    def __init__(self, program: Program) -> None:
+        self._steps, self.ground = program.steps, program.ground
+        stages = (*program.earlier, *(step.stage for step in program.steps))
+        self._aggregators = [
+            Aggregator(stages[: len(program.earlier) + level + 1], program.direction)
+            for level in range(len(program.steps))
+        ]
+        self._waiting: list[list[Partial]] = [[] for _ in range(len(program.steps) + 1)]
+        self._entries: dict[Columns, Entries] = {}
+
+    def feed(self, inputs: Ints, columns: Columns, rows: States, level: int = 0) -> None:
+        """`rows` may be overwritten once this returns."""
+        with np.errstate(all="ignore"):
+            partial = self._folded(Partial(level, columns, inputs, np.ones_like(inputs), rows))
+        given = rows[VALUES]
+        kept = {
+            name: own.copy() if np.may_share_memory(own, given) else own
+            for name, own in partial.states.items()
+        }
+        self.add(partial._replace(states=kept))
+
+    def add(self, partial: Partial) -> None:
+        self._waiting[partial.level].append(partial)
+
+    def settle(self) -> None:
+        """Merges what can be, and passes each whole group's result to the next step."""
+        with np.errstate(all="ignore"):
+            for level in range(len(self._steps)):
+                waiting, self._waiting[level] = self._waiting[level], []
+                for alike in _by_columns(waiting):
+                    self._settle(level, alike)
+
+    def take_results(self) -> list[Partial]:
+        results, self._waiting[-1] = self._waiting[-1], []
+        return results
+
+    def drain(self) -> list[Partial]:
+        """The results, and all that waits for inputs from elsewhere."""
+        self.settle()
+        held, self._waiting = self._waiting, [[] for _ in self._waiting]
+        return [_in_order(alike) for waiting in held for alike in _by_columns(waiting)]
+
+    def _folded(self, rows: Partial) -> Partial:
+        if rows.level == len(self._steps):
+            return rows
+        step, aggregator = self._steps[rows.level], self._aggregators[rows.level]
+        if aggregator.keeps_inputs:
+            return rows
+        if step.stage.over == "area":
+            return self._fold_cells(rows)
+        rows = _in_order([rows])
+        starts = self._run_starts(rows)
+        states = aggregator.fold(rows.states, starts, step.factors_of(rows.firsts))
+        counts = np.diff(starts, append=len(rows.firsts))
+        return Partial(rows.level, rows.columns, rows.firsts[starts], counts, states)
+
+    def _fold_cells(self, rows: Partial) -> Partial:
+        assert self.ground
+        regions, (start, stop) = len(self.ground.areas), rows.columns
+        if rows.columns not in self._entries:
+            self._entries[rows.columns] = entries_of(self.ground.runs, regions, start, stop)
+        aggregator, entries = self._aggregators[rows.level], self._entries[rows.columns]
+        states = fold_cells(aggregator, rows.states[VALUES][0], entries)
+        return Partial(rows.level, (0, regions), rows.firsts, rows.counts * (stop - start), states)
+
+    def _run_starts(self, partial: Partial) -> Ints:
+        """Which of these states, in order, cannot merge with the one before."""
+        groups = self._steps[partial.level].groups_of(partial.firsts)
+        apart = groups[1:] != groups[:-1]
+        if self._aggregators[partial.level].needs_order:
+            apart |= partial.firsts[1:] != (partial.firsts + partial.counts)[:-1]
+        return np.flatnonzero(np.append(True, apart))
+
+    def _settle(self, level: int, waiting: list[Partial]) -> None:
+        step, aggregator = self._steps[level], self._aggregators[level]
+        if aggregator.keeps_inputs:
+            firsts = np.sort(np.concatenate([each.firsts for each in waiting]))
+            if not self._are_whole(step, firsts, np.ones_like(firsts)).any():
+                self._waiting[level] += waiting  # Joining them each time would be quadratic.
+                return
+        held = _in_order(waiting)
+        if not aggregator.keeps_inputs:
+            starts = self._run_starts(held)
+            states = aggregator.merge(held.states, starts, held.counts)
+            counts = np.add.reduceat(held.counts, starts)
+            held = Partial(level, held.columns, held.firsts[starts], counts, states)
+        whole = self._are_whole(step, held.firsts, held.counts)
+        if not whole.all():
+            self.add(held.take(~whole))
+        if whole.any():
+            self.add(self._folded(self._finished(held.take(whole))))
+
+    def _are_whole(self, step: Step, firsts: Ints, counts: Ints) -> Flags:
+        """For states in order, whether their groups have all their inputs."""
+        if step.stage.over == "area":
+            assert self.ground
+            return counts == self.ground.columns
+        groups = step.groups_of(firsts) - step.first_group
+        starts = np.flatnonzero(np.diff(groups, prepend=-1))
+        due = step.starts[groups[starts] + 1] - step.starts[groups[starts]]
+        return (np.add.reduceat(counts, starts) == due).repeat(np.diff(starts, append=len(groups)))
+
+    def _finished(self, whole: Partial) -> Partial:
+        step, aggregator = self._steps[whole.level], self._aggregators[whole.level]
+        groups = step.groups_of(whole.firsts)
+        if aggregator.keeps_inputs:
+            groups, starts = np.unique(groups, return_index=True)
+            rows = aggregator.compute(whole.states, starts, step.factors_of(whole.firsts))
+        else:
+            rows = aggregator.finish(whole.states, whole.counts)
+        if step.stage.over == "area":
+            assert self.ground
+            had, areas = rounded(list(whole.states["weight"])), self.ground.areas
+            if (had != areas).any():
+                rows[COVER] = np.where(had == areas, 1, had / areas).min(1, keepdims=True)[None]
+        return Partial(whole.level + 1, whole.columns, groups, np.ones_like(groups), rows)
+
+
+def _in_order(partials: list[Partial]) -> Partial:
+    """As one, sorted by input."""
+    partials = sorted(partials, key=lambda each: each.firsts[0])
+    firsts = np.concatenate([each.firsts for each in partials])
+    counts = np.concatenate([each.counts for each in partials])
+    states = joined([each.states for each in partials])
+    one = partials[0]._replace(firsts=firsts, counts=counts, states=states)
+    return one.take(firsts.argsort(kind="stable")) if (firsts[1:] < firsts[:-1]).any() else one
+
+
+def _by_columns(partials: list[Partial]) -> Iterator[list[Partial]]:
+    """Cut wherever any of them ends, so that those in a list have the same columns."""
+    edges = sorted({edge for each in partials for edge in each.columns})
+    alike: dict[Columns, list[Partial]] = {}
+    for each in partials:
+        own = edges[edges.index(each.columns[0]) : edges.index(each.columns[1]) + 1]
+        for columns in pairwise(own):
+            alike.setdefault(columns, []).append(each if len(own) == 2 else each.narrowed(*columns))
+    return iter(alike.values())

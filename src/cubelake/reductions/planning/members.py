@@ -1,0 +1,126 @@
+"""Groups the rows of several series by their time: an ensemble's members, or a wind's parts."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+from operator import attrgetter
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from cubelake.errors import BadRequest
+from cubelake.model.field import SOFT_KEYS, Identity, Variable
+from cubelake.model.moments import Moments
+from cubelake.model.reduction import MEMBER_KEYS, Stage
+from cubelake.reductions.planning.tracks import Grouping, Times, Track, without_keys
+
+# These tell quantities apart, even if each member has one of them.
+_OWN_KEYS = {"param", "levtype", "levelist", "experiment", *MEMBER_KEYS, *SOFT_KEYS} - {"gridspec"}
+
+
+class Speed(NamedTuple):
+    components: tuple[str, str]  # params
+    param: str
+    short_name: str
+    long_name: str
+
+
+_SPEEDS = (
+    Speed(("131", "132"), "10", "ws", "Wind speed"),
+    Speed(("165", "166"), "207", "10si", "10 metre wind speed"),
+    Speed(("228246", "228247"), "228249", "100si", "100 metre wind speed"),
+    Speed(("228239", "228240"), "228241", "200si", "200 metre wind speed"),
+    Speed(("235131", "235132"), "235097", "avg_ws", "Speed of the time-mean wind"),
+    Speed(("235165", "235166"), "228005", "avg_10ws", "Speed of the time-mean 10 metre wind"),
+)
+_SPEED_OF = {param: speed for speed in _SPEEDS for param in speed.components}
+
+
+class Team(NamedTuple):
+    """Series that become one."""
+
+    variable: Variable
+    tracks: list[Track]
+    due: int  # members, for a row to be whole
+
+
+def ensembles(tracks: list[Track], stage: Stage, known: Iterable[Variable]) -> list[Team]:
+    """`known` are all variables that matched the request, so absent members are missed."""
+    member = stage.over
+    if not any(member in track.variable.key for track in tracks):
+        raise BadRequest(f"reduce: the fields asked for have no key {member} to reduce over")
+    dropped = {member} | _following(member, [track.variable.key for track in tracks])
+    teams: dict[object, list[Track]] = {}
+    for track in tracks:
+        teams.setdefault(without_keys(track.variable, dropped).identity[0], []).append(track)
+    kept = {name for track in tracks for name in track.variable.key} - dropped - {*SOFT_KEYS}
+    names = sorted(kept - {"param"})
+    seen: dict[object, set[str]] = {}
+    for key in [*(v.key for v in known), *(track.variable.key for track in tracks)]:
+        for param in (key["param"], getattr(_SPEED_OF.get(key["param"]), "param", "")):
+            seen.setdefault((param, *map(key.get, names)), set()).add(key.get(member, ""))
+    found = []
+    for own in teams.values():
+        key = own[0].variable.key
+        members = seen[key["param"], *map(key.get, names)]
+        grids = "/".join(dict.fromkeys(track.variable.key["gridspec"] for track in own))
+        variable = without_keys(own[0].variable, dropped)
+        variable = msgspec.structs.replace(variable, key=variable.key | {"gridspec": grids})
+        found.append(Team(variable, own, max(len(members), len(stage.members))))
+    return found
+
+
+def winds(tracks: list[Track]) -> list[Team]:
+    """Any other series passes through as it is."""
+    teams: dict[Identity, Team] = {}
+    for track in tracks:
+        variable, speed = track.variable, _SPEED_OF.get(track.variable.key["param"])
+        if speed:
+            key = without_keys(variable, {"components"}).key | {"param": speed.param}
+            names = speed.short_name, speed.long_name, variable.units, "wind_speed"
+            variable = Variable(key, variable.axes, *names, variable.step_type)
+        team = teams.setdefault(variable.identity, Team(variable, [], 2 if speed else 1))
+        team.tracks.append(track)
+    for team in teams.values():
+        params = {track.variable.key["param"] for track in team.tracks}
+        if team.variable.key["param"] in params and len(params) > 1:
+            raise BadRequest("reduce: ask for a wind's speed or for its components, not both")
+        if len(team.tracks) < team.due:
+            raise BadRequest(f"reduce: wind speed needs the other component of {params.pop()} too")
+    if all(team.due == 1 for team in teams.values()):
+        raise BadRequest("reduce: wind speed needs both components, as in param=10u/10v or u/v")
+    return list(teams.values())
+
+
+def side_by_side(members: Sequence[Times], due: int, *, by_run: bool) -> Grouping:
+    """A row for each time that any of them has. `takes` count through them, end to end."""
+    first, count = members[0], len(members)
+    if all(times is first for times in members):
+        takes = np.arange(count * len(first)).reshape(count, -1).T.ravel()
+        times = first if count >= due else replace(first, whole=np.zeros(len(first), bool))
+        return Grouping(times, takes, np.full(len(first), count), {})
+
+    def of_all(name: str) -> np.ndarray:
+        return np.concatenate(list(map(attrgetter(name), members)))
+
+    rows = Moments(of_all("moments.base"), of_all("moments.lead")), of_all("begin"), of_all("end")
+    every = Times(*rows, of_all("steps"), of_all("whole"), first.cadence, first.utc_offset)
+    keys = [every.moments.lead, every.moments.base]
+    columns = np.stack(keys if by_run else [every.end, every.begin])
+    takes = np.lexsort(columns)
+    starts = np.flatnonzero(np.append(True, np.diff(columns[:, takes]).any(axis=0)))
+    sizes = np.diff(starts, append=len(takes))
+    whole = np.logical_and.reduceat(every.whole[takes], starts) & (sizes >= due)
+    steps = np.minimum.reduceat(every.steps[takes], starts)
+    return Grouping(replace(every[takes[starts]], steps=steps, whole=whole), takes, sizes, {})
+
+
+def _following(member: str, keys: list[dict[str, str]]) -> set[str]:
+    """The keys that a member decides, as its number does whether it is a control run."""
+    members = len({key.get(member) for key in keys})
+    return {
+        name
+        for name in {name for key in keys for name in key} - _OWN_KEYS
+        if len({key.get(name) for key in keys}) > 1
+        and len({(key.get(member), key.get(name)) for key in keys}) == members
+    }

@@ -1,0 +1,112 @@
+"""Divides a site's part of a plan into batches, so that a result is rarely in two of them."""
+
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from cubelake.model.answer import Share
+from cubelake.model.arrays import Ints
+from cubelake.reductions.aggregator import Aggregator
+from cubelake.reductions.cascade import Columns
+from cubelake.reductions.planning.flows import Flow, Plan
+
+BATCH_BYTES = 2 << 20  # of results
+BATCH_SECONDS = 4.0  # of nodes' work
+LARGEST_GROUP = 8  # batches of work. A result that takes more is sent in parts
+MOST_HELD = 1 << 23  # values that wait for the rest of their groups
+BAND = 1 << 14  # cells that are reduced over time together
+
+
+class Portion(NamedTuple):
+    """Some cells of some inputs of one flow."""
+
+    flow: int
+    inputs: Ints  # ascending
+    rows: Ints  # of the site's matrix, one for each input
+    columns: Columns
+    band: int  # the most columns that are taken through all inputs at a time
+
+
+class Work(NamedTuple):
+    batches: list[list[Portion]]
+    answer_bytes: int
+
+
+def work_of(plan: Plan, share: Share) -> Work:
+    batches: list[list[Portion]] = []
+    room, answer_bytes = 0.0, 0
+    for number, flow in enumerate(plan.distributed):
+        inputs, rows = _held_at(flow, share.site)
+        if not len(inputs):
+            continue
+        reach, steps = share.reach[flow.grid], flow.program.steps
+        over_area = any(step.stage.over == "area" for step in steps)
+        band = _band(flow, reach.columns)
+        edges = [*range(0, reach.columns, reach.columns if over_area else band), reach.columns]
+        width = reach.regions if over_area else edges[1]
+        sent, results = _bytes_sent(flow, inputs)
+        answer_bytes += int(sent.sum()) * (reach.regions if over_area else reach.columns)
+        seconds = reach.seconds * edges[1] / reach.columns
+        load = np.maximum(sent * width / BATCH_BYTES, seconds / BATCH_SECONDS)
+        for start, stop in pairwise(_cuts(load, results)):
+            for columns in pairwise(edges):
+                if room < (size := load[start:stop].sum()):
+                    batches.append([])
+                    room = 1.0
+                room -= size
+                own = inputs[start:stop], rows[start:stop]
+                batches[-1].append(Portion(number, *own, columns, band))
+    return Work(batches, answer_bytes)
+
+
+def _held_at(flow: Flow, site: str) -> tuple[Ints, Ints]:
+    parts = [part for track in flow.inputs for part in track.parts]
+    rows = np.concatenate([part.rows for part in parts])
+    here = np.repeat([part.share.site == site for part in parts], [len(p.rows) for p in parts])
+    inputs = np.flatnonzero(here[flow.leaves])
+    return inputs, rows[flow.leaves[inputs]]
+
+
+def _band(flow: Flow, columns: int) -> int:
+    """Narrow enough that the inputs of a percentile fit in memory."""
+    band = BAND
+    for step in flow.program.steps:
+        if step.stage.over == "area":
+            return columns if step is flow.program.steps[0] else band
+        if Aggregator((step.stage,), False).keeps_inputs:
+            band = min(band, max(1, MOST_HELD // int(np.diff(step.starts).max())))
+    return band
+
+
+def _bytes_sent(flow: Flow, inputs: Ints) -> tuple[np.ndarray, Ints]:
+    """About what leaves the site for a column of each input, and the result that it is part of."""
+    sent, results = np.zeros(len(inputs)), inputs
+    finished, places, branches = inputs, np.arange(len(inputs)), 1
+    for step in flow.program.steps:
+        results = step.groups_of(results)
+        if step.stage.over != "area":
+            groups, first, held = np.unique(
+                step.groups_of(finished), return_index=True, return_counts=True
+            )
+            whole = held == step.starts[groups + 1] - step.starts[groups]
+            aggregator = Aggregator((step.stage,), False)
+            numbers = held if aggregator.keeps_inputs else aggregator.usual_terms
+            sent[places[first]] += 8 * branches * numbers * ~whole
+            finished, places = groups[whole], places[first[whole]]
+        branches *= len(step.stage.statistics)
+    sent[places] += 8 * branches
+    return sent, results
+
+
+def _cuts(load: np.ndarray, results: Ints) -> list[int]:
+    """Between results, after about a batch's load each time."""
+    before = np.append(0, load.cumsum())
+    between = np.flatnonzero(np.diff(results, prepend=-1, append=-1))
+    cuts = [0]
+    while (start := cuts[-1]) < len(load):
+        fits = between[between.searchsorted(before.searchsorted(before[start] + 1, "right")) - 1]
+        stop = max(fits, between[between.searchsorted(start, "right")])
+        most = before.searchsorted(before[start] + LARGEST_GROUP)
+        cuts.append(int(min(stop, max(most, start + 1))))
+    return cuts

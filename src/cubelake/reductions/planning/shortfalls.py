@@ -1,0 +1,43 @@
+"""What a reduced answer lacks, as entries of its `missing` list."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from cubelake.errors import Missing
+from cubelake.model.answer import Basis
+from cubelake.model.moments import DAY
+from cubelake.model.reduction import INCOMPLETE, UNCOVERED
+from cubelake.reductions.planning.calendar import date_text
+from cubelake.reductions.planning.flows import Plan
+from cubelake.reductions.planning.tracks import Times
+
+
+def incomplete_results(plan: Plan) -> Iterator[Missing]:
+    """An entry for each series and each range of days whose results lack steps or members."""
+    known: dict[Times, list[str]] = {}
+    for track in plan.results:
+        if track.times not in known:
+            known[track.times] = _short_days(track.times)
+        for days in known[track.times]:
+            yield Missing(track.variable.key | {"date": days}, INCOMPLETE)
+
+
+def uncovered_regions(plan: Plan, basis: Basis, names: list[str] | None) -> Iterator[Missing]:
+    """An entry for each region that a grid covers only in part, with the share that it does."""
+    reach = {grid: own for share in basis.shares for grid, own in share.reach.items()}
+    for grid in dict.fromkeys(flow.grid for flow in plan.distributed):
+        shares = np.frombuffer(reach[grid].shares)
+        for region in np.flatnonzero(shares < 1).tolist():
+            key = {"gridspec": grid} | ({"region": names[region]} if names else {})
+            yield Missing(key | {"share_covered": f"{shares[region]:g}"}, UNCOVERED)
+
+
+def _short_days(times: Times) -> list[str]:
+    if times.whole.all():
+        return []
+    first = np.sort(times.begin[~times.whole] // DAY)
+    last = np.sort(np.maximum(times.end - 1, times.begin)[~times.whole] // DAY)
+    apart = first[1:] > last[:-1] + 1
+    ranges = np.stack([first[np.append(True, apart)], last[np.append(apart, True)]], axis=1)
+    return ["/to/".join(dict.fromkeys(map(date_text, pair))) for pair in (ranges * DAY).tolist()]

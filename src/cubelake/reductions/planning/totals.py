@@ -1,0 +1,98 @@
+"""Turns stored fields into rows that follow each other in time, so that none counts twice.
+
+Totals or means of one run that share their start are running ones. Each is replaced by what it
+adds to the one before. That covers totals since the start, and those that reset every few steps.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from cubelake.errors import BadRequest
+from cubelake.model.arrays import Flags, Ints
+from cubelake.model.field import key_text
+from cubelake.reductions.aggregator import SIGNS
+from cubelake.reductions.planning.calendar import date_text, start_of
+from cubelake.reductions.planning.tracks import Grouping, Times, Track
+
+
+def in_key_order(times: Times) -> Grouping:
+    """For a reduction that joins no steps, and so takes the fields as they are."""
+    order = _order(times.moments.lead, times.moments.base)
+    return Grouping(times[order], order, np.ones_like(order), {})
+
+
+def successive(
+    track: Track, unit: str | None, utc_offset: int, span: tuple[int, int] | None
+) -> Grouping:
+    """`unit` is that of the first stage's periods. What begins outside `span` is left out."""
+    times, statistic = track.times, track.meaning.statistic
+    rows = np.arange(len(times))
+    if times.are_instants and statistic != "instant":
+        rows = rows[:0]  # Step 0 of a total covers no time.
+    elif not times.are_instants:
+        rows = rows[times.end > times.begin]
+    rows = rows[_order(times.end[rows], times.begin[rows], times.moments.base[rows])]
+    own = times[rows]
+    continues = np.zeros(len(rows), bool)
+    continues[1:] = _same(own.moments.base) & _same(own.begin) & ~_same(own.end)
+    begin, kept = own.begin, np.ones(len(rows), bool)
+    if continues.any() and statistic in ("total", "mean"):
+        begin = np.where(continues, np.roll(own.end, 1), own.begin)
+        kept = ~_only_subtracted(own, begin, continues, unit, utc_offset)
+    elif continues.any():  # The longest of such extremes holds the others.
+        kept, continues = ~np.roll(continues, -1), np.zeros_like(continues)
+    if span:
+        kept &= (span[0] <= begin) & (begin < span[1])
+    at = np.flatnonzero(kept)
+    at = at[_order(-own.begin[at], own.end[at], begin[at])]
+    # A run may give one stretch twice: from its own total, and from those since the start.
+    again = _same(begin[at]) & _same(own.end[at]) & _same(own.moments.base[at])
+    at = np.delete(at, 1 + np.flatnonzero(again & (continues[at][1:] | continues[at][:-1])))
+    result = replace(own[at], begin=begin[at])
+    _refuse_overlaps(track, result)
+    used = np.stack([np.ones(len(at), bool), continues[at]], axis=1)
+    signs = np.tile([1.0, -1.0], (len(at), 1))
+    if statistic == "mean":
+        covered = np.stack([result.end, result.begin], axis=1) - own.begin[at, None]
+        signs *= covered / (result.end - result.begin)[:, None]
+    takes = rows[np.stack([at, at - 1], axis=1)[used]]
+    return Grouping(result, takes, 1 + continues[at], {SIGNS: signs[used]})
+
+
+def _only_subtracted(
+    own: Times, begin: Ints, continues: Flags, unit: str | None, utc_offset: int
+) -> Flags:
+    """A run's first total is no more than the start of its differences, if it reaches back
+    into an earlier period or into what another run gives."""
+    opens = ~continues & np.roll(continues, -1)
+    order = begin[continues].argsort()
+    starts, ends = begin[continues][order], np.maximum.accumulate(own.end[continues][order])
+    before = starts.searchsorted(own.end[opens]) - 1
+    run = own.moments.base[continues][order][before]
+    if ((before >= 0) & (ends[before] > begin[opens]) & (run != own.moments.base[opens])).any():
+        return opens
+    if unit is None:
+        return np.zeros_like(opens)
+    return opens & (own.end + utc_offset > start_of(begin + utc_offset, unit, 1))
+
+
+def _refuse_overlaps(track: Track, times: Times) -> None:
+    twice = (times.begin[1:] < times.end[:-1]) | _same(times.end)
+    if twice.any():
+        raise BadRequest(
+            f"fields of {key_text(track.variable.key)} overlap in time on"
+            f" {date_text(times.begin[1 + twice.argmax()])}, so some time would count twice:"
+            " choose one run, one timespan, or the steps up to the next run, as in step=1/to/12"
+        )
+
+
+def _same(column: Ints) -> Flags:
+    return column[1:] == column[:-1]
+
+
+def _order(*columns: Ints) -> Ints:
+    """As `np.lexsort`, and quick where the last column ascends already."""
+    if (columns[-1][1:] > columns[-1][:-1]).all():
+        return np.arange(len(columns[-1]))
+    return np.lexsort(columns)

@@ -1,0 +1,150 @@
+"""Series as the planner sees them: rows that cover stretches of time."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
+from functools import reduce
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from cubelake.model.answer import Basis
+from cubelake.model.arrays import Flags, Ints
+from cubelake.model.dating import Dating, dating_of
+from cubelake.model.delivery import Delivery, deliveries
+from cubelake.model.field import SOFT_KEYS, Identity, Variable
+from cubelake.model.meaning import Meaning, meaning_of
+from cubelake.model.moments import Moments
+from cubelake.query import Cadence
+from cubelake.reductions.aggregator import Factors
+
+_DATING_KEYS = set(SOFT_KEYS) - {"gridspec"}  # which may change along a series
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Times:
+    """Of a series' rows. Series that have the same share one, and all the work done on it."""
+
+    moments: Moments  # their keys
+    begin: Ints
+    end: Ints  # an instant ends where it begins
+    steps: Ints  # the inputs that the last stage over time joined
+    whole: Flags
+    cadence: Cadence
+    utc_offset: int | None = None  # set once the rows are calendar periods, in this local time
+
+    def __len__(self) -> int:
+        return len(self.begin)
+
+    def __getitem__(self, which: Ints | Flags) -> "Times":
+        rows = self.moments[which], self.begin[which], self.end[which]
+        return Times(*rows, self.steps[which], self.whole[which], self.cadence, self.utc_offset)
+
+    @property
+    def are_instants(self) -> bool:
+        return bool((self.begin == self.end).all())
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Track:
+    variable: Variable
+    meaning: Meaning  # of the stored fields
+    times: Times
+    grid: str
+    sites: frozenset[str]
+    parts: list[Delivery] = field(default_factory=list)  # its rows, if they are stored fields
+
+
+class Grouping(NamedTuple):
+    """How a stage makes the rows of one series."""
+
+    times: Times
+    takes: Ints  # the inputs of each row, end to end
+    sizes: Ints  # how many each row has
+    factors: Factors
+
+
+def stored_tracks(basis: Basis, *, over_time: bool) -> list[Track]:
+    """Over time, fields of all timespans make one series, since they may follow each other."""
+    parts: dict[Identity, list[Delivery]] = {}
+    cadences: dict[Identity, set[bytes]] = {}
+    variables: dict[Identity, Variable] = {}
+
+    def identity_of(variable: Variable) -> Identity:
+        if over_time and not _DATING_KEYS.isdisjoint(variable.key):
+            variable = without_keys(variable, _DATING_KEYS)
+        variables.setdefault(identity := variable.identity, variable)
+        return identity
+
+    for part in deliveries(basis.shares, basis.omitted):
+        parts.setdefault(identity_of(part.series.variable), []).append(part)
+    for variable, cadence in known_variables(basis):
+        cadences.setdefault(identity_of(variable), set()).add(cadence)
+    _share_cadences(variables, parts, cadences)
+    known: dict[object, Times] = {}
+    tracks = []
+    for identity, own in parts.items():
+        datings = [dating_of(part.series.variable) for part in own]
+        alike = *datings, *map(_timeline_of, own), frozenset(cadences[identity])
+        if alike not in known:
+            known[alike] = _times(own, datings, cadences[identity])
+        meanings = [meaning_of(part.series.variable) for part in own]
+        # A forecast's first total or mean may be coded as an instant.
+        meaning = next((m for m in meanings if m.statistic != "instant"), meanings[0])
+        step_type = own[meanings.index(meaning)].series.variable.step_type
+        variable = msgspec.structs.replace(variables[identity], step_type=step_type)
+        sites = frozenset(part.share.site for part in own)
+        tracks.append(Track(variable, meaning, known[alike], own[0].grid, sites, own))
+    return tracks
+
+
+def known_variables(basis: Basis) -> Iterator[tuple[Variable, bytes]]:
+    """All that matched the request, delivered or not, with their packed cadences."""
+    for share in basis.shares:
+        yield from ((own.variable, share.cadences[own.cadence]) for own in share.series)
+    yield from ((seen.variable, seen.cadence) for seen in basis.sightings)
+
+
+def without_keys(variable: Variable, names: set[str]) -> Variable:
+    key = {name: value for name, value in variable.key.items() if name not in names}
+    return msgspec.structs.replace(variable, key=key)
+
+
+def regrouped(track: Track, grouping: Grouping, variable: Variable | None = None) -> Track:
+    return replace(track, variable=variable or track.variable, times=grouping.times, parts=[])
+
+
+def _timeline_of(part: Delivery) -> tuple[bytes, bytes | int]:
+    """Equal for parts with equal moments."""
+    unbroken = part.rows[-1] - part.series.row == len(part.rows) - 1
+    kept = len(part.rows) if unbroken else (part.rows - part.series.row).tobytes()
+    return part.share.timelines[part.series.timeline], kept
+
+
+def _times(parts: list[Delivery], datings: list[Dating], cadences: set[bytes]) -> Times:
+    columns = []
+    for part, dating in zip(parts, datings, strict=True):
+        period = dating.periods(part.moments) or (dating.valid_times(part.moments),) * 2
+        columns.append((part.moments.base, part.moments.lead, *period))
+    base, lead, begin, end = map(np.concatenate, zip(*columns, strict=True))
+    cadence = reduce(Cadence.merge, map(Cadence.unpack, cadences))
+    ones = np.ones(len(base), np.int64)
+    return Times(Moments(base, lead), begin, end, ones, ones.astype(bool), cadence)
+
+
+def _share_cadences(
+    variables: dict[Identity, Variable],
+    parts: dict[Identity, list[Delivery]],
+    cadences: dict[Identity, set[bytes]],
+) -> None:
+    """A series keeps its cadence as it changes grid. Grids written side by side have their own."""
+    if len({variable.key["gridspec"] for variable in variables.values()}) < 2:
+        return
+    families: dict[Identity, list[Identity]] = {}
+    for identity, variable in variables.items():
+        families.setdefault(without_keys(variable, {"gridspec"}).identity, []).append(identity)
+    for family in filter(lambda family: len(family) > 1, families.values()):
+        held = [part for member in family for part in parts.get(member, [])]
+        valid = [dating_of(part.series.variable).valid_times(part.moments) for part in held]
+        if valid and len(np.unique(np.concatenate(valid))) == sum(map(len, valid)):
+            cadences |= dict.fromkeys(family, set().union(*map(cadences.__getitem__, family)))

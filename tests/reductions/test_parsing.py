@@ -1,0 +1,77 @@
+"""The ways to write `reduce`, and what is refused."""
+
+import pytest
+
+from cubelake.errors import BadRequest, TooLarge
+from cubelake.query import parse_request
+
+BOX = {"type": "boundingbox", "points": [[0, 0], [9, 9]]}
+
+
+def stages(spelling):
+    asked = parse_request({"feature": BOX, "reduce": spelling}).reduce
+    return [(stage.over, stage.statistics, stage.period) for stage in asked.stages]
+
+
+@pytest.mark.parametrize(
+    "spelling",
+    [
+        "area-mean/area-max/monthly-sum",
+        "monthly-sum/area-mean/area-max",
+        ["Area_Average", "area maximum", "MONTHLY-sum"],
+        {"Area": ["mean", "max"], "time": "sum", "period": "monthly"},
+        '{"area": "mean/max", "time": ["sum"], "period": "month"}',
+        '[{"area": "mean/max"}, "monthly-sum"]',
+    ],
+)
+def test_spellings(spelling):
+    assert stages(spelling) == [("area", ("mean", "max"), None), ("time", ("sum",), "month")]
+
+
+def test_words_chain_periods_and_members():
+    assert stages("wind-speed/daily-max/calendar-month-p99.5/ensemble-spread") == [
+        ("fields", ("wind_speed",), None),
+        ("time", ("max",), "day"),
+        ("time", ("p99.5",), "calendar_month"),
+        ("number", ("std",), None),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("reduce", "cause"),
+    [
+        ("mean", "area-mean/monthly-sum"),
+        ("area-median", "unknown statistic 'median'"),
+        ("daily-p101", "unknown statistic"),
+        ("yearly-max/daily-mean", "cannot be shorter"),
+        ("overall-max/overall-p1/yearly-mean", "no stage over time can follow"),
+        ({"time": "max"}, "one `period`"),
+        ({"time": "max", "period": "week"}, "unknown period"),
+        ({"cells": "max"}, "no key 'cells'"),
+        ({}, "needs a statistic"),
+        ([], "empty"),
+        ({"area": "mean", "period": "day"}, "`period` goes with"),
+        ({"time": "count", "period": "day"}, "a threshold"),
+        ({"time": "max", "period": "day", "above": 3}, "a threshold"),
+        ({"time": "count", "period": "day", "above": "20 C"}, "without units"),
+        ({"time": "max", "period": "day", "utc_offset": 60}, "in hours"),
+        ({"time": "anomaly"}, "with a baseline"),
+        ({"time": "anomaly", "baseline": "2020/to/1991"}, "range of years"),
+        ({"area": "mean", "by": "name"}, "GeoJSON"),
+        ({"area": "mean", "mask": "lsm"}, "a mask is the keys"),
+        ([{"area": "mean"}, {"area": "max"}], "only one stage"),
+        ([{"area": "mean"}, {"derive": "wind_speed"}], "first stage"),
+    ],
+)
+def test_refusals(reduce, cause):
+    with pytest.raises(BadRequest, match=cause):
+        stages(reduce)
+
+
+def test_the_feature_must_fit():
+    with pytest.raises(BadRequest, match="needs a feature"):
+        parse_request("reduce=area-mean")
+    with pytest.raises(BadRequest, match="no area"):
+        parse_request('feature={"type": "position", "points": [[1, 2]]}, reduce=area-max')
+    with pytest.raises(TooLarge, match="combinations of statistics"):
+        stages([{"time": [f"p{n}" for n in range(9)], "period": "day"}] * 2)
