@@ -1,6 +1,8 @@
-"""The short run: three sites on etcd, with the faults that need no privilege."""
+"""The short runs, on three sites, with faults that need no privilege."""
 
 import random
+
+import pytest
 
 from checks.promises.faults import KINDS
 from checks.promises.judge import History, judge
@@ -8,10 +10,15 @@ from checks.promises.local import Plan, check_locally
 from checks.promises.record import Fault, load
 
 CRASHES = [*KINDS[: KINDS.index("hung-disk")], "cut-link", "cut-link-one-way", "lossy-link"]
+SLIPS = ["rename-nodes", "foreign-disk", "lose-wal", "lose-fields", "old-site"]
 
 
-def test_no_promise_is_broken(tmp_path):
-    verdict = check_locally(tmp_path, Plan(1, 40, analysts=4, faults=CRASHES))
+@pytest.mark.parametrize(
+    ("catalog", "faults"), [("etcd", CRASHES), ("embedded", SLIPS)], ids=["crashes", "slips"]
+)
+def test_no_promise_is_broken(tmp_path, catalog, faults):
+    plan = Plan(seed=1, seconds=40, analysts=4, faults=faults, shape={"catalog": catalog})
+    verdict = check_locally(tmp_path, plan)
     assert not verdict.findings, f"{verdict}\nThe record and the logs are in {tmp_path}"
     assert len(verdict.history.all(Fault)) >= 4
 

@@ -55,7 +55,10 @@ class Schedule:
                     self._await_recovery(site, repaired=kind.destroys)
                 if time.monotonic() > deadline:
                     return
+                began = time.monotonic()
                 last = self._strike(kind, site, dice)
+                if kind.stops_site:
+                    time.sleep(max(0.0, min(time.monotonic() - began, deadline - time.monotonic())))
         except NoRecovery as error:
             self._recorder.trouble(f"{site} did not recover in {RECOVERY:g} s from {last}: {error}")
         except Exception:

@@ -76,6 +76,7 @@ class Kind:
     cause: Callable[[Blow], None]
     aims: list[Aim]
     destroys: bool = False  # so it waits until repair has finished
+    stops_site: bool = False  # for 5 s or more, so the site is then left alone for as long
     catalog: Literal["etcd", "embedded"] | None = None  # the only one with which it makes sense
     needs_processes: bool = False  # real ones: it runs a command, or relies on a preloaded library
     needs_isolation: bool = False

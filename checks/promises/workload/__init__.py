@@ -1,6 +1,5 @@
 """Clients that load a lake and record all they see. They break nothing and judge nothing."""
 
-import os
 import random
 import sys
 import threading
@@ -69,7 +68,6 @@ def run_workload(
     reading["namesakes"] = subscribers.share_cursor_names
     if formats:
         reading["json"], reading["polytope"] = readers.read_json, front_ends.read_polytope
-    if formats and "CHECK_EDR" in os.environ:
         reading["edr"] = front_ends.read_edr
     if large_fields:
         writing["large"], reading["large-reader"] = large.write_large, large.read_large
