@@ -5,7 +5,7 @@ import os
 import re
 import subprocess
 import sys
-from datetime import datetime
+from datetime import datetime, timedelta
 from pathlib import Path
 
 import pandas
@@ -184,6 +184,24 @@ def test_a_drawn_polygon_plots_its_mean_and_a_part_period_is_marked(page):
     page.get_by_role("button", name="Show the rest").click()
     expect(page.locator("#notes")).to_contain_text("Rings: periods that lack steps")
     assert plotted(page)["icon"]["1990-01"].endswith("(part)")
+
+
+def test_each_statistic_is_plotted(page, cluster):
+    first = datetime(2000, 12, 1)
+    days = [first + timedelta(n) for n in range(800)]
+    rain = {"nside": 1, "keys": {"expver": "0004"}}
+    cluster.connect().ingest([climate_field("icon", "avg_tprate", day, **rain) for day in days])
+    choose_only(page, "0004")
+    type_place(page)
+    page.get_by_label("Allow partial").check()
+    for name in page.locator("#show option").all_text_contents()[1:]:
+        page.get_by_label("Show").select_option(name)
+        expect(page.locator("#title")).to_contain_text(name)
+    page.get_by_label("Show").select_option("yearly totals")
+    expect(page.locator("#title")).to_contain_text("(kg m⁻²), yearly totals")
+    [curve] = plotted(page).values()
+    parts = [year for year, value in curve.items() if "part" in value]
+    assert list(curve) == [str(year) for year in range(2000, 2004)] and parts == ["2000", "2003"]
 
 
 def test_the_keyboard_alone_makes_a_polygon(page):

@@ -48,12 +48,14 @@ LAYER |= {"scaleFactorOfSecondFixedSurface": 1, "scaledValueOfSecondFixedSurface
 GFS_KEYS = [on("isobaricInhPa", level, param) for level in (500, 850) for param in (130, 131)]
 GFS_KEYS += [on("heightAboveGround", 2, 167), on("heightAboveGround", 80, 130), LAYER]
 GFS_KEYS += [{"typeOfLevel": "tropopause"}, {"parameterCategory": 200, "parameterNumber": 200}]
+GFS_KEYS += [{"typeOfLevel": "nominalTop"}]
 GFS = [gfs(n, keys) for n, keys in enumerate(GFS_KEYS)]
 RAIN = {steps: gfs(20 + n, rain(steps)) for n, steps in enumerate(["0-3", "0-6", "6-9", "6-12"])}
 ENSEMBLE = [
     field(30 + n, MEMBER | {"type": "pf" if n else "cf", "number": n, "paramId": 167})
     for n in range(20)
 ]
+NEIGHBOUR = gfs(19, {"subCentre": 4} | on("isobaricInhPa", 300, 130))  # GFS's keys, and one more
 RUNS = [field(year, {"dataDate": year * 10000 + 601, "paramId": 167}) for year in YEARS]
 CLIMATOLOGY = field(60, {"expver": "clim", "type": "an", "yearOfCentury": 255}, edition=1)
 SEASON = {"localDefinitionNumber": 16, "stream": "msmm", "type": "fcmean", "class": "c3"}
@@ -66,7 +68,7 @@ SEASONAL = [
 def cluster(make_module_cluster):
     cluster = make_module_cluster(nodes=1, copies=1, settings={"silence": 10})
     lake = cluster.connect()
-    lake.ingest([*GFS, *ENSEMBLE, CLIMATOLOGY, *SEASONAL, *RUNS[:4]])
+    lake.ingest([*GFS, NEIGHBOUR, *ENSEMBLE, CLIMATOLOGY, *SEASONAL, *RUNS[:4]])
     lake.ingest(RUNS[4:], stream="named-by-its-writer")
     return cluster
 
@@ -92,7 +94,7 @@ def options(select):
 
 
 def test_a_run_that_gains_rain_stays_ticked_and_offers_its_periods(page, cluster):
-    choose_only(page, "kwbc")
+    choose_only(page, "kwbc_p96")
     assert values(page) == shown(GFS[4])
     later = gfs(10, on("heightAboveGround", 2, 167) | {"step": 3})
     cluster.connect().ingest([later, *RAIN.values()])
@@ -131,7 +133,7 @@ def test_members_have_their_own_names_colours_and_types(page):
 
 
 def test_a_level_is_not_left_over_from_another_variable(page):
-    choose_only(page, "kwbc")
+    choose_only(page, "kwbc_p96")
     page.get_by_label("Variable").select_option("130")
     page.get_by_label("level type").select_option("pl")
     page.locator("select[name=levelist]").select_option("850")
@@ -156,6 +158,15 @@ def test_the_filter_knows_names_levels_and_keys(page, typed, count):
     page.get_by_label("Filter simulations").fill(typed)
     expect(card(page)).to_have_count(count)
     expect(card(page).get_by_role("checkbox")).to_have_count(count)
+
+
+def test_the_collections_share_out_the_fields(cluster, http):
+    served = []
+    for each in http.get("/edr/collections").json()["collections"]:
+        got = http.get(f"/edr/collections/{each['id']}/position?coords=POINT(10 50)")
+        assert got.ok, got.text
+        served.append(int(got.headers["X-Fields"]))
+    assert sum(served) == len(list(cluster.connect().keys()))
 
 
 def test_each_run_is_a_simulation_whatever_stream_holds_it(cluster, http, run_cli):

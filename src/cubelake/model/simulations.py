@@ -36,7 +36,7 @@ class Simulation(msgspec.Struct, omit_defaults=True):
     """The fields whose keys give one default stream name, in whatever streams and sites."""
 
     name: str
-    keys: dict[str, str]  # a selector for it, with the date and time of an operational run
+    keys: dict[str, str]  # with an operational run's date and time. Another may have these and more
     dated: bool  # a climatology is not: its times are in a year that means nothing
     first: int
     last: int

@@ -41,6 +41,7 @@ class Request(msgspec.Struct, omit_defaults=True):
     reduce: Reduction | None = None
     format: str | None = None
     valid: Window | None = None
+    exact: bool = False  # a field with a further key does not match
 
     def timing(self, variable: Variable) -> Timing:
         return Timing(variable.axes, dating_of(variable) if self.valid else None)

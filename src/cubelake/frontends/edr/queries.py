@@ -45,7 +45,7 @@ def read_order(kind: str, given: Given, within: Collection, token: str) -> Order
     partial = given.pop("partial", "false").lower()
     if partial not in ("true", "false"):
         raise BadRequest("`partial` must be true or false")
-    request: Json = within.keys | {"feature": FEATURES[kind](given, crop)}
+    request: Json = within.keys | {"match": "exact", "feature": FEATURES[kind](given, crop)}
     request["param"] = given.pop("parameter-name", "all").replace(",", "/")
     request |= _levels(given, crop, within) | _times(given, crop, within)
     request |= {key: given.pop(key, "all").replace(",", "/") for key in EXTRA_KEYS}

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
 from typing import TypeVar
 
-from cubelake.model.field import FROM_START, GRID_FILE_KEY, Variable
+from cubelake.model.field import FROM_START, GRID_FILE_KEY, SOFT_KEYS, Variable
 from cubelake.query.request import Request
 from cubelake.query.spelling import canonical_key, fold
 
@@ -73,6 +73,9 @@ class VariableIndex:
             found = set().union(*(found & ids for ids in clause))
         if GRID_FILE_KEY not in request.keys:
             found.difference_update(*self._postings.get(GRID_FILE_KEY, {}).values())
+        for name, stored in self._postings.items() if request.exact else ():
+            if name not in request.keys and name not in SOFT_KEYS:
+                found -= set().union(*(found & ids for ids in stored.values()))
         return sorted(found)
 
     def _add_alike(self, names: tuple[str, ...], ids: list[int], alike: list[Variable]) -> None:

@@ -58,6 +58,10 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
         request.sites = list(dict.fromkeys(site.lower() for site in request.sites))
     if "valid" in given:
         request.valid = read_window(given.pop("valid"), today)
+    if "match" in given:
+        if str(asked := given.pop("match")).lower() != "exact":
+            raise bad_value("match", asked, "it can only be `exact`")
+        request.exact = True
     if "format" in given:
         request.format = "/".join(split_items("format", given.pop("format"))).lower()
 

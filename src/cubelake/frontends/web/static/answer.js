@@ -13,8 +13,7 @@ import * as words from "./words.js";
 const MOST_CURVES = 64;
 const MOST_MISSING = 100;
 const RETRY_AFTER = 4000;
-const PASSING = ["unavailable", "overloaded", "internal"]; // errors that may end by themselves
-const LASTING = ["absent", "expired", "incomplete"]; // reasons for missing keys that do not
+const PASSING = ["unavailable", "overloaded", "internal", "unreachable", "lost"]; // errors and reasons that may end by themselves
 
 let last = {}; // the latest request: what was chosen, what was stored, and when to try again
 let asking = null;
@@ -51,7 +50,7 @@ async function ask(isNew) {
   if (outcome instanceof Error) explain(outcome, job.query, { clear: true });
   else present(outcome, job);
   const mayPass = outcome instanceof Error && PASSING.includes(outcome.code ?? "unavailable");
-  if (mayPass || outcome.missing?.some(({ reason }) => !LASTING.includes(reason))) last.retryAt = Date.now() + RETRY_AFTER;
+  if (mayPass || outcome.missing?.some(({ reason }) => PASSING.includes(reason))) last.retryAt = Date.now() + RETRY_AFTER;
   if (isNew) $("outcome").scrollIntoView({ block: "nearest" });
 }
 
@@ -95,6 +94,7 @@ export function refuse(message, { clear: isPlotWrong = false } = {}) {
 /** Keys that only repeat the request are left out. */
 function missingLines(missing, { request }) {
   const line = ({ key, reason, count, site }) => {
+    if (reason === "uncovered") return `the grid covers only ${Math.floor(100 * key.share_covered)}% of the area`;
     if (reason === "unreachable" && !count) return `${site} is unreachable, and may hold more of this`;
     const keys = Object.entries(key).filter(([name, value]) => request[name] !== value).map((pair) => pair.join("=")).join(", ");
     return `${reason === "incomplete" ? "only in part" : reason}${site ? ` (${site})` : ""}${count ? `, ${words.fields(count)}` : ""}: ${keys}`;

@@ -77,7 +77,7 @@ export function follow(simulations) {
   const param = unique(parameters.map(({ name }) => name)).length > 1 ? parameters[0].param : parameters[0].name;
   const times = dated ? { valid } : Object.fromEntries(parameters[0].axes.map((axis) => [axis, ALL]));
   const reduce = reduction(state.show, !state.place.isPoints);
-  Object.assign(request, { param }, asked, times, reduce && { reduce }, { feature: state.place.feature });
+  Object.assign(request, { param }, asked, { match: "exact" }, times, reduce && { reduce }, { feature: state.place.feature });
   return { query: { request, partial: state.partial } };
 }
 
