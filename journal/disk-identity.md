@@ -41,6 +41,11 @@ A heartbeat alone leaves a gap: a node can restart on another disk between two o
 connection greets the node by its name and its disk's serial, and fails if the disk has changed. That
 costs nothing for each call, and covers nodes that fetch from each other.
 
+At first the gateway's link to a node was pointed at each new disk. The promise check then had a step
+acknowledged on none of its disks: the upload chose three links, the disks were swapped, and its appends
+followed the links. Only the adoption of strays saved it. A check in the upload would have left the same
+trap for deletions and restores, so a link now stands for one disk, and another disk gets a new link.
+
 ## Disks without a label
 
 Two things on a disk prove its lake: a generation in its journal, which is random, and the digest at an

@@ -1,10 +1,14 @@
 """Disks that turn up where they should not: moved, renamed, copied, or another lake's."""
 
+import asyncio
 import shutil
 
 import pytest
 
 import cubelake
+from cubelake.gateway.writing.commit import Terms
+from cubelake.gateway.writing.upload import Upload
+from tests.cluster.test_unlucky_timing import body, gateway_here, until
 from tests.lake import Simulation, eventually, is_mended, volume_files
 
 RUNS = [Simulation(f"{number:04}") for number in range(1, 9)]
@@ -154,3 +158,28 @@ def test_a_disk_that_loses_its_label_is_known_by_its_contents(make_cluster):
     cluster.start(ONE)
     eventually(lambda: nodes_of(lake)[ONE]["volumes"] and is_mended(lake))
     RUNS[0].check_readable(lake, [0])
+
+
+def test_a_step_is_not_saved_on_disks_that_took_the_place_of_its_own(make_cluster, monkeypatch):
+    cluster, append = make_cluster(nodes=6), Upload._append_copies
+    names = cluster.names(role="node")
+
+    async def main():
+        async with gateway_here(cluster) as gateway:
+            nodes = gateway.site.nodes
+
+            async def swap_disks_first(*arguments):
+                await until(lambda: len(list(cluster.folder.glob("data/*/v1/disk.*"))) == 6)
+                before = {name: nodes.all[name].serial for name in names}
+                cluster.stop(*names)
+                rotate(cluster, 3)
+                cluster.start(*names, wait=False)
+                await until(lambda: sum(n.serial != before[n.name] for n in nodes.up()) == 6)
+                await append(*arguments)
+
+            monkeypatch.setattr(Upload, "_append_copies", swap_disks_first)
+            with pytest.raises(cubelake.Unavailable):
+                await gateway.ingest.save(body(RUNS[0].steps([0])), Terms())
+            assert not list(cluster.folder.glob("data/*/v1/volumes/*"))
+
+    asyncio.run(main())

@@ -22,7 +22,7 @@ T = TypeVar("T")
 
 
 class NodeLink(Link):
-    """It is up only while its disk is accepted, and its calls reach that disk or fail."""
+    """It stands for the first disk that it accepts: its calls reach that disk, or fail."""
 
     def __init__(
         self,
@@ -65,17 +65,19 @@ class NodeLink(Link):
         return Source(addressee(self.name, self.serial), self.section.host, self.section.port)
 
     def has_accepted(self, vitals: Vitals) -> bool:
+        return self.is_for(vitals) and not self.refusal
+
+    def is_for(self, vitals: Vitals) -> bool:
         """That very disk. Without a serial, any restart may have brought another."""
         known = self.vitals
-        if known is None or self.refusal or known.serial != vitals.serial:
+        if known is None or known.serial != vitals.serial:
             return False
         return bool(vitals.serial) or known.incarnation == vitals.incarnation
 
     def accept(self, vitals: Vitals) -> None:
-        if not self.has_accepted(vitals):
+        if self.vitals is None:
             for peer in self._addressed:
                 peer.address_as(addressee(self.name, vitals.serial))
-            self.wishes = ()
         if not (self.up and self.vitals and self.vitals.incarnation == vitals.incarnation):
             self._shunned_until = 0.0
         self.vitals, self.refusal = vitals, None

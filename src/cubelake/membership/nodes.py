@@ -1,6 +1,7 @@
 """The site's storage nodes: which are up, which disks they have, and what time it is."""
 
 import asyncio
+import functools
 import math
 import statistics
 from collections.abc import Callable, Iterable, Mapping
@@ -59,7 +60,8 @@ class Nodes:
                 node.inquiry.close()
         for section in site.nodes:
             if section.name not in self.all:
-                beating = self._background.repeat(self.add(section).check, self._settings.heartbeat)
+                check = functools.partial(self._check, self.add(section).name)
+                beating = self._background.repeat(check, self._settings.heartbeat)
                 self._heartbeats[section.name] = beating
         self._assigned_from = None
 
@@ -176,15 +178,23 @@ class Nodes:
             n.vitals.clock + now - n.heard for n in self.up() if n.vitals
         ]
 
+    async def _check(self, name: str) -> None:
+        await self.all[name].check()
+
     async def _beat(self, node: NodeLink, timeout: float) -> None:
         """A node leaves its disk untouched until a heartbeat says that the disk is accepted."""
         vitals = await self._ask_vitals(node, timeout)
+        self._require_current(node)
         if is_new := not node.has_accepted(vitals):
             node.disconnect()
         refusal = await self._recogniser.refusal(node, vitals)
         if refusal := refusal or (FORKED if self.disowned(vitals) else None):
             node.refuse(refusal)
             raise Unavailable(refusal)
+        self._require_current(node)
+        if node.vitals and not node.is_for(vitals):
+            await self._link_anew(node).check()
+            raise Unavailable(f"{node.name} has another disk now")
         node.accept(vitals)
         if is_new:
             if vitals.is_blank:
@@ -194,6 +204,17 @@ class Nodes:
         if not node.up:
             self._assigned_from = None
             self.arrived.set()
+
+    def _link_anew(self, node: NodeLink) -> NodeLink:
+        """Whoever still has the old link means the old disk, so all their calls must fail."""
+        successor = self.add(node.section)
+        successor.heard = node.heard
+        node.inquiry.close()
+        return successor
+
+    def _require_current(self, node: NodeLink) -> None:
+        if self.all.get(node.name) is not node:
+            raise Unavailable(f"{node.name} has another disk now, or has left the config")
 
     async def _ask_vitals(self, node: NodeLink, timeout: float) -> Vitals:
         owner, accepted = self._register.owner(), "" if node.refusal else node.serial
