@@ -1,19 +1,21 @@
 """Fields that release 0.1.0 named, dated or placed wrongly, and a lake in which it stored them.
 
-Run `python -m tests.compatibility.store_misread_fields` with that release installed. It was run
-once: the archive stands for what is on users' disks.
+`python -m tests.compatibility.store_misread_fields NAME` was run once with that release installed,
+and once with the commit before 6e3cce1, which also misplaced cells.
 """
 
+import sys
 import tarfile
 import tempfile
 
+import eccodes
 import numpy as np
 
 from cubelake.local import LocalCluster
 from tests import gribs
 from tests.compatibility.store_a_cluster import FAR, PLACEHOLDER, SITE, STORED, without_owner
 
-ARCHIVE = "0.1.0-misread"
+ARCHIVE, EARLIER_ARCHIVE = "0.1.0-misread", "0.1.0-misplaced"
 
 
 def period(date, start, length, unit, end):
@@ -29,6 +31,17 @@ def wind(day, param, relative):
     return gribs.message(keys, grid="rotated_ll", seed=day + param)
 
 
+def sub_area(cells):
+    """Producers differ on how many cells this has, and GRIB1 does not say."""
+    rows = [20, 27, 36, 40, 45, 50, 60, 64, 72, 75, 80, 90]
+    latitudes = list(eccodes.codes_get_gaussian_latitudes(32))
+    keys = {"Nj": len(rows), "pl": rows, "dataDate": 20200101 + (cells == 64)}
+    for end, row, longitude in (("First", 0, 61.4), ("Last", len(rows) - 1, 93)):
+        keys[f"latitudeOf{end}GridPointInDegrees"] = latitudes[row]
+        keys[f"longitudeOf{end}GridPointInDegrees"] = longitude
+    return gribs.message(keys, edition=1, grid="reduced_gg", values=np.arange(cells), bits=11)
+
+
 def cases():
     """By the key `case`, with the other keys that are set at ingest."""
     large = {"Ni": 400, "Nj": 400, "numberOfDataPoints": 160_000}
@@ -42,6 +55,7 @@ def cases():
         ],
         "totals": [gribs.message({"paramId": 228, "P1": h}, edition=1, seed=h) for h in (0, 6, 12)],
         "winds": [wind(day, p, day < 5) for day in range(1, 7) for p in (165, 166, 167)],
+        "areas": [sub_area(58), sub_area(64)],
         "large": [gribs.message(large, grid="rotated_ll", values=np.arange(160_000) % 7)],
     }
 
@@ -57,7 +71,7 @@ def main():
                 cluster.connect().ingest(messages, expires=FAR, stream=case, set=overrides(case))
         folder, config = cluster.folder, cluster.config_path
         config.write_text(config.read_text().replace(str(folder), PLACEHOLDER))
-        with tarfile.open(STORED / f"{ARCHIVE}.tar.xz", "w:xz") as archive:
+        with tarfile.open(STORED / f"{sys.argv[1]}.tar.xz", "w:xz") as archive:
             for name in ("lake.yaml", "data"):
                 archive.add(folder / name, name, filter=without_owner)
 

@@ -9,7 +9,7 @@ from cubelake.grib.messages.skimming import header_of, skim
 from cubelake.grib.naming.revision import revised
 from tests import gribs
 from tests.compatibility.store_a_cluster import SITE
-from tests.compatibility.store_misread_fields import ARCHIVE, cases, overrides
+from tests.compatibility.store_misread_fields import ARCHIVE, EARLIER_ARCHIVE, cases, overrides
 from tests.compatibility.test_stored_clusters import GLOBE, canonical, unpacked
 from tests.lake import eventually
 
@@ -27,7 +27,8 @@ def check(lake):
         assert [bytes(lake.download(key)) for key in keys] == messages
         asked = {"case": case, "param": "all", "date": "all", "step": "all"}
         result = lake.extract(asked, feature=GLOBE)
-        assert len(result) == len(messages)
+        got = {canonical(field.key): field.values.tobytes() for field in result.fields()}
+        assert [got[canonical(key)] for key in keys] == [grib.decode(m).tobytes() for m in messages]
         assert all(each.variable in [h.variable for h in headers] for each in result.series())
         receipt = lake.ingest(messages, stream=case, set=overrides(case))
         assert {step.status for step in receipt.steps} == {"replayed"}
@@ -50,6 +51,12 @@ def test_stored_fields_are_corrected_though_the_gateway_that_began_it_dies(make_
     assert again == events
     cluster.down()
     check(cluster.up().connect())
+
+
+def test_cells_that_were_stored_in_the_wrong_places_move(make_cluster):
+    lake = unpacked(EARLIER_ARCHIVE, make_cluster).up().connect()
+    eventually(lambda: is_done(lake))
+    check(lake)
 
 
 def test_a_field_gets_the_grid_that_its_message_gives_and_keeps_what_was_set():

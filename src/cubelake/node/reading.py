@@ -109,7 +109,10 @@ class Reading:
 
     def _values(self, found: Found) -> None:
         entries, ranges = found.entries, table_of(self._call.ranges, 2)
-        result = kernel.extract(*found.stored(), ranges)
+        try:
+            result = kernel.extract(*found.stored(), ranges)
+        except ValueError:  # Indexed by a release that took its grid for a smaller one.
+            return self._decode_whole(found, ranges)
         self._disk.counters["indexed_fields"] += len(entries)
         self._answer.read_bytes += result.read_bytes
         done = result.status == kernel.OK

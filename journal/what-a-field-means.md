@@ -1,0 +1,49 @@
+# What a field means
+
+**Problem.** A hindcast was dated two years off, NDFD's daytime maxima fell in the night, February's mean ended
+on 3 March, and ECMWF's running totals were summed as instants. Valid time was `base + lead` wherever it was needed,
+and the period came from one more function that guessed from the key `timespan`. A survey of 68 real files
+against ecCodes' `validityDate` found five that disagreed.
+
+## Where the answer lives
+
+| Option | For | Against |
+| --- | --- | --- |
+| Store each field's true start and end | No rules | Timelines stop being arithmetic, so every run, share and tile row grows. It needs a new format on every path |
+| Change the keys, so that `step` is the stated end | `base + lead` stays true | Requests that worked stop working, keys stop being ecCodes', and an upgrade has to move fields between steps, which reorders streams and breaks cursors |
+| A new field on `Variable` | Simple | Two fields of one key can differ in it, and the first would silently win |
+| **A pure function of the variable, with soft keys for what only a message knows** | Keys and steps never move. Old sites and clients agree. Equal meanings are hashable, so work is shared | A series whose stated ends wander is split into several variables |
+
+The last was built: `model/dating.py` and `model/meaning.py`. Three keys carry the rest: `endoffset`, `startoffset`
+and `components`. Of the 1,773 sample fields, four get one.
+
+`components` was first an ordinary key. That fails while one site is upgraded and another is not: a request that
+spells every old key picks the exact match, and with `date=all` silently drops the other site's part. So it is soft.
+
+## When to believe a stated end
+
+The first plan was always. But ecCodes itself leaves the end as it was when `dataDate` or `forecastTime` is set, so
+anything re-dated by a tool would become one variable a field, all at one time. An end at or before the run's start,
+or far from the counted one, is ignored. A stale end that is exactly one period early cannot be told from NDFD's
+files, and there we follow ecCodes.
+
+When the end disagrees, the start stays if it can. NDFD gives its end as `forecastTime`, so there the length stays.
+
+## Totals coded as plain steps
+
+A list of parameters would go stale. ecCodes' GRIB2 definitions say which are accumulations: of 50
+well-known totals, all were found, with three more (48, 149, 150) in table 128. The rules for ERA5 and
+ERA5-Land follow ECMWF's documentation, as remembered. No real file of either with totals was at hand.
+
+## What the referee got wrong
+
+- Setting `stepUnits` on a handle rewrites the end of the period, so the first referee "confirmed" the old fault.
+  Steps are now read from a copy.
+- ecCodes gives `validityTime` -59 for a negative step that borrows minutes.
+
+The property test ran 1,500 examples a property once, and runs 150.
+
+## Not done
+
+Dates that the Gregorian calendar lacks (360-day models) and steps in unknown units are still refused, though
+ecCodes decodes their values. They have no moment to be filed under, and a made-up one would be a wrong time.
