@@ -63,6 +63,18 @@ def write_band(
     offset: int,
     room: NDArray[np.uint8],
     entries: NDArray[np.void],
+    blocks: NDArray[np.uint32],
+    /,
+) -> int: ...
+def write_integers(
+    integers: NDArray[np.uint32],
+    steps: int,
+    cells: int,
+    start: int,
+    seed: int,
+    offset: int,
+    room: NDArray[np.uint8],
+    entries: NDArray[np.void],
     /,
 ) -> int: ...
 def gather(

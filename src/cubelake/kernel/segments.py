@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from cubelake.kernel import _native
+from cubelake.kernel import _native, blocks
 from cubelake.kernel.extraction import StoredFields, checked_ranges
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Ints, aranges
@@ -27,10 +27,11 @@ class Survey(NamedTuple):
 
 
 class Band(NamedTuple):
-    entries: NDArray[np.void]  # the next part of the directory
+    entries: NDArray[np.void]  # a part of the directory
+    place: int  # that of its first entry
     runs: memoryview  # valid until the next band is made
     status: NDArray[np.uint8]  # a field that is not OK was stored as all missing
-    stop: int  # one past its last cell
+    stop: int  # one past the last of the fields' cells so far
 
 
 class Stored(NamedTuple):
@@ -72,18 +73,45 @@ def count_runs(steps: int, cells: int) -> int:
     return -(-cells // STRIP_CELLS) * -(-steps // RUN_STEPS)
 
 
+def stored_cells(cells: int) -> int:
+    """With those that hold a large field's block sums."""
+    return blocks.planes_of(cells).stop if cells >= blocks.FEWEST_CELLS else cells
+
+
 def bands(fields: StoredFields, cells: int, seed: int, offset: int) -> Iterator[Band]:
     """Rearrange a field a step into runs, which are to lie end to end from `offset` on."""
     steps = len(fields.fds)
-    width = min(cells, BAND_CELLS, BAND_VALUES // steps // PIECE_CELLS * PIECE_CELLS)
+    totals = blocks.Totals(steps, cells) if stored_cells(cells) > cells else None
+    unit = blocks.LARGE if totals else PIECE_CELLS
+    width = min(cells, BAND_CELLS, max(unit, BAND_VALUES // steps // unit * unit))
     room = np.empty(_native.band_capacity(steps, width), np.uint8)
     for start in range(0, cells, width):
         stop = min(cells, start + width)
         entries = np.empty(count_runs(steps, stop - start), RUN_ENTRY)
         status = np.empty(steps, np.uint8)
-        length = _native.write_band(*fields, status, start, stop, seed, offset, room, entries)
-        yield Band(entries, room[:length].data, status, stop)
+        small = np.zeros((3, steps, -((start - stop) // blocks.SMALL) * bool(totals)), np.uint32)
+        place = start, stop, seed, offset
+        length = _native.write_band(*fields, status, *place, room, entries, small)
+        yield Band(entries, count_runs(steps, start), room[:length].data, status, stop)
         offset += length
+        further = totals.add(start, small) if totals else []
+        for first, integers in further + (totals.rest() if totals and stop == cells else []):
+            entries, runs = _runs_of(integers, first, seed, offset)
+            yield Band(entries, count_runs(steps, first), runs, status, stop)
+            offset += len(runs)
+
+
+def _runs_of(
+    integers: NDArray[np.uint32], first: int, seed: int, offset: int
+) -> tuple[NDArray[np.void], memoryview]:
+    steps, cells = integers.shape
+    padded = np.append(
+        integers, np.zeros(STRIP_CELLS, np.uint32)
+    )  # The kernel reads whole vectors.
+    room = np.empty(_native.band_capacity(steps, cells), np.uint8)
+    entries = np.empty(count_runs(steps, cells), RUN_ENTRY)
+    length = _native.write_integers(padded, steps, cells, first, seed, offset, room, entries)
+    return entries, room[:length].data
 
 
 def runs_are_intact(seed: int, place: int, entries: NDArray[np.void], runs: Buffer) -> bool:

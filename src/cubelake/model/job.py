@@ -28,6 +28,9 @@ class Job(msgspec.Struct):
     ground: JobGround | None
     inputs: bytes  # pairs of a row of the read and its number as an input of the first step
     first_column: int  # that of the first cell of the read's ranges
+    # Read block sums for the inside of the regions. Fields without any are left out, and a second
+    # tile lists their rows, since they are far more work than the gateway has allowed for.
+    by_blocks: bool = False
 
 
 class PartialHead(msgspec.Struct, array_like=True):

@@ -20,6 +20,13 @@ def ranges_between(ranges: Ints, start: int, stop: int) -> Ints:
     return part
 
 
+def in_cells(runs: Runs, ranges: Ints, first: int) -> Runs:
+    """From runs by their places in the ranges, whose first cell has the place `first`."""
+    ends = first + np.cumsum(ranges[:, 1] - ranges[:, 0])
+    skipped = (ranges[:, 1] - ends)[ends.searchsorted(runs["start"], "right")]
+    return runs_of(runs["region"], runs["start"] + skipped, runs["stop"] + skipped, runs["weight"])
+
+
 def runs_of(region: Ints | int, start: Ints, stop: Ints, weight: Floats | float) -> Runs:
     runs = np.empty(len(start), RUN)
     runs["region"], runs["start"], runs["stop"], runs["weight"] = region, start, stop, weight

@@ -1,6 +1,7 @@
 """A Read that reduces: its fields are read a part at a time, and only the results are kept."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import pairwise
 
 import msgspec
@@ -8,15 +9,18 @@ import numpy as np
 
 from cubelake import kernel
 from cubelake.kernel.segments import RUN_STEPS
-from cubelake.model.arrays import Floats, Ints, aranges
-from cubelake.model.pieces import COUNT, POSITION, ROW, expand, picked, rows_of, table_of
-from cubelake.model.regions import ranges_between
+from cubelake.model.arrays import Ints, aranges
+from cubelake.model.pieces import COUNT, POSITION, ROW, expand, picked, rows_of, spans_of, table_of
+from cubelake.model.regions import in_cells, ranges_between
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.disk import Disk
 from cubelake.node.reading import Reading
+from cubelake.node.series.summing import Summing
 from cubelake.reductions import wire
-from cubelake.reductions.aggregator import VALUES
-from cubelake.reductions.cascade import Cascade, Columns
+from cubelake.reductions.aggregator import VALUES, States
+from cubelake.reductions.area import within
+from cubelake.reductions.blocks import Split, fold_blocks, split_runs
+from cubelake.reductions.cascade import Cascade, Partial
 from cubelake.transport import Reply
 
 CHUNK_VALUES = 1 << 20  # decoded at once
@@ -31,49 +35,93 @@ class Reducing:
         self._rows, self._inputs = wire.rows_and_inputs(call.reduce)
         self._ranges = table_of(call.ranges, 2)
         self._answer = Tiles([])
+        self._unsummed = self._rows[:0]
 
     def run(self) -> Reply[Tiles]:
         pieces = table_of(self._call.pieces)
         pieces = pieces[pieces[:, ROW].argsort()]
         rows = aranges(pieces[:, ROW], pieces[:, COUNT])
+        feed = self._feed_blocks if self._job.by_blocks else self._feed_cells
         cascade = wire.cascade_for(self._job)
         # Another copy will serve all of a field that is damaged, so none of it may count here.
-        while len(lacking := self._feed(cascade, pieces, rows)):
+        while len(lacking := feed(cascade, pieces, rows)):
             self._answer.lacking += picked(pieces, lacking).tobytes()
             rows, cascade = np.setdiff1d(rows, lacking), wire.cascade_for(self._job)
         heads, buffers = wire.encode(cascade.drain())
         self._answer.tiles.append(Tile(msgspec.msgpack.encode(heads), sum(map(len, buffers))))
+        if len(self._unsummed):
+            self._answer.tiles.append(Tile(spans_of(self._unsummed), 0))
         return Reply(self._answer, buffers)
 
-    def _feed(self, cascade: Cascade, pieces: Ints, rows: Ints) -> Ints:
+    def _feed_cells(self, cascade: Cascade, pieces: Ints, rows: Ints) -> Ints:
         """Returns the rows that could not be read in full."""
-        cells, lacking = int(np.diff(self._ranges).sum()), [rows[:0]]
+        return self._feed(cascade, pieces, rows, self._ranges, self._job.first_column)
+
+    def _feed_blocks(self, cascade: Cascade, pieces: Ints, rows: Ints) -> Ints:
+        assert cascade.ground
+        ground, first, cells = cascade.ground, self._job.first_column, _count(self._ranges)
+        split = split_runs(in_cells(within(ground.runs, first, first + cells), self._ranges, first))
+        cascade.ground, regions = replace(ground, runs=split.edges), len(ground.areas)
+        if not len(split.inner):
+            return self._feed_edges(cascade, split, pieces, rows, {})
+        summing, served, lacking = Summing(self._disk, split), [rows[:0]], [rows[:0]]
+        most = max(1, CHUNK_VALUES // (split.small.size + split.large.size + len(split.inner)))
+        for chunk in _chunks(pieces, rows, most):
+            for own, *sums in summing.run(chunk):
+                states = fold_blocks(split.inner, regions, *sums)
+                lacking.append(self._feed_edges(cascade, split, pieces, own, states))
+                served.append(own)
+        self._answer.read_bytes += summing.read_bytes
+        self._unsummed = np.setdiff1d(rows, np.concatenate(served))
+        return np.unique(np.concatenate(lacking))
+
+    def _feed_edges(
+        self, cascade: Cascade, split: Split, pieces: Ints, rows: Ints, inside: States
+    ) -> Ints:
+        """`inside` stands for all the cells that are not on an edge."""
+        assert cascade.ground
+        inputs, which = self._inputs_of(rows)
+        regions, edge_cells = len(cascade.ground.areas), _count(split.edge_ranges)
+        if len(rows) and (others := _count(self._ranges) - edge_cells):
+            nothing = dict.fromkeys(["weighted", "weight"], np.zeros((1, len(rows), 1, regions)))
+            states = {name: own[:, which] for name, own in (inside or nothing).items()}
+            cascade.add(Partial(0, (0, regions), inputs, np.full(len(inputs), others), states))
+        return self._feed(cascade, pieces, rows, split.edge_ranges, 0) if edge_cells else rows[:0]
+
+    def _feed(self, cascade: Cascade, pieces: Ints, rows: Ints, ranges: Ints, first: int) -> Ints:
+        cells, lacking = _count(ranges), [rows[:0]]
         # The series copy is read in runs of steps, so a chunk is cut by cells before rows.
         band = min(cells, CHUNK_VALUES // min(len(rows) or 1, RUN_STEPS))
         buffer = np.empty(min(CHUNK_VALUES, len(rows) * band))
         for chunk in _chunks(pieces, rows, CHUNK_VALUES // band):
             for start, stop in pairwise([*range(0, cells, band), cells]):
-                ranges = ranges_between(self._ranges, start, stop).tobytes()
-                call = msgspec.structs.replace(self._call, pieces=chunk.tobytes(), ranges=ranges)
+                part = ranges_between(ranges, start, stop).tobytes()
+                call = msgspec.structs.replace(self._call, pieces=chunk.tobytes(), ranges=part)
                 reply = Reading(self._disk, call).run()
                 self._answer.read_bytes += reply.value.read_bytes
                 if reply.value.lacking:
                     lacking.append(expand(table_of(reply.value.lacking))[3])
-                columns = self._job.first_column + start, self._job.first_column + stop
                 for tile, body in zip(reply.value.tiles, reply.buffers, strict=True):
                     own = rows_of(tile.spans)
                     values = buffer[: len(own) * (stop - start)].reshape(len(own), -1)
                     kernel.decode_tile(body, values, [0, len(own)])
-                    self._fold(cascade, own, columns, values)
+                    inputs, which = self._inputs_of(own)
+                    states = {VALUES: values[which][None, :, None]}
+                    cascade.feed(inputs, (first + start, first + stop), states)
             cascade.settle()
         return np.unique(np.concatenate(lacking))
 
-    def _fold(self, cascade: Cascade, rows: Ints, columns: Columns, values: Floats) -> None:
+    def _inputs_of(self, rows: Ints) -> tuple[Ints, Ints | slice]:
+        """And which of the rows each is. A running total is an input of two differences."""
         first = self._rows.searchsorted(rows)
         uses = self._rows.searchsorted(rows, "right") - first
-        if (uses > 1).any():  # A running total is in two differences.
-            values, first = values.repeat(uses, axis=0), aranges(first, uses)
-        cascade.feed(self._inputs[first], columns, {VALUES: values[None, :, None]})
+        if (uses == 1).all():
+            return self._inputs[first], slice(None)
+        return self._inputs[aranges(first, uses)], np.arange(len(rows)).repeat(uses)
+
+
+def _count(ranges: Ints) -> int:
+    return int(np.diff(ranges).sum())
 
 
 def _chunks(pieces: Ints, rows: Ints, most: int) -> Iterator[Ints]:

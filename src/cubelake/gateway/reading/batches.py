@@ -21,15 +21,17 @@ from cubelake.model.api import SiteCost
 from cubelake.model.arrays import Ints
 from cubelake.model.field import GridSpec
 from cubelake.model.pieces import COUNT, ROW
-from cubelake.model.reduction import UNCOVERED, Stage
+from cubelake.model.reduction import UNCOVERED, Reduction
 from cubelake.node.calls import Read
 from cubelake.query.gaps import Gap
+from cubelake.reductions.blocks import may_use_blocks, split_runs
 from cubelake.transport import Reply
 
 log = logging.getLogger(__name__)
 BATCH_BYTES = 2 << 20
 # About the seconds that a node takes, through its byte index.
 A_FIELD, A_RANGE, A_CELL, A_REDUCED_CELL, A_MESSAGE_BYTE = 4e-6, 1e-6, 1e-8, 3e-9, 2e-9
+A_SUMMED_VALUE = 6e-9  # on an outline or in a block, from the series copy
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,6 +43,11 @@ class GridRead:
     sent_bytes: int
     values: int
     regions: Regions | None = None  # of a reduction over an area
+    by_blocks: "GridRead | None" = None  # what is left to read where there are block sums
+
+    @property
+    def expected(self) -> "GridRead":
+        return self.by_blocks or self
 
 
 @dataclass(frozen=True, slots=True)
@@ -91,7 +98,7 @@ class Batcher:
     async def divide(self, plan: Plan, call: OpenShare) -> Batches:
         """Also completes the plan's Share with its cells. The catalog must be pinned."""
         site, share, request = self._site, plan.share, call.request
-        reads, total, gaps = {}, SiteCost(whole_bytes=share.whole_bytes), []
+        reads, total, gaps, work = {}, SiteCost(whole_bytes=share.whole_bytes), [], 0
         for name in plan.pieces:
             grid, rows = site.state.tables.grids[name], share.rows[name]
             try:
@@ -103,11 +110,11 @@ class Batcher:
                 gaps.append(Gap(name, np.array([0, rows]).tobytes(), UNCOVERED))
                 continue
             total.values += rows * read.values
-            if total.values > site.settings.most_values:
-                raise TooLarge(f"the request reads over {site.settings.most_values:,} values")
+            work += rows * read.expected.values
+            check_work(work, site)
             total.fields += rows
             total.answer_bytes += rows * read.sent_bytes
-            total.node_seconds += rows * read.seconds
+            total.node_seconds += rows * read.expected.seconds
         sizes = [(name, share.rows[name], read.sent_bytes) for name, read in reads.items()]
         return Batches(reads, [] if request.reduce else _fill_batches(sizes), total, gaps)
 
@@ -117,7 +124,7 @@ class Batcher:
             return _whole_fields(grid, share, call.request_id)
         if reduction and reduction.area:
             coordinates = await self._grid_files.coordinates(grid)
-            facts = grid, feature, coordinates, reduction.area, call.request_id
+            facts = grid, feature, coordinates, reduction, call.request_id
             read, share.reach[grid.name] = await self._site.compute(_over_area, *facts)
             return read
         selection = await self._select(grid, feature)
@@ -150,13 +157,27 @@ def _values(ranges: Ints, request_id: str, *, reduced: bool) -> GridRead:
 
 
 def _over_area(
-    grid: GridSpec, feature: Shape, coordinates: Coordinates | None, stage: Stage, request_id: str
+    grid: GridSpec,
+    feature: Shape,
+    coordinates: Coordinates | None,
+    reduction: Reduction,
+    request_id: str,
 ) -> tuple[GridRead, Reach]:
-    regions = select_regions(grid, feature, coordinates, stage)
-    read = _values(in_columns(regions.runs)[0], request_id, reduced=True)
+    assert reduction.area
+    regions = select_regions(grid, feature, coordinates, reduction.area)
+    read = replace(_values(in_columns(regions.runs)[0], request_id, reduced=True), regions=regions)
+    if may_use_blocks(reduction, grid.size):
+        split = split_runs(regions.runs)
+        if 2 * split.values < read.values:
+            seconds = A_FIELD + A_SUMMED_VALUE * split.values
+            read = replace(read, by_blocks=replace(read, seconds=seconds, values=split.values))
     shares = regions.shares.tobytes() if (regions.shares < 1).any() else b""
-    reach = Reach(read.values, read.seconds, len(regions.areas), shares, grid)
-    return replace(read, regions=regions), reach
+    return read, Reach(read.values, read.expected.seconds, len(regions.areas), shares, grid)
+
+
+def check_work(values: int, site: Site) -> None:
+    if values > site.settings.most_values:
+        raise TooLarge(f"the request reads over {site.settings.most_values:,} values at one site")
 
 
 def _fill_batches(grids: Iterable[tuple[str, int, int]]) -> list[list[Slice]]:

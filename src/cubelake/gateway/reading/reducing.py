@@ -11,7 +11,7 @@ import numpy as np
 
 from cubelake.gateway.racing import all_of
 from cubelake.gateway.reading.admission import FairQueue
-from cubelake.gateway.reading.batches import Batch, Batches
+from cubelake.gateway.reading.batches import Batch, Batches, GridRead, check_work
 from cubelake.gateway.reading.calls import Brief, OpenShare
 from cubelake.gateway.reading.fanout import Fanout, Fetched
 from cubelake.gateway.reading.masks import unpack_ranges
@@ -22,12 +22,12 @@ from cubelake.kernel.segments import RUN_STEPS
 from cubelake.model.answer import Buffer, Partials, frame_head
 from cubelake.model.arrays import Ints
 from cubelake.model.job import PartialHead
-from cubelake.model.pieces import picked, table_of
+from cubelake.model.pieces import picked, rows_of, table_of
 from cubelake.model.regions import ranges_between
 from cubelake.node.calls import Read
 from cubelake.query.selection import distinct
 from cubelake.reductions import wire
-from cubelake.reductions.cascade import Cascade, Columns, Ground, Program
+from cubelake.reductions.cascade import Cascade, Ground, Program
 from cubelake.reductions.planning import plan_reduction
 from cubelake.reductions.planning.portions import Portion, work_of
 
@@ -58,6 +58,7 @@ class Reducer:
     ) -> None:
         self._site, self._plan, self._call, self._reads = site, plan, call, batches.reads
         self._turns = turns
+        self._unsummed = 0  # values that were read since their fields have no block sums
         self._planned: tuple[bytes, asyncio.Future[_Work]] | None = None
 
     async def read(self, brief: bytes, number: int) -> Batch:
@@ -91,35 +92,48 @@ class Reducer:
         self, flow: _Flow, portion: Portion, at_once: asyncio.Semaphore, batch: Batch
     ) -> None:
         site, cascade, merging = self._site, Cascade(flow.program), asyncio.Lock()
-        a_row = self._reads[flow.grid].seconds
+        read = self._reads[flow.grid]
+        most = SLICE_SECONDS * max(1, len(site.config.sites[site.name].nodes) / 3)
 
-        async def reduce_slice(inputs: slice, columns: Columns) -> None:
-            seconds = a_row * (columns[1] - columns[0]) / flow.columns
+        async def reduce_all(part: Portion, way: GridRead) -> None:
+            a_value = way.seconds / flow.columns
+            await all_of([reduce_slice(own, way) for own in _slices(part, a_value, most)])
+
+        async def reduce_slice(part: Portion, way: GridRead) -> None:
+            share = (part.columns[1] - part.columns[0]) / flow.columns
             async with at_once:
-                cost = seconds * len(portion.rows[inputs])
-                async with self._turns.turn(self._call.analyst, cost):
-                    call, pieces = self._read_of(flow, portion, inputs, columns)
-                    fetched = await Fanout(site, call, seconds, bulk=True).read(pieces)
+                async with self._turns.turn(
+                    self._call.analyst, way.seconds * share * len(part.rows)
+                ):
+                    call, pieces = self._read_of(flow, part, by_blocks=way is read.by_blocks)
+                    fetched = await Fanout(site, call, way.seconds * share, bulk=True).read(pieces)
                 batch.note(fetched, flow.grid, self._call, site.name)
                 async with merging:
                     await site.compute(_merge, cascade, fetched)
+            # Fields without block sums are read cell by cell, in slices of their own.
+            if spans := b"".join(
+                t.spans for reply in fetched.replies for t in reply.value.tiles[1:]
+            ):
+                left = np.isin(part.rows, rows_of(spans))
+                self._unsummed += int(left.sum()) * (part.columns[1] - part.columns[0])
+                check_work(self._unsummed, site)
+                await reduce_all(
+                    part._replace(inputs=part.inputs[left], rows=part.rows[left]), read
+                )
 
-        most = SLICE_SECONDS * max(1, len(site.config.sites[site.name].nodes) / 3)
-        await all_of([reduce_slice(*own) for own in _slices(portion, a_row / flow.columns, most)])
+        await reduce_all(portion, read.expected)
         fields = len(portion.rows) * (portion.columns[0] == 0)
         batch.frames += await site.compute(_frames, cascade, flow.program, portion.flow, fields)
 
-    def _read_of(
-        self, flow: _Flow, portion: Portion, inputs: slice, columns: Columns
-    ) -> tuple[Read, Ints]:
-        rows = portion.rows[inputs]
-        job = wire.job_for(flow.program, rows, portion.inputs[inputs], columns)
-        ranges = ranges_between(flow.ranges, *columns).tobytes()
+    def _read_of(self, flow: _Flow, part: Portion, *, by_blocks: bool) -> tuple[Read, Ints]:
+        job = wire.job_for(flow.program, part.rows, part.inputs, part.columns)
+        job.by_blocks = by_blocks
+        ranges = ranges_between(flow.ranges, *part.columns).tobytes()
         call = msgspec.structs.replace(self._reads[flow.grid].call, ranges=ranges, reduce=job)
-        return call, picked(self._plan.pieces[flow.grid], distinct(rows))
+        return call, picked(self._plan.pieces[flow.grid], distinct(part.rows))
 
 
-def _slices(portion: Portion, a_value: float, most: float) -> Iterator[tuple[slice, Columns]]:
+def _slices(portion: Portion, a_value: float, most: float) -> Iterator[Portion]:
     """Each is about `most` seconds of work. Wide rows are cut by cells, to keep runs of steps."""
     (start, stop), count = portion.columns, len(portion.rows)
     values = most / a_value
@@ -128,7 +142,8 @@ def _slices(portion: Portion, a_value: float, most: float) -> Iterator[tuple[sli
     parts = math.ceil(count / max(1, values // (edges[1] - edges[0])))
     for columns in pairwise(edges):
         for first, end in pairwise(np.linspace(0, count, parts + 1).astype(int).tolist()):
-            yield slice(first, end), columns
+            inputs, rows = portion.inputs[first:end], portion.rows[first:end]
+            yield portion._replace(inputs=inputs, rows=rows, columns=columns)
 
 
 def _merge(cascade: Cascade, fetched: Fetched) -> None:

@@ -24,23 +24,40 @@ static PyObject *py_band_capacity(PyObject *module, PyObject *args) {
 
 static PyObject *py_write_band(PyObject *module, PyObject *args) {
     HeldBatch held;
-    Py_buffer bytes, entries;
+    Py_buffer bytes, entries, blocks;
     unsigned long long start, stop, offset;
     unsigned seed;
-    if (!PyArg_ParseTuple(args, BATCH_FORMAT "KKIKw*w*", BATCH_BUFFERS(held), &start, &stop, &seed,
-                          &offset, &bytes, &entries))
+    if (!PyArg_ParseTuple(args, BATCH_FORMAT "KKIKw*w*w*", BATCH_BUFFERS(held), &start, &stop, &seed,
+                          &offset, &bytes, &entries, &blocks))
         return NULL;
     Range range = {start, stop};
     Batch batch = batch_of(&held);
     batch.ranges = &range, batch.range_count = 1, batch.cells = stop - start;
-    Band band = {seed, offset, bytes.buf, entries.buf};
+    Band band = {seed, offset, bytes.buf, entries.buf, blocks.len ? blocks.buf : NULL};
     ExtractResult result;
     Py_BEGIN_ALLOW_THREADS
     result = write_band(&batch, &band);
     Py_END_ALLOW_THREADS
     release_batch(&held);
-    RELEASE(&bytes, &entries);
+    RELEASE(&bytes, &entries, &blocks);
     return result == EXTRACTED ? PyLong_FromSize_t(band.length) : fail_extraction(result);
+}
+
+static PyObject *py_write_integers(PyObject *module, PyObject *args) {
+    Py_buffer integers, bytes, entries;
+    Py_ssize_t steps, cells;
+    unsigned long long start, offset;
+    unsigned seed;
+    if (!PyArg_ParseTuple(args, "y*nnKIKw*w*", &integers, &steps, &cells, &start, &seed, &offset,
+                          &bytes, &entries))
+        return NULL;
+    Band band = {seed, offset, bytes.buf, entries.buf};
+    bool done;
+    Py_BEGIN_ALLOW_THREADS
+    done = write_integers(integers.buf, steps, cells, start / STRIP_CELLS, &band);
+    Py_END_ALLOW_THREADS
+    RELEASE(&integers, &bytes, &entries);
+    return done ? PyLong_FromSize_t(band.length) : PyErr_NoMemory();
 }
 
 /* The slice borrows its scalings from the tuple, which the caller keeps alive. */
@@ -111,6 +128,7 @@ PyMethodDef segment_methods[] = {
     {"survey", py_survey, METH_VARARGS, NULL},
     {"band_capacity", py_band_capacity, METH_VARARGS, NULL},
     {"write_band", py_write_band, METH_VARARGS, NULL},
+    {"write_integers", py_write_integers, METH_VARARGS, NULL},
     {"gather", py_gather, METH_VARARGS, NULL},
     {"runs_are_intact", py_runs_are_intact, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},

@@ -7,6 +7,7 @@
 #include "record.h"
 
 #define RUN_STEPS 256
+#define BLOCK_CELLS 64
 #define MOST_STEPS 4096 /* of a segment */
 
 /* The directory has one for each run, strip by strip. */
@@ -30,6 +31,7 @@ typedef struct {
     uint64_t offset; /* where `bytes` will lie in the file */
     uint8_t *bytes;  /* of band_capacity() */
     RunEntry *entries;
+    uint32_t *blocks; /* [sum, missing cells or greatest][step][block], zeroed; or NULL */
     size_t length;
 } Band;
 
@@ -38,6 +40,10 @@ size_t band_capacity(size_t steps, size_t cells);
 /* The batch has a field a step, and one range that starts a strip. A field that is not OK is
  * stored as all missing. */
 ExtractResult write_band(Batch *batch, Band *band);
+
+/* Stores integers[step][cell] as the strips from `first_strip` on. False without memory. */
+bool write_integers(const uint32_t *integers, size_t steps, size_t cells, uint64_t first_strip,
+                    Band *band);
 
 /* The steps to take from one segment. */
 typedef struct {

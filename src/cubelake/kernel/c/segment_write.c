@@ -15,7 +15,7 @@ void survey_fields(Batch *batch, Scaling *scalings, int64_t *cells) {
 /* Each strip grows in its own lane of the band's bytes, until the lanes are closed up. */
 typedef struct {
     Band *band;
-    size_t cells, strips, runs;
+    size_t cells, steps, strips, runs;
     size_t step;
     uint8_t **ends;
 } Lanes;
@@ -51,9 +51,30 @@ static void add_step(Lanes *lanes, const Row *row) {
     lanes->step++;
 }
 
+/* A sum may wrap, which the block's greatest integer then shows. */
+VECTORISED static void add_blocks(const Lanes *lanes, const Row *row) {
+    size_t count = divide_up(lanes->cells, BLOCK_CELLS), plane = lanes->steps * count;
+    uint32_t *out = lanes->band->blocks + lanes->step * count;
+    const uint32_t *integers = row->integers;
+    for (size_t first = 0; first < lanes->cells; first += BLOCK_CELLS, out++) {
+        size_t cells = MIN(BLOCK_CELLS, lanes->cells - first), present = cells;
+        if (row->present != lanes->cells) present = count_present(row->mask + first / 8, cells);
+        out[plane] = cells - present;
+        if (row->scaling.constant) continue;
+        uint32_t sum = 0, greatest = 0;
+        for (size_t i = 0; i < present; i++) {
+            sum += integers[i];
+            greatest = MAX(greatest, integers[i]);
+        }
+        integers += present;
+        out[0] = sum, out[2 * plane] = greatest;
+    }
+}
+
 static void take_row(void *context, size_t field, const Row *row) {
     Lanes *lanes = context;
     while (lanes->step < field) add_step(lanes, NULL);
+    if (lanes->band->blocks) add_blocks(lanes, row);
     add_step(lanes, row);
 }
 
@@ -73,16 +94,33 @@ static void close_up(const Lanes *lanes, uint64_t first_strip) {
     }
 }
 
-ExtractResult write_band(Batch *batch, Band *band) {
-    Lanes lanes = {band, batch->cells, divide_up(batch->cells, STRIP_CELLS),
-                   divide_up(batch->fields, RUN_STEPS)};
-    if (!(lanes.ends = malloc(lanes.strips * sizeof *lanes.ends))) return EXTRACT_NO_MEMORY;
-    for (size_t strip = 0; strip < lanes.strips; strip++)
-        lanes.ends[strip] = band->bytes + strip * lane_bytes(batch->fields);
+/* `ends` is NULL without memory. */
+static Lanes open_lanes(Band *band, size_t steps, size_t cells) {
+    Lanes lanes = {band, cells, steps, divide_up(cells, STRIP_CELLS), divide_up(steps, RUN_STEPS)};
+    lanes.ends = malloc(lanes.strips * sizeof *lanes.ends);
+    for (size_t strip = 0; lanes.ends && strip < lanes.strips; strip++)
+        lanes.ends[strip] = band->bytes + strip * lane_bytes(steps);
     memset(band->entries, 0, lanes.strips * lanes.runs * sizeof *band->entries);
+    return lanes;
+}
+
+ExtractResult write_band(Batch *batch, Band *band) {
+    Lanes lanes = open_lanes(band, batch->fields, batch->cells);
+    if (!lanes.ends) return EXTRACT_NO_MEMORY;
     ExtractResult result = cut_batch(batch, take_row, &lanes);
     while (lanes.step < batch->fields) add_step(&lanes, NULL);
     close_up(&lanes, batch->ranges->start / STRIP_CELLS);
     free(lanes.ends);
     return result;
+}
+
+bool write_integers(const uint32_t *integers, size_t steps, size_t cells, uint64_t first_strip,
+                    Band *band) {
+    Lanes lanes = open_lanes(band, steps, cells);
+    if (!lanes.ends) return false;
+    for (; lanes.step < steps; integers += cells)
+        add_step(&lanes, &(Row){.integers = integers, .present = cells});
+    close_up(&lanes, first_strip);
+    free(lanes.ends);
+    return true;
 }

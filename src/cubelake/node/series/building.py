@@ -28,7 +28,7 @@ def is_outdated(disk: Disk, volume: Volume, slot: Slot) -> bool:
     segment = disk.series.segment(slot)
     if held.sum() < FEWEST_STEPS or slot.column & PLAIN_COLUMN:
         return segment is not None
-    if segment is None:
+    if segment is None or segment.stored_cells != segments.stored_cells(segment.cells):
         return True
     usable = segment.built_from(entries, kernel.OK)
     lacking = held & ~usable & ~segment.built_from(entries, kernel.OPAQUE)
@@ -94,7 +94,8 @@ def _write(
 ) -> bool:
     """Marks the steps that turn out damaged. False if the draft was given up."""
     seed, directory = runtime().random.getrandbits(32), header_bytes(len(steps))
-    end = directory + segments.count_runs(len(steps), cells) * segments.RUN_ENTRY.itemsize
+    entry_bytes = segments.RUN_ENTRY.itemsize
+    end = directory + segments.count_runs(len(steps), segments.stored_cells(cells)) * entry_bytes
     large = are_large(fields.message_lengths)
     end = whole_pages(end) if large else end
     disk.series.grow_draft(slot, end)
@@ -104,9 +105,9 @@ def _write(
             kept = disk.series.grow_draft(slot, len(band.runs))
             if not (kept and disk.holds(slot.volume)) or disk.spare() < disk.headroom:
                 return False
-            write_at(fd, band.entries.tobytes(), directory)
+            write_at(fd, band.entries.tobytes(), directory + band.place * entry_bytes)
             runs.write(band.runs)
-            directory, end = directory + band.entries.nbytes, end + len(band.runs)
+            end += len(band.runs)
             steps["status"][band.status == kernel.DAMAGED] = kernel.DAMAGED
             if large:
                 sweep.reach(band.stop / cells)

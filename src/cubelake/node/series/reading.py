@@ -50,7 +50,7 @@ class SeriesReading:
     def run(self, pieces: Ints) -> Served:
         least = self._cost(1, 1, 1)
         worthwhile = pieces[:, COUNT] * self._field_cost > least
-        parts = [part for piece in pieces[worthwhile].tolist() for part in _divide(*piece)]
+        parts = [part for piece in pieces[worthwhile].tolist() for part in divide(*piece)]
         self._disk.series.announce(slot for slot, _ in parts)
         for slot, part in parts:
             segment = self._disk.series.segment(slot)
@@ -108,7 +108,7 @@ class SeriesReading:
         self._slices.append((segment.stored, first, count, stride))
 
 
-def _divide(
+def divide(
     number: int, column: int, position: int, count: int, stride: int, row: int
 ) -> Iterator[tuple[Slot, Piece]]:
     """Into the parts that lie in one slot each."""

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from cubelake import kernel
 from cubelake.kernel import segments
+from cubelake.kernel.blocks import planes_of
 from cubelake.kernel.index import opaque_index_length
 from cubelake.model.arrays import Flags, Ints
 from cubelake.node.files import read_into
@@ -22,6 +23,7 @@ from cubelake.runtime import runtime
 
 SEGMENT_STEPS = 1024
 MAGIC = b"series\x00\x01"  # ends with the format's version
+MAGIC_WITH_SUMS = b"series\x00\x02"
 FACTS = struct.Struct("<8s7q")  # magic, volume, column, slot number, seed, skipped, steps, cells
 STEP = np.dtype([("digest", "<i8", 2), ("scaling", segments.SCALING), ("status", "u1")])
 CHECK_BYTES = 8
@@ -52,7 +54,8 @@ def encode_header(
     slot: Slot, seed: int, skipped: int, cells: int, steps: NDArray[np.void]
 ) -> bytes:
     """`skipped` positions of the slot come before the first step."""
-    body = FACTS.pack(MAGIC, *slot, seed, skipped, len(steps), cells) + steps.tobytes()
+    magic = MAGIC_WITH_SUMS if segments.stored_cells(cells) > cells else MAGIC
+    body = FACTS.pack(magic, *slot, seed, skipped, len(steps), cells) + steps.tobytes()
     return body + xxhash.xxh3_64_digest(body)
 
 
@@ -78,8 +81,11 @@ class Segment:
         magic, *named, seed, skipped, steps, cells = FACTS.unpack_from(header.ljust(FACTS.size))
         end = header_bytes(steps) - CHECK_BYTES
         checksum = xxhash.xxh3_64_digest(header[:end])
-        if (magic, tuple(named), header[end : end + CHECK_BYTES]) != (MAGIC, slot, checksum):
+        sound = (tuple(named), header[end : end + CHECK_BYTES]) == (slot, checksum)
+        if not sound or magic not in (MAGIC, MAGIC_WITH_SUMS):
             raise DamagedSegment
+        self.has_sums: bool = magic == MAGIC_WITH_SUMS
+        self.stored_cells: int = planes_of(cells).stop if self.has_sums else cells
         self.skipped: int = skipped
         self.cells: int = cells
         self.steps = np.frombuffer(header[FACTS.size : end], STEP)
@@ -106,20 +112,23 @@ class Segment:
 
     def verify(self) -> Iterator[int]:
         """Rereads the whole file, and yields the bytes of each part. Raises DamagedSegment."""
-        total = segments.count_runs(len(self.steps), self.cells)
+        total = segments.count_runs(len(self.steps), self.stored_cells)
         size = os.fstat(self.stored.fd).st_size
         for place in range(0, total, SCRUB_RUNS):
             entry_bytes = segments.RUN_ENTRY.itemsize
             at, count = self.stored.directory + place * entry_bytes, min(SCRUB_RUNS, total - place)
             entries = np.frombuffer(self._read(at, count * entry_bytes), segments.RUN_ENTRY)
-            start, last = int(entries["offset"][0]), entries[-1]
-            length = int(last["offset"]) + int(last["length"]) - start
-            if length != entries["length"].sum() or start + length > size:
-                raise DamagedSegment
-            runs = self._read(start, length)
-            if not segments.runs_are_intact(self.stored.seed, place, entries, runs):
-                raise DamagedSegment
-            yield entries.nbytes + length
+            # Each band's block sums lie after it, between the others' runs.
+            ends = entries["offset"] + entries["length"]
+            firsts = np.flatnonzero(np.append(True, entries["offset"][1:] != ends[:-1])).tolist()
+            for first, own in zip(firsts, np.split(entries, firsts[1:]), strict=True):
+                start, length = int(own["offset"][0]), int(own["length"].sum())
+                if start + length > size:
+                    raise DamagedSegment
+                runs = self._read(start, length)
+                if not segments.runs_are_intact(self.stored.seed, place + first, own, runs):
+                    raise DamagedSegment
+            yield entries.nbytes + int(entries["length"].sum())
 
     def _read(self, offset: int, length: int) -> memoryview:
         view = np.empty(length, np.uint8).data
