@@ -62,7 +62,7 @@ def test_with_tls_a_url_needs_the_authority(cluster, run_cli):
     run_cli("up", cluster, "--sites", "a", "--gateways", 1, "--nodes", 1, "--tls", "--detach")
     ls = ["ls", cluster.url(), "--token", cluster.token]
     assert "certificate" in run_cli(*ls, check=False).stderr
-    assert "No streams" in run_cli(*ls, "--ca", cluster.folder / "tls" / "ca.pem").stdout
+    assert "No simulations" in run_cli(*ls, "--ca", cluster.folder / "tls" / "ca.pem").stdout
 
 
 def test_etcd_members_are_listed_with_both_pids(cluster, run_cli, status):
