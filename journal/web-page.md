@@ -18,8 +18,8 @@ The bundle holds only what is imported: 387 kB, or 118 kB gzipped. Map data adds
 installing needs no Node. The policy still forbids markup from strings, but for the one letter by which OpenLayers
 measures a font.
 
-The hope was for much less code of our own. Map and chart together fell from 302 lines to under 170. The whole went
-from 1,149 lines and 48 kB to about 1,100 and 56 kB, as links, retries, typed places and honest curves took the room.
+The hope was for much less code of our own. Map and chart together fell from 302 lines to 190. The whole went
+from 1,149 lines and 48 kB to 1,122 and 57 kB, as links, retries, typed places and honest curves took the room.
 
 ## Decisions
 

@@ -53,6 +53,10 @@ def test_totals_since_the_start_of_one_forecast(lake):
     request = load(lake, "ifs", [total(0, 0, step) for step in steps])
     assert by_day(lake, request) == {1: 24, 2: 48, 3: 72, 4: 96}
     assert by_day(lake, request | {"date": 20200101, "step": "48/72/96"}) == {3: 72, 4: 96}
+    run = {"case": "ifs", "date": 20200101, "time": 0, "feature": POINT}
+    assert by_day(lake, run | {"valid": "20200102"}) == {2: 48}
+    assert by_day(lake, run | {"valid": "20200103/to/.."}) == {3: 72, 4: 96}
+    assert by_day(lake, run | {"valid": "../to/20200102"}) == {1: 24, 2: 48}
     assert by_day(lake, request | {"feature": BOX}, "area-mean/daily-sum")[4] == 96
     assert by_day(lake, request | {"feature": BOX}, "area-max/daily-sum/overall-max") == {1: 96}
     assert by_day(lake, request | {"step": "24/to/96/by/6"}, "daily-max")[3] == 18

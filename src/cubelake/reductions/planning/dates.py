@@ -49,8 +49,10 @@ def for_days_wanted(request: Request, basis: Basis) -> Request | None:
         return None
     start, stop = (edge - stage.utc_offset for edge in days)
     # A total is dated by its end, and a running one needs the one before it.
-    window = Window(((start + (not before), stop - (not ends)),))
-    axes = {name: axis for name, axis in request.axes.items() if name in ("time", "step")}
+    first = EARLIEST if days[0] == EARLIEST else start + (not before)
+    window = Window(((first, LATEST if days[1] > LATEST else stop - (not ends)),))
+    # Beside `valid`, dates pick runs.
+    axes = {k: axis for k, axis in request.axes.items() if request.valid or k in ("time", "step")}
     reduction = msgspec.structs.replace(basis.reduction, span=(start, stop))
     return msgspec.structs.replace(request, axes=axes, valid=window, reduce=reduction)
 
@@ -59,10 +61,10 @@ def _days_asked(request: Request) -> tuple[int, int] | None:
     """[start, stop) in seconds, if they are one unbroken range."""
     given = {name: axis for name, axis in request.axes.items() if not axis.every}
     dates = given.keys() - {"time", "step"}
-    if request.valid and not dates and len(request.valid.spans) == 1:
+    if request.valid and len(request.valid.spans) == 1:
         first, last = request.valid.bounds
         whole_days = first % DAY == 0 and (last + 1) % DAY == 0
-        return (first, last + 1) if whole_days and first > EARLIEST and last < LATEST else None
+        return (first, last + 1) if whole_days and (first > EARLIEST or last < LATEST) else None
     if request.valid or dates not in ({"date"}, {"year"}):
         return None
     axis: Axis = given[name := dates.pop()]

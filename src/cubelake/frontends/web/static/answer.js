@@ -94,10 +94,10 @@ export function refuse(message, { clear: isPlotWrong = false } = {}) {
 /** Keys that only repeat the request are left out. */
 function missingLines(missing, { request }) {
   const line = ({ key, reason, count, site }) => {
-    if (reason === "uncovered") return `the grid covers only ${Math.floor(100 * key.share_covered)}% of the area`;
+    if (key.share_covered) return `the grid covers only ${Math.floor(100 * key.share_covered)}% of the area`;
     if (reason === "unreachable" && !count) return `${site} is unreachable, and may hold more of this`;
     const keys = Object.entries(key).filter(([name, value]) => request[name] !== value).map((pair) => pair.join("=")).join(", ");
-    return `${reason === "incomplete" ? "only in part" : reason}${site ? ` (${site})` : ""}${count ? `, ${words.fields(count)}` : ""}: ${keys}`;
+    return `${{ incomplete: "only in part", uncovered: "off the grid" }[reason] ?? reason}${site ? ` (${site})` : ""}${count ? `, ${words.fields(count)}` : ""}: ${keys}`;
   };
   const lines = [...new Set(missing.map(line))];
   return lines.length > MOST_MISSING ? [...lines.slice(0, MOST_MISSING), `and ${lines.length - MOST_MISSING} more`] : lines;
