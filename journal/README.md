@@ -45,6 +45,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Compressed and spilled](compressed-and-spilled.md) | Python's bzip2 reader can end early in silence, and `/tmp` can be memory |
 | [Local links](local-links.md) | A proxy delays and cuts links on one machine, without root |
 | [Promise check](promise-check.md) | The promises are judged from outside, on a record of what clients saw |
+| [Checking slips](checking-slips.md) | The check strikes with operators' slips and bad disks, and fails the release for each |
 | [Review of assumptions](review-of-assumptions.md) | Faults found by reading for unlucky orders of events and wrong assumptions |
 | [Design review](design-review.md) | What following a request and a step through the code changed |
 | [Worst gaps](worst-gaps.md) | Timing every other feature, and mending JPEG series, ensembles and small fields |
