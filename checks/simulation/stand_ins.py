@@ -16,12 +16,12 @@ from cubelake import process
 from cubelake.grib.isolation import Children
 from cubelake.local import ports
 
-NOT_RUN = ("__main__", "bench", "cli", "demo", "frontends", "verify")
+NOT_RUN = {"__main__", "bench", "cli", "demo", "export", "frontends", "inputs", "verify"}
 
 
 def put_in_place() -> None:
     for module in pkgutil.walk_packages(cubelake.__path__, "cubelake."):
-        if module.name.split(".")[1] not in NOT_RUN:
+        if NOT_RUN.isdisjoint(module.name.split(".")):
             importlib.import_module(module.name)
     rebind(datetime.datetime, Datetime)
     rebind(ports.reserve_port, itertools.count(ports.PORTS.start).__next__)
