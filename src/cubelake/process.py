@@ -18,6 +18,7 @@ log = logging.getLogger(__name__)
 request_id: ContextVar[str] = ContextVar("request_id", default="")
 # A token or the start of one. Libraries quote a header that they cannot parse.
 TOKEN = re.compile(r"eyJ[\w-]{8,}(\.[\w-]*)*", re.IGNORECASE)
+PAUSE_AFTER_FAILURE = 0.25  # or a job that repeats at once would spin, and flood the log
 ONE_OFF_SHOWN_FOR = 60.0  # nothing else would clear the failure of a job that is not run again
 
 
@@ -100,20 +101,20 @@ class Background:
 
     def __init__(self) -> None:
         self.failures = Failures()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Task[Any]] = set()
 
-    def spawn(self, work: Coroutine[Any, Any, object]) -> asyncio.Task[None]:
+    def spawn(self, work: Coroutine[Any, Any, object]) -> asyncio.Task[Any]:
         task = asyncio.create_task(self._watched(work, _name(work)))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         task.add_done_callback(lambda _: work.close())
         return task
 
-    def repeat(self, once: Callable[[], Awaitable[object]], pause: float) -> asyncio.Task[None]:
+    def repeat(self, once: Callable[[], Awaitable[object]], pause: float) -> asyncio.Task[Any]:
         async def loop() -> None:
             while True:
-                await self._watched(once(), once, repeats=True)
-                await asyncio.sleep(pause)
+                failed = await self._watched(once(), once, repeats=True)
+                await asyncio.sleep(max(pause, PAUSE_AFTER_FAILURE * failed))
 
         return self.spawn(loop())
 
@@ -123,7 +124,8 @@ class Background:
 
     async def _watched(
         self, work: Awaitable[object], key: Hashable, *, repeats: bool = False
-    ) -> None:
+    ) -> bool:
+        """Whether it failed by a bug or a fault of this process."""
         try:
             await work
         except Exception as error:
@@ -131,9 +133,11 @@ class Background:
                 self.failures.note(
                     key, _name(work), error, math.inf if repeats else ONE_OFF_SHOWN_FOR
                 )
+                return True
         else:
             if repeats:
                 self.failures.clear(key)
+        return False
 
 
 def _name(work: object) -> str:

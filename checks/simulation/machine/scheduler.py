@@ -152,7 +152,7 @@ class World:
         return mean * (2 * draw if draw < 0.99 else 20_000 * (draw - 0.99))
 
     def after(self, delay: float, action: Callable[..., object], *arguments: Any) -> None:
-        heapq.heappush(self._due, (self.now + delay, next(self.numbers), action, arguments))
+        heapq.heappush(self._due, (self.now + float(delay), next(self.numbers), action, arguments))
 
     def run(self, main: Thread) -> None:
         while not main.finished:
