@@ -2,14 +2,15 @@
 
     python benchmarks/under_load.py DIR calm faults overload rates basins
 
-Starts three sites in DIR on etcd, with three copies, and loads the archive unless it is there.
-Links have 60 ms, 0.1% loss and 10 Gb/s. Each site ingests 40 fields a second, which expire.
+Starts three sites in DIR with three copies, and loads the archive unless it is there.
+By default links have 60 ms, 0.1% loss and 10 Gb/s, and each site ingests 40 fields a second.
 Each trial prints p50/p99 in seconds for points (p), small (s) and full (f) basins, and the CPU
 milliseconds that a request cost on gateways, nodes, the catalog and clients.
 """
 
 import contextlib
 import math
+import os
 import subprocess
 import sys
 import threading
@@ -22,14 +23,15 @@ import numpy as np
 
 from cubelake.bench.classes import CLASSES, MISSION_RATE
 from cubelake.bench.load import await_series_copy
-from cubelake.bench.machine import evict_page_cache, warm_page_cache
+from cubelake.bench.machine import Meter, evict_page_cache, warm_page_cache
 from cubelake.bench.records import Run, merge_runs
 from cubelake.bench.summary import Summary, summarise
 from cubelake.bench.target import Target
 from cubelake.local import LocalCluster
 
 LINKS = {"delay": 0.06, "loss": 0.001, "rate": 10e9}
-PEAK = 500_000
+PEAK, COST_RATE = 500_000, 200_000
+HELD = {"point": 1, "small": 2, "full": 10}  # the p99 within which a rate counts as held
 NODE = "orca-node-1"
 GROUPS = {
     "calm": ["mission", "peak"],
@@ -44,12 +46,15 @@ GROUPS = {
     ],
 }
 TRIALS = [*GROUPS["calm"], *GROUPS["faults"], "overload", "rates", "basins"]
+TRIALS += ["idle", "cost", "crowd"]
 Disturbance = Callable[[threading.Event], object]
 
 
 class Trials:
-    def __init__(self, cluster: LocalCluster, seconds: float, rates: list[float]) -> None:
-        self._cluster, self._seconds, self._rates = cluster, seconds, rates
+    def __init__(
+        self, cluster: LocalCluster, seconds: float, rates: list[float], ingest: float
+    ) -> None:
+        self._cluster, self._seconds, self._rates, self._ingest = cluster, seconds, rates, ingest
         self._name, self._warm = "", False
 
     def run(self, name: str) -> None:
@@ -63,6 +68,19 @@ class Trials:
 
     def peak(self) -> None:
         self._mix(PEAK)
+
+    def idle(self) -> None:
+        with Meter(self._cluster) as meter:
+            time.sleep(self._seconds)
+        used = [seconds / self._seconds for seconds in meter.usage(0).cpu_seconds.values()]
+        print(f"idle: {sum(used):.3f} cores = {'+'.join(f'{cores:.3f}' for cores in used[:-1])}")
+
+    def cost(self) -> None:
+        self._mix(COST_RATE)
+
+    def crowd(self) -> None:
+        """Ten times the usual rate, for ten seconds."""
+        self._mix(10 * COST_RATE, "--seconds", 10, "--patience", 90)
 
     def killed(self) -> None:
         with meanwhile(self._kill_midway):
@@ -122,13 +140,15 @@ class Trials:
 
     def _rise(self, rates: list[float], *options: object) -> None:
         for rate in rates:
-            if not summarise(self._mix(rate, *options)).within_table:
+            waits = summarise(self._mix(rate, *options)).waits
+            if any(waits[kind].p99 > most for kind, most in HELD.items() if kind in waits):
                 break
 
     def _mix(self, rate: float, *options: object) -> Run:
         records = self._cluster.folder / "records.json"
         records.unlink(missing_ok=True)
-        asked = ["--rate", rate, "--seconds", self._seconds, "--ingest", 40, "--records", records]
+        asked = ["--rate", rate, "--seconds", self._seconds, "--records", records]
+        asked += ["--ingest", self._ingest]
         bench("mix", self._cluster.folder, *asked, *options)
         run = merge_runs([records])
         print(f"{self._name} {rate / 1e3:g}k: {one_line(summarise(run))}", flush=True)
@@ -162,7 +182,7 @@ def one_line(summary: Summary) -> str:
         label = kind[0] if kind in CLASSES else f"{kind}*{waits.requests}"
         missed = f"(miss {sum(waits.misses.values())}/{waits.requests})" if waits.misses else ""
         words.append(f"{label}={waits.p50:.2f}/{waits.p99:.2f}{missed}")
-    cpu = "+".join(f"{1000 * seconds:.0f}" for seconds in summary.cpu_per_request.values())
+    cpu = "+".join(f"{1000 * seconds:.1f}" for seconds in summary.cpu_per_request.values())
     late = max(waits.late_p99 for kind, waits in summary.waits.items() if kind in CLASSES)
     memory = (summary.usage.gateway_peak_bytes or math.nan) / 1e6
     cause = "".join(f" [{cause[:70]}]" for cause in list(summary.causes)[:1])
@@ -187,6 +207,12 @@ def meanwhile(disturb: Disturbance) -> Iterator[None]:
 @click.option("--seconds", default=60.0, show_default=True, help="Of each trial.")
 @click.option("--gateways", default=2, show_default=True, help="At each site.")
 @click.option("--rate", "rates", type=float, multiple=True, help="To try in `rates` or `basins`.")
+@click.option("--catalog", type=click.Choice(["etcd", "embedded"]), default="etcd")
+@click.option("--tls", is_flag=True)
+@click.option("--links/--no-links", default=True, help="Whether the sites are far apart.")
+@click.option("--ingest", default=40.0, show_default=True, help="Fields a second at each site.")
+@click.option("--nside", default=64, show_default=True)
+@click.option("--cores", type=int, help="Keep the lake to so many, and the clients to the rest.")
 @click.option("--keep", help="A folder of the archive's GRIB files, to reuse.")
 def main(
     folder: Path,
@@ -194,12 +220,22 @@ def main(
     seconds: float,
     gateways: int,
     rates: list[float],
+    catalog: str,
+    tls: bool,
+    links: bool,
+    ingest: float,
+    nside: int,
+    cores: int | None,
     keep: str | None,
 ) -> None:
     with LocalCluster(folder) as cluster:
-        trials = Trials(cluster.up(catalog="etcd", gateways=gateways, links=LINKS), seconds, rates)
+        everywhere = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, everywhere[:cores])
+        cluster.up(catalog=catalog, tls=tls, gateways=gateways, links=LINKS if links else {})
+        os.sched_setaffinity(0, everywhere[cores:])
+        trials = Trials(cluster, seconds, rates, ingest)
         if not (folder / "bench").exists():
-            bench("load", folder, *(["--keep", keep] if keep else []))
+            bench("load", folder, "--nside", nside, *(["--keep", keep] if keep else []))
         await_series_copy(Target(str(folder)))
         for name in names:
             for trial in GROUPS.get(name, [name]):

@@ -1,6 +1,7 @@
 """Large buffers that are used again. Fresh pages cost more to fault in than to decrypt into."""
 
 import contextlib
+import ctypes
 import threading
 import time
 import weakref
@@ -11,6 +12,15 @@ import numpy as np
 GRAIN = 8 << 20  # smaller buffers are left to malloc, which recycles them itself
 MOST_IDLE_BYTES = 512 << 20
 KEPT_FOR = 5.0
+KEPT_BY_MALLOC = 128 << 20
+M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3
+
+
+def keep_freed_memory() -> None:
+    """For servers. glibc would hand each batch's pages back, and fault them in for the next."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(M_MMAP_THRESHOLD, GRAIN)
+        mallopt(M_TRIM_THRESHOLD, KEPT_BY_MALLOC)
 
 
 class Recycler:

@@ -18,6 +18,7 @@ log = logging.getLogger(__name__)
 request_id: ContextVar[str] = ContextVar("request_id", default="")
 # A token or the start of one. Libraries quote a header that they cannot parse.
 TOKEN = re.compile(r"eyJ[\w-]{8,}(\.[\w-]*)*", re.IGNORECASE)
+TICK = 0.5
 PAUSE_AFTER_FAILURE = 0.25  # or a job that repeats at once would spin, and flood the log
 ONE_OFF_SHOWN_FOR = 60.0  # nothing else would clear the failure of a job that is not run again
 
@@ -45,6 +46,9 @@ class JsonLines(logging.Formatter):
 
 
 def log_as(process_name: str) -> None:
+    # No line shows these, and finding them is a third of its cost.
+    logging._srcfile = None
+    logging.logThreads = logging.logProcesses = logging.logMultiprocessing = False
     handler = logging.StreamHandler()
     handler.setFormatter(JsonLines(process_name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
@@ -96,6 +100,12 @@ class Failures:
         return {job: error for job, error, until in list(self._latest.values()) if until > now}
 
 
+def until_tick(pause: float) -> float:
+    """About `pause`, ending on a beat of the clock, so that a process's chores share a wake-up."""
+    now, tick = runtime().monotonic(), min(pause, TICK)
+    return round((now + pause) / tick) * tick - now if pause else 0.0
+
+
 class Background:
     """Owns tasks that nobody awaits. What they could not reach is theirs to try again."""
 
@@ -114,7 +124,7 @@ class Background:
         async def loop() -> None:
             while True:
                 failed = await self._watched(once(), once, repeats=True)
-                await asyncio.sleep(max(pause, PAUSE_AFTER_FAILURE * failed))
+                await asyncio.sleep(until_tick(max(pause, PAUSE_AFTER_FAILURE * failed)))
 
         return self.spawn(loop())
 

@@ -22,7 +22,9 @@ def test_a_subscriber_that_comes_during_the_idle_pause_ends_it():
         site = SimpleNamespace(
             name="orca", catalog=catalog, view=View(state), settings=settings, handlers={}
         )
-        following = asyncio.create_task(Subscriptions(site).follow_catalog())
+        following = asyncio.create_task(
+            Subscriptions(site, SimpleNamespace(current=sync)).follow_catalog()
+        )
         await synced.wait()
         call = AwaitEvents("run", 0, None, 3600)
         waiting = asyncio.create_task(site.handlers[AwaitEvents](call, memoryview(b"")))

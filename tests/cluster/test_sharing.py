@@ -9,80 +9,42 @@ import uvloop
 
 import cubelake
 from cubelake.client.read.assembly import assemble
-from cubelake.errors import Overloaded
 from cubelake.gateway.http.listening import listen
-from cubelake.gateway.reading.admission import Admission, FairQueue, Places
+from cubelake.gateway.reading.admission import OPENING, WAITING_EACH, Admission, Places
 from tests.lake import BOX, Simulation, eventually
 
 WHOLE = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
 
 
-def test_a_newcomer_passes_a_greedy_analysts_queue():
+def test_a_crowd_waits_its_turn_and_only_the_greedy_are_refused():
     async def scenario():
-        queue, served = FairQueue(1), []
+        admission, inside, most = Admission(), set(), 0
 
-        async def ask(analyst, cost):
-            async with queue.turn(analyst, cost):
-                served.append(analyst)
+        async def ask(analyst):
+            nonlocal most
+            async with admission.opening(analyst):
+                inside.add(asyncio.current_task())
+                most = max(most, len(inside))
                 await asyncio.sleep(0)
+                inside.remove(asyncio.current_task())
 
-        asks = [ask("greedy", 5) for _ in range(4)] + [ask("modest", 2) for _ in range(3)]
-        await asyncio.gather(*asks)
-        return served
+        analysts = ["greedy"] * 100 + [f"analyst-{number}" for number in range(2000)]
+        outcomes = await asyncio.gather(*map(ask, analysts), return_exceptions=True)
+        refused = [who for who, outcome in zip(analysts, outcomes, strict=True) if outcome]
+        assert (refused, most) == (["greedy"] * (100 - WAITING_EACH), OPENING)
 
-    assert asyncio.run(scenario()) == ["greedy"] + ["modest"] * 3 + ["greedy"] * 3
+    asyncio.run(scenario())
 
 
-def test_a_wait_that_ends_gives_up_no_turn():
+def test_requests_that_wait_for_a_site_hold_up_no_others():
     async def scenario():
-        queue = FairQueue(1, longest_wait=0.01)
-        async with queue.turn("a", 1):
-            for _ in range(2):
-                with pytest.raises(Overloaded):
-                    async with queue.turn("b", 1):
-                        pass
-        async with queue.turn("b", 1):
-            return True
+        admission = Admission()
+        async with contextlib.AsyncExitStack() as waiting, asyncio.timeout(30):
+            for number in range(OPENING + 1):
+                await waiting.enter_async_context(admission.opening(f"analyst-{number}"))
+        return True
 
     assert asyncio.run(scenario())
-
-
-def test_a_strained_gateway_refuses_the_greedy_first():
-    async def scenario():
-        admission = Admission()
-        async with contextlib.AsyncExitStack() as running:
-            for number in range(16):
-                await running.enter_async_context(admission.opening(f"busy-{number % 8}"))
-            admission.note_lateness(0.001)
-            admission.note_lateness(5)  # one stall is no strain
-            await running.enter_async_context(admission.opening("busy-0"))
-            for _ in range(9):
-                admission.note_lateness(0.1)
-            for number in range(8):
-                await running.enter_async_context(admission.opening(f"modest-{number}"))
-                with pytest.raises(Overloaded):
-                    await running.enter_async_context(admission.opening("busy-1"))
-            with pytest.raises(Overloaded):
-                await running.enter_async_context(admission.opening("one too many"))
-
-    asyncio.run(scenario())
-
-
-def test_a_surge_is_refused_from_its_first_late_turn():
-    async def scenario():
-        admission = Admission()
-        for _ in range(9):
-            admission.note_lateness(0.001)
-        async with contextlib.AsyncExitStack() as running:
-            for number in range(40):  # as while a site is slow to answer
-                await running.enter_async_context(admission.opening(f"analyst-{number}"))
-            admission.note_lateness(0.1)
-            with pytest.raises(Overloaded):
-                admission.refuse_if_strained("late")
-            admission.note_lateness(0.001)
-            admission.refuse_if_strained("later")
-
-    asyncio.run(scenario())
 
 
 def test_a_late_loop_accepts_a_crowd_of_connections_in_a_few_turns():
@@ -105,29 +67,6 @@ def test_a_late_loop_accepts_a_crowd_of_connections_in_a_few_turns():
 
     uvloop.run(scenario())
     assert len(accepted) == 100
-
-
-def test_a_late_loop_reads_less_ahead_and_refuses_large_answers_first():
-    async def scenario():
-        admission = Admission()
-        for number in range(8):
-            assert admission.large_answers.take(f"basin-{number}")
-        async with admission.opening("calm", large=True):
-            pass
-        for _ in range(9):
-            admission.note_lateness(0.05)
-        assert sum(admission.read_ahead.take("greedy") for _ in range(27)) == 2
-        assert admission.read_ahead.take("modest")
-        with pytest.raises(Overloaded):
-            async with admission.opening("ninth", large=True):
-                pass
-        async with admission.opening("point"):
-            pass
-        for _ in range(9):
-            admission.note_lateness(0.0)
-        assert sum(admission.read_ahead.take("greedy") for _ in range(27)) == 25
-
-    asyncio.run(scenario())
 
 
 def test_stalled_readers_are_capped_and_hold_up_nobody_else(make_cluster):
@@ -179,15 +118,20 @@ def test_an_idle_download_gives_way_and_a_busy_one_does_not():
         def abort(self):
             self.aborted = True
 
+    async def is_let_in(analyst):
+        entering = asyncio.create_task(places.wait_for(analyst, 1))
+        await asyncio.sleep(0)
+        return not entering.cancel()
+
+    async def scenario():
+        for analyst, client in zip("aaab", clients, strict=True):
+            places.send_to(places.take_if_free(analyst), client)
+        assert not await is_let_in("c")
+        clients[1].idle_for = clients[3].idle_for = 0.1  # Slow, which only the greedy pay for.
+        assert await is_let_in("c")
+        clients[3].idle_for = 60
+        assert await is_let_in("d")
+
     places, clients = Places(total=4, each=3), [Client() for _ in range(4)]
-    for analyst, client in zip("aaab", clients, strict=True):
-        places.enter(analyst, 1).client = client
-    with pytest.raises(Overloaded):
-        places.enter("c", 1)
-    clients[1].idle_for = clients[3].idle_for = 0.1  # Slow, which only the greedy pay for.
-    places.enter("c", 1)
-    with pytest.raises(Overloaded):
-        places.enter("d", 1)
-    clients[3].idle_for = 60
-    places.enter("d", 1)
+    asyncio.run(scenario())
     assert [client.aborted for client in clients] == [False, True, False, True]

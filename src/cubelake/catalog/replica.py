@@ -10,7 +10,7 @@ import contextlib
 import logging
 import math
 import zlib
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator
 from typing import NoReturn
 
@@ -39,6 +39,7 @@ FRESH_FOR = 1.0
 PRELOAD_WAIT = 0.5
 PROPOSAL_WAIT = 20.0
 BATCH_RECORDS = 64
+RECENT_ENTRIES, RECENT_ENTRY_BYTES = 128, 64 << 10  # kept for siblings, with generation and index
 Proposal = tuple[Record, asyncio.Future[int]]
 
 
@@ -53,6 +54,7 @@ class Replica:
         self.last_step: float | None = None  # when one was last applied, by the monotonic clock
         self.shown_elsewhere = 0  # an index that a sibling has applied, so any new sync reaches it
         self.trouble = "it has not been read yet"  # the last reason that it gave no answer
+        self.store_read_at = -math.inf  # when the last read of it that succeeded began
         self._store = store
         self._witnesses = witnesses
         self._read_wait = read_wait
@@ -66,6 +68,7 @@ class Replica:
         self._outcomes: dict[bytes, list[int] | None] = {}  # of this gateway's entries in flight
         self._loading = asyncio.Lock()
         self._pins: Counter[int] = Counter()
+        self._recent: deque[tuple[int, int, bytes]] = deque(maxlen=RECENT_ENTRIES)
 
     async def preload(self) -> None:
         """The store's checkpoint, if it is at hand. Like any other, it is trusted only later."""
@@ -114,6 +117,21 @@ class Replica:
         except TimeoutError:
             raise Unavailable(f"the site's catalog is not available: {self.trouble}") from None
         return self.view
+
+    def note_current(self, when: float) -> None:
+        self._current_at = max(self._current_at, when)
+
+    def applied_after(self, index: int) -> list[bytes] | None:
+        """None if some are no longer at hand."""
+        state = self.state
+        if index >= state.index:
+            return []
+        later = [e for own, at, e in self._recent if at > index and own == state.generation]
+        return later if len(later) == state.index - index else None
+
+    def apply_shown(self, first: int, entries: list[bytes]) -> None:
+        """Entries that a sibling has applied."""
+        self._apply(self.state, first, entries)
 
     async def propose(self, record: Record) -> int:
         """The record's outcome, once it is shown. After Unavailable it may still take effect."""
@@ -173,7 +191,8 @@ class Replica:
                 self._wanted["read"].set()
             await self._note(error)
         else:
-            self._current_at = began
+            self.store_read_at = began
+            self.note_current(began)
             for reader in readers:
                 if not reader.done():
                     reader.set_result(None)
@@ -318,6 +337,8 @@ class Replica:
                     halt(f"{error}, so the gateway stops")
                 self.replay_seconds += clock() - began
                 self.logged_bytes += len(entry)
+                if len(entry) <= RECENT_ENTRY_BYTES:
+                    self._recent.append((state.generation, index, entry))
                 self.trouble = "it did not answer in time"  # Earlier reasons no longer hold.
                 if state.appended == index:
                     self.last_step = runtime().monotonic()

@@ -60,6 +60,12 @@ class View(StorageView):
         knowns, streams = self._tables.variables, self._state.streams_of
         return [Match(n, knowns[n], streams[n]) for n in self._state.searchable.match(request)]
 
+    def all_about(self, variables: list[int]) -> tuple[int, list[Known], list[Streams]]:
+        """Equal for as long as `match` and `alternatives` give what they gave."""
+        knowns, streams = self._tables.variables.__getitem__, self._state.streams_of.__getitem__
+        edition = self._state.searchable.edition
+        return edition, list(map(knowns, variables)), list(map(streams, variables))
+
     def alternatives(self, request: Request) -> dict[str, list[str]]:
         return self._state.searchable.alternatives(request)
 

@@ -19,11 +19,14 @@ def serve(config: Path, name: str) -> None:
     """
     import resource
 
+    from cubelake.buffers import keep_freed_memory
+
     _, role, _ = load_config(config).locate(name)
     # Nodes keep their volumes open and gateways their clients; the usual 1,024 is too few.
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     if most_files != resource.RLIM_INFINITY:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    keep_freed_memory()
     Runtime().run(_serving(role, config.resolve(), name))
 
 

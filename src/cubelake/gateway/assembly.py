@@ -5,8 +5,10 @@ from pathlib import Path
 
 from cubelake.gateway.access import Access
 from cubelake.gateway.federation import Federation
+from cubelake.gateway.freshness import Freshness
 from cubelake.gateway.listing.directory import Directory
 from cubelake.gateway.reading.admission import Admission
+from cubelake.gateway.reading.judging import Judge
 from cubelake.gateway.reading.shares import Shares
 from cubelake.gateway.site import Site
 from cubelake.gateway.status import Reporter
@@ -20,21 +22,24 @@ from cubelake.gateway.writing.ingest import Ingest
 from cubelake.membership.gateways import Greet, Presence, Recollect
 from cubelake.model.formats import NEWEST_FORMAT
 from cubelake.model.status import SiteStatus
+from cubelake.process import until_tick
 from cubelake.runtime import runtime
 
-PROBE_PAUSE = 0.01
+PROBE_PAUSE = 0.25
 
 
 class Gateway:
     def __init__(self, config_path: Path, name: str) -> None:
         self.site = site = Site(config_path, name)
         self.access = Access(site)
-        self.federation = Federation(site)
+        self._freshness = freshness = Freshness(site)
+        self.federation = Federation(site, freshness)
         self.directory = Directory(site, self.federation)
+        self.judge = Judge(site, self.federation)
         self.admission = Admission()
         self.ingest = Ingest(site)
-        self._shares = Shares(site)
-        self._subscriptions = Subscriptions(site)
+        self._shares = Shares(site, freshness)
+        self._subscriptions = Subscriptions(site, freshness)
         self._janitor = Janitor(site)
         self._reporter = Reporter(site)
         self.metrics = site.metrics
@@ -44,6 +49,7 @@ class Gateway:
         site, beat = self.site, self.site.settings.heartbeat
         site.reload()
         site.catalog.start(site.background)
+        site.background.repeat(site.catalog.sync, site.settings.site_deadline / 2)
         site.background.repeat(self._subscriptions.follow_catalog, 0)
         site.background.repeat(self.federation.keep_fresh, 0)
         site.background.repeat(self._probe_loop, 0)
@@ -66,14 +72,14 @@ class Gateway:
         return await self._reporter.status(self._janitor, self.ingest.lag())
 
     async def _probe_loop(self) -> None:
-        began = runtime().monotonic()
-        await asyncio.sleep(PROBE_PAUSE)
-        late = max(0.0, runtime().monotonic() - began - PROBE_PAUSE)
-        self.metrics.count_stall(late)
-        self.admission.note_lateness(late)
+        pause = until_tick(PROBE_PAUSE)
+        due = runtime().monotonic() + pause
+        await asyncio.sleep(pause)
+        self.metrics.count_stall(max(0.0, runtime().monotonic() - due))
 
     async def _greet(self, call: Greet, body: memoryview) -> Presence:
         catalog = self.site.catalog
+        self._freshness.note_greeting(call.caller)
         if any(link.name == call.caller for link in self.site.gateways.siblings):
             catalog.shown_elsewhere = max(catalog.shown_elsewhere, call.index)
         return Presence(
@@ -87,6 +93,7 @@ class Gateway:
             intake=self.ingest.intake.rate(),
             unwatched=self._janitor.unwatched,
             reads_format=NEWEST_FORMAT,
+            applied=(self.site.view.generation, self.site.view.index),
             losses=self._janitor.losses,
             failures=self.site.background.failures.current(),
         )

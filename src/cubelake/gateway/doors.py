@@ -6,14 +6,14 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from cubelake.errors import Unavailable
-from cubelake.gateway.racing import first_of
+from cubelake.flow.hedging import Hedging, first_of
 from cubelake.gateway.site import Site
 from cubelake.membership.gateways import GatewayLink
 from cubelake.membership.link import look_for_restarts
 from cubelake.transport import Call, Reply
 
 R = TypeVar("R")
-LEAST_PATIENCE = 0.15
+LEAST_HEDGE_DELAY = 0.15
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,9 +46,9 @@ async def through_any(
         doors = [Door(site, link) for link in links]
     if not doors:
         raise Unavailable(f"the site {name} cannot be reached")
-    patience = LEAST_PATIENCE + expected + 2 * min((link.round_trip for link in links), default=0)
+    delay = LEAST_HEDGE_DELAY + expected + 2 * min((link.round_trip for link in links), default=0)
     attempts = [functools.partial(attempt, door) for door in doors]
-    return await first_of(attempts, patience, site.gateway_hedges)
+    return await first_of(attempts, Hedging(delay), site.gateway_hedges)
 
 
 async def ask_site(site: Site, name: str, call: Call[R], expected: float = 0.0) -> R:

@@ -19,11 +19,13 @@ from cubelake.catalog.stream import Stream
 from cubelake.catalog.tables import VARIABLES_A_PAGE
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
+from cubelake.flow.tasks import all_of
 from cubelake.gateway.doors import ask_site
+from cubelake.gateway.freshness import Freshness
 from cubelake.gateway.site import Site
 from cubelake.grib.naming.streams import is_operational_forecast
 from cubelake.model.api import Listing, Sighting, SiteListing, StreamListing
-from cubelake.process import Pacer
+from cubelake.process import Pacer, until_tick
 from cubelake.query import Request, VariableIndex
 from cubelake.runtime import runtime
 from cubelake.transport import Call
@@ -112,8 +114,8 @@ class Heard:
 
 
 class Federation:
-    def __init__(self, site: Site) -> None:
-        self._site = site
+    def __init__(self, site: Site, freshness: Freshness) -> None:
+        self._site, self._freshness = site, freshness
         self._heard: dict[str, Heard] = {}
         # Of this site, worked out once for all who ask.
         self._described: View | None = None
@@ -123,8 +125,19 @@ class Federation:
         site.handlers[Summarize] = self._summarize
 
     async def keep_fresh(self) -> None:
-        await asyncio.sleep(REFRESH_PAUSE)
-        await asyncio.gather(*map(self._refresh, self._site.config.sites))
+        await asyncio.sleep(until_tick(REFRESH_PAUSE))
+        await all_of([self._refresh_if_moved(name) for name in self._site.config.sites])
+
+    async def _refresh_if_moved(self, name: str) -> None:
+        """Heartbeats say how far each site's catalog has come."""
+        site, heard = self._site, self._heard.get(name)
+        applied = [link.presence.applied for link in site.gateways.partners(name) if link.presence]
+        if name == site.name:
+            applied.append((site.view.generation, site.view.index))
+        if heard and set(applied) == {(heard.generation, heard.index)}:
+            heard.when = runtime().wall_time()
+        else:
+            await self._refresh(name)
 
     async def listing(self) -> Listing:
         names, sites = list(self._site.config.sites), []
@@ -172,7 +185,7 @@ class Federation:
         return not more
 
     async def _summarize(self, call: Summarize, body: memoryview) -> Summary:
-        view = await self._site.catalog.sync()
+        view = await self._freshness.current()
         if view is not self._described:
             self._described = view
             self._shapes.clear()

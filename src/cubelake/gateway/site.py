@@ -14,8 +14,8 @@ from cubelake.catalog.view import View
 from cubelake.catalog.witnesses import Witnesses
 from cubelake.config import load_config
 from cubelake.errors import BadRequest
+from cubelake.flow.hedging import HedgeBudget, Pace
 from cubelake.gateway.metrics import Metrics
-from cubelake.gateway.racing import Hedges, Pace
 from cubelake.layout import Layout, Replicated
 from cubelake.membership.belonging import Owner
 from cubelake.membership.gateways import Gateways, Greet
@@ -53,7 +53,7 @@ class Site:
         self.gateways = Gateways(
             gateway, self.credentials, self.background, lambda: Greet(gateway, self.view.index)
         )
-        self.node_hedges, self.gateway_hedges = Hedges(), Hedges()
+        self.node_hedges, self.gateway_hedges = HedgeBudget(), HedgeBudget()
         # By kind of read. The series copy and the page cache move it a hundredfold.
         self.read_paces: defaultdict[tuple[str, bool], Pace] = defaultdict(Pace)
         self.handlers: dict[type, Handler] = {}  # for calls from gateways, this one included

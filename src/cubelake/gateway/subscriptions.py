@@ -9,8 +9,10 @@ from cubelake.catalog.listing import sealed_notice, step_key
 from cubelake.catalog.records import DropCursor, MoveCursor
 from cubelake.catalog.stream import EXPIRED
 from cubelake.errors import BadRequest, Conflict, NotFound, TooLarge
+from cubelake.gateway.freshness import Freshness
 from cubelake.gateway.site import Site
 from cubelake.model.api import Cursor, Event, Events
+from cubelake.process import until_tick
 from cubelake.runtime import runtime
 from cubelake.transport import Call
 
@@ -39,9 +41,10 @@ class ForgetCursor(Call[None]):
 
 
 class Subscriptions:
-    def __init__(self, site: Site) -> None:
-        self._site = site
+    def __init__(self, site: Site, freshness: Freshness) -> None:
+        self._site, self._freshness = site, freshness
         self._waiting = 0
+        self._awaited = asyncio.Event()
         site.handlers |= {
             AwaitEvents: self._events,
             SaveCursor: self._save_cursor,
@@ -50,13 +53,12 @@ class Subscriptions:
 
     async def follow_catalog(self) -> None:
         """Keeps this gateway's catalog near the head, and nearer while subscribers wait."""
-        await self._site.catalog.sync()
-        # In short naps, since a subscriber that this sync has served is back within the first.
-        until = runtime().monotonic() + self._site.settings.heartbeat / 2
-        while (left := until - runtime().monotonic()) > 0:
-            await asyncio.sleep(min(left, LOOK_EVERY))
-            if self._waiting:
-                return
+        await self._freshness.current()
+        began = runtime().monotonic()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(until_tick(self._site.settings.heartbeat)):
+                await self._awaited.wait()
+            await asyncio.sleep(max(0.0, began + LOOK_EVERY - runtime().monotonic()))
 
     async def _events(self, call: AwaitEvents, body: memoryview) -> Events:
         site, until = self._site, runtime().monotonic() + call.wait
@@ -69,6 +71,7 @@ class Subscriptions:
             raise Conflict(sealed_notice(known))
         self._check_history(call, after)
         self._waiting += 1
+        self._awaited.set()
         try:
             while self._last(call.stream) <= after and runtime().monotonic() < until:
                 with contextlib.suppress(TimeoutError):
@@ -76,6 +79,8 @@ class Subscriptions:
                         await site.catalog.changed.wait()
         finally:
             self._waiting -= 1
+            if not self._waiting:
+                self._awaited.clear()
         events = []
         for sequence in range(after + 1, min(self._last(call.stream), after + EVENTS_A_CALL) + 1):
             stream = site.view.stream_or_blank(call.stream)

@@ -31,6 +31,7 @@ class Presence(msgspec.Struct):
     reads_format: int = OLDEST_FORMAT  # the newest that its release does
     losses: Losses | None = None  # that its janitor knows of
     failures: dict[str, str] = {}  # the last error of each background job that is failing
+    applied: tuple[int, int] | None = None  # the generation and index of its catalog
 
 
 class Greet(Call[Presence]):

@@ -1,11 +1,13 @@
 """One storage node as a gateway sees it: its connections, its disk, and how well it does."""
 
 import logging
+import math
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
+from cubelake.flow.decay import Decaying
 from cubelake.membership.link import Link
 from cubelake.model.formats import OLDEST_FORMAT
 from cubelake.node.calls import Source, Vitals, addressee
@@ -49,7 +51,7 @@ class NodeLink(Link):
         self.reading = 0.0  # the cost of reads in flight
         self._beat = beat
         self._shunned_until = self._lagging_until = 0.0
-        self._slowness, self._observed = 1.0, 0.0
+        self._log_slowness = Decaying(FORGIVE_IN)
 
     async def beat(self, timeout: float) -> None:
         await self._beat(self, timeout)
@@ -127,12 +129,12 @@ class NodeLink(Link):
 
     def slowness(self) -> float:
         """How many times longer than expected its reads have taken lately; at least 1."""
-        return self._slowness ** (0.5 ** ((runtime().monotonic() - self._observed) / FORGIVE_IN))
+        return math.exp(self._log_slowness.at(runtime().monotonic()))
 
     def observe(self, took: float, expected: float, *, finished: bool) -> None:
         ratio, before = max(1.0, took / (expected + CALL_COST)), self.slowness()
         if finished or ratio > before:
-            self._slowness, self._observed = (before + ratio) / 2, runtime().monotonic()
+            self._log_slowness.set(math.log((before + ratio) / 2), runtime().monotonic())
 
     def shun(self) -> None:
         """It failed a write, though it may still answer heartbeats."""

@@ -13,6 +13,11 @@ FILLER_BYTES = 512 << 10  # twice a site's share of a 30-year point request
 LOOPBACK = ("127.", "::1")
 
 
+def leaves_machine(transport: asyncio.BaseTransport) -> bool:
+    peer = transport.get_extra_info("peername")
+    return bool(peer) and not peer[0].startswith(LOOPBACK)
+
+
 class LongLink:
     """Asks for BBR, since loss-based control collapses on such a link. The kernel may say no."""
 
@@ -24,8 +29,7 @@ class LongLink:
     @classmethod
     def under(cls, transport: asyncio.BaseTransport | None) -> "LongLink | None":
         """None if the peer is on this machine, or has gone."""
-        peer = transport.get_extra_info("peername") if transport else None
-        if not (transport and peer) or peer[0].startswith(LOOPBACK):
+        if not (transport and leaves_machine(transport)):
             return None
         return cls(transport.get_extra_info("socket"))
 

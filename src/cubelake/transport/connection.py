@@ -11,6 +11,7 @@ from typing import cast
 
 from cubelake import buffers
 from cubelake.model.answer import Buffer
+from cubelake.transport.congestion import leaves_machine
 
 PREFIX = struct.Struct("<BIIQ")  # kind, call id, bytes of head, bytes of body
 Outcome = tuple[int, memoryview, memoryview] | None  # kind, head and body; None if it was lost
@@ -39,6 +40,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def __init__(self) -> None:
         self.transport: asyncio.Transport | None = None
+        self.leaves_machine = False
         self.received = 0
         self._staging = memoryview(bytearray(STAGING_BYTES))
         self._staged = 0
@@ -56,6 +58,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self.leaves_machine = leaves_machine(transport)
         self.transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
         transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
 

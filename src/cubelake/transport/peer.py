@@ -136,7 +136,7 @@ class Peer:
         call_id = next(self._ids) & 0xFFFFFFFF
         future = connection.waiting[call_id] = asyncio.get_running_loop().create_future()
         connection.send(Kind.CALL, call_id, head, body)
-        if self._distant:
+        if self._distant and connection.leaves_machine:
             connection.trail()
         try:
             return await future

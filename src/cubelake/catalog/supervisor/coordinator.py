@@ -19,6 +19,7 @@ STATUS_WAIT = 1.0
 ORDER_WAIT = 30.0
 STALL_LIMIT = 20.0  # seconds for running members to form a quorum; longer with each attempt
 ROUND_PAUSE = 0.3
+CALM_PAUSE = 0.5
 
 
 async def statuses(peers: list[Peer]) -> list[Status | None]:
@@ -46,6 +47,8 @@ class Coordinator:
             await self._restart()
             self._stalled_since = time.monotonic()
             await asyncio.sleep(ROUND_PAUSE)
+        elif self._member.status().serving:
+            await asyncio.sleep(CALM_PAUSE)
 
     async def _needs_restart(self) -> bool:
         if self._member.status().serving:

@@ -29,8 +29,8 @@ LOOPBACK = "127.0.0.1"
 TRIAL_WAIT = 20.0
 TUNING = {
     "pre-vote": "true",
-    "heartbeat-interval": 100,
-    "election-timeout": 700,
+    "heartbeat-interval": 250,  # An idle member's processor time is nearly all these ticks.
+    "election-timeout": 1250,
     # The check makes every replacement wait 5 s, and a supervisor has just proved a quorum.
     "strict-reconfig-check": "false",
     "max-request-bytes": 5 << 20,  # the largest entry, with its keys
@@ -62,6 +62,16 @@ def find_etcd() -> Path:
 def _spare_ports() -> tuple[int, int]:
     with socket.create_server((LOOPBACK, 0)) as one, socket.create_server((LOOPBACK, 0)) as other:
         return one.getsockname()[1], other.getsockname()[1]
+
+
+async def _until_exit(pid: int) -> None:
+    loop, ended, watch = asyncio.get_running_loop(), asyncio.Event(), os.pidfd_open(pid)
+    loop.add_reader(watch, ended.set)
+    try:
+        await ended.wait()
+    finally:
+        loop.remove_reader(watch)
+        os.close(watch)
 
 
 class EtcdProcess:
@@ -180,7 +190,7 @@ class EtcdProcess:
 
     async def exited(self) -> int:
         while self._child and self._child.poll() is None:
-            await asyncio.sleep(0.02)
+            await _until_exit(self._child.pid)
         return self._child.returncode if self._child else 0
 
     def signal(self, number: int) -> None:

@@ -23,7 +23,8 @@ from cubelake.process import Background
 log = logging.getLogger(__name__)
 
 POLL = 0.1  # all times are in seconds
-PROBE_EVERY = 1.0
+PROBE_EVERY = 3.0
+AUDIT_AGAIN = 1.0  # after one that failed
 AUDIT_EVERY = 120.0
 AUDIT_WAIT = 30.0
 UPKEEP_EVERY = 30.0
@@ -228,7 +229,7 @@ class Member:
                     self._hindrance, self._hindered_until = "", 0.0
                     await self._directory.prune()
                     await asyncio.sleep(AUDIT_EVERY)
-            await asyncio.sleep(PROBE_EVERY)
+            await asyncio.sleep(AUDIT_AGAIN)
 
     def _condemn(self, reason: str) -> None:
         self.note(f"putting the directory aside: {reason}", logging.ERROR)

@@ -5,14 +5,14 @@ import contextlib
 import secrets
 import shutil
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from aiohttp import web
 
 from cubelake.errors import Overloaded, StorageFull, TooLarge, Unavailable
+from cubelake.flow.fair_queue import FairQueue
 from cubelake.frontends.conversion.orders import Assignment, Order, Product
-from cubelake.frontends.conversion.turns import Turn, Turns
 from cubelake.frontends.conversion.workers import Workers
 from cubelake.gateway.site import Site
 from cubelake.process import request_id
@@ -34,7 +34,9 @@ class Converter:
         # Apart, since a process cannot take back its priority, and so that small jobs keep theirs.
         self._small_workers = Workers(site, settings.format_workers, SMALL_NICENESS)
         self._large_workers = Workers(site, settings.format_workers, LARGE_NICENESS)
-        self._turns: Turns[asyncio.Event] = Turns(settings.format_workers)
+        # No subject gets every worker, and large jobs get half of them, one for each subject.
+        workers = max(2, settings.format_workers)
+        self._jobs, self._large_jobs = FairQueue(workers, workers - 1), FairQueue(workers // 2, 1)
         self._room = settings.spool_bytes // 2
         self._large_bytes = self._room // max(1, settings.format_workers // 2)
         self._orders: Counter[str] = Counter()
@@ -67,10 +69,10 @@ class Converter:
         try:
             async with asyncio.timeout(self._deadline):
                 with contextlib.suppress(TooLarge):
-                    async with self._turn(subject, large=False):
+                    async with self._jobs.turn(subject):
                         started()
                         return await self._run(subject, order, large=False)
-                async with self._turn(subject, large=True):
+                async with self._large_jobs.turn(subject), self._jobs.turn(subject):
                     return await self._run(subject, order, large=True)
         except TimeoutError:
             raise Unavailable("the request passed its deadline") from None
@@ -84,21 +86,6 @@ class Converter:
         self._small_workers.close()
         self._large_workers.close()
         shutil.rmtree(self._folder, ignore_errors=True)
-
-    @contextlib.asynccontextmanager
-    async def _turn(self, subject: str, large: bool) -> AsyncIterator[None]:
-        self._turns.join(turn := Turn(subject, large, asyncio.Event()))
-        try:
-            self._wake()
-            await turn.waiter.wait()
-            yield
-        finally:
-            self._turns.leave(turn)
-            self._wake()
-
-    def _wake(self) -> None:
-        for turn in self._turns.start():
-            turn.waiter.set()
 
     async def _run(self, subject: str, order: Order, large: bool) -> Product:
         workers = self._large_workers if large else self._small_workers

@@ -3,8 +3,8 @@
 import asyncio
 
 from cubelake.errors import Unavailable
+from cubelake.flow.tasks import abandon
 from cubelake.frontends.conversion.orders import Assignment, Product
-from cubelake.gateway.racing import abandon
 from cubelake.gateway.site import Site
 from cubelake.pool import ChildEnded, ProcessPool, Work
 from cubelake.security.tls import Credentials

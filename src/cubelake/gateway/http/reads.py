@@ -56,9 +56,8 @@ async def streams(request: web.Request) -> web.Response:
 
 @routes.post("/v1/cost")
 async def cost(request: web.Request) -> web.Response:
-    with contextlib.closing(await _new_answer(request, "cost")) as answer:
-        await answer.open()
-        return reply(await answer.cost())
+    with contextlib.closing(await _open_answer(request, "cost")) as answer:
+        return reply(answer.cost())
 
 
 def body_turn(request: web.Request, analyst: str) -> contextlib.AbstractAsyncContextManager[object]:
@@ -67,32 +66,45 @@ def body_turn(request: web.Request, analyst: str) -> contextlib.AbstractAsyncCon
     return admission.large_bodies.turn(analyst, size) if size > LARGE_BODY_BYTES else NO_TURN
 
 
-async def _new_answer(request: web.Request, want: Want) -> Answer:
-    analyst = authorize(request, "read").subject
-    gateway = request.app[GATEWAY]
-    gateway.admission.refuse_if_strained(analyst)  # before it costs a parse, or a wait for one
+async def _open_answer(request: web.Request, want: Want) -> Answer:
+    """A request waits unread, so that a crowd of them costs little."""
+    analyst, gateway = authorize(request, "read").subject, request.app[GATEWAY]
+    async with gateway.admission.opening(analyst):
+        order = await _read_order(request, analyst, want)
+        kind = ReducedAnswer if order.request.reduce and want != "keys" else Answer
+        answer = kind(gateway.site, gateway.judge, gateway.admission, order)
+        await answer.open()
+        return answer
+
+
+async def _read_order(request: web.Request, analyst: str, want: Want) -> Order:
     async with body_turn(request, analyst):
         query = await read_body(request, Query, MOST_JSON_BYTES)
         short = request.content.total_bytes < PARSE_INLINE_BYTES
         if short and not SLOW_TO_PARSE.search(str(query.request)):
             parsed = parse_request(query.request)
         else:
-            parsed = await gateway.site.compute(parse_request, query.request)
-    order = Order(parsed, want, analyst, query.partial or want == "cost")
-    kind = ReducedAnswer if parsed.reduce and want != "keys" else Answer
-    return kind(gateway.site, gateway.federation, gateway.admission, order)
+            parsed = await request.app[GATEWAY].site.compute(parse_request, query.request)
+    return Order(parsed, want, analyst, query.partial or want == "cost")
 
 
 async def _answer(request: web.Request, want: Want) -> web.StreamResponse:
     response = web.StreamResponse(headers={"Content-Type": CONTENT_TYPE})
     try:
         async with asyncio.timeout(request.app[GATEWAY].site.settings.request_deadline):
-            with contextlib.closing(await _new_answer(request, want)) as answer:
-                await answer.open()
+            with contextlib.closing(await _open_answer(request, want)) as answer:
+                if whole := answer.whole():
+                    response.content_length = sum(map(len, whole))
+                else:
+                    await answer.wait_for_place()
                 await response.prepare(request)
                 outlet = ResponseOutlet(request, response)
                 try:
-                    end = await answer.relay(outlet)
+                    if whole:
+                        outlet.write(whole)
+                    else:
+                        await answer.relay(outlet)
+                    end = answer.end()
                     note(outcome="partial" if end.missing else "ok", read_bytes=end.read_bytes)
                 except CubelakeError as error:
                     note_failure(error)

@@ -2,39 +2,38 @@
 
 import logging
 from dataclasses import replace
-from functools import partial
 
 from msgspec.structs import astuple
 
 from cubelake import query
 from cubelake.errors import BadRequest, Conflict, NodesSilent, PeerBug, Unavailable
+from cubelake.flow.fair_queue import Turn
+from cubelake.flow.tasks import all_of
 from cubelake.gateway.doors import ask_site
-from cubelake.gateway.federation import Federation
-from cubelake.gateway.racing import all_of
-from cubelake.gateway.reading.admission import Admission, Place
+from cubelake.gateway.reading.admission import Admission
 from cubelake.gateway.reading.calls import Digests
 from cubelake.gateway.reading.feed import Feed, Order, Outlet
+from cubelake.gateway.reading.judging import Evidence, Judge, Ruling
 from cubelake.gateway.site import Site
-from cubelake.model.answer import End, Share, frame_head
-from cubelake.model.api import Cost, Sighting, SiteCost
+from cubelake.model.answer import Buffer, End, frame_head
+from cubelake.model.api import Cost, SiteCost
 from cubelake.model.delivery import Delivery, deliveries
 from cubelake.model.field import key_text
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import UNCOVERED
-from cubelake.query.gaps import LOST, UNREACHABLE, with_gaps
+from cubelake.query.gaps import LOST, UNREACHABLE
 
 log = logging.getLogger(__name__)
 CELLS_A_LARGE_ANSWER = 100_000  # whose coordinates take as much memory as a batch
-SERIES_JUDGED_ON_THE_LOOP = 500  # more could hold up other requests for over 10 ms
 RESTARTS = 2  # of one site's share
 
 
 class Answer:
-    """Call `open`, which raises if the request is refused, then `relay`, and always `close`."""
+    """Call `open`, which raises if the request is refused. Then take it `whole`, or else
+    `wait_for_place` and `relay` it. Once it is open, always `close` it.
+    """
 
-    def __init__(
-        self, site: Site, federation: Federation, admission: Admission, order: Order
-    ) -> None:
+    def __init__(self, site: Site, judge: Judge, admission: Admission, order: Order) -> None:
         request = order.request
         if order.want == "values" and request.feature is None:
             raise BadRequest(
@@ -44,70 +43,79 @@ class Answer:
         if order.want == "messages" and request.feature is not None:
             raise BadRequest("a download gives whole fields; `extract` takes a feature")
         self._site = site
-        self._federation = federation
+        self._judge = judge
         self._admission = admission
         self._order = order
         self._names = list(dict.fromkeys(map(site.check_site, request.sites or site.config.sites)))
         self._feeds: dict[str, Feed] = {}
-        self._verdict: query.Verdict | None = None
-        self._place: Place | None = None  # among the large answers
+        self._ruling = Ruling()
+        self._ruled_on: Evidence | None = None
+        self._place: Turn | None = None  # among the large answers
 
     async def open(self) -> None:
-        analyst = self._order.analyst
-        async with self._admission.opening(analyst, large=self._order.may_be_large):
-            await self._open_feeds()
-            await self._judge()
-        if any(feed.opened.batches for feed in self._feeds.values()):
-            cells = [c.count for feed in self._feeds.values() for c in feed.share.cells.values()]
-            weight = 1 + sum(cells) // CELLS_A_LARGE_ANSWER
-            self._place = self._admission.large_answers.enter(analyst, weight)
+        if self._order.may_be_large:
+            self._place = self._admission.large_answers.take_if_free(self._order.analyst)
+        try:
+            try:
+                await all_of([self._open_feed(name) for name in self._names])
+            except BadRequest:
+                await self._refuse_if_ambiguous()
+                raise
+            await self._settle()
+        except BaseException:
+            self.close()
+            raise
 
-    async def cost(self) -> Cost:
-        shares = {name: feed.opened.cost for name, feed in self._feeds.items()}
+    def cost(self) -> Cost:
+        shares = {name: feed.opened.cost for name, feed in self._feeds_in_order().items()}
         total = SiteCost(*map(sum, zip(*map(astuple, [SiteCost(), *shares.values()]), strict=True)))
-        return Cost(total, shares, (await self._judge()).missing)
+        return Cost(total, shares, self._ruling.missing)
 
-    async def deliveries(self) -> list[Delivery]:
-        omitted = (await self._judge()).omitted
-        return list(deliveries([feed.share for feed in self._feeds.values()], omitted))
+    def deliveries(self) -> list[Delivery]:
+        return list(deliveries(self._evidence().shares, self._ruling.omitted))
 
-    async def relay(self, outlet: Outlet) -> End:
-        if self._place:  # With every Share first, the client can put a series' rows together.
-            self._place.client = outlet
-            for feed in self._feeds.values():
-                feed.announce(outlet)
+    def whole(self) -> list[Buffer] | None:
+        """All its frames, if they came with the shares."""
+        feeds = self._feeds_in_order().values()
+        if any(feed.opened.batches for feed in feeds):
+            return None
+        return [*(part for feed in feeds for part in feed.first_frames()), frame_head(self.end())]
+
+    async def wait_for_place(self) -> None:
+        cells = [c.count for feed in self._feeds.values() for c in feed.share.cells.values()]
+        weight, places = 1 + sum(cells) // CELLS_A_LARGE_ANSWER, self._admission.large_answers
+        if not (self._place and self._place.weight == weight):
+            places.leave(self._place)
+            self._place = await places.wait_for(self._order.analyst, weight)
+
+    async def relay(self, outlet: Outlet) -> None:
+        if self._place:
+            self._admission.large_answers.send_to(self._place, outlet)
+        # With every Share first, the client can put a series' rows together.
+        for feed in self._feeds_in_order().values():
+            feed.announce(outlet)
         await self._relay_feeds(outlet)
-        verdict, feeds = await self._judge(), self._feeds.values()
-        end = End(
-            list(self._feeds),
-            verdict.missing,
-            verdict.omitted,
-            sum(feed.site_bytes for feed in feeds),
-            sum(feed.read_bytes for feed in feeds),
-        )
-        outlet.write([frame_head(end)])
-        return end
+        await self._settle()
+        outlet.write([frame_head(self.end())])
+
+    def end(self) -> End:
+        feeds, ruling = self._feeds_in_order(), self._ruling
+        site_bytes = sum(feed.site_bytes for feed in feeds.values())
+        read_bytes = sum(feed.read_bytes for feed in feeds.values())
+        return End(list(feeds), ruling.missing, ruling.omitted, site_bytes, read_bytes)
 
     def close(self) -> None:
         for feed in self._feeds.values():
             feed.close()
-        if self._place:
-            self._admission.large_answers.leave(self._place)
-
-    async def _open_feeds(self) -> None:
-        try:
-            await all_of([self._open_feed(name) for name in self._names])
-        except BadRequest:
-            await self._refuse_if_ambiguous()
-            raise
-        self._feeds = self._feeds_in_order()  # not in that of their replies
+        self._admission.large_answers.leave(self._place)
+        self._place = None
 
     async def _open_feed(self, name: str, *, last_try: bool = False) -> None:
         """Fields on silent nodes are given up last, since another gateway may reach them."""
         tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try
         try:
             self._feeds[name] = await Feed.open(
-                self._site, name, self._order, self._admission, tolerated
+                self._site, name, self._order, self._admission, tolerated, eager=bool(self._place)
             )
         except PeerBug:
             raise
@@ -128,7 +136,7 @@ class Answer:
             query.judge(self._order.request, [f.share for f in self._feeds_in_order().values()], {})
 
     async def _relay_feeds(self, outlet: Outlet) -> None:
-        await all_of([self._relay_feed(name, outlet) for name in list(self._feeds)])
+        await all_of([self._relay_feed(name, outlet) for name in self._feeds_in_order()])
 
     async def _relay_feed(self, name: str, outlet: Outlet) -> None:
         for restarts in range(RESTARTS + 1):
@@ -136,15 +144,13 @@ class Answer:
                 break
             if await self._draw_feed(name, outlet, again=restarts < RESTARTS):
                 break
-        if self._verdict is None:
-            await self._judge()  # Refuse now, not after the other sites' values.
+        if name not in self._feeds or self._feeds[name].gaps:
+            await self._settle()  # Refuse now, not after the other sites' values.
 
     async def _draw_feed(self, name: str, outlet: Outlet, *, again: bool) -> bool:
         """False if it broke off. With `again`, the site is then asked anew."""
-        feed = self._feeds[name]
-        known = len(feed.gaps)
         try:
-            await feed.relay(outlet)
+            await self._feeds[name].relay(outlet)
         except PeerBug:
             raise
         except Unavailable as error:
@@ -152,10 +158,7 @@ class Answer:
             self._withdraw(name)
             if again:
                 await self._open_feed(name, last_try=isinstance(error, NodesSilent))
-                self._verdict = None
             return False
-        if len(feed.gaps) > known:
-            self._verdict = None
         return True
 
     def _feeds_in_order(self) -> dict[str, Feed]:
@@ -164,39 +167,33 @@ class Answer:
     def _withdraw(self, name: str) -> None:
         if feed := self._feeds.pop(name, None):
             feed.close()
-        self._verdict = None
 
-    async def _judge(self) -> query.Verdict:
-        while self._verdict is None:
-            feeds = self._feeds_in_order()
-            silent = [name for name in self._names if name not in feeds]
-            request, shares = self._order.request, [feed.share for feed in feeds.values()]
-            sighted = {name: await self._federation.sightings(name, request) for name in silent}
-            judge = partial(query.judge, listing=self._order.want == "keys")
-            count = sum(len(share.series) for share in shares) + sum(map(len, sighted.values()))
-            if count > SERIES_JUDGED_ON_THE_LOOP:
-                verdict = await self._site.compute(judge, request, shares, sighted)
-            else:
-                verdict = judge(request, shares, sighted)
-            twins, gaps = verdict.twins, {name: list(feed.gaps) for name, feed in feeds.items()}
-            verdict = with_gaps(verdict, shares, gaps)
-            verdict.hints += _off_grid(verdict, shares)
-            await self._weigh(verdict, shares, [each for own in sighted.values() for each in own])
-            if verdict.missing and not self._order.partial:
-                raise query.incomplete(verdict.missing, verdict.hints)
+    def _evidence(self) -> Evidence:
+        feeds = self._feeds_in_order()
+        return Evidence(
+            self._order.request,
+            self._order.want == "keys",
+            [feed.share for feed in feeds.values()],
+            [name for name in self._names if name not in feeds],
+            {name: list(feed.gaps) for name, feed in feeds.items()},
+        )
+
+    async def _settle(self) -> None:
+        """Gets a ruling on the feeds as they stand, and acts on it. Raises if it is a refusal."""
+        while (evidence := self._evidence()) != self._ruled_on:
+            ruling = await self._rule(evidence)
+            if ruling.missing and not self._order.partial:
+                raise query.incomplete(ruling.missing, ruling.hints)
             if self._order.want in ("values", "messages"):
-                await all_of([self._compare(twin, feeds) for twin in twins])
-            if feeds == self._feeds and all(gaps[n] == feed.gaps for n, feed in feeds.items()):
-                self._verdict = verdict
-        return self._verdict
+                await all_of([self._compare(twin, evidence) for twin in ruling.twins])
+            self._ruling, self._ruled_on = ruling, evidence
 
-    async def _weigh(
-        self, verdict: query.Verdict, shares: list[Share], sightings: list[Sighting]
-    ) -> None:
-        """Where a kind of answer adds what else is missing from it."""
+    async def _rule(self, evidence: Evidence) -> Ruling:
+        return await self._judge.rule(evidence)
 
-    async def _compare(self, twin: query.Twin, feeds: dict[str, Feed]) -> None:
-        share = feeds[twin.site_a].share
+    async def _compare(self, twin: query.Twin, evidence: Evidence) -> None:
+        """Two sites must agree on a key that both hold. One that cannot say is withdrawn."""
+        share = next(share for share in evidence.shares if share.site == twin.site_a)
         series = share.series[twin.series_a]
         moments = Moments.unpack(share.timelines[series.timeline])[twin.rows_a]
         call = Digests(series.variable, moments.pack())
@@ -220,13 +217,3 @@ class Answer:
                     f"{twin.site_a} and {twin.site_b} hold different bytes for {key}:"
                     " add `site` to the request"
                 )
-
-
-def _off_grid(verdict: query.Verdict, shares: list[Share]) -> list[str]:
-    """Why some fields are uncovered. Raises BadRequest if all are."""
-    reasons = [reason for share in shares for reason in share.off_grid.values()]
-    if not reasons or all(entry.reason != UNCOVERED for entry in verdict.missing):
-        return []
-    if not any(deliveries(shares, verdict.omitted)):
-        raise BadRequest(reasons[0])
-    return [f"{reason[0].upper()}{reason[1:]}." for reason in dict.fromkeys(reasons)]

@@ -9,7 +9,8 @@ import msgspec
 import numpy as np
 
 from cubelake.errors import PeerBug, Unavailable
-from cubelake.gateway.racing import all_of, first_of
+from cubelake.flow.hedging import Hedging, first_of
+from cubelake.flow.tasks import all_of
 from cubelake.gateway.reading.routing import route
 from cubelake.gateway.site import Site
 from cubelake.membership.node_link import NodeLink
@@ -20,7 +21,7 @@ from cubelake.query.gaps import LOST, UNREACHABLE
 from cubelake.runtime import runtime
 from cubelake.transport import Reply
 
-LEAST_PATIENCE = 0.04
+LEAST_HEDGE_DELAY = 0.04
 DIGEST_BYTES = 16
 
 
@@ -78,7 +79,9 @@ class Fanout:
         return fetched
 
     def _assign(self, pieces: Ints, asked: Asked) -> dict[NodeLink, Ints]:
-        return route(self._site, pieces, self._cost, asked.tried, self._call.ranges)
+        return route(
+            self._site, pieces, self._cost, asked.tried, self._call.ranges, self._pace.ratio
+        )
 
     def _set_gaps_aside(self, pieces: Ints, asked: Asked) -> tuple[Ints, list[tuple[str, Ints]]]:
         reasons: dict[str, list[int]] = {}
@@ -111,9 +114,9 @@ class Fanout:
             return fetched.insist()
 
         ask = functools.partial(self._ask, node, pieces, asked, cost)
-        patience = LEAST_PATIENCE + 3 * self._pace.ratio * (cost + node.reading)
+        delay = LEAST_HEDGE_DELAY + 3 * self._pace.ratio * (cost + node.reading)
         try:
-            return await first_of([ask, elsewhere], patience, self._site.node_hedges)
+            return await first_of([ask, elsewhere], Hedging(delay), self._site.node_hedges)
         except Unavailable as error:
             if isinstance(error, PeerBug) or not short:
                 raise

@@ -7,9 +7,9 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from cubelake import geometry
+from cubelake.flow.tasks import abandon
 from cubelake.gateway.doors import Door, through_any
-from cubelake.gateway.racing import abandon
-from cubelake.gateway.reading.admission import Admission, Quota
+from cubelake.gateway.reading.admission import Admission, Client, Quota
 from cubelake.gateway.reading.calls import (
     HoldShare,
     Opened,
@@ -32,17 +32,11 @@ STALL = 0.5  # a client that takes nothing for this long loses what was read ahe
 Drawn = Reply[int | ShortBatch]
 
 
-class Outlet(Protocol):
+class Outlet(Client, Protocol):
     """Where frames go."""
 
     @property
     def full(self) -> bool: ...
-
-    @property
-    def idle_for(self) -> float:
-        """How long the client has been waited for."""
-
-    def abort(self) -> None: ...
 
     async def drain(self) -> None: ...
 
@@ -87,14 +81,26 @@ class Feed:
 
     @classmethod
     async def open(
-        cls, site: Site, name: str, order: Order, admission: Admission, tolerated: list[str]
+        cls,
+        site: Site,
+        name: str,
+        order: Order,
+        admission: Admission,
+        tolerated: list[str],
+        *,
+        eager: bool,
     ) -> "Feed":
-        """`tolerated` are the reasons for which fields may be left out, as `gaps`."""
+        """`tolerated` are the reasons for which fields may be left out, as `gaps`.
+
+        With `eager`, the first batches are asked for at once, which saves a round trip.
+        """
         feeds: list[Feed] = []
 
         async def attempt(door: Door) -> Feed:
             feed = cls(door, order, admission.read_ahead, admission.windows[name])
             feeds.append(feed)
+            if eager and not order.request.reduce:
+                feed._ask_ahead(FIRST_WINDOW)
             await feed._open(tolerated)
             return feed
 
@@ -122,11 +128,15 @@ class Feed:
 
     def announce(self, outlet: Outlet) -> None:
         """Sends the Share ahead of `relay`."""
-        self._pass_on(outlet, 0, self._share_once())
+        outlet.write(self._counted(0, self._share_once()))
+
+    def first_frames(self) -> list[Buffer]:
+        """The Share unless it was announced, and any frames that came with it."""
+        return self._counted(self.opened.read_bytes, [*self._share_once(), *self._opened.buffers])
 
     async def relay(self, outlet: Outlet) -> None:
         """Sends the Share and all its frames. Reads ahead only while the client keeps up."""
-        self._pass_on(outlet, self.opened.read_bytes, [*self._share_once(), *self._opened.buffers])
+        outlet.write(self.first_frames())
         window = WIDEST_WINDOW
         while self._sent < self._count:
             if outlet.full:
@@ -149,7 +159,7 @@ class Feed:
             if isinstance(read, ShortBatch):
                 self.gaps += read.gaps
                 read = read.read_bytes
-            self._pass_on(outlet, read, batch.buffers)
+            outlet.write(self._counted(read, list(batch.buffers)))
             self._sent += 1
             del batch
         if not self._brief:  # A reduction may need another round.
@@ -161,8 +171,6 @@ class Feed:
 
     async def _open(self, tolerated: list[str]) -> None:
         order = self._order
-        if order.may_be_large and not order.request.reduce:
-            self._ask_ahead(FIRST_WINDOW)  # Saves a round trip if it is.
         call = OpenShare(
             self._ticket, order.request, order.want, order.analyst, request_id.get(), tolerated
         )
@@ -204,8 +212,8 @@ class Feed:
         while self._batches:
             abandon([self._take_first()])
 
-    def _pass_on(self, outlet: Outlet, read_bytes: int, frames: Sequence[Buffer]) -> None:
+    def _counted(self, read_bytes: int, frames: list[Buffer]) -> list[Buffer]:
         self.read_bytes += read_bytes
         if self.share.site != self._door.site.name:
             self.site_bytes += sum(map(len, frames))
-        outlet.write(frames)
+        return frames

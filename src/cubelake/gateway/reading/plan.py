@@ -33,7 +33,10 @@ class Plan:
 
 
 class Planner:
-    """Takes its snapshot when it is made. Later entries do not show in the plan."""
+    """Takes its snapshot when it is made. Later entries do not show in the plan.
+
+    Whatever it reads of the state must be among `plans.Sources`, or a stale plan would be reused.
+    """
 
     def __init__(self, view: View, site: str, request: Request, most_fields: int) -> None:
         self._view = view
@@ -42,6 +45,7 @@ class Planner:
         self._share = Share(site)
         self._plan = Plan(self._share, {})
         matches = view.match(request)
+        self.variables = [match.number for match in matches]
         self._bounds = _base_bounds(request, (match.known for match in matches))
         self._cutter = Cutter(request, self._bounds, most_fields)
         self._candidates: dict[int, tuple[str | None, list[Stream]]] = {}

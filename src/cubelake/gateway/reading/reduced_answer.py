@@ -4,20 +4,22 @@ If the verdict changes while they do, since a site or a field was lost, all star
 """
 
 import contextlib
+from collections import Counter
 from dataclasses import dataclass, replace
 
 import msgspec
 
 from cubelake import query
 from cubelake.errors import BadRequest, Missing, Unavailable
-from cubelake.gateway.racing import all_of
+from cubelake.flow.tasks import all_of
 from cubelake.gateway.reading.answer import RESTARTS, Answer
 from cubelake.gateway.reading.calls import Brief
 from cubelake.gateway.reading.feed import Outlet
+from cubelake.gateway.reading.judging import Evidence, Ruling
 from cubelake.gateway.reading.masks import Collector, pack_ranges
 from cubelake.geometry import is_points
-from cubelake.model.answer import Basis, Share, frame_head
-from cubelake.model.api import Cost, Sighting
+from cubelake.model.answer import Basis, frame_head
+from cubelake.model.api import Cost
 from cubelake.model.reduction import Mask
 from cubelake.reductions.planning import plan_reduction
 from cubelake.reductions.planning.dates import for_days_wanted
@@ -53,35 +55,41 @@ class ReducedAnswer(Answer):
             self._feeds, self._order = {}, replace(self._order, request=reworded.request)
             await super().open()
         self._masks = {}
-        await self._read_masks()
+        try:
+            await self._read_masks()
+        except BaseException:
+            self.close()
+            raise
 
-    async def cost(self) -> Cost:
+    def cost(self) -> Cost:
         for name, feed in self._feeds.items():
             labels = len(frame_head(feed.share))
             feed.opened.cost.answer_bytes = self._round.answer_bytes[name] + labels
-        return await super().cost()
+        return super().cost()
 
-    async def _weigh(
-        self, verdict: query.Verdict, shares: list[Share], sightings: list[Sighting]
-    ) -> None:
-        request = self._order.request
+    def whole(self) -> None:
+        return None
+
+    async def _rule(self, evidence: Evidence) -> Ruling:
+        request, ruling = self._order.request, await super()._rule(evidence)
         assert request.reduce and request.feature
-        bare = [msgspec.structs.replace(share, cells={}, alternatives={}) for share in shares]
-        facts = verdict.omitted, sightings, bool(verdict.missing)
+        bare = [msgspec.structs.replace(s, cells={}, alternatives={}) for s in evidence.shares]
+        facts = ruling.omitted, ruling.sightings, bool(ruling.missing)
         basis = Basis(request.reduce, is_points(request.feature), bare, *facts)
         settled, self._settled = self._settled, True
         self._round = await self._site.compute(_plan_round, request, basis, settled)
-        verdict.missing += self._round.missing
+        return replace(ruling, missing=ruling.missing + self._round.missing)
 
     async def _relay_feeds(self, outlet: Outlet) -> None:
-        failures = dict.fromkeys(self._feeds, 0)
+        failures = Counter[str]()
 
         async def draw(name: str) -> None:
             if not await self._draw_feed(name, outlet, again=failures[name] < RESTARTS):
                 failures[name] += 1
 
         for _ in range(ROUNDS):
-            verdict = await self._judge()
+            await self._settle()
+            before = self._ruled_on, failures.total()
             await self._read_masks()
             brief = msgspec.msgpack.encode(Brief(self._round.basis, self._masks))
             for name, feed in self._feeds.items():
@@ -89,7 +97,7 @@ class ReducedAnswer(Answer):
                 feed.start_round(brief, self._round.batches[name])
             outlet.write([frame_head(self._round.basis)])
             await all_of([draw(name) for name in list(self._feeds)])
-            if self._verdict is verdict:
+            if (self._evidence(), failures.total()) == before:
                 return
         raise Unavailable("sites or fields kept being lost during the reduction")
 
@@ -103,10 +111,10 @@ class ReducedAnswer(Answer):
     async def _read_mask(self, mask: Mask, grid: str) -> bytes:
         request = query.parse_request(mask.selector | {"gridspec": grid})
         order = replace(self._order, request=request, want="messages", partial=False)
-        answer, outlet = Answer(self._site, self._federation, self._admission, order), Collector()
+        answer, outlet = Answer(self._site, self._judge, self._admission, order), Collector()
         with contextlib.closing(answer):
             await answer.open()
-            fields = sum(len(own.rows) for own in await answer.deliveries())
+            fields = sum(len(own.rows) for own in answer.deliveries())
             if fields != 1:
                 raise BadRequest(f"reduce: a mask is one field, and its keys name {fields:,}")
             await answer.relay(outlet)

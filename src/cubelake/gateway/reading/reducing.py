@@ -9,8 +9,8 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 
-from cubelake.gateway.racing import all_of
-from cubelake.gateway.reading.admission import FairQueue
+from cubelake.flow.fair_queue import FairQueue
+from cubelake.flow.tasks import all_of
 from cubelake.gateway.reading.batches import Batch, Batches, GridRead, check_work
 from cubelake.gateway.reading.calls import Brief, OpenShare
 from cubelake.gateway.reading.fanout import Fanout, Fetched

@@ -13,9 +13,8 @@ from cubelake.membership.node_link import NodeLink
 from cubelake.model.arrays import Ints
 from cubelake.model.pieces import COUNT, VOLUME
 
-# In the seconds that Fanout estimates. A node gets one portion before other copies share the work.
-PORTION = 0.05
-CALL = 0.02  # A node with this much in flight is half as attractive as an idle one.
+PORTION = 0.05  # seconds of work that a node gets before other copies share it
+CALL = 0.02  # as Fanout estimates. With this much in flight, a node is half as attractive.
 WHIM = 0.1  # parts equal copies, so that each serves, and caches, some of a series' cells
 
 
@@ -29,13 +28,22 @@ class Bundle:
 
 
 def route(
-    site: Site, pieces: Ints, cost: float, tried: frozenset[NodeLink], cells: bytes
+    site: Site,
+    pieces: Ints,
+    cost: float,
+    tried: frozenset[NodeLink],
+    cells: bytes,
+    pace: float = 1.0,
 ) -> dict[NodeLink, Ints]:
-    """The pieces for each node, in their order. `cost` is that of one field."""
+    """The pieces for each node, in their order.
+
+    `cost` is the estimate for one field, and `pace` what reads really take beside theirs.
+    """
+    portion = PORTION / min(pace, 1.0)
     numbers, which = np.unique(pieces[:, VOLUME], return_inverse=True)
     costs = np.bincount(which, pieces[:, COUNT]) * cost
-    held = _bundles(site, numbers.tolist(), costs.tolist(), tried)
-    shares = _cover(held, xxhash.xxh32_intdigest(cells))
+    held = _bundles(site, numbers.tolist(), costs.tolist(), tried, portion)
+    shares = _cover(held, xxhash.xxh32_intdigest(cells), portion)
     if len(shares) == 1:
         return dict.fromkeys(shares, pieces)
     takers = np.empty(len(numbers), np.int16)
@@ -47,7 +55,7 @@ def route(
 
 
 def _bundles(
-    site: Site, numbers: list[int], costs: list[float], tried: frozenset[NodeLink]
+    site: Site, numbers: list[int], costs: list[float], tried: frozenset[NodeLink], portion: float
 ) -> dict[NodeLink, list[Bundle]]:
     """Those that each node could serve."""
     volumes = site.view.volumes
@@ -56,7 +64,7 @@ def _bundles(
     for place, (number, cost) in enumerate(zip(numbers, costs, strict=True)):
         holders = volume.disks if (volume := volumes.get(number)) else ()
         bundle = filling.get(holders)
-        if bundle is None or bundle.cost + cost > PORTION:
+        if bundle is None or bundle.cost + cost > portion:
             layout = site.layout_of(number)
             readers = site.nodes.holding(layout.read_from() if layout else ())
             usable = [node for node in readers if node.up and node not in tried]
@@ -70,7 +78,9 @@ def _bundles(
     return held
 
 
-def _cover(held: dict[NodeLink, list[Bundle]], seed: int) -> dict[NodeLink, list[int]]:
+def _cover(
+    held: dict[NodeLink, list[Bundle]], seed: int, portion: float
+) -> dict[NodeLink, list[int]]:
     """Greedy set cover: the node that offers the most for its price takes a portion, and so on.
 
     A node's bid only falls as others take bundles, so it is renewed when it reaches the top.
@@ -82,11 +92,11 @@ def _cover(held: dict[NodeLink, list[Bundle]], seed: int) -> dict[NodeLink, list
     # Squared, since a slow node holds up the whole answer, however many calls it saves.
     dislikes = [whim * node.slowness() ** 2 for node, whim in zip(nodes, whims, strict=True)]
     for at, node in enumerate(nodes):
-        bids.append((-_offer(held[node])[1] / (loads[at] * dislikes[at]), at))
+        bids.append((-_offer(held[node], portion)[1] / (loads[at] * dislikes[at]), at))
     heapq.heapify(bids)
     while bids:
         at = heapq.heappop(bids)[1]
-        bundles, cost = _offer(held[nodes[at]])
+        bundles, cost = _offer(held[nodes[at]], portion)
         if not bundles:
             continue
         bid = -cost / (loads[at] * dislikes[at]), at
@@ -99,13 +109,13 @@ def _cover(held: dict[NodeLink, list[Bundle]], seed: int) -> dict[NodeLink, list
     return shares
 
 
-def _offer(bundles: list[Bundle]) -> tuple[list[Bundle], float]:
+def _offer(bundles: list[Bundle], portion: float) -> tuple[list[Bundle], float]:
     """Up to a portion of those that are left."""
     offered, cost = [], 0.0
     for bundle in bundles:
         if not bundle.taken:
             offered.append(bundle)
             cost += bundle.cost
-            if cost >= PORTION:
+            if cost >= portion:
                 break
     return offered, cost

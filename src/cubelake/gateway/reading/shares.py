@@ -9,8 +9,9 @@ import contextlib
 from dataclasses import dataclass, field
 
 from cubelake.errors import Unavailable
-from cubelake.gateway.racing import all_of
-from cubelake.gateway.reading.admission import FairQueue
+from cubelake.flow.fair_queue import FairQueue
+from cubelake.flow.tasks import all_of
+from cubelake.gateway.freshness import Freshness
 from cubelake.gateway.reading.batches import Batch, Batcher, Batches, Slice
 from cubelake.gateway.reading.calls import (
     Digests,
@@ -22,7 +23,8 @@ from cubelake.gateway.reading.calls import (
     ShortBatch,
 )
 from cubelake.gateway.reading.fanout import Fanout, read_digests
-from cubelake.gateway.reading.plan import Plan, Planner
+from cubelake.gateway.reading.plan import Plan
+from cubelake.gateway.reading.plans import Plans
 from cubelake.gateway.reading.reducing import Reducer
 from cubelake.gateway.site import Site
 from cubelake.model.answer import Messages, Values, frame_head
@@ -32,7 +34,7 @@ from cubelake.process import request_id
 from cubelake.transport import Reply
 
 HOLD_WAIT = 15.0
-SMALL_TURNS, SMALL_WAIT = 24, 1.0
+SMALL_TURNS = 24
 BATCH_TURNS = 8
 
 
@@ -47,12 +49,13 @@ class Snapshot:
 
 
 class Shares:
-    def __init__(self, site: Site) -> None:
-        self._site = site
+    def __init__(self, site: Site, freshness: Freshness) -> None:
+        self._site, self._freshness = site, freshness
         self._held: dict[str, Snapshot] = {}
+        self._plans = Plans(site.name, site.settings.most_fields)
         self._batcher = Batcher(site)
         self._opened = asyncio.Event()
-        self._small_turns = FairQueue(SMALL_TURNS, SMALL_WAIT)
+        self._small_turns = FairQueue(SMALL_TURNS)
         self._batch_turns = FairQueue(BATCH_TURNS)
         site.handlers |= {
             OpenShare: self._open,
@@ -67,9 +70,8 @@ class Shares:
         site = self._site
         with contextlib.ExitStack() as pin:
             pin.enter_context(site.catalog.pinned())
-            state = await site.catalog.sync()
-            planner = Planner(state, site.name, call.request, site.settings.most_fields)
-            plan = await planner.plan_in_turns()
+            view = await self._freshness.current()
+            plan = await self._plans.plan(view, call.request)
             batches = Batches() if call.want == "keys" else await self._batcher.divide(plan, call)
             snapshot, cost = Snapshot(plan, call, batches), batches.cost
             count = len(batches.slices)
@@ -143,7 +145,7 @@ class Shares:
 
     async def _digests(self, call: Digests, body: memoryview) -> list[bytes | None]:
         with self._site.catalog.pinned():
-            state = await self._site.catalog.sync()
+            state = await self._freshness.current()
             number, moments = state.numbers[call.variable.identity], Moments.unpack(call.moments)
             pairs = zip(moments.base.tolist(), moments.lead.tolist(), strict=True)
             found = [state.locate(number, moment) for moment in pairs]

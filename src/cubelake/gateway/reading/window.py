@@ -1,5 +1,6 @@
 """How many batches a long answer may have on their way from one site."""
 
+from cubelake.flow.decay import Decaying
 from cubelake.runtime import runtime
 
 FIRST_WINDOW = 4  # An answer of no more batches is a short one.
@@ -16,18 +17,12 @@ class Window:
     """
 
     def __init__(self) -> None:
-        self._took = 0.0
-        self._noted = runtime().monotonic()
+        self._took = Decaying(HALF_LIFE)
 
     def note_short_answer(self, batch_seconds: float) -> None:
-        took = self._recent()
-        self._took, self._noted = (
-            took + NEWEST_SHARE * (batch_seconds - took),
-            runtime().monotonic(),
-        )
+        took = self._took.at(now := runtime().monotonic())
+        self._took.set(took + NEWEST_SHARE * (batch_seconds - took), now)
 
     def width(self) -> int:
-        return max(1, round(WIDEST_WINDOW * (UNHURRIED / max(self._recent(), UNHURRIED)) ** 2))
-
-    def _recent(self) -> float:
-        return float(self._took * 0.5 ** ((runtime().monotonic() - self._noted) / HALF_LIFE))
+        took = max(self._took.at(runtime().monotonic()), UNHURRIED)
+        return max(1, round(WIDEST_WINDOW * (UNHURRIED / took) ** 2))

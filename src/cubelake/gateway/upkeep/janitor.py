@@ -70,7 +70,7 @@ class Janitor:
             self.reclaimer.worklist.clear()
             self.strays.worklist.clear()
             return
-        view = await site.catalog.sync()
+        view = site.view if site.catalog.fresh_index else await site.catalog.sync()
         if view is not self._view:
             self._take_over(view)
         await self._watch_nodes(view)

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Mapping
 
+from cubelake.flow.decay import Decaying
 from cubelake.runtime import runtime
 
 MEMORY = 15.0  # seconds over which the rate is averaged
@@ -16,16 +17,15 @@ class Intake:
 
     def __init__(self) -> None:
         self.total = 0
-        self._rate = 0.0
-        self._counted = runtime().monotonic()
+        self._rate = Decaying(MEMORY * math.log(2))
         self._advised = -math.inf
 
     def rate(self) -> float:
-        return self._rate * math.exp((self._counted - runtime().monotonic()) / MEMORY)
+        return self._rate.at(runtime().monotonic())
 
     def count(self, size: int) -> None:
         self.total += size
-        self._rate, self._counted = self.rate() + size / MEMORY, runtime().monotonic()
+        self._rate.set(self.rate() + size / MEMORY, runtime().monotonic())
 
     def lighter(self, step: int, meanwhile: int, rates: Mapping[str, float]) -> str | None:
         """A gateway with less to do than this would have without the step's writer.
@@ -39,6 +39,6 @@ class Intake:
         choices = [url for url, rate in rates.items() if MARGIN * rate + MARGIN_RATE < rest]
         if not choices:
             return None
-        self._rate *= others
+        self._rate.set(rest, runtime().monotonic())
         self._advised = runtime().monotonic()
         return runtime().random.choice(choices)  # Busy gateways would all choose the lightest.

@@ -10,7 +10,7 @@ import numpy as np
 from cubelake import grib, kernel
 from cubelake.catalog.records import Define
 from cubelake.errors import StorageFull, TooLarge, Unavailable
-from cubelake.gateway.racing import abandon, all_of
+from cubelake.flow.tasks import abandon, all_of
 from cubelake.gateway.reading.fanout import read_digests
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.commit import Field, Terms, already_saved

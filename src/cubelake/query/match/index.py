@@ -36,6 +36,7 @@ def _take_away(postings: dict[T, set[int]], leaving: dict[T, set[int]]) -> None:
 
 class VariableIndex:
     def __init__(self) -> None:
+        self.edition = 0  # rises with every change
         self._postings: dict[str, dict[str, set[int]]] = {}  # by key, then folded value
         self._by_axes: dict[tuple[str, ...], set[int]] = defaultdict(set)
         self._without_levels: dict[str, set[int]] = defaultdict(set)  # by levtype
@@ -46,6 +47,7 @@ class VariableIndex:
 
     def add_all(self, variables: Mapping[int, Variable]) -> None:
         """Key by key, which for many is far quicker than one variable at a time."""
+        self.edition += bool(variables)
         for names, ids in _grouped(list(variables), [tuple(v.key) for v in variables.values()]):
             for at in range(0, len(ids), _ADDED_AT_ONCE):
                 some = ids[at : at + _ADDED_AT_ONCE]

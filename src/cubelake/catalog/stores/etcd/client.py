@@ -2,8 +2,10 @@
 
 import asyncio
 import hmac
+import itertools
 import ssl
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import TypeVar
 
 import aiohttp
@@ -12,6 +14,7 @@ import msgspec
 from cubelake.catalog.stores.etcd.wire import ErrorReply, Header, Json, Reply, TokenReply
 from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
+from cubelake.flow.hedging import Hedging, first_of
 
 R = TypeVar("R", bound=Reply)
 
@@ -81,46 +84,33 @@ class EtcdClient:
         payload = msgspec.json.encode(body)
         floors, behind = dict(self._revisions), set[int]()
 
-        async def attempt(member: int) -> tuple[int, R]:
-            reply = await self._ask(self.urls[member], path, payload, kind)
-            self._refuse_rollback(reply.header, floors, member, behind)
-            if check:
-                check(reply)
-            return member, reply
+        sent, trouble = 0, "no answer in time"
 
-        clock = asyncio.get_running_loop().time
+        async def attempt(turn: int) -> R:
+            nonlocal sent, trouble
+            sent, member = sent + 1, turn % len(self.urls)
+            try:
+                reply = await self._ask(self.urls[member], path, payload, kind)
+                self._refuse_rollback(reply.header, floors, member, behind)
+                if check:
+                    check(reply)
+            except Unavailable as error:
+                trouble = str(error)
+                raise
+            self._preferred, reply.repeated = member, sent > 1
+            return reply
+
         stretch = 4 if bulky else 1
-        deadline = clock() + self._patience * stretch
-        hedge_after = HEDGE_AFTER * stretch
-        member, sent = self._preferred, 0
-        running: set[asyncio.Task[tuple[int, R]]] = set()
-        trouble: BaseException | str = "no answer in time"
+        turns = itertools.takewhile(
+            lambda _: not self._closed, itertools.count(self._preferred + 1)
+        )
+        attempts = (partial(attempt, turn) for turn in itertools.chain([self._preferred], turns))
+        hedging = Hedging(HEDGE_AFTER * stretch, HEDGE_GROWTH, RETRY_PAUSE)
         try:
-            while (left := deadline - clock()) > 0 and not self._closed:
-                running.add(asyncio.create_task(attempt(member)))
-                sent += 1
-                done, _ = await asyncio.wait(
-                    running, timeout=min(left, hedge_after), return_when=asyncio.FIRST_COMPLETED
-                )
-                for task in done:
-                    if task.exception() is None:
-                        self._preferred, reply = task.result()
-                        reply.repeated = sent > 1
-                        return reply
-                for task in done:
-                    trouble = task.exception() or trouble
-                    running.remove(task)
-                if done:
-                    await asyncio.sleep(RETRY_PAUSE)
-                else:
-                    hedge_after *= HEDGE_GROWTH
-                member = (member + 1) % len(self.urls)
-        finally:
-            for task in running:
-                if not task.cancel() and not task.cancelled():
-                    task.exception()  # seen, so that asyncio does not log it
-        trouble = "the client is closed" if self._closed else trouble
-        raise Unavailable(f"the site's etcd cannot be used: {trouble}")
+            async with asyncio.timeout(self._patience * stretch):
+                return await first_of(attempts, hedging)
+        except (TimeoutError, Unavailable):
+            raise Unavailable(f"the site's etcd cannot be used: {trouble}") from None
 
     async def call_member(
         self,

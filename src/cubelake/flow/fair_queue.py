@@ -1,0 +1,121 @@
+"""Start-time fair queueing: a few turns at once, and next is whoever has had the least."""
+
+import asyncio
+import heapq
+import itertools
+import math
+from collections import deque
+from dataclasses import dataclass, field
+
+
+@dataclass(slots=True, eq=False)
+class _Line:
+    """One subject's turns."""
+
+    waiting: deque["Turn"] = field(default_factory=deque)
+    running: int = 0  # by weight
+    present: int = 0  # by weight, waiting or running
+    served_until: float = 0.0  # in cost
+    listed: bool = False  # in the queue's heap
+
+
+class Turn:
+    """Wait for it and end it, or use it with `async with`. Ending it twice is harmless."""
+
+    __slots__ = ("_called", "_queue", "ended", "finish", "start", "started", "subject", "weight")
+
+    def __init__(
+        self, queue: "FairQueue", subject: str, start: float, finish: float, weight: int
+    ) -> None:
+        self.subject, self.start, self.finish, self.weight = subject, start, finish, weight
+        self.started = self.ended = False
+        self._queue = queue
+        self._called: asyncio.Event | None = None
+
+    async def wait(self) -> None:
+        if not self.started:
+            self._called = self._called or asyncio.Event()
+            await self._called.wait()
+
+    def begin(self) -> None:
+        self.started = True
+        if self._called:
+            self._called.set()
+
+    def end(self) -> None:
+        if not self.ended:
+            self.ended = True
+            self._queue.leave(self)
+
+    async def __aenter__(self) -> "Turn":
+        try:
+            await self.wait()
+        except BaseException:
+            self.end()
+            raise
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.end()
+
+
+class FairQueue:
+    """Runs `turns` at once, and `each` for one subject. A heavy turn counts as several."""
+
+    def __init__(self, turns: int, each: float = math.inf) -> None:
+        self.present = 0  # by weight, waiting or running
+        self._free = turns
+        self._each = each
+        self._clock = 0.0  # in cost: where the latest turn began
+        self._lines: dict[str, _Line] = {}
+        self._next: list[tuple[float, int, _Line]] = []  # lines whose first may start
+        self._order = itertools.count()
+
+    @property
+    def has_room(self) -> bool:
+        return self._free > 0
+
+    def present_of(self, subject: str) -> int:
+        line = self._lines.get(subject)
+        return line.present if line else 0
+
+    def turn(self, subject: str, cost: float = 1.0, weight: int = 1) -> Turn:
+        line = self._lines.get(subject) or self._lines.setdefault(subject, _Line())
+        start = max(self._clock, line.served_until)
+        line.served_until = start + cost
+        line.waiting.append(turn := Turn(self, subject, start, start + cost, weight))
+        line.present += weight
+        self.present += weight
+        self._advance(line)
+        return turn
+
+    def leave(self, turn: Turn) -> None:
+        line = self._lines[turn.subject]
+        if turn.started:
+            line.running -= turn.weight
+            self._free += turn.weight
+        else:
+            line.waiting.remove(turn)
+        line.present -= turn.weight
+        self.present -= turn.weight
+        if not line.present:
+            del self._lines[turn.subject]
+        self._advance(line)
+
+    def _advance(self, changed: _Line) -> None:
+        self._list(changed)
+        while self._free > 0 and self._next:
+            line = heapq.heappop(self._next)[2]
+            line.listed = False
+            if line.waiting:
+                turn = line.waiting.popleft()
+                line.running += turn.weight
+                self._free -= turn.weight
+                self._clock = max(self._clock, turn.start)
+                turn.begin()
+                self._list(line)
+
+    def _list(self, line: _Line) -> None:
+        if line.waiting and line.running < self._each and not line.listed:
+            line.listed = True
+            heapq.heappush(self._next, (line.waiting[0].finish, next(self._order), line))

@@ -1,0 +1,26 @@
+"""Running several things at once, and leaving none behind."""
+
+import asyncio
+from collections.abc import Coroutine, Iterable
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+
+def abandon(tasks: Iterable[asyncio.Future[Any]]) -> None:
+    """Cancel them, and mark any errors as seen."""
+    for task in tasks:
+        task.cancel()
+        task.add_done_callback(lambda done: done.cancelled() or done.exception())
+
+
+async def all_of(work: list[Coroutine[Any, Any, T]]) -> list[T]:
+    """Like gather, but the first failure cancels the rest."""
+    if len(work) < 2:
+        return [await one for one in work]
+    tasks = list(map(asyncio.get_running_loop().create_task, work))
+    try:
+        return await asyncio.gather(*tasks)
+    except BaseException:
+        abandon(tasks)
+        raise

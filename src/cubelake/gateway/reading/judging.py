@@ -1,0 +1,96 @@
+"""What is missing from an answer and what is left out of it, given what the sites said."""
+
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+from cachetools import LRUCache
+
+from cubelake import query
+from cubelake.errors import BadRequest, Missing
+from cubelake.gateway.federation import Federation
+from cubelake.gateway.reading.plans import selection_key
+from cubelake.gateway.site import Site
+from cubelake.model.answer import Omission, Share
+from cubelake.model.api import Sighting
+from cubelake.model.delivery import deliveries
+from cubelake.model.reduction import UNCOVERED
+from cubelake.query.gaps import Gap, with_gaps
+
+SERIES_JUDGED_ON_THE_LOOP = 500  # more could hold up other requests for over 10 ms
+KEPT_BYTES = 16 << 20
+
+
+@dataclass(frozen=True, slots=True)
+class Evidence:
+    request: query.Request
+    listing: bool  # only keys are wanted
+    shares: list[Share]
+    silent: list[str]  # sites
+    gaps: dict[str, list[Gap]]  # by site
+
+
+@dataclass(frozen=True, slots=True)
+class Ruling:
+    missing: list[Missing] = field(default_factory=list)
+    omitted: list[Omission] = field(default_factory=list)
+    twins: list[query.Twin] = field(default_factory=list)
+    hints: list[str] = field(default_factory=list)
+    sightings: list[Sighting] = field(default_factory=list)  # of the silent sites
+
+
+WHOLE = Ruling()
+
+
+def rule(evidence: Evidence, sighted: dict[str, list[Sighting]]) -> Ruling:
+    """A pure function. `sighted` is what each silent site held when it was last heard."""
+    request, shares = evidence.request, evidence.shares
+    first = query.judge(request, shares, sighted, listing=evidence.listing)
+    verdict = with_gaps(first, shares, evidence.gaps)
+    hints = verdict.hints + _off_grid(verdict, shares)
+    sightings = [each for own in sighted.values() for each in own]
+    return Ruling(verdict.missing, verdict.omitted, first.twins, hints, sightings)
+
+
+def _off_grid(verdict: query.Verdict, shares: list[Share]) -> list[str]:
+    """Why some fields are uncovered. Raises BadRequest if all are."""
+    reasons = [reason for share in shares for reason in share.off_grid.values()]
+    if not reasons or all(entry.reason != UNCOVERED for entry in verdict.missing):
+        return []
+    if not any(deliveries(shares, verdict.omitted)):
+        raise BadRequest(reasons[0])
+    return [f"{reason[0].upper()}{reason[1:]}." for reason in dict.fromkeys(reasons)]
+
+
+class Judge:
+    """Remembers which evidence made a whole answer, since the next place asked for has the same."""
+
+    def __init__(self, site: Site, federation: Federation) -> None:
+        self._site, self._federation = site, federation
+        self._whole: LRUCache[bytes, int] = LRUCache(KEPT_BYTES, int)
+
+    async def rule(self, evidence: Evidence) -> Ruling:
+        key = None if evidence.silent or any(evidence.gaps.values()) else _key(evidence)
+        if key and self._whole.get(key):
+            return WHOLE
+        request = evidence.request
+        sighted = {
+            name: await self._federation.sightings(name, request) for name in evidence.silent
+        }
+        count = sum(len(share.series) for share in evidence.shares) + sum(
+            map(len, sighted.values())
+        )
+        work = partial(rule, evidence, sighted)
+        slow = count > SERIES_JUDGED_ON_THE_LOOP
+        ruling = await self._site.compute(work) if slow else work()
+        if key and ruling == WHOLE and len(key) < KEPT_BYTES // 4:
+            self._whole[key] = len(key)
+        return ruling
+
+
+def _key(evidence: Evidence) -> bytes:
+    shares = [
+        msgspec.structs.replace(share, cells={}, reach={}, whole_bytes=0)
+        for share in evidence.shares
+    ]
+    return msgspec.msgpack.encode((selection_key(evidence.request), evidence.listing, shares))

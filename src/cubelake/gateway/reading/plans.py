@@ -1,0 +1,80 @@
+"""Plans that are used again, since analysts ask for the same fields at one place after another."""
+
+import copy
+from dataclasses import dataclass
+
+import msgspec
+from cachetools import LRUCache
+
+from cubelake.catalog.view import View
+from cubelake.gateway.reading.plan import Plan, Planner
+from cubelake.query import Request
+
+KEPT_BYTES = 32 << 20
+SERIES_BYTES, LEAST_BYTES = 200, 4096
+
+
+def selection_key(request: Request) -> bytes:
+    """Equal for requests that differ only in their feature."""
+    return msgspec.msgpack.encode(msgspec.structs.replace(request, feature=None))
+
+
+class Sources:
+    """A copy of all that a plan reads of the catalog. Comparing it is nearly all by identity."""
+
+    def __init__(self, view: View, variables: list[int]) -> None:
+        self._variables = variables
+        self._index = view.index
+        self._listed = view.all_about(self._variables)
+        groups = self._listed[-1]
+        self._streams = [
+            s for own in dict(zip(map(id, groups), groups, strict=True)).values() for s in own
+        ]
+        self._copies = list(map(copy.copy, self._streams))
+
+    def are_unchanged(self, view: View) -> bool:
+        if view.index != self._index:
+            if self._listed != view.all_about(self._variables) or self._streams != self._copies:
+                return False
+            self._index = view.index
+        return True
+
+    def __len__(self) -> int:
+        return len(self._variables) + len(self._streams)
+
+
+@dataclass(slots=True)
+class _Kept:
+    plan: Plan
+    sources: Sources
+    size: int
+
+
+class Plans:
+    def __init__(self, site: str, most_fields: int) -> None:
+        self._site, self._most_fields = site, most_fields
+        self._view: View | None = None
+        self._kept: LRUCache[bytes, _Kept] = LRUCache(KEPT_BYTES, lambda kept: kept.size)
+
+    async def plan(self, view: View, request: Request) -> Plan:
+        """The catalog must be pinned. The caller may set the Share's members, but no more."""
+        if view is not self._view:
+            self._view = view
+            self._kept.clear()
+        key = selection_key(request)
+        kept = self._kept.get(key)
+        if not (kept and kept.sources.are_unchanged(view)):
+            planner = Planner(view, self._site, request, self._most_fields)
+            sources = Sources(view, planner.variables)
+            plan = await planner.plan_in_turns()
+            size = sum(pieces.nbytes for pieces in plan.pieces.values()) + len(key) + LEAST_BYTES
+            size += sum(map(len, plan.share.timelines))
+            kept = _Kept(
+                plan, sources, size + SERIES_BYTES * (len(plan.share.series) + len(sources))
+            )
+            if view is self._view and kept.size < KEPT_BYTES // 4:
+                self._kept[key] = kept
+        return Plan(
+            msgspec.structs.replace(kept.plan.share, cells={}, off_grid={}, reach={}),
+            kept.plan.pieces,
+        )

@@ -1,0 +1,61 @@
+"""Reads skip the store and reuse plans, and still see every step that was acknowledged."""
+
+import pytest
+
+import cubelake
+from tests.lake import BOX, Simulation, eventually
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    return make_module_cluster(gateways=2, catalog="etcd", settings={"site_deadline": 30})
+
+
+def through(cluster, number):
+    """A client that knows one gateway only."""
+    lake = cluster.connect()
+    lake._gateways.adopt({"kestrel": [cluster.config.urls()["kestrel"][number]]})
+    return lake
+
+
+def test_each_step_is_seen_at_once_through_the_other_gateway(cluster):
+    run, lakes = Simulation("f001"), [through(cluster, 0), through(cluster, 1)]
+    everything = run.request([], feature=BOX) | {"date": "all"}
+    for day in range(30):
+        lakes[day % 3 == 0].ingest(run.steps([day]))
+        run.check(lakes[day % 3 != 0].extract(everything), range(day + 1))
+
+
+def test_a_kept_plan_gives_way_to_new_variables_new_streams_and_expiry(cluster):
+    run, lake = Simulation("f002"), through(cluster, 0)
+    everything = run.request([], feature=BOX) | {"date": "all", "param": "all"}
+    lake.ingest(run.steps([0], ["2t"]))
+    run.check(lake.extract(everything), [0], ["2t"])
+    lake.ingest(run.steps([0], ["msl"]), stream="another")
+    run.check(lake.extract(everything), [0])
+    lake.ingest(run.steps([1]), stream="brief", expires="4s")
+    run.check(lake.extract(everything), [0, 1])
+    eventually(lambda: lake.extract(run.request([0, 1], feature=BOX), partial=True).partial)
+    with pytest.raises(cubelake.Incomplete, match="expired"):
+        lake.extract(run.request([0, 1], feature=BOX))
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+def test_a_step_is_seen_though_its_gateway_stops_at_once(cluster, fault):
+    run, writer = Simulation(fault[:4]), cluster.names(role="gateway")[1]
+    reader = through(cluster, 0)
+    through(cluster, 1).ingest(run.steps([0]))
+    getattr(cluster, fault)(writer)
+    run.check_readable(reader, [0])
+    (cluster.resume if fault == "pause" else cluster.start)(writer)
+
+
+def test_a_read_needs_no_answer_from_etcd(cluster):
+    run, lake, members = Simulation("f003"), through(cluster, 0), cluster.names(role="catalog")
+    through(cluster, 1).ingest(run.steps([0]))
+    eventually(lambda: all(link["up"] for link in lake.status()["links"]))
+    cluster.pause(*members)
+    try:
+        run.check_readable(lake, [0])
+    finally:
+        cluster.resume(*members)
