@@ -59,9 +59,25 @@ Commit 5a6c5d5, seed 1, 30 to 70 s of load. In most runs the wait for recovery w
 | Polytope's dialect repeats a value where two grids share the cell, which counted as delivered twice | Equal repeats count once | Unequal ones still fail |
 | No key could be `absent` beside an `unreachable` one. A site that answers may now list just the steps whose nodes are down. | Allowed if the entry names one site, only fields sent to it, within 20 s of a fault inside it | No: there, a claim of absence fails only when it is false |
 | With only slips that stop a site, back to back, under half the listings were served (seeds 9 and 10) | The site rests for as long as such a slip took | The bound is the same, and the faults are fewer |
+| A reduction that named a site as unreachable had to leave out all of that site's steps | It must leave out exactly those that it lists | Yes |
 | Restoring a live catalog's files raised when a gateway removed the `-wal` meanwhile | Times and modes are set on the open file | Yes |
 
 Before, a subscriber's `Conflict` was always excused. It is now a finding anywhere but past the head of a restored site.
 
 ## Longer runs
 
+On ten shared cores. Runs of 80 to 110 s with a few kinds each, seeds 1 to 10, gave the findings above.
+
+| Commit | Options | Faults | Requests | Verdict |
+| --- | --- | --- | --- | --- |
+| 83cf74f | `--seed 12 --seconds 300 --analysts 6 --catalog embedded --nodes 5` | 98 | 27,425 | **Failed**: A, B and C below. Stopped before the sweep's reads. |
+| 06dd6ca | `--seed 13 --seconds 170 --analysts 6 --isolate --tls` | 45 | 11,818 | **Failed**: A |
+| 06dd6ca | `--seed 8 --seconds 130 --analysts 4 --catalog embedded --nodes 6 --default-timers`, with `swap-disks`, `rename-nodes`, `foreign-disk`, `hung-disk`, `lose-fields`, `cut-link` | 23 | 11,211 | Passed |
+
+Seed 11 does not count: `nft` was not installed, which ended each site's faults at its first partition.
+
+| | Finding | Likely cause |
+| --- | --- | --- |
+| A | After `foreign-machine`, the foreign disk's `journal.sqlite-wal` and `-shm` have changed | The foreign catalog beside it vouches for it until the other disks are heard |
+| B | After `replace-catalog-file`, one gateway said "disk I/O error" for good | It reopened the files in the middle of the copy |
+| C | A request for two days at one site got the first, and the second was not listed | That site held days 1 and 9 of the series, from which a cadence of eight days is inferred |

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.gaps import Gap
 from checks.promises.judge.history import History
 from checks.promises.judge.oracle import Floats
 from checks.promises.record import FIRST_DATE, Period, Summary, digest_values
@@ -43,12 +44,7 @@ def _cadence_is_known(history: History, summary: Summary) -> list[bool]:
 def _breaches(
     history: History, summary: Summary, has_cadence: bool
 ) -> Iterator[tuple[Promise, str]]:
-    silent = {
-        site
-        for missing in summary.missing
-        if missing.reason == "unreachable"
-        for site in str(missing.site).split("/")
-    }
+    silent = [Gap.of(missing) for missing in summary.missing if missing.reason == "unreachable"]
     right = _right_periods(history, summary, silent)
     right = [period._replace(whole=period.whole and has_cadence) for period in right]
     short = bool(silent) or not all(period.whole for period in right)
@@ -65,11 +61,15 @@ def _breaches(
         yield Promise.NEVER_SILENT, "a reduction's partial mark is wrong"
 
 
-def _right_periods(history: History, summary: Summary, silent: set[str]) -> list[Period]:
+def _right_periods(history: History, summary: Summary, silent: list[Gap]) -> list[Period]:
     *area, over_time = summary.request["reduce"].split("/")
     every, statistic = over_time.split("-")
     asked = history.asked(summary.selection)
-    keys = [key for key, step in asked.items() if step.stream.site not in silent]
+    keys = [
+        key
+        for key, step in asked.items()
+        if not any(gap.covers(key) and gap.names_silent(step.stream.site) for gap in silent)
+    ]
     messages = [history.genuine[key].grib for key in keys]
     rows: dict[tuple[int, str, int, int], list[Floats]] = defaultdict(list)
     cuts = history.oracle.cuts(messages, summary.request["feature"], *area)
