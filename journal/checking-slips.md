@@ -70,7 +70,7 @@ On ten shared cores. Runs of 80 to 110 s with a few kinds each, seeds 1 to 10, g
 
 | Commit | Options | Faults | Requests | Verdict |
 | --- | --- | --- | --- | --- |
-| 83cf74f | `--seed 12 --seconds 300 --analysts 6 --catalog embedded --nodes 5` | 98 | 27,425 | **Failed**: A, B and C below. Stopped before the sweep's reads. |
+| 83cf74f | `--seed 12 --seconds 300 --analysts 6 --catalog embedded --nodes 5` | 98 | 27,425 | **Failed**: A, B and C below. Stopped during the sweep. |
 | 06dd6ca | `--seed 13 --seconds 170 --analysts 6 --isolate --tls` | 45 | 11,818 | **Failed**: A |
 | 06dd6ca | `--seed 8 --seconds 130 --analysts 4 --catalog embedded --nodes 6 --default-timers`, with `swap-disks`, `rename-nodes`, `foreign-disk`, `hung-disk`, `lose-fields`, `cut-link` | 23 | 11,211 | Passed |
 
