@@ -6,11 +6,13 @@ from datetime import datetime, timedelta
 import msgspec
 import numpy as np
 
-from cubelake.model.answer import Series, Share
+from cubelake.model.answer import Context, Series, Share
 from cubelake.model.api import Sighting
 from cubelake.model.field import Variable
 from cubelake.model.moments import EPOCH, Moments
 from cubelake.query import Cadence, Request, VariableIndex, judge, parse_request
+from cubelake.query.joins import joined
+from cubelake.query.parse.schedules import read_schedule, schedule_of
 
 NAMES = {"167": "2t", "130": "t", "228": "tp", "228228": "tp", "151": "msl"}
 
@@ -49,10 +51,12 @@ class Site:
     index: VariableIndex = field(default_factory=VariableIndex)
     held: list = field(default_factory=list)
 
-    def add(self, variable, live, expired=()):
+    def add(self, variable, live, expired=(), schedule=None):
         self.index.add(len(self.held), variable)
-        cadence = Cadence.of(as_moments([*live, *expired])).pack()
-        self.held.append((variable, as_moments(live), as_moments(expired), cadence))
+        cadence = Cadence.of(as_moments([*live, *expired]))
+        if schedule:
+            cadence = cadence.declaring(schedule_of(read_schedule(schedule), variable))
+        self.held.append((variable, as_moments(live), as_moments(expired), cadence.pack()))
 
     def share(self, request):
         share = Share(self.name, alternatives=self.index.alternatives(request))
@@ -64,7 +68,11 @@ class Site:
                 moments = moments[(moments.base >= low) & (moments.base <= high)]
                 mask = request.mask(request.timing(variable), moments)
                 share.timelines.append((moments if mask is None else moments[mask]).pack())
-            share.series.append(Series(variable, f"s{number}", at, at + 1, at // 2, 0))
+            variable, *origin = joined(request, variable)
+            share.series.append(
+                Series(variable, f"s{number}", at, at + 1, at // 2, 0, at // 2, *origin)
+            )
+            share.contexts.append(Context(live.pack() + expired.pack(), b""))
             share.cadences.append(cadence)
         return share
 
@@ -76,8 +84,8 @@ class Lake:
     def __init__(self):
         self.sites = {name: Site(name) for name in ("kestrel", "orca", "lynx")}
 
-    def add(self, variable, live, expired=(), site="kestrel"):
-        self.sites[site].add(variable, live, expired)
+    def add(self, variable, live, expired=(), site="kestrel", schedule=None):
+        self.sites[site].add(variable, live, expired, schedule)
         return self
 
     def ask(self, raw, down=(), *, heard=True, listing=False):

@@ -8,6 +8,7 @@ A reduced answer has a Basis, and Partials for values. A later Basis replaces al
 """
 
 import struct
+from typing import NamedTuple
 
 import msgspec
 
@@ -33,7 +34,7 @@ class Cells(msgspec.Struct, array_like=True):
     order: bytes | None = None  # int64 columns in the order asked, duplicates kept
 
 
-class Series(msgspec.Struct, array_like=True):
+class Series(msgspec.Struct, array_like=True, omit_defaults=True):
     """One variable of one stream. Its fields are consecutive rows of its grid's matrix."""
 
     variable: Variable
@@ -42,6 +43,16 @@ class Series(msgspec.Struct, array_like=True):
     expired: int  # in Share.timelines: the moments asked for that have expired
     cadence: int  # in Share.cadences
     row: int  # the first
+    context: int = -1  # in Share.contexts
+    precedence: int = 0  # under `join`: of two series that hold a time, the lower is taken
+    own_keys: dict[str, str] | None = None  # under `join`: the stored values that it replaced
+
+
+class Context(NamedTuple):
+    """Packed moments, in any order, at and around the times asked. Expired ones count."""
+
+    own: bytes  # of a variable, in all its streams
+    others: bytes  # of those streams, where the variable lacks some
 
 
 class Reach(msgspec.Struct, array_like=True):
@@ -61,6 +72,8 @@ class Share(msgspec.Struct, tag="share"):
     series: list[Series] = []
     timelines: list[bytes] = []  # Moments.pack()
     cadences: list[bytes] = []  # Cadence.pack(), of all that the series ever held
+    contexts: list[Context] = []
+    holes: list[Sighting] = []  # members or levels that are not stored, though siblings are
     rows: dict[str, int] = {}  # of each grid's matrix, by gridspec
     cells: dict[str, Cells] = {}  # by gridspec; empty unless values follow
     whole_bytes: int = 0  # about the size of these fields as GRIB

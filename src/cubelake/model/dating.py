@@ -20,7 +20,9 @@ _CLIMATOLOGY_YEAR = 1972  # the first since 1970 with a 29 February
 _LAST_FCMONTH = 2**16  # as in GRIB; `--set` takes any number
 _SECONDS = {"h": 3600, "m": 60, "s": 1, "mo": STEP_MONTH, "y": STEP_YEAR}
 _MONTHS = {"mo": 1, "y": 12}
-_KEYS = ("timespan", "hdate", "fcmonth", "climdate", "startoffset", "endoffset", "stream", "class")
+DATING_KEYS = ("timespan", "startoffset", "endoffset", "stream", "class")
+RUN_KEYS = ("hdate", "fcmonth", "climdate")  # these only move a series in time
+_KEYS = DATING_KEYS + RUN_KEYS
 
 
 @dataclass(frozen=True, slots=True)

@@ -42,6 +42,13 @@ class Request(msgspec.Struct, omit_defaults=True):
     format: str | None = None
     valid: Window | None = None
     exact: bool = False  # a field with a further key does not match
+    join: tuple[str, ...] = ()  # a key whose values make one series, and keys that change with it
+
+    @property
+    def infers_times(self) -> bool:
+        """Whether what is stored has a say in which times are due."""
+        is_open = any(axis.every or axis.spans for axis in self.axes.values())
+        return bool(is_open or self.valid or self.reduce or not {"date", "year"} & {*self.axes})
 
     def timing(self, variable: Variable) -> Timing:
         return Timing(variable.axes, dating_of(variable) if self.valid else None)

@@ -26,6 +26,10 @@ class Window(msgspec.Struct, frozen=True, array_like=True, dict=True):
         return self.spans[0][0], self.spans[-1][1]
 
     @property
+    def is_closed(self) -> bool:
+        return self.bounds[0] > EARLIEST and self.bounds[1] < LATEST
+
+    @property
     def instants(self) -> list[int]:
         return [first for first, last in self.spans if first == last]
 

@@ -27,6 +27,7 @@ class Piece:
     rows: Ints  # in `matrix`, one for each moment
     matrix: NDArray
     cells: Cells | None
+    own_keys: dict[str, str] | None = None  # under `join`, its values of the joined keys
 
 
 @dataclass(slots=True)
@@ -108,7 +109,9 @@ class Ledger:
             account = self._accounts[site]
             places, matrix = account.places.get(own.grid), account.matrices[own.grid]
             rows = own.rows if places is None else places[own.rows]
-            yield Piece(own.series.variable, site, own.moments, rows, matrix, cells)
+            yield Piece(
+                own.series.variable, site, own.moments, rows, matrix, cells, own.series.own_keys
+            )
 
     def _deliveries(self) -> Iterator[Delivery]:
         return deliveries([account.share for account in self._accounts.values()], self.end.omitted)

@@ -135,8 +135,11 @@ class Series:
         return np.array(swept)[which]
 
     def keys(self) -> Iterator[dict[str, str]]:
-        for base, lead in zip(self.moments.base.tolist(), self.moments.lead.tolist(), strict=True):
-            yield self.variable.key_at(base, lead)
+        pieces = map(self.pieces.__getitem__, self._interleaving[0].tolist())
+        for piece, base, lead in zip(
+            pieces, self.moments.base.tolist(), self.moments.lead.tolist(), strict=True
+        ):
+            yield self.variable.key_at(base, lead) | (piece.own_keys or {})
 
     def fields(self) -> Iterator[Field]:
         rows = (row for _, block in self.blocks() for row in block)

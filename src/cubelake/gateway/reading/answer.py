@@ -3,6 +3,7 @@
 import logging
 from dataclasses import replace
 
+import msgspec
 from msgspec.structs import astuple
 
 from cubelake import query
@@ -196,7 +197,8 @@ class Answer:
         share = next(share for share in evidence.shares if share.site == twin.site_a)
         series = share.series[twin.series_a]
         moments = Moments.unpack(share.timelines[series.timeline])[twin.rows_a]
-        call = Digests(series.variable, moments.pack())
+        stored = series.variable.key | (series.own_keys or {})
+        call = Digests(msgspec.structs.replace(series.variable, key=stored), moments.pack())
 
         async def digests(name: str) -> list[bytes | None]:
             try:

@@ -36,7 +36,8 @@ class OpenShare(Call[Opened]):
     tolerated: list[str] = []  # reasons for a gap. Any other makes the call fail
 
     def needs_format(self) -> int:
-        return 2 if self.request.reduce or self.request.valid or self.request.exact else 1
+        request = self.request
+        return 2 if request.reduce or request.valid or request.exact or request.join else 1
 
 
 class HoldShare(Call[None]):

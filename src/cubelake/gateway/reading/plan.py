@@ -4,6 +4,8 @@ import copy
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from operator import attrgetter
+from typing import NamedTuple
 
 import numpy as np
 
@@ -11,14 +13,18 @@ from cubelake.catalog.runs import AT, IN_COLUMN, IN_VOLUME
 from cubelake.catalog.state import Streams
 from cubelake.catalog.stream import Stream
 from cubelake.catalog.tables import Known
-from cubelake.catalog.view import View
+from cubelake.catalog.view import Match, View
+from cubelake.gateway.reading.contexts import Contexts
 from cubelake.gateway.reading.cuts import Cutter, check_size
 from cubelake.model.answer import Series, Share
+from cubelake.model.api import Sighting
 from cubelake.model.arrays import Ints
 from cubelake.model.dating import dating_of
 from cubelake.model.pieces import COLUMN, COUNT, POSITION, ROW, VOLUME, table_of
 from cubelake.process import Pacer
 from cubelake.query import Cadence, Request
+from cubelake.query.completeness.siblings import holes_beside, with_siblings
+from cubelake.query.joins import joined
 from cubelake.query.window import Window
 
 BYTES_A_TURN = 400_000  # of pieces and runs
@@ -30,6 +36,14 @@ Taker = tuple[bytes, bytes, int, int]  # a series' cut pieces, runs, column and 
 class Plan:
     share: Share
     pieces: dict[str, Ints]  # by grid, in row order
+
+
+class Narrowed(NamedTuple):
+    """Of the streams of a variable, those that the request allows."""
+
+    any_name: str | None
+    streams: list[Stream]  # that reach into its times
+    nearby: list[Stream]  # and those just before and after
 
 
 class Planner:
@@ -45,15 +59,19 @@ class Planner:
         self._share = Share(site)
         self._plan = Plan(self._share, {})
         matches = view.match(request)
-        self.variables = [match.number for match in matches]
+        wider = None if request.streams else with_siblings(request)
+        siblings = view.match(wider) if wider else []  # They include the matches.
+        self.variables = [match.number for match in siblings or matches]
         self._bounds = _base_bounds(request, (match.known for match in matches))
         self._cutter = Cutter(request, self._bounds, most_fields)
-        self._candidates: dict[int, tuple[str | None, list[Stream]]] = {}
+        self._contexts = Contexts(self._bounds)
+        self._candidates: dict[int, Narrowed] = {}
         self._takers: defaultdict[str, list[Taker]] = defaultdict(list)  # by grid, in row order
         self._cadences: dict[bytes, int] = {}
         self._fields = 0
         self._share.alternatives = view.alternatives(request)
         self._matches = [(n, known, self._narrow(streams)) for n, known, streams in matches]
+        self._share.holes = _holes(request, matches, siblings) if siblings else []
 
     def plan(self) -> Plan:
         for _ in self._work():
@@ -70,8 +88,9 @@ class Planner:
     def _work(self) -> Iterator[None]:
         """Yields wherever it may be interrupted."""
         share = self._share
-        for number, known, (any_name, streams) in self._matches:
-            yield from self._add_variable(number, known, any_name, streams)
+        for number, known, narrowed in self._matches:
+            yield from self._add_variable(number, known, narrowed)
+        share.contexts = list(self._contexts.found)
         share.timelines, share.cadences = list(self._cutter.timelines), list(self._cadences)
         for grid, takers in self._takers.items():
             parts = []
@@ -81,10 +100,10 @@ class Planner:
                 yield
             self._plan.pieces[grid] = np.concatenate(parts)
 
-    def _add_variable(
-        self, number: int, known: Known, any_name: str | None, streams: list[Stream]
-    ) -> Iterator[None]:
-        share, variable = self._share, known.variable
+    def _add_variable(self, number: int, known: Known, narrowed: Narrowed) -> Iterator[None]:
+        share, (any_name, streams, nearby) = self._share, narrowed
+        variable, precedence, own_keys = joined(self._request, known.variable)
+        rest = self._contexts.number(number, nearby), precedence, own_keys
         cadence = self._cadences.setdefault(known.cadence, len(self._cadences))
         grid, announced = variable.key["gridspec"], len(share.series)
         timing = self._request.timing(variable)
@@ -96,7 +115,9 @@ class Planner:
             if cut.rows or cut.expired:
                 row = share.rows.get(grid, 0)
                 share.rows[grid] = row + cut.rows
-                series = Series(variable, stream.name, cut.timeline, cut.expired, cadence, row)
+                series = Series(
+                    variable, stream.name, cut.timeline, cut.expired, cadence, row, *rest
+                )
                 share.series.append(series)
                 self._fields += cut.rows
                 if cut.rows:
@@ -105,17 +126,27 @@ class Planner:
         check_size(self._fields, self._most_fields)
         if any_name and len(share.series) == announced:
             # Nothing in the asked times, but its cadence says which keys are missing.
-            share.series.append(Series(variable, any_name, 0, 0, cadence, 0))
+            share.series.append(Series(variable, any_name, 0, 0, cadence, 0, *rest))
             share.rows.setdefault(grid, 0)
 
-    def _narrow(self, streams: Streams) -> tuple[str | None, list[Stream]]:
-        """The name of one that the request allows, and all such that reach into its times."""
+    def _narrow(self, streams: Streams) -> Narrowed:
         if id(streams) not in self._candidates:
             asked, (low, high) = self._request.streams, self._bounds
             allowed = streams if asked is None else [s for s in streams if s.name in asked]
-            near = [copy.copy(s) for s in allowed if s.begins[0] <= high and low <= s.ends[0]]
-            self._candidates[id(streams)] = allowed[0].name if allowed else None, near
+            first, last = self._contexts.bounds
+            nearby = [copy.copy(s) for s in allowed if s.begins[0] <= last and first <= s.ends[0]]
+            near = [s for s in nearby if s.begins[0] <= high and low <= s.ends[0]]
+            self._candidates[id(streams)] = Narrowed(
+                allowed[0].name if allowed else None, near, nearby
+            )
         return self._candidates[id(streams)]
+
+
+def _holes(request: Request, matches: list[Match], others: list[Match]) -> list[Sighting]:
+    """The judge sees only the members and levels asked for. Their siblings are known here."""
+    asked, siblings = (list(map(attrgetter("known.variable"), own)) for own in (matches, others))
+    holes = holes_beside(request, asked, siblings, list(map(attrgetter("known.cadence"), others)))
+    return [Sighting(joined(request, own.variable).variable, own.cadence) for own in holes]
 
 
 def _base_bounds(request: Request, knowns: Iterable[Known]) -> tuple[int, int]:

@@ -4,15 +4,21 @@ from math import gcd
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.model.arrays import Ints
+from cubelake.model.dating import STEP_YEAR, Dating
 from cubelake.model.moments import Moments
+from cubelake.query.completeness.schedule import Schedule
 from cubelake.query.limits import MAX_MOMENTS, check_limit
 from cubelake.query.selection import distinct, first_days, months_of
 from cubelake.query.spelling import DAY
 
+SHORTEST_MONTH, LONGEST_MONTH = 28 * DAY, 31 * DAY
+NEARBY = LONGEST_MONTH  # how far from the times asked a series' other times count
 
-class Cadence(msgspec.Struct, frozen=True, array_like=True):
+
+class Cadence(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """A summary of moments that does not depend on the order in which they were merged.
 
     Each stride is the greatest that divides every distance, and 0 while there is one value.
@@ -27,6 +33,7 @@ class Cadence(msgspec.Struct, frozen=True, array_like=True):
     month_ends: bool = False  # every date is the last of its month
     packed_times: bytes = b""
     packed_leads: bytes = b""
+    schedule: Schedule = Schedule()  # as declared
 
     @classmethod
     def of(cls, moments: Moments) -> "Cadence":
@@ -49,8 +56,11 @@ class Cadence(msgspec.Struct, frozen=True, array_like=True):
         )
 
     def merge(self, other: "Cadence") -> "Cadence":
+        # Of two sites' schedules, that of the one which the run has reached counts as the later.
+        earlier, later = (self, other) if self.last <= other.last else (other, self)
+        schedule = earlier.schedule.then(later.schedule)
         if self.empty or other.empty:
-            return other if self.empty else self
+            return replace(other if self.empty else self, schedule=schedule)
         return Cadence(
             min(self.first, other.first),
             max(self.last, other.last),
@@ -61,7 +71,34 @@ class Cadence(msgspec.Struct, frozen=True, array_like=True):
             self.month_ends and other.month_ends,
             _unite(self.packed_times, other.packed_times),
             _unite(self.packed_leads, other.packed_leads),
+            schedule,
         )
+
+    def declaring(self, schedule: Schedule) -> "Cadence":
+        return replace(self, schedule=self.schedule.then(schedule))
+
+    def as_far_as_shown(self, axes: tuple[str, ...], dating: Dating) -> "Cadence":
+        """Without any stride of over a day that could as well be a gap.
+
+        One counts if each field's period fills it, or if it repeats and is a month at most.
+        """
+        covered = LONGEST_MONTH if dating.calendar_month is not None else dating.length or 0
+        if "date" not in axes or (self.is_monthly(axes) and "time" not in axes):
+            covered = max(covered, SHORTEST_MONTH if {"date", "month"} & {*axes} else STEP_YEAR)
+        if self.is_monthly(axes):
+            months = covered // SHORTEST_MONTH if covered < STEP_YEAR else covered // STEP_YEAR * 12
+            repeats = self.last - self.first > LONGEST_MONTH
+            if self.month_stride <= max(months, repeats):
+                return self
+            if months:
+                return replace(self, month_stride=gcd(self.month_stride, months))
+        else:
+            stride = self.day_stride * DAY
+            repeats = self.last - self.first >= 2 * stride and stride <= LONGEST_MONTH
+            if stride <= max(covered, DAY) or repeats:
+                return self
+        daily = gcd(self.stride, DAY)
+        return replace(self, stride=daily, day_stride=1, day_of_month=0, month_ends=False)
 
     def pack(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -96,7 +133,7 @@ class Cadence(msgspec.Struct, frozen=True, array_like=True):
             stride = gcd(self.stride, DAY) if self.day_stride else self.stride
             return _lattice(self.first % DAY, stride, low, high)
         if axis == "step":
-            return _due_leads(self.leads, low, high)
+            return due_leads(self.leads, low, high)
         year, month = divmod(self._first_month, 12)
         if axis == "month":
             return _lattice(month + 1, gcd(self.month_stride or 1, 12), low, high)
@@ -153,7 +190,7 @@ def _with_ends(stored: Ints, low: int, high: int) -> Ints:
     return np.concatenate([[low], stored[(stored > low) & (stored < high)], [high]])
 
 
-def _due_leads(leads: Ints, low: int, high: int) -> Ints:
+def due_leads(leads: Ints, low: int, high: int) -> Ints:
     """Forecasts thin out with lead: hourly, then 3-hourly, then 6-hourly.
 
     So a distance is a gap if a narrower one comes later, or if it is wider than the one

@@ -1,8 +1,10 @@
 """Sets of keys, written as few requests that cover exactly those keys."""
 
 from collections import defaultdict
-from collections.abc import Iterator
-from typing import NamedTuple
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import compress
+from math import prod
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -22,6 +24,9 @@ class Box(NamedTuple):
 
     key: dict[str, str]
     moments: int | None  # None if an axis is `all`
+
+    def times(self, variables: int) -> int | None:
+        return None if self.moments is None else self.moments * variables
 
 
 def boxes(columns: dict[str, Ints]) -> list[Box]:
@@ -97,6 +102,20 @@ def _labels(axis: str, values: Ints) -> list[str]:
     day = values - first_days(months_of(values)) + 1
     digits = day_column("year", values) * 10000 + day_column("month", values) * 100 + day
     return [str(number).zfill(8) for number in digits.tolist()]
+
+
+def key_products(columns: Mapping[str, Sequence[Any]]) -> Iterator[tuple[dict[str, str], int]]:
+    """Cover distinct variables, given as a column for each key. Also says how many each covers."""
+    values = {name: list(dict.fromkeys(column)) for name, column in columns.items()}
+    count = max(map(len, columns.values()), default=1)
+    if prod(map(len, values.values())) == count:
+        yield {name: _join(name, own) for name, own in values.items()}, count
+        return
+    varying = (name for name, own in values.items() if len(own) > 1)
+    cut = min(varying, key=lambda name: len(values[name]))
+    for value in values[cut]:
+        chosen = list(map(value.__eq__, columns[cut]))
+        yield from key_products({k: list(compress(own, chosen)) for k, own in columns.items()})
 
 
 def merge_missing(entries: list[Missing]) -> list[Missing]:

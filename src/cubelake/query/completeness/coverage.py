@@ -6,19 +6,24 @@ says `all` drops out: any one value of it will do.
 
 from dataclasses import dataclass, field
 from math import prod
+from operator import itemgetter
 
 import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.model.arrays import Flags, Ints
+from cubelake.model.dating import Dating
 from cubelake.model.moments import Moments
-from cubelake.query.completeness.cadence import Cadence
+from cubelake.query.completeness.changes import due_steps, in_a_pause, leads_so_far
 from cubelake.query.completeness.compact import Box, boxes, spell_product
+from cubelake.query.completeness.excuses import Cells, excused
 from cubelake.query.completeness.history import History
+from cubelake.query.completeness.schedule import Expected
 from cubelake.query.completeness.valid_times import ValidTimes
 from cubelake.query.limits import MAX_MOMENTS, check_limit
-from cubelake.query.match.timelines import Timelines
-from cubelake.query.request import Timing
+from cubelake.query.match.candidates import Holding
+from cubelake.query.match.table import Stock
+from cubelake.query.match.timelines import Timelines, among
 from cubelake.query.selection import (
     ALL,
     Axis,
@@ -32,8 +37,7 @@ from cubelake.query.selection import (
 from cubelake.query.spelling import DAY, shorten
 from cubelake.query.window import Window, time_text
 
-# Of one stream's part of a series: packed timeline, expired and cadence, and if its site is silent.
-Times = tuple[bytes, bytes, bytes, bool]
+_STOCK = itemgetter(*range(len(Stock._fields)))
 
 
 @dataclass(slots=True)
@@ -53,28 +57,23 @@ class Coverages:
         self._asked, self._timelines, self._window = asked, timelines, window
         self._known: dict[object, Coverage] = {}
 
-    def of(self, timing: Timing, held: tuple[Times, ...]) -> Coverage:
-        coverage = self._known.get((timing, held))
-        if coverage is None:
-            delivered, expired, cadences, _ = zip(*held, strict=True)
-            answering = tuple(cadence for _, _, cadence, silent in held if not silent)
-            union, merged = self._timelines.union, self._timelines.cadence
-            times = union(delivered), union(expired), merged(answering), merged(cadences)
-            history = History(timing.axes, *times, timing.dating)
+    def of(
+        self,
+        axes: tuple[str, ...],
+        dating: Dating,
+        holdings: list[Holding],
+        siblings: tuple[bytes, ...],
+        others: tuple[bytes, ...],
+    ) -> Coverage:
+        stocks = tuple(map(Stock._make, map(_STOCK, holdings)))
+        facts = axes, dating, stocks, siblings, others
+        if facts not in self._known:
+            history = History(axes, dating, stocks, self._timelines, siblings, others)
             if self._window:
-                coverage = _cover_window(self._asked, self._window, history)
+                self._known[facts] = _cover_window(self._asked, self._window, history)
             else:
-                coverage = _cover(self._asked, history)
-            self._known[timing, held] = coverage
-        return coverage
-
-    def is_whole_once(self, axes: tuple[str, ...], held: tuple[Times, ...]) -> bool:
-        """Whether every time due is delivered, and none twice."""
-        delivered = tuple(timeline for timeline, *_ in held if timeline)
-        if not delivered or (len(delivered) > 1 and self._timelines.overlaps(delivered)):
-            return False
-        coverage = self.of(Timing(axes), held)
-        return not (coverage.lacking or coverage.expired)
+                self._known[facts] = _cover(self._asked, history)
+        return self._known[facts]
 
 
 def _cover_window(asked: dict[str, Axis], window: Window, history: History) -> Coverage:
@@ -100,19 +99,72 @@ def _cover(asked: dict[str, Axis], history: History, valid: ValidTimes | None = 
         name: _due(name, asked, history, coverage) for name in _dimensions(asked, history.axes)
     }
     due = {name: values for name, values in dimensions.items() if values is not None}
-    shape = tuple(map(len, due.values()))
-    check_limit(prod(shape), MAX_MOMENTS, "times for each variable")
-    if not prod(shape):
-        return coverage
-    lacking = np.ones(prod(shape), bool)
-    places, inside = _locate(due, history.delivered)
-    lacking[places if inside is None else places[inside]] = False
-    if not lacking.any():
-        return coverage
-    if valid:
-        valid.excuse_not_asked(lacking.reshape(shape), due)
-    _excuse_off_beat(lacking.reshape(shape), due, asked, history.cadence)
+    check_limit(prod(map(len, due.values())), MAX_MOMENTS, "times for each variable")
+    expected = history.expected(*_days(asked, history)) if history.cadence.schedule else None
+    lacking = _lacking(due, asked, history, expected, valid)
+    # Besides the cross product, single times are due by the schedule or by siblings.
+    further = _further(asked, history, expected, valid)
+    if len(further) and len(lacking):
+        places, inside = _locate(due, further)
+        if len(due) == len(dimensions):
+            lacking[places if inside is None else places[inside]] = True
+        listed = lacking.take(places, mode="clip")
+        further = further[~listed if inside is None else ~(inside & listed)]
+    if lacking.any():
+        _report(coverage, lacking, due, list(dimensions), history, valid)
+    if coverage.lacking and (unfixed := {name: ALL for name in dimensions if name not in due}):
+        if "date" in unfixed and "month" in asked:
+            unfixed["month"] = asked["month"].text("month")
+        coverage.lacking = [Box(box.key | unfixed, None) for box in coverage.lacking]
+    if len(further):
+        coverage.lacking += _spell({name: column(name, further) for name in dimensions}, history)
+    return coverage
 
+
+def _lacking(
+    due: dict[str, Ints],
+    asked: dict[str, Axis],
+    history: History,
+    expected: Expected | None,
+    valid: ValidTimes | None,
+) -> Flags:
+    """For the flattened cross product."""
+    shape = tuple(map(len, due.values()))
+    lacking = np.ones(prod(shape), bool)
+    if len(lacking):
+        places, inside = _locate(due, history.delivered)
+        lacking[places if inside is None else places[inside]] = False
+    if valid and lacking.any():
+        valid.excuse_not_asked(lacking.reshape(shape), due)
+    if due and len(places := np.flatnonzero(lacking)):
+        cells = Cells(_columns(due, lacking), asked, len(places))
+        lacking[places[excused(cells, history, expected)]] = False
+    return lacking
+
+
+def _further(
+    asked: dict[str, Axis], history: History, expected: Expected | None, valid: ValidTimes | None
+) -> Moments:
+    moments = history.of_siblings if expected is None else expected.moments
+    if not len(moments):
+        return moments
+    wanted = ~among(moments, history.stored)
+    if not {name for name, axis in asked.items() if not axis.every} & {"date", "year"}:
+        wanted &= (moments.base >= history.cadence.first) & (moments.base <= history.cadence.last)
+    for name, axis in (valid.given if valid else asked).items():
+        if name in history.axes or name not in ("time", "step"):
+            wanted &= axis.contains(column(name, moments))
+    return moments[wanted & valid.wants(moments) if valid else wanted]
+
+
+def _report(
+    coverage: Coverage,
+    lacking: Flags,
+    due: dict[str, Ints],
+    dimensions: list[str],
+    history: History,
+    valid: ValidTimes | None,
+) -> None:
     places, inside = _locate(due, history.expired)
     gone = lacking[places] if inside is None else inside & lacking[np.where(inside, places, 0)]
     if gone.any():
@@ -124,14 +176,20 @@ def _cover(asked: dict[str, Axis], history: History, valid: ValidTimes | None = 
     if lacking.all() and ("date" not in due or "date" in history.axes):
         coverage.lacking = spell_product(due)
     elif lacking.any():
-        at = np.nonzero(lacking.reshape(shape))
-        columns = {name: values[i] for (name, values), i in zip(due.items(), at, strict=True)}
-        coverage.lacking = _spell(columns, history)
-    if unfixed := {name: ALL for name in dimensions if name not in due}:
-        if "date" in unfixed and "month" in asked:
-            unfixed["month"] = asked["month"].text("month")
-        coverage.lacking = [Box(box.key | unfixed, None) for box in coverage.lacking]
-    return coverage
+        coverage.lacking = _spell(_columns(due, lacking), history)
+
+
+def _columns(due: dict[str, Ints], flags: Flags) -> dict[str, Ints]:
+    at = np.nonzero(flags.reshape(tuple(map(len, due.values()))))
+    return {name: values[i] for (name, values), i in zip(due.items(), at, strict=True)}
+
+
+def _days(asked: dict[str, Axis], history: History) -> tuple[int, int]:
+    if (dates := asked.get("date")) and not dates.every:
+        return dates.bounds
+    if (years := asked.get("year")) and not years.every:
+        return days_of_years(years)
+    return history.cadence.first // DAY, history.cadence.last // DAY
 
 
 def _dimensions(asked: dict[str, Axis], axes: tuple[str, ...]) -> tuple[str, ...]:
@@ -152,7 +210,12 @@ def _due(name: str, asked: dict[str, Axis], history: History, coverage: Coverage
         return None if axis else _only_value(name, history)
     values = axis.listed if axis.runs else None
     if axis.spans:
-        pieces = [history.cadence.due(name, low, high, history.axes) for low, high in axis.spans]
+        pieces = [
+            due_steps(history, *span)
+            if name == "step"
+            else history.cadence.due(name, *span, history.axes)
+            for span in axis.spans
+        ]
         # A cadence is only known to be whole if it could not be finer.
         if sum(map(len, pieces)) < sum(high - low + 1 for low, high in axis.spans):
             monthly = name == "date" and "month" in history.axes
@@ -169,6 +232,7 @@ def _only_value(name: str, history: History) -> Ints | None:
     """The one value of an axis that was left out; None if that is not known."""
     if name in ("time", "step"):
         stored = history.held.times if name == "time" else history.held.leads
+        stored = _at_the_times_asked(name, stored, history) if len(stored) > 1 else stored
     else:
         stored = distinct(column(name, history.delivered))
     if len(stored) > 1:
@@ -187,6 +251,16 @@ def _only_value(name: str, history: History) -> Ints | None:
     return stored if len(stored) == 1 else None
 
 
+def _at_the_times_asked(name: str, ever: Ints, history: History) -> Ints:
+    """The times of day or steps that a series had then, if it has others only at other dates."""
+    if name == "step":
+        return leads_so_far(history)
+    bases = distinct(history.stored.base)
+    others = np.add.outer(bases // DAY * DAY, ever).ravel()
+    is_settled = len(bases) and (np.isin(others, bases) | in_a_pause(history, others)).all()
+    return distinct(bases % DAY) if is_settled else ever
+
+
 def _locate(due: dict[str, Ints], moments: Moments) -> tuple[Ints, Flags | None]:
     """Each moment's place in the flattened product, and whether it has one (None: all do)."""
     places = np.zeros(len(moments), np.int64)
@@ -202,17 +276,6 @@ def _locate(due: dict[str, Ints], moments: Moments) -> tuple[Ints, Flags | None]
         if count > 1:
             places = places * count + at
     return places, None if inside.all() else inside
-
-
-def _excuse_off_beat(
-    lacking: Flags, due: dict[str, Ints], asked: dict[str, Axis], cadence: Cadence
-) -> None:
-    """A series written every 5 or 36 hours has different times on different dates."""
-    if not (cadence.day_stride and DAY % cadence.stride and cadence.stride % DAY):
-        return
-    if list(due)[:2] == ["date", "time"] and "time" in asked and asked["time"].spans:
-        off_beat = (due["date"][:, None] * DAY + due["time"] - cadence.first) % cadence.stride != 0
-        lacking[off_beat & ~np.isin(due["time"], asked["time"].listed)] = False
 
 
 def _spell(columns: dict[str, Ints], history: History) -> list[Box]:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Moments
+from cubelake.query.completeness.changes import leads_so_far
 from cubelake.query.completeness.history import History
 from cubelake.query.selection import Axis, distinct, joined_spans
 from cubelake.query.spelling import DAY
@@ -19,9 +20,8 @@ LAST_MINUTE = DAY - 60
 
 class ValidTimes:
     def __init__(self, asked: dict[str, Axis], window: Window, history: History) -> None:
-        assert history.dating
         self._history, self._dating = history, history.dating
-        self._given = {name: axis for name, axis in asked.items() if not axis.every}
+        self.given = {name: axis for name, axis in asked.items() if not axis.every}
         self._any_will_do = [name for name in history.axes if name in asked and asked[name].every]
         self._delivered = self._dating.valid_times(history.delivered)
         self._expired = self._dating.valid_times(history.expired)
@@ -31,7 +31,7 @@ class ValidTimes:
         self._is_monthly = bool(self._dating.months) or self._dating.calendar_month is not None
         self._run = self._only_run()
         # A finer cadence, or another run, could add to any other window.
-        one_run = self._run is not None and {"date", "time"} <= self._given.keys()
+        one_run = self._run is not None and {"date", "time"} <= self.given.keys()
         only_instants = len(self._instants) == len(window.spans)
         self.spelled = only_instants and (one_run or "step" not in history.axes)
 
@@ -48,7 +48,7 @@ class ValidTimes:
             axes["time"] = Axis(spans=((0, DAY - 1),)) if has_rhythm else _listed(cadence.times)
         if "step" in history.axes:
             axes["step"] = self._steps()
-        return axes | self._given
+        return axes | self.given
 
     def excuse_not_asked(self, lacking: Flags, due: dict[str, Ints]) -> None:
         """`lacking` has the shape of the cross product of `due`."""
@@ -65,9 +65,12 @@ class ValidTimes:
             return
         moments = _product(due)
         valid = self._dating.valid_times(moments)
-        if self._run is None and len(self._history.cadence.leads) > 1 and "date" not in self._given:
-            lacking &= ~self._others_stand_in(moments, valid)
+        lacking &= ~self._others_stand_in(moments, valid)
         self._reported = valid[lacking]
+
+    def wants(self, moments: Moments) -> Flags:
+        valid = self._dating.valid_times(moments)
+        return self._window.contains(valid) & ~self._others_stand_in(moments, valid)
 
     def lacking_instants(self) -> list[int]:
         """Those asked for at which no field is valid, or is known to be missing."""
@@ -77,12 +80,17 @@ class ValidTimes:
 
     def _others_stand_in(self, moments: Moments, valid: Ints) -> Flags:
         cadence = self._history.cadence
+        if self._run is not None or len(cadence.leads) < 2 or "date" in self.given:
+            return np.zeros(len(moments), bool)
         ends = Moments(np.array([cadence.first, cadence.last]), cadence.leads[[0, -1]])
         earliest, latest = self._dating.valid_times(ends)
         no_such_run = (moments.base < cadence.first) | (moments.base > cadence.last)
-        delivered = self._history.delivered
-        of_first = delivered.lead[delivered.base == cadence.first].min(initial=LATEST)
-        of_last = delivered.lead[delivered.base == cadence.last].max(initial=EARLIEST)
+        # How far those two runs go shows only in their steps outside the window.
+        written = self._history.nearby
+        if not len(written):
+            return no_such_run & (earliest <= valid) & (valid <= latest)
+        of_first = written.lead[written.base == cadence.first].min(initial=LATEST)
+        of_last = written.lead[written.base == cadence.last].max(initial=EARLIEST)
         unwritten = (moments.base == cadence.first) & (moments.lead < of_first)
         unwritten |= (moments.base == cadence.last) & (moments.lead > of_last)
         return (no_such_run & (earliest <= valid) & (valid <= latest)) | (
@@ -94,7 +102,7 @@ class ValidTimes:
         history, cadence = self._history, self._history.cadence
         if "step" not in history.axes or cadence.empty:
             return None
-        date, time = self._given.get("date"), self._given.get("time")
+        date, time = self.given.get("date"), self.given.get("time")
         if date and time and all(axis.bounds[0] == axis.bounds[1] for axis in (date, time)):
             return np.array([date.bounds[0] * DAY + time.bounds[0]])
         if self._dating.run_day is not None and len(history.delivered):
@@ -119,7 +127,7 @@ class ValidTimes:
 
     def _steps(self) -> Axis:
         """One run has to last through the window. Of many, each has the steps of the others."""
-        leads = self._history.cadence.leads
+        leads = leads_so_far(self._history)
         if len(leads) < 2:
             return _listed(leads)
         if self._run is None:

@@ -1,26 +1,40 @@
-"""The verdict on an answer: what is missing from it, and what must be left out of it.
+"""The one judge of an answer: what is missing from it, and what must be left out of it.
 
 Every combination of asked values needs one variable, and that variable needs every time due.
-`candidates` sorts the variables, `choice` picks among them, `coverage` checks their times.
-`plain` spares an ordinary whole answer the first two.
+`candidates` sorts the variables into cases, `choice` picks among them, `siblings` says which
+members and levels are due, and `coverage` checks their times.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from itertools import chain, product
 from math import prod
 
+import numpy as np
+
 from cubelake.errors import Missing
 from cubelake.model.answer import Omission, Share
 from cubelake.model.api import Sighting
+from cubelake.model.arrays import Ints
+from cubelake.model.dating import DATING_KEYS, RUN_KEYS, dating_of
 from cubelake.model.field import SOFT_KEYS
-from cubelake.query.completeness.compact import merge_missing
+from cubelake.query.completeness.compact import key_products, merge_missing
 from cubelake.query.completeness.coverage import Coverages
-from cubelake.query.completeness.plain import is_plainly_whole
-from cubelake.query.match.candidates import Candidate, Holding, Sorter
-from cubelake.query.match.choice import choose, delivers, has_expired, narrow, settle_soft_keys
-from cubelake.query.match.explain import ambiguity, check_keys_known, near_misses
+from cubelake.query.completeness.siblings import Siblings, holes
+from cubelake.query.joins import as_joined, unjoined
+from cubelake.query.match.candidates import Candidate, Sorting, Terms
+from cubelake.query.match.choice import (
+    choose,
+    delivers,
+    has_expired,
+    is_of_part,
+    narrow,
+    settle_precedence,
+    settle_soft_keys,
+)
+from cubelake.query.match.explain import INFERRED, ambiguity, check_keys_known, near_misses
 from cubelake.query.match.rows import RowLedger, Twin
+from cubelake.query.match.table import Table
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.request import Part, Request
 from cubelake.query.selection import ALL, Axis, Values
@@ -31,7 +45,7 @@ class Verdict:
     missing: list[Missing]
     omitted: list[Omission]
     twins: list[Twin]
-    hints: list[str] = field(default_factory=list)  # near misses, for `incomplete`
+    hints: list[str] = field(default_factory=list)  # for `incomplete`
 
 
 def judge(
@@ -47,164 +61,164 @@ def judge(
     """
     if not unreachable:
         check_keys_known(request, shares)
+    asked, (request, sighted) = request, as_joined(request, {} if listing else unreachable)
     timelines = Timelines()
-    coverages = [
-        Coverages(request.axes_of(part), timelines, request.valid) for part in request.parts
-    ]
-    if not (unreachable or listing) and is_plainly_whole(request, shares, coverages[0]):
-        return Verdict([], [], [])
-    ledger = RowLedger(timelines)
-    holdings = list(_holdings(shares, {} if listing else unreachable))
-    missing = []
-    for part, own in zip(request.parts, coverages, strict=True):
-        hearing = _Hearing(request, part, holdings, sorted(unreachable), timelines, ledger, own)
+    lacking = [] if listing else [hole for share in shares for hole in share.holes]
+    table = Table(shares, sighted, lacking)
+    if not listing and (more := holes(request, table, timelines)):
+        table = Table(shares, sighted, lacking + more)
+    sorting, ledger = Sorting(request, table), RowLedger(table, timelines)
+    siblings = Siblings(request, sorting, timelines)
+    missing, inferred = [] if listing else unjoined(asked, shares, sorted(unreachable)), False
+    for part in request.parts:
+        hearing = _Hearing(request, part, sorting, siblings, sorted(unreachable), timelines, ledger)
         if listing:
             hearing.keep_everything()
         else:
-            hearing.decide()
+            hearing.decide(asked.selector(part))
         missing += hearing.missing
+        inferred |= hearing.inferred
         if listing or not hearing.spelled:
             # A silent site may have begun any stream since it was last heard.
-            missing += [
-                Missing(request.selector(part), "unreachable", None, s) for s in unreachable
-            ]
+            missing += [Missing(asked.selector(part), "unreachable", None, s) for s in unreachable]
     absent = any(entry.reason == "absent" for entry in missing)
-    hints = near_misses(request, shares) if absent else []
-    return Verdict(merge_missing(missing), ledger.omissions(shares), ledger.twins, hints)
-
-
-def _holdings(shares: list[Share], unreachable: Mapping[str, list[Sighting]]) -> Iterator[Holding]:
-    for share in shares:
-        site, timelines, cadences = share.site, share.timelines, share.cadences
-        for number, series in enumerate(share.series):
-            soft = tuple(map(series.variable.key.get, SOFT_KEYS))
-            timeline, expired = timelines[series.timeline], timelines[series.expired]
-            cadence = cadences[series.cadence]
-            yield Holding(site, number, series.variable, timeline, expired, cadence, soft)
-    for site, sightings in unreachable.items():
-        for seen in sightings:
-            soft = tuple(map(seen.variable.key.get, SOFT_KEYS))
-            yield Holding(site, -1, seen.variable, b"", b"", seen.cadence, soft)
+    hints = near_misses(asked, shares) + [INFERRED] * inferred if absent else []
+    return Verdict(merge_missing(missing), ledger.omissions(), ledger.twins, hints)
 
 
 class _Hearing:
-    """Judges one part of a request."""
+    """Judges one part of a request. A case is a matrix of the table's rows, as from Sorting."""
 
     def __init__(
         self,
         request: Request,
         part: Part,
-        holdings: list[Holding],
+        sorting: Sorting,
+        siblings: Siblings,
         silent: list[str],
         timelines: Timelines,
         ledger: RowLedger,
-        coverages: Coverages,
     ) -> None:
         self.request, self.part, self.silent = request, part, silent
-        self.timelines, self.ledger, self.coverages = timelines, ledger, coverages
+        self.sorting, self.siblings, self.table = sorting, siblings, sorting.table
+        self.timelines, self.ledger = timelines, ledger
         self.axes = request.axes_of(part)
+        self.coverages = Coverages(self.axes, timelines, request.valid)
         self.missing: list[Missing] = []
+        self.inferred = False  # whether something is missing that the request did not spell out
         # Whether the keys asked for are the same whatever the silent sites hold.
         self.spelled = not any(v.every or v.spans for v in request.keys.values())
-        self.sorter = Sorter(request)
-        whole = part == Part()
-        for holding in holdings:
-            if narrowed := holding if whole else narrow(holding, part, timelines):
-                self.sorter.add(narrowed)
-
-    def groups(self) -> Iterator[list[Candidate]]:
-        return (rivals for slot in self.sorter.slots.values() for rivals in slot.values())
+        spans = self.table.column("timespan")
+        of_part = [is_of_part(span, part) for span in spans.values]
+        self.rows = np.flatnonzero(sorting.wanted & np.array(of_part, bool)[spans.codes])
 
     def keep_everything(self) -> None:
-        for rivals in self.groups():
-            for candidate in rivals:
-                self.ledger.keep(candidate.holdings)
+        for case in self.sorting.cases(self.rows):
+            for candidate in self._rivals(case):
+                self.ledger.keep(settle_precedence(candidate.holdings, self.timelines), case)
 
-    def decide(self) -> None:
-        answered: set[tuple[str, ...]] = set()  # combinations of terms
-        idle = []
-        has_all = any(v.every for k, v in self.request.keys.items() if k not in SOFT_KEYS)
-        for (terms, _), slot in self.sorter.slots.items():
-            if has_all and not any(map(delivers, chain.from_iterable(slot.values()))):
-                idle.append((terms, slot))
-            elif any([self.decide_group(rivals) for rivals in slot.values()]):
-                answered.update(product(*terms))
+    def decide(self, selector: dict[str, str]) -> None:
+        answered: set[Terms] = set()
+        idle, siblings = self.siblings.idle(self.rows), self.siblings
+        dated = DATING_KEYS + RUN_KEYS * bool(self.request.valid)
+        datings = self.table.alike(dated, self.table.attribute("step_type").codes)
+        traits = datings, siblings.times.codes, siblings.others.codes
+        for case in self.sorting.cases(self.rows[~idle[self.rows]], *traits):
+            if self._decide_case(case):
+                answered.update(self.sorting.combinations(case[:, 0]))
         # `all` means what is stored. What else it could mean only explains an empty answer.
-        delivered = set(answered)
-        for terms, slot in idle:
-            explains = not delivered.issuperset(product(*terms))
-            for rivals in slot.values():
-                for candidate in rivals:
-                    telling = (explains and has_expired(candidate)) or self._sighted(candidate)
-                    if telling and self._account_for(candidate):
-                        answered.update(product(*terms))
-        self._report_unanswered(answered)
+        rows = self.rows[idle[self.rows]]
+        explains = np.zeros(self.table.size, np.int64)
+        if len(rows) and not answered.issuperset(self.sorting.combinations(rows)):
+            _, some, back = np.unique(self.sorting.slots[rows], True, True)
+            met = [set(self.sorting.combinations(rows[at : at + 1])) for at in some]
+            explains[rows] = np.array([not own <= answered for own in met])[back]
+        for case in self.sorting.cases(rows, explains, *traits) if len(rows) else ():
+            for candidate in self._rivals(case):
+                telling = explains[case[0, 0]] and has_expired(candidate)
+                if (telling or self._sighted(candidate)) and self._account_for(candidate, case):
+                    answered.update(self.sorting.combinations(case[:, 0]))
+        self._report_unanswered(answered, selector)
 
-    def decide_group(self, rivals: list[Candidate]) -> bool:
+    def _rivals(self, case: Ints) -> list[Candidate]:
+        rivals = self.sorting.rivals(case[0])
+        for rival in rivals if self.part != Part() else ():
+            rival.holdings = [narrow(own, self.part, self.timelines) for own in rival.holdings]
+        return rivals
+
+    def _decide_case(self, case: Ints) -> bool:
         """Whether anything was delivered or reported missing."""
-        if len(rivals) == 1:
-            return self._account_for(rivals[0])
-        chosen = choose(rivals)
-        if len(chosen) > 1:
-            if delivers(chosen[0]) or not self.silent:
-                raise ambiguity([candidate.variable for candidate in chosen])
-            chosen = list(filter(has_expired, chosen))
-        if self.silent and not (chosen and chosen[0].layout.exact):
-            self.spelled = False
-            chosen += [rival for rival in rivals if rival not in chosen and self._sighted(rival)]
-        return any([self._account_for(candidate) for candidate in chosen])
+        chosen = rivals = self._rivals(case)
+        if len(rivals) > 1:
+            chosen = choose(rivals)
+            if len(chosen) > 1:
+                if delivers(chosen[0]) or not self.silent:
+                    raise ambiguity([candidate.variable for candidate in chosen])
+                chosen = list(filter(has_expired, chosen))
+            if self.silent and not (chosen and chosen[0].layout.exact):
+                self.spelled = False
+                chosen += [own for own in rivals if own not in chosen and self._sighted(own)]
+        return any([self._account_for(candidate, case) for candidate in chosen])
 
     def _sighted(self, candidate: Candidate) -> list[str]:
         """The silent sites that held the candidate at about the times asked."""
         if not self.silent:
             return []
         low, high = self.request.base_bounds()
-        seen = [h for h in candidate.holdings if h.series < 0]
+        seen = [h for h in candidate.holdings if h.silent]
         spans = [(h.site, self.timelines.cadence((h.cadence,))) for h in seen]
         return sorted({site for site, held in spans if held.first <= high and held.last >= low})
 
-    def _account_for(self, candidate: Candidate) -> bool:
-        holdings = candidate.holdings
+    def _account_for(self, candidate: Candidate, case: Ints) -> bool:
+        holdings = settle_precedence(candidate.holdings, self.timelines)
         if len(holdings) > 1 and len({h.soft for h in holdings}) > 1:
             holdings = settle_soft_keys(holdings, self.request, self.part, self.timelines)
-        self.ledger.keep(holdings)
-        times = tuple([(h.timeline, h.expired, h.cadence, h.series < 0) for h in holdings])
-        coverage = self.coverages.of(self.request.timing(candidate.variable), times)
+        self.ledger.keep(holdings, case)
+        row, variable = case[0, candidate.place], candidate.variable
+        kin = (own.values[own.codes[row]] for own in (self.siblings.times, self.siblings.others))
+        coverage = self.coverages.of(variable.axes, dating_of(variable), holdings, *kin)
         if not (coverage.spelled and candidate.layout.spelled):
             self.spelled = False
         if not (coverage.lacking or coverage.expired):
             return coverage.delivers
-        key = {k: v for k, v in candidate.variable.key.items() if k not in SOFT_KEYS}
-        if gridspec := self.request.keys.get("gridspec"):
-            key["gridspec"] = ALL if gridspec.every else candidate.variable.key["gridspec"]
-        if self.part.timespan or "timespan" in self.request.keys:
-            key["timespan"] = self.part.timespan or ALL
-        for box in coverage.expired:
-            self.missing.append(Missing(key | box.key, "expired", box.moments))
+        open_ended = self.request.infers_times or self.sorting.every or self.sorting.ranged
+        self.inferred |= bool(coverage.lacking and open_ended)
         # Any silent site may have continued the series, or still hold what expired at another.
         sites = list(dict.fromkeys([*self._sighted(candidate), *self.silent]))
-        for box in chain(coverage.lacking, coverage.expired if sites else ()):
-            self._report_lacking(key | box.key, box.moments, sites)
+        for key, count in self._keys(candidate, case[:, candidate.place]):
+            for box in coverage.expired:
+                self.missing.append(Missing(key | box.key, "expired", box.times(count)))
+            for box in chain(coverage.lacking, coverage.expired if sites else ()):
+                self._report_lacking(key | box.key, box.times(count), sites)
         return True
+
+    def _keys(self, candidate: Candidate, rows: Ints) -> list[tuple[dict[str, str], int]]:
+        """Few that stand for these variables, each with how many."""
+        key = {k: v for k, v in candidate.variable.key.items() if k not in SOFT_KEYS}
+        for name in filter(self.request.keys.__contains__, SOFT_KEYS):
+            if self.request.keys[name].every or name in candidate.variable.key:
+                key[name] = ALL if self.request.keys[name].every else candidate.variable.key[name]
+        if self.part.timespan or "timespan" in self.request.keys:
+            key["timespan"] = self.part.timespan or ALL
+        own = [name for name in key if name not in SOFT_KEYS or name in self.sorting.asked]
+        columns = {name: self.table.column(name).at(rows) for name in own if len(rows) > 1}
+        return [(key | some, count) for some, count in key_products(columns)]
 
     def _report_lacking(self, key: dict[str, str], count: int | None, sites: list[str]) -> None:
         reason = "unreachable" if sites else "absent"
         self.missing.append(Missing(key, reason, count, "/".join(sites) or None))
 
-    def _report_unanswered(self, answered: set[tuple[str, ...]]) -> None:
+    def _report_unanswered(self, answered: set[Terms], selector: dict[str, str]) -> None:
         """Combinations with no variable to lend them its keys are reported as they were asked."""
-        asked = self.sorter.asked
+        asked = self.sorting.asked
         terms = [values.terms for values in asked.values()]
         if len(answered) == prod(map(len, terms)):
             return
-        selector = self.request.selector(self.part)
-        levelled = {
-            c.variable.key.get("levtype")
-            for rivals in self.groups()
-            for c in rivals
-            if "levelist" in c.variable.key
-        }
-        surfaces = set(self.request.surface_level_types()) - levelled
+        table = self.table
+        levels = table.column("levelist")
+        has_level = np.array([value is not None for value in levels.values], bool)[levels.codes]
+        levelled = table.column("levtype").at(self.rows[has_level[self.rows]])
+        surfaces = set(self.request.surface_level_types()).difference(levelled)
         count = self._moments_asked() if self.spelled or not self.silent else None
         for combination in product(*terms):
             if combination not in answered:

@@ -1,30 +1,49 @@
-"""The series of all shares, gathered by variable and sorted under what the request asked."""
+"""Sorts an answer's series under what the request asked, and finds the groups that are alike.
 
-from collections.abc import Callable
+A group is the series that meet the same asked values. Groups that hold the same times at the same
+sites make one case, so an ensemble's thousands are judged as one.
+"""
+
+from collections.abc import Iterable
 from dataclasses import dataclass, field
-from operator import getitem, itemgetter
-from typing import Any, NamedTuple
+from itertools import chain, product, starmap
+from typing import NamedTuple
 
-from cubelake.model.arrays import Ints
+import numpy as np
+
+from cubelake.model.answer import Context
+from cubelake.model.arrays import Flags, Ints
 from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.query.match.table import Column, Table, combine, encode, first_rows, like_groups
 from cubelake.query.request import Request
-from cubelake.query.selection import Values
 from cubelake.query.spelling import canonical_key, fold
 
-Terms = tuple[tuple[str, ...], ...]  # for each asked key, the terms that a variable meets
+Terms = tuple[str, ...]
 
 
 class Holding(NamedTuple):
-    """What one stream holds of one variable. A silent site's has a cadence and nothing else."""
+    """A Stock of one variable."""
 
     site: str
-    series: int  # in the site's share; -1 for a silent site
-    variable: Variable
     timeline: bytes
     expired: bytes
     cadence: bytes
+    context: Context | None
+    precedence: int
+    silent: bool
+    place: int  # in its group
+    variable: Variable
     soft: tuple[str | None, ...]  # its values of SOFT_KEYS
     rows: Ints | None = None  # of the series, when `timeline` is only part of it
+
+
+class Layout(NamedTuple):
+    """How variables that have one set of key names and axes stand to the request."""
+
+    fits: bool
+    spelled: bool  # the request gives all of their keys
+    exact: bool  # and their time axes, and nothing more
+    axes_under_all: tuple[bool, ...]
 
 
 @dataclass(slots=True, eq=False)
@@ -32,108 +51,106 @@ class Candidate:
     """Variables that differ at most in soft keys, and so make one series."""
 
     variable: Variable
-    layout: "Layout"
+    layout: Layout
+    place: int  # of its first holding
     holdings: list[Holding] = field(default_factory=list)
 
 
-class _TermsMet(dict[str, tuple[str, ...]]):
-    """By stored value, worked out on first sight."""
+class Sorting:
+    """Each array has a code for each row of the table."""
 
-    def __init__(self, name: str, asked: Values) -> None:
-        self.name, self.asked = name, asked
+    def __init__(self, request: Request, table: Table) -> None:
+        self.table = table
+        # `timespan` is each Part's business.
+        self.asked = {k: v for k, v in request.keys.items() if not v.every and k != "timespan"}
+        self._layouts = [_layout(request, *shape) for shape in table.shapes.values]
+        shapes = table.shapes.codes
+        axes = encode(axes for _, axes in table.shapes.values).codes[shapes]
+        self.hard_keys = [name for name in table.names if name not in SOFT_KEYS]
+        self.candidates = table.alike([*self.hard_keys, *self.asked], axes)
+        firsts = first_rows(self.candidates)
+        self._terms = [_terms_met(request, name, table, firsts) for name in self.asked]
+        varying = [terms for terms in self._terms if len(terms.values) > 1]
+        self.wanted: Flags = np.array([own.fits for own in self._layouts], bool)[shapes]
+        for terms in (own for own in self._terms if not all(own.values)):
+            self.wanted &= np.array(list(map(bool, terms.values)), bool)[terms.codes]
+        self.every = [k for k, v in request.keys.items() if v.every and k not in SOFT_KEYS]
+        under_all = encode(own.axes_under_all for own in self._layouts).codes[shapes]
+        # A slot is one combination of terms and of values under `all`. Ranges divide it further.
+        self.slots = table.alike(self.every, under_all, *(terms.codes for terms in varying))
+        self.ranged = [name for name, values in self.asked.items() if values.spans]
+        self.groups = table.alike(self.ranged, self.slots)
+        self._traits = table.alike(SOFT_KEYS, table.stocks.codes, shapes)
 
-    def __missing__(self, stored: str) -> tuple[str, ...]:
-        self[stored] = met = self.asked.terms_met(fold(self.name, stored))
-        return met
+    def cases(self, rows: Ints, *traits: Ints) -> list[Ints]:
+        """Matrices of these rows, with a line for each group. Further `traits` set cases apart."""
+        groups = self.groups[rows]
+        order = np.argsort(groups, kind="stable")
+        places = np.empty(len(rows), np.int64)
+        places[order] = np.arange(len(rows)) - np.searchsorted(groups[order], groups[order])
+        candidate = places[first_rows(self.candidates[rows])]
+        kinds = combine(len(rows), candidate, *(own[rows] for own in (self._traits, *traits)))
+        return sorted((rows[lines] for lines in like_groups(groups, kinds)), key=lambda m: m[0, 0])
+
+    def rivals(self, group: Ints) -> list[Candidate]:
+        """They differ only in keys that the request left out."""
+        table, found = self.table, dict[int, Candidate]()
+        columns = group.tolist(), self.candidates[group].tolist(), table.stocks.at(group)
+        for place, (row, code, stock) in enumerate(zip(*columns, strict=True)):
+            variable = table.variables[row]
+            if code not in found:
+                found[code] = Candidate(variable, self._layouts[table.shapes.codes[row]], place)
+            soft = tuple(map(variable.key.get, SOFT_KEYS))
+            found[code].holdings.append(Holding(*stock, place, variable, soft))
+        return list(found.values())
+
+    def combinations(self, rows: Ints) -> Iterable[Terms]:
+        """Of one term for each asked key: all those that these rows meet."""
+        if not (self._terms and len(rows)):
+            return [()] * bool(len(rows))
+        met = zip(*(terms.at(rows) for terms in self._terms), strict=True)
+        return chain.from_iterable(starmap(product, met))
 
 
-def _getter(names: list[str]) -> Callable[[dict[str, str]], tuple[str, ...]]:
-    if len(names) > 1:
-        return itemgetter(*names)
-    return (lambda key: (key[names[0]],)) if names else lambda key: ()
+def _layout(request: Request, names: tuple[str, ...], axes: tuple[str, ...]) -> Layout:
+    hard = {canonical_key(name) for name in names if name not in SOFT_KEYS}
+    own = hard | set(axes)
+    given = (request.keys.keys() | request.axes.keys()) - set(SOFT_KEYS)
+    given |= set(axes if request.valid else ())
+    under_all = {name for name, asked in (request.keys | request.axes).items() if asked.every}
+    return Layout(
+        fits=request.fits(axes),
+        spelled=hard <= given,
+        exact=own <= given <= own | under_all,
+        axes_under_all=tuple(name in axes for name in request.axes if name in under_all),
+    )
 
 
-def _is_all(request: Request, name: str) -> bool:
-    asked = request.keys.get(name) or request.axes.get(name)
-    return asked is not None and asked.every
+def _terms_met(request: Request, name: str, table: Table, firsts: Ints) -> Column[Terms]:
+    """By each row's candidate. A parameter meets terms by its short name too."""
+    asked, stored = request.keys[name], table.column(name)
+    if name != "param" and asked.listed == tuple(stored.values) and not asked.spans:
+        return Column(stored.codes, [(value,) for value in asked.listed])
+    other: Column = table.column("")
+    if name == "param":
+        other = table.attribute("short_name")
+    elif name == "levelist" and None in stored.values:
+        other = table.column("levtype")
 
-
-class Layout:
-    """How variables that have one set of key names and axes stand to the request."""
-
-    def __init__(self, sorter: "Sorter", names: tuple[str, ...], axes: tuple[str, ...]) -> None:
-        request, asked = sorter.request, sorter.asked
-        stored = {canonical_key(name): name for name in names}
-        hard = sorted(name for name in names if name not in SOFT_KEYS)
-        own = {canonical_key(name) for name in hard} | set(axes)
-        given = (request.keys.keys() | request.axes.keys()) - set(SOFT_KEYS)
-        given |= set(axes if request.valid else ())
-        self.shape = (tuple(hard), axes)
-        self.hard_values = _getter(hard)
-        self.fits = request.fits(axes)
-        self.spelled = {canonical_key(name) for name in hard} <= given
-        self.exact = own <= given and all(k in own or _is_all(request, k) for k in given)
-        self.lacking = [name for name in asked if name not in stored]
-        present = [name for name in asked if name in stored]
-        self.asked_values = _getter([stored[name] for name in present])
-        self.tables = [sorter.tables[name] for name in present]
-        every = [k for k, v in request.keys.items() if v.every and k not in SOFT_KEYS]
-        self.every_shape = tuple(k in stored for k in every) + tuple(
-            name in axes for name, axis in request.axes.items() if axis.every
-        )
-        self.every_values = _getter([stored[k] for k in every if k in stored])
-        self.span_values = _getter([stored[k] for k in present if asked[k].spans])
-
-
-class Sorter:
-    """Files candidates as slots[terms met, values of `all` keys][values inside ranges].
-
-    The candidates of one innermost list differ only in keys that the request left out.
-    """
-
-    def __init__(self, request: Request) -> None:
-        self.request = request
-        self.asked = {
-            name: values
-            for name, values in request.keys.items()
-            if not values.every and name != "timespan"  # that one is each Part's business
-        }
-        self.tables = {name: _TermsMet(name, values) for name, values in self.asked.items()}
-        self.slots: dict[tuple[Terms, Any], dict[tuple[str, ...], list[Candidate]]] = {}
-        self._surfaces = request.surface_level_types()
-        self._param = list(self.asked).index("param") if "param" in self.asked else None
-        self._by_grid = "gridspec" in self.asked
-        self._layouts: dict[tuple[tuple[str, ...], tuple[str, ...]], Layout] = {}
-        self._candidates: dict[tuple[object, ...], Candidate] = {}
-
-    def add(self, holding: Holding) -> None:
-        variable = holding.variable
-        key = variable.key
-        names = (tuple(key), variable.axes)
-        layout = self._layouts.get(names)
-        if layout is None:
-            layout = self._layouts[names] = Layout(self, *names)
-        identity = (layout.hard_values(key), layout.shape, self._by_grid and key.get("gridspec"))
-        candidate = self._candidates.get(identity)
-        if candidate is None:
-            terms = self._terms(variable, layout)
-            if not (layout.fits and all(terms)):
-                return
-            candidate = self._candidates[identity] = Candidate(variable, layout)
-            slot = self.slots.setdefault(
-                (terms, (layout.every_shape, layout.every_values(key))), {}
+    def met(value: str | None, second: str | None) -> Terms:
+        if value is None:
+            return (
+                asked.terms
+                if name == "levelist" and second in request.surface_level_types()
+                else ()
             )
-            slot.setdefault(layout.span_values(key), []).append(candidate)
-        candidate.holdings.append(holding)
+        words = [value, second] if name == "param" and second else [value]
+        return tuple(dict.fromkeys(t for word in words for t in asked.terms_met(fold(name, word))))
 
-    def _terms(self, variable: Variable, layout: Layout) -> Terms:
-        terms = list(map(getitem, layout.tables, layout.asked_values(variable.key)))
-        if layout.lacking:
-            if layout.lacking != ["levelist"] or variable.key.get("levtype") not in self._surfaces:
-                return ((),)
-            terms.insert(list(self.asked).index("levelist"), self.asked["levelist"].terms)
-        if self._param is not None and (name := variable.short_name):
-            named = self.tables["param"][name]
-            if named != terms[self._param]:
-                terms[self._param] += named
-        return tuple(terms)
+    if len(stored.values) == len(other.values) == 1:
+        return Column(stored.codes, [met(stored.values[0], other.values[0])])
+    codes = combine(table.size, stored.codes, other.codes)
+    some = np.zeros(codes.max(initial=-1) + 1, np.int64)
+    some[codes] = np.arange(table.size)
+    terms = encode(map(met, stored.at(some), other.at(some)))
+    return Column(terms.codes[codes[firsts]], terms.values)

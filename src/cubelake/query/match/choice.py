@@ -9,7 +9,7 @@ from cubelake.model.field import FROM_START, SOFT_KEYS
 from cubelake.query.match.candidates import Candidate, Holding
 from cubelake.query.match.explain import ambiguity
 from cubelake.query.match.rows import series_rows
-from cubelake.query.match.timelines import Timelines
+from cubelake.query.match.timelines import Timelines, among
 from cubelake.query.request import Part, Request
 from cubelake.query.spelling import fold, parse_duration
 
@@ -33,15 +33,17 @@ def choose(rivals: list[Candidate]) -> list[Candidate]:
     return list(filter(delivers, rivals)) or list(filter(has_expired, rivals)) or rivals
 
 
-def narrow(holding: Holding, part: Part, timelines: Timelines) -> Holding | None:
+def is_of_part(timespan: str | None, part: Part) -> bool:
+    stored = fold("timespan", timespan or "")
+    has_length_once = stored == FROM_START and parse_duration(part.timespan or "") is not None
+    return not part.timespan or stored == part.timespan or has_length_once
+
+
+def narrow(holding: Holding, part: Part, timelines: Timelines) -> Holding:
     """What a holding has of one part. Sites send the steps of all parts, whatever the timespan."""
     lead = None
-    if part.timespan:
-        stored = fold("timespan", holding.variable.key.get("timespan", ""))
-        if stored != part.timespan:
-            lead = parse_duration(part.timespan)
-            if stored != FROM_START or lead is None:
-                return None
+    if part.timespan and fold("timespan", holding.variable.key["timespan"]) != part.timespan:
+        lead = parse_duration(part.timespan)
     if lead is None and part.step is None:
         return holding
 
@@ -59,6 +61,19 @@ def _only_rows(holding: Holding, mask: Flags, timelines: Timelines) -> Holding:
         return holding
     timeline = timelines.moments(holding.timeline)[mask].pack()
     return holding._replace(timeline=timeline, rows=series_rows(holding, np.flatnonzero(mask)))
+
+
+def settle_precedence(holdings: list[Holding], timelines: Timelines) -> list[Holding]:
+    """Under `join`, a time comes from the first listed value that delivers it."""
+    if len({holding.precedence for holding in holdings}) < 2:
+        return holdings
+    holdings = sorted(holdings, key=attrgetter("precedence"))
+    settled: list[Holding] = []
+    for holding in holdings:
+        preferred = tuple(own.timeline for own in holdings if own.precedence < holding.precedence)
+        moments = timelines.moments(holding.timeline)
+        settled.append(_only_rows(holding, ~among(moments, timelines.union(preferred)), timelines))
+    return settled
 
 
 def settle_soft_keys(

@@ -18,7 +18,12 @@ _MARS_KEYS = NUMERIC_KEYS | {
     *("resolution", "levtype", "param", "domain", "origin", "hdate", *SOFT_KEYS),
 }
 _OTHER_KEYS = {*TIME_AXES, *KEY_ALIASES}
-_OTHER_KEYS |= {"valid", "match", "feature", "area", "site", "source", "reduce", "format"}
+_OTHER_KEYS |= {"valid", "match", "join", "feature", "area", "site", "source", "reduce", "format"}
+INFERRED = (
+    "What `all` and ranges without `by` stand for comes from each series' schedule, cadence and"
+    " siblings. If these were never to be written, list the values or give `by`, or have the writer"
+    " declare a schedule."
+)
 _MOST_SHOWN = 8
 _NETCDF_NAME = re.compile(r"(t|d|r|sh|u|v|si|fg)(2|10|100|200)m?")  # as cfgrib spells 2t and 10u
 

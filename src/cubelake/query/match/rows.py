@@ -4,9 +4,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from cubelake.model.answer import Omission, Share
+from cubelake.model.answer import Omission
 from cubelake.model.arrays import Ints
 from cubelake.query.match.candidates import Holding
+from cubelake.query.match.table import Table
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.selection import distinct
 
@@ -31,56 +32,60 @@ def series_rows(holding: Holding, rows: Ints) -> Ints:
 class RowLedger:
     """A row is omitted unless it is kept."""
 
-    def __init__(self, timelines: Timelines) -> None:
+    def __init__(self, table: Table, timelines: Timelines) -> None:
         self.twins: list[Twin] = []
-        self._timelines = timelines
-        self._whole: set[tuple[str, int]] = set()
-        self._some: dict[tuple[str, int], list[Ints]] = {}
+        self._table, self._timelines = table, timelines
+        self._whole = np.zeros(table.size, bool)
+        self._some: list[tuple[Ints, Ints]] = []  # series, and the rows kept of each of them
 
-    def keep(self, holdings: list[Holding]) -> None:
-        """Keep one copy of each key."""
-        if len(holdings) == 1 and holdings[0].rows is None:
-            self._whole.add(holdings[0][:2])
-            return
+    def keep(self, holdings: list[Holding], case: Ints) -> None:
+        """Keep one copy of each key, in every group of the case."""
         by_variable: dict[object, list[Holding]] = {}
         for holding in holdings:
             if holding.timeline:
                 by_variable.setdefault(holding.soft, []).append(holding)
         for copies in by_variable.values():
-            self._keep_first_copies(copies)
+            self._keep_first_copies(copies, case)
 
-    def _keep_first_copies(self, holdings: list[Holding]) -> None:
+    def _keep_first_copies(self, holdings: list[Holding], case: Ints) -> None:
         copied: dict[int, list[Ints]] = {}
         for a, rows_a, b, rows_b in self._timelines.overlaps(tuple(h.timeline for h in holdings)):
             copied.setdefault(b, []).append(rows_b)
             first, second = holdings[a], holdings[b]
             if first.site != second.site:  # within a site, the commit compared the bytes
                 rows_a, rows_b = series_rows(first, rows_a), series_rows(second, rows_b)
-                self.twins.append(Twin(*first[:2], rows_a, *second[:2], rows_b))
+                pairs = self._table.numbers[case[:, [first.place, second.place]]].tolist()
+                self.twins += [
+                    Twin(first.site, i, rows_a, second.site, j, rows_b) for i, j in pairs
+                ]
+        whole = []
         for at, holding in enumerate(holdings):
             if at not in copied and holding.rows is None:
-                self._whole.add(holding[:2])
+                whole.append(holding.place)
                 continue
             kept = np.ones(len(self._timelines.moments(holding.timeline)), bool)
             for rows in copied.get(at, []):
                 kept[rows] = False
-            self._some.setdefault(holding[:2], []).append(
-                series_rows(holding, np.flatnonzero(kept))
-            )
+            self._some.append((case[:, holding.place], series_rows(holding, np.flatnonzero(kept))))
+        self._whole[case[:, whole]] = True
 
-    def omissions(self, shares: list[Share]) -> list[Omission]:
+    def omissions(self) -> list[Omission]:
+        table = self._table
+        delivers = np.array([bool(stock.timeline) for stock in table.stocks.values], bool)
+        cut = np.flatnonzero(delivers[table.stocks.codes] & ~self._whole)
+        if not len(cut):
+            return []
+        keepers: list[tuple[int, ...]] = [()] * table.size
+        for at, (series, _) in enumerate(self._some):
+            for row in series.tolist():
+                keepers[row] += (at,)
+        dropped: dict[tuple[int, ...], bytes | None] = {(): None}
         omitted = []
-        for share in shares:
-            for number, series in enumerate(share.series):
-                timeline = share.timelines[series.timeline]
-                if not timeline or (share.site, number) in self._whole:
-                    continue
-                some = self._some.get((share.site, number))
-                kept = distinct(np.concatenate(some)) if some else np.zeros(0, np.int64)
-                if not len(kept):
-                    omitted.append(Omission(share.site, number))
-                    continue
-                rows = np.delete(np.arange(len(self._timelines.moments(timeline))), kept)
-                if len(rows):
-                    omitted.append(Omission(share.site, number, rows.astype("<i8").tobytes()))
+        for row, stock in zip(cut.tolist(), table.stocks.at(cut), strict=True):
+            if (own := keepers[row]) not in dropped:
+                kept = distinct(np.concatenate([self._some[at][1] for at in own]))
+                rows = np.delete(np.arange(len(self._timelines.moments(stock.timeline))), kept)
+                dropped[own] = rows.astype("<i8").tobytes() if len(kept) else None
+            if dropped[own] != b"":
+                omitted.append(Omission(stock.site, int(table.numbers[row]), dropped[own]))
         return omitted

@@ -5,7 +5,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from cubelake.model.arrays import Ints, ramps
+from cubelake.model.arrays import Flags, Ints, ramps
 from cubelake.model.moments import Moments
 from cubelake.query.completeness.cadence import Cadence
 
@@ -19,6 +19,7 @@ class Timelines:
     def __init__(self) -> None:
         self._moments = {b"": Moments(np.zeros(0, np.int64), np.zeros(0, np.int64))}
         self._overlaps: dict[tuple[bytes, ...], list[Overlap]] = {}
+        self._unions: dict[tuple[bytes, ...], Moments] = {}
         self._cadences: dict[tuple[bytes, ...], Cadence] = {(): Cadence()}
 
     def moments(self, packed: bytes) -> Moments:
@@ -33,11 +34,24 @@ class Timelines:
 
     def union(self, packed: tuple[bytes, ...]) -> Moments:
         """Ascending and distinct."""
+        if packed not in self._unions:
+            self._unions[packed] = self._unite(packed)
+        return self._unions[packed]
+
+    def _unite(self, packed: tuple[bytes, ...]) -> Moments:
         parts = sorted((self.moments(p) for p in set(packed) if p), key=_start)
         if len(parts) < 2:
             return parts[0] if parts else self.moments(b"")
         joined = _concatenate(parts)
         if _follow_each_other(parts):
+            return joined
+        order, fresh = _sort(joined)
+        return joined[order[fresh]]
+
+    def scattered(self, packed: tuple[bytes, ...]) -> Moments:
+        """As `union`, of timelines that are in no order themselves."""
+        joined = self.moments(b"".join(sorted(set(packed))))
+        if len(joined) < 2:
             return joined
         order, fresh = _sort(joined)
         return joined[order[fresh]]
@@ -48,6 +62,8 @@ class Timelines:
         return self._overlaps[packed]
 
     def _find_overlaps(self, packed: tuple[bytes, ...]) -> list[Overlap]:
+        if len(packed) < 2:
+            return []
         parts = [self.moments(p) for p in packed]
         if _follow_each_other(sorted(filter(len, parts), key=_start)):
             return []
@@ -63,6 +79,17 @@ class Timelines:
             (a, b), these = divmod(pair, len(parts)), pairs == pair
             found.append((a, row[originals[these]], b, row[copies[these]]))
         return found
+
+
+def among(moments: Moments, others: Moments) -> Flags:
+    if not (len(moments) and len(others)):
+        return np.zeros(len(moments), bool)
+    if np.array_equal(moments.base, others.base) and np.array_equal(moments.lead, others.lead):
+        return np.ones(len(moments), bool)
+    if not (moments.lead.any() or others.lead.any()):
+        return np.isin(moments.base, others.base)
+    # As complex numbers they are exact, and something that NumPy can sort.
+    return np.isin(moments.base + 1j * moments.lead, others.base + 1j * others.lead)
 
 
 def _start(moments: Moments) -> int:

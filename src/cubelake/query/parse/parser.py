@@ -10,6 +10,7 @@ from cubelake.geometry import Feature, parse_feature
 from cubelake.geometry.parsing.geojson import as_mapping, read_regions
 from cubelake.model.moments import TIME_AXES
 from cubelake.query import limits
+from cubelake.query.joins import read_join
 from cubelake.query.limits import check_limit
 from cubelake.query.parse.date_times import check_no_runs_are_meant, read_date_times
 from cubelake.query.parse.lists import (
@@ -62,6 +63,8 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
         if str(asked := given.pop("match")).lower() != "exact":
             raise bad_value("match", asked, "it can only be `exact`")
         request.exact = True
+    joined = split_items("join", given.pop("join")) if given.get("join") is not None else []
+    given.pop("join", None)
     if "format" in given:
         request.format = "/".join(split_items("format", given.pop("format"))).lower()
 
@@ -71,6 +74,7 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
         combinations *= len(values.terms)
         # Each time, since one key can take a while to spell out.
         check_limit(combinations, limits.MAX_COMBINATIONS, _COMBINATIONS)
+    request.join = read_join(joined, request)
     terms = {key: read_terms(key, value) for key, value in given.items()}
     if terms.get("date"):
         terms["date"], times, window = read_date_times(terms["date"], today)

@@ -1,7 +1,7 @@
 """Groups a series' rows by period, and says which periods are whole.
 
 Totals, means and extremes must cover their period from end to end. Instants must be at every
-time that the series' stored cadence puts in it.
+time that `query/completeness` finds due in it.
 """
 
 import math
@@ -14,6 +14,7 @@ from cubelake.errors import BadRequest
 from cubelake.model.arrays import Flags, Floats, Ints, aranges
 from cubelake.model.moments import DAY, Moments
 from cubelake.model.reduction import Stage
+from cubelake.query.completeness.instants import instants_due
 from cubelake.reductions.aggregator import CENTRED, FOLLOWS, SECONDS, WEIGHTS, Factors
 from cubelake.reductions.planning.calendar import date_text, months_of, start_of, years_of
 from cubelake.reductions.planning.tracks import Grouping, Times
@@ -56,7 +57,7 @@ def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
         whole = (whole | asked.dates_given) & (not asked.lacking)
     whole &= np.logical_and.reduceat(times.whole, first)
     moments = Moments(starts, np.zeros_like(starts))
-    periods = Times(moments, starts, stops, sizes, whole, times.cadence, stage.utc_offset)
+    periods = Times(moments, starts, stops, sizes, whole, times.history, stage.utc_offset)
     takes = np.arange(len(times))
     if str(stage.period).startswith("calendar_"):
         periods, takes = _across_years(periods, first, asked)
@@ -147,7 +148,7 @@ def _lengths_in_all(times: Times, whole: Flags) -> Ints:
 
 
 def _stride(times: Times) -> int:
-    return int(np.diff(times.begin).min()) if len(times) > 1 else times.cadence.stride or 1
+    return int(np.diff(times.begin).min()) if len(times) > 1 else times.history.cadence.stride or 1
 
 
 def _factors(stage: Stage, times: Times, lengths: Ints, takes: Ints, sizes: Ints) -> Factors:
@@ -173,21 +174,5 @@ def _centred(years: Floats, first: Ints, sizes: Ints) -> Floats:
 
 
 def _instants_due(times: Times, starts: Ints, stops: Ints) -> Ints:
-    """How many the cadence puts in each period; -1 where one field shows no cadence."""
-    cadence, bases, leads = times.cadence, times.moments.base, times.moments.lead
-    dated = times.begin[0] - bases[0] - leads[0]  # A hindcast's keys are years from its times.
-    starts, stops, axes = starts - dated, stops - dated, ("date", "time", "step")
-    if len(cadence.leads) > 1 and not np.ptp(bases):  # one forecast
-        low, high = int(starts[0] - bases[0]), int(stops[-1] - bases[0])
-        due = bases[0] + cadence.due("step", low, high, axes)
-    elif not cadence.stride:
-        return np.full(len(starts), -1)
-    elif not np.ptp(leads) and cadence.is_monthly(axes):
-        low, high = int(starts[0] - leads[0]) // DAY - 1, int(stops[-1] - leads[0]) // DAY
-        days = cadence.due("date", low, high, axes)
-        due = np.add.outer(days * DAY, cadence.times).ravel() + leads[0]
-    else:
-        between_leads = int(np.gcd.reduce(np.diff(cadence.leads))) if np.ptp(leads) else 0
-        stride, anchor = math.gcd(cadence.stride, between_leads), bases[0] + leads[0]
-        return (anchor - starts) // stride - (anchor - stops) // stride
-    return due.searchsorted(stops) - due.searchsorted(starts)
+    dated = times.begin[0] - times.moments.base[0] - times.moments.lead[0]  # as for a hindcast
+    return instants_due(times.history, times.moments, starts - dated, stops - dated)

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
-from functools import reduce
 from typing import NamedTuple
 
 import msgspec
@@ -15,7 +14,9 @@ from cubelake.model.delivery import Delivery, deliveries
 from cubelake.model.field import SOFT_KEYS, Identity, Variable
 from cubelake.model.meaning import Meaning, meaning_of
 from cubelake.model.moments import Moments
-from cubelake.query import Cadence
+from cubelake.query.completeness.history import History
+from cubelake.query.match.table import Stock, stock_of
+from cubelake.query.match.timelines import Timelines
 from cubelake.reductions.aggregator import Factors
 
 _DATING_KEYS = set(SOFT_KEYS) - {"gridspec"}  # which may change along a series
@@ -30,7 +31,7 @@ class Times:
     end: Ints  # an instant ends where it begins
     steps: Ints  # the inputs that the last stage over time joined
     whole: Flags
-    cadence: Cadence
+    history: History
     utc_offset: int | None = None  # set once the rows are calendar periods, in this local time
 
     def __len__(self) -> int:
@@ -38,7 +39,7 @@ class Times:
 
     def __getitem__(self, which: Ints | Flags) -> "Times":
         rows = self.moments[which], self.begin[which], self.end[which]
-        return Times(*rows, self.steps[which], self.whole[which], self.cadence, self.utc_offset)
+        return Times(*rows, self.steps[which], self.whole[which], self.history, self.utc_offset)
 
     @property
     def are_instants(self) -> bool:
@@ -67,7 +68,7 @@ class Grouping(NamedTuple):
 def stored_tracks(basis: Basis, *, over_time: bool) -> list[Track]:
     """Over time, fields of all timespans make one series, since they may follow each other."""
     parts: dict[Identity, list[Delivery]] = {}
-    cadences: dict[Identity, set[bytes]] = {}
+    stocks: dict[Identity, set[Stock]] = {}
     variables: dict[Identity, Variable] = {}
 
     def identity_of(variable: Variable) -> Identity:
@@ -78,16 +79,16 @@ def stored_tracks(basis: Basis, *, over_time: bool) -> list[Track]:
 
     for part in deliveries(basis.shares, basis.omitted):
         parts.setdefault(identity_of(part.series.variable), []).append(part)
-    for variable, cadence in known_variables(basis):
-        cadences.setdefault(identity_of(variable), set()).add(cadence)
-    _share_cadences(variables, parts, cadences)
+    for variable, stock in known_variables(basis):
+        stocks.setdefault(identity_of(variable), set()).add(stock)
+    _share_cadences(variables, parts, stocks)
     known: dict[object, Times] = {}
     tracks = []
     for identity, own in parts.items():
         datings = [dating_of(part.series.variable) for part in own]
-        alike = *datings, *map(_timeline_of, own), frozenset(cadences[identity])
+        alike = *datings, *map(_timeline_of, own), frozenset(stocks[identity])
         if alike not in known:
-            known[alike] = _times(own, datings, cadences[identity])
+            known[alike] = _times(own, datings, stocks[identity])
         meanings = [meaning_of(part.series.variable) for part in own]
         # A forecast's first total or mean may be coded as an instant.
         meaning = next((m for m in meanings if m.statistic != "instant"), meanings[0])
@@ -98,11 +99,13 @@ def stored_tracks(basis: Basis, *, over_time: bool) -> list[Track]:
     return tracks
 
 
-def known_variables(basis: Basis) -> Iterator[tuple[Variable, bytes]]:
-    """All that matched the request, delivered or not, with their packed cadences."""
+def known_variables(basis: Basis) -> Iterator[tuple[Variable, Stock]]:
+    """All that matched the request, delivered or not."""
     for share in basis.shares:
-        yield from ((own.variable, share.cadences[own.cadence]) for own in share.series)
-    yield from ((seen.variable, seen.cadence) for seen in basis.sightings)
+        yield from ((own.variable, stock_of(share, own)) for own in share.series)
+    yield from (
+        (seen.variable, Stock("", b"", b"", seen.cadence, silent=True)) for seen in basis.sightings
+    )
 
 
 def without_keys(variable: Variable, names: set[str]) -> Variable:
@@ -121,21 +124,22 @@ def _timeline_of(part: Delivery) -> tuple[bytes, bytes | int]:
     return part.share.timelines[part.series.timeline], kept
 
 
-def _times(parts: list[Delivery], datings: list[Dating], cadences: set[bytes]) -> Times:
+def _times(parts: list[Delivery], datings: list[Dating], stocks: set[Stock]) -> Times:
     columns = []
     for part, dating in zip(parts, datings, strict=True):
         period = dating.periods(part.moments) or (dating.valid_times(part.moments),) * 2
         columns.append((part.moments.base, part.moments.lead, *period))
     base, lead, begin, end = map(np.concatenate, zip(*columns, strict=True))
-    cadence = reduce(Cadence.merge, map(Cadence.unpack, cadences))
+    axes = parts[0].series.variable.axes
+    history = History(axes, datings[0], list(stocks), Timelines())
     ones = np.ones(len(base), np.int64)
-    return Times(Moments(base, lead), begin, end, ones, ones.astype(bool), cadence)
+    return Times(Moments(base, lead), begin, end, ones, ones.astype(bool), history)
 
 
 def _share_cadences(
     variables: dict[Identity, Variable],
     parts: dict[Identity, list[Delivery]],
-    cadences: dict[Identity, set[bytes]],
+    stocks: dict[Identity, set[Stock]],
 ) -> None:
     """A series keeps its cadence as it changes grid. Grids written side by side have their own."""
     if len({variable.key["gridspec"] for variable in variables.values()}) < 2:
@@ -147,4 +151,4 @@ def _share_cadences(
         held = [part for member in family for part in parts.get(member, [])]
         valid = [dating_of(part.series.variable).valid_times(part.moments) for part in held]
         if valid and len(np.unique(np.concatenate(valid))) == sum(map(len, valid)):
-            cadences |= dict.fromkeys(family, set().union(*map(cadences.__getitem__, family)))
+            stocks |= dict.fromkeys(family, set().union(*map(stocks.__getitem__, family)))

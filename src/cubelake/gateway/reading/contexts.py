@@ -1,0 +1,80 @@
+"""When a variable was written at and around the times asked, so that the judge sees its cadence."""
+
+import math
+
+import numpy as np
+
+from cubelake.catalog.runs import LENGTH, around, sequences_of
+from cubelake.catalog.stream import STRETCH, Stream
+from cubelake.model.answer import Context
+from cubelake.model.moments import ROW
+from cubelake.model.pieces import table_of
+from cubelake.query.completeness.cadence import NEARBY
+
+MOST_STREAMS, MOST_ROWS = 256, 512  # Past these it is left out, and the finest cadence holds.
+
+
+class Contexts:
+    def __init__(self, bounds: tuple[int, int]) -> None:
+        self.bounds = bounds[0] - NEARBY, bounds[1] + NEARBY
+        self.found: dict[Context, int] = {}
+        self._numbers: dict[tuple[object, ...], int] = {}
+        self._rosters: dict[int, list[Stream]] = {}  # a stream for each, by list of streams
+        self._tracks: dict[tuple[str, int], Context | None] = {}
+
+    def number(self, variable: int, streams: list[Stream]) -> int:
+        """In `found`, or -1. `streams` are all that hold the variable within `bounds`."""
+        if len(streams) > MOST_STREAMS:
+            return -1
+        if id(streams) not in self._rosters:
+            self._rosters[id(streams)] = list({own.roster: own for own in streams}.values())
+        alike = id(streams), *(_track(own, variable) for own in self._rosters[id(streams)])
+        if alike not in self._numbers:
+            parts = [self._of_track(stream, _track(stream, variable)) for stream in streams]
+            known = [part for part in parts if part]
+            context = Context(b"".join(p.own for p in known), b"".join(p.others for p in known))
+            fits = len(known) == len(parts) and sum(map(len, context)) <= MOST_ROWS * ROW.size
+            self._numbers[alike] = self.found.setdefault(context, len(self.found)) if fits else -1
+        return self._numbers[alike]
+
+    def _of_track(self, stream: Stream, track: int) -> Context | None:
+        if (stream.name, track) not in self._tracks:
+            self._tracks[stream.name, track] = self._look(stream, track)
+        return self._tracks[stream.name, track]
+
+    def _look(self, stream: Stream, track: int) -> Context | None:
+        packed = stream.tracks[track]
+        has_all = len(stream.tracks) == 1 or table_of(packed)[:, LENGTH].sum() == stream.last
+        if has_all and len(stream.stretches) == STRETCH.size:  # the usual case
+            _, base, lead, base_stride, lead_stride = STRETCH.unpack(stream.stretches)
+            return Context(ROW.pack(stream.last, base, base_stride, lead, lead_stride), b"")
+        start = stream.first_from((self.bounds[0], -math.inf))
+        stop = stream.first_from((self.bounds[1], math.inf))
+        if (steps := _steps(stream, start, stop)) is None or has_all:
+            return None if steps is None else Context(steps, b"")
+        sequences = sequences_of(table_of(around(packed, start, stop - 1)))
+        sequences = sequences[(sequences >= start) & (sequences < stop)]
+        return Context(stream.moments(sequences).pack(), steps * (len(sequences) < stop - start))
+
+
+def _track(stream: Stream, variable: int) -> int:
+    seat = stream.roster.seat(variable)
+    assert seat
+    return seat[0]
+
+
+def _steps(stream: Stream, start: int, stop: int) -> bytes | None:
+    """The stream's own, packed straight from its stretches."""
+    first, base, lead, base_stride, lead_stride = table_of(stream.stretches, 5).T
+    begin = np.maximum(first, start)
+    count = np.minimum(np.append(first[1:], stream.last + 1), stop) - begin
+    skipped = begin - first
+    rows = [
+        count,
+        base + skipped * base_stride,
+        base_stride,
+        lead + skipped * lead_stride,
+        lead_stride,
+    ]
+    table = np.stack(rows, axis=1)[count > 0]
+    return table.astype("<i8").tobytes() if len(table) <= MOST_ROWS else None

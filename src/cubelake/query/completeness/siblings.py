@@ -1,0 +1,196 @@
+"""Members and levels are held to their siblings: what one has, the others are due to have.
+
+A family is the series that differ in nothing but member and level.
+"""
+
+from collections.abc import Iterator
+from functools import cached_property
+from itertools import product, repeat
+from operator import attrgetter
+
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.model.api import Sighting
+from cubelake.model.arrays import Flags, Ints
+from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.query.completeness.cadence import NEARBY
+from cubelake.query.completeness.changes import FIRST_REPEATS
+from cubelake.query.match.candidates import Sorting
+from cubelake.query.match.table import Column, Table, combine, encode, like_groups
+from cubelake.query.match.timelines import Timelines
+from cubelake.query.request import Request
+from cubelake.query.selection import Values
+from cubelake.query.spelling import DAY
+
+MEMBER_KEYS, LEVEL_KEY = ("number", "realization"), "levelist"
+SIBLING_KEYS = (*MEMBER_KEYS, LEVEL_KEY)
+_SIMULATION_KEYS = (
+    *("class", "centre", "generator", "origin", "model", "experiment", "expver"),
+    *("stream", "type", "system", "method", "hdate", *MEMBER_KEYS),
+)
+_NEVER = 2**62
+
+
+class Siblings:
+    """Each array has a value for each row of the table."""
+
+    def __init__(self, request: Request, sorting: Sorting, timelines: Timelines) -> None:
+        self._sorting, self._timelines, table = sorting, timelines, sorting.table
+        lines = encode(stock.timeline for stock in table.stocks.values)
+        self._lines = Column(lines.codes[table.stocks.codes], lines.values)
+        # What a row's family delivers, and what all the parameters of its simulation do.
+        self.times = self.others = Column(np.zeros(table.size, np.int64), [tuple[bytes, ...]()])
+        pairs = combine(table.size, sorting.candidates, self._lines.codes).max(initial=-1) + 1
+        all_agree = pairs == (sorting.candidates.max(initial=-1) + 1) * len(lines.values)
+        if request.infers_times and not all_agree:
+            self.others = self._delivered_by(table.alike(_SIMULATION_KEYS))
+            if any(len(table.column(name).values) > 1 for name in SIBLING_KEYS):
+                self.times = self._delivered_by(self._families)
+
+    @cached_property
+    def _families(self) -> Ints:
+        return _families(self._sorting.table, SIBLING_KEYS)
+
+    def idle(self, rows: Ints) -> Flags:
+        """Those that deliver nothing and need not, since `all` or a range means what is stored."""
+        sorting, idle = self._sorting, np.zeros(self._sorting.table.size, bool)
+        if not (sorting.every or sorting.ranged) or all(self._lines.values):
+            return idle
+        delivers = np.zeros_like(idle)
+        delivers[rows] = np.array(list(map(bool, self._lines.values)), bool)[
+            self._lines.codes[rows]
+        ]
+        if sorting.every:
+            idle |= ~_any(sorting.slots, delivers)
+        if sorting.ranged:
+            idle |= ~_any(sorting.groups, delivers) & _any(self._families, delivers)
+        return idle & ~_any(sorting.groups, self._is_written_then(delivers))
+
+    def _is_written_then(self, delivers: Flags) -> Flags:
+        """Whether it had begun at the times that its family delivers.
+
+        One that begins a few fields after the others has a gap. Only levels under `all` may end.
+        """
+        stocks, timelines = self._sorting.table.stocks, self._timelines
+        held = [timelines.cadence((stock.cadence,)) for stock in stocks.values]
+        begins, ends, strides = np.array([(c.first, c.last, c.stride) for c in held])[
+            stocks.codes
+        ].T
+        bases = [timelines.moments(line).base for line in self._lines.values]
+        spans = np.array([own[[0, -1]] if len(own) else [0, 0] for own in bases])
+        first, last = spans[self._lines.codes[delivers]].T
+        earliest, latest = np.full((2, len(delivers)), [[_NEVER], [-_NEVER]])
+        np.maximum.at(
+            latest, self._families[delivers], (begins + FIRST_REPEATS * strides)[delivers]
+        )
+        np.minimum.at(earliest, self._families[delivers], first)
+        np.maximum.at(latest, self._families[delivers], last)
+        has_begun = begins <= latest[self._families]
+        if set(self._sorting.every).intersection(SIBLING_KEYS) == {LEVEL_KEY}:
+            return has_begun & (ends >= earliest[self._families] - NEARBY)
+        return has_begun
+
+    def _delivered_by(self, kin: Ints) -> Column[tuple[bytes, ...]]:
+        codes, lines = self._lines
+        some = np.unique(combine(len(kin), kin, codes), return_index=True)[1]
+        numbers, values = np.zeros(len(kin), np.int64), list[tuple[bytes, ...]]()
+        for alike in like_groups(kin[some], codes[some]):
+            numbers[kin[some[alike[:, 0]]]] = len(values)
+            values.append(tuple(filter(None, map(lines.__getitem__, codes[some[alike[0]]]))))
+        return Column(numbers[kin], values)
+
+
+def inferred_keys(request: Request) -> list[str]:
+    """Those for members or levels whose values the request leaves to what is stored."""
+    asked = ((name, request.keys.get(name)) for name in SIBLING_KEYS)
+    return [name for name, values in asked if values and (values.every or values.spans)]
+
+
+def holes(request: Request, table: Table, timelines: Timelines) -> list[Sighting]:
+    """Variables that nothing stores, though their siblings or a schedule call for them."""
+    if not set(inferred_keys(request)).intersection(table.names):
+        return []
+    asked = [name for name in SIBLING_KEYS if name in request.keys and name in table.names]
+    names = [name for name in asked if name in MEMBER_KEYS][:1]
+    names += [LEVEL_KEY] * (LEVEL_KEY in asked)
+    families = _families(table, tuple(names))
+
+    def count(keys: list[str]) -> Ints:
+        return np.bincount(families[np.unique(table.alike(keys, families), return_index=True)[1]])
+
+    ragged = count(names) != np.prod([count([name]) for name in names], axis=0)
+    declared = [bool(timelines.cadence((stock.cadence,)).schedule) for stock in table.stocks.values]
+    ragged[families[np.array(declared)[table.stocks.codes]]] = True
+    return [
+        hole
+        for family in np.flatnonzero(ragged)
+        for hole in _holes_in(request, table, np.flatnonzero(families == family), names, timelines)
+    ]
+
+
+def _holes_in(
+    request: Request, table: Table, rows: Ints, names: list[str], timelines: Timelines
+) -> Iterator[Sighting]:
+    codes, stocks = table.stocks
+    cadences = {at: timelines.cadence((stocks[at].cadence,)) for at in set(codes[rows].tolist())}
+    begins = np.zeros(len(stocks), np.int64)
+    begins[list(cadences)] = [cadence.first for cadence in cadences.values()]
+    rows = rows[np.argsort(-begins[codes[rows]], kind="stable")]
+    columns = {name: table.column(name).at(rows) for name in names}
+    # For each value, the row that has had it longest.
+    earliest = {name: dict(zip(own, rows.tolist(), strict=True)) for name, own in columns.items()}
+    days = [bound // DAY for bound in request.base_bounds()]
+    for cadence, name in product(cadences.values(), names):
+        for value in cadence.schedule.values_of(name, *days) if None not in earliest[name] else ():
+            if request.keys[name].terms_met(value):
+                earliest[name].setdefault(value, int(rows[-1]))
+    stored = set(zip(*columns.values(), strict=True))
+    for values in sorted(set(product(*earliest.values())) - stored, key=str):
+        given = {name: value for name, value in zip(names, values, strict=True) if value}
+        if len(given) == len(names) or any(set(own) == {None} for own in earliest.values()):
+            models = [earliest[name][own] for name, own in given.items()]
+            row = models[begins[codes[models]].argmax()]
+            variable = table.variables[row]
+            yield Sighting(replace(variable, key=variable.key | given), stocks[codes[row]].cadence)
+
+
+def with_siblings(request: Request) -> Request | None:
+    """If it lists members and leaves levels open, or the reverse: the request for all of both."""
+    inferred = inferred_keys(request)
+    listed = [name for name in SIBLING_KEYS if name in request.keys and name not in inferred]
+    others = [name for name in listed if (name == LEVEL_KEY) != (LEVEL_KEY in inferred)]
+    if not (inferred and others):
+        return None
+    return replace(request, keys=request.keys | dict.fromkeys(others, Values()))
+
+
+def holes_beside(
+    request: Request, asked: list[Variable], siblings: list[Variable], cadences: list[bytes]
+) -> list[Sighting]:
+    """What a site's `siblings`, which only `with_siblings` matches, call for beside those asked."""
+    wider = with_siblings(request)
+    assert wider
+    widened = {k: v.listed[0] for k, v in request.keys.items() if v != wider.keys[k]}
+    varying = [k for k, v in request.keys.items() if k not in widened and len(v.listed) != 1]
+
+    def values(variables: list[Variable]) -> Iterator[tuple[str | None, ...]]:
+        keys = list(map(attrgetter("key"), variables))
+        return zip(*(map(dict.get, keys, repeat(name)) for name in varying), strict=True)
+
+    places = dict(zip(values(siblings), range(len(siblings)), strict=True))
+    return [
+        Sighting(replace(siblings[at], key=siblings[at].key | widened), cadences[at])
+        for at in sorted(map(places.__getitem__, places.keys() - values(asked)))
+        if widened.keys() <= siblings[at].key.keys()
+    ]
+
+
+def _families(table: Table, but: tuple[str, ...]) -> Ints:
+    axes = encode(axes for _, axes in table.shapes.values).codes[table.shapes.codes]
+    return table.alike((name for name in table.names if name not in (*but, *SOFT_KEYS)), axes)
+
+
+def _any(codes: Ints, flags: Flags) -> Flags:
+    """For each row, whether any with its code is flagged."""
+    return np.bincount(codes, flags)[codes] > 0
