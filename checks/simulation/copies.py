@@ -15,7 +15,7 @@ from checks.promises.census import messages_in
 from checks.promises.judge.disks import COPIES, OF_A_VOLUME
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import History, Step
-from checks.promises.record import Fault, Write
+from checks.promises.record import Fault, Loss, Write
 from checks.simulation.faults import DESTROYING, STOPPING_WRITES, WRITING_TO_DISKS
 from checks.simulation.machine.scheduler import world
 from cubelake.local import LocalCluster
@@ -83,10 +83,12 @@ class Watch:
 class _Site:
     def __init__(self, history: History, site: str) -> None:
         self._faults = [fault for fault in history.all(Fault) if fault.may_be_inside(site)]
+        destroyed = {key for loss in history.all(Loss) for key in loss.keys}
         self._steps = {
             digest: history.step_of[message.key]
             for digest, message in history.messages.items()
-            if not message.decoy and history.streams[message.stream].site == site
+            if not (message.decoy or message.key in destroyed)
+            and history.streams[message.stream].site == site
         }
         self._writes: dict[Step, list[Write]] = defaultdict(list)
         for write in history.all(Write):

@@ -17,7 +17,9 @@ UNREAD, STARTING, RUNNING = Owner(), Owner(generation=1), Owner("", 1, True, nex
 @pytest.mark.parametrize(
     ("label", "owner", "labels", "refused"),
     [
-        ("a", Owner("a"), "abb", False),
+        ("a", Owner("a", trusted=True), "abb", False),
+        ("a", Owner("a"), "abb", True),  # a whole machine from another lake
+        ("a", Owner("a"), "aabb", False),
         ("b", Owner("a"), "abb", True),
         ("b", UNREAD, "abb", False),
         ("a", UNREAD, "abb", True),

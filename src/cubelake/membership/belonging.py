@@ -49,9 +49,12 @@ def lake_of_site(owner: Owner, labels: Iterable[str]) -> str | None:
 
 def judge_label(label: str, owner: Owner, labels: Iterable[str]) -> str | None:
     """Why the disk is refused, if it is. `labels` are those of all that answer."""
-    lake = lake_of_site(owner, labels)
+    counts = Counter(filter(None, labels))
+    lake = lake_of_site(owner, counts.elements())
     if lake == label:
-        return None
+        if owner.trusted or counts[label] >= max(counts.values(), default=0):
+            return None
+        return f"its disk and the catalog belong to the lake {label}, and most disks to another"
     if lake is None:
         return f"its disk belongs to the lake {label}, and as many disks to another"
     whose = "the site's catalog belongs" if owner.lake else "most of the site's disks belong"

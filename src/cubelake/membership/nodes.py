@@ -217,13 +217,18 @@ class Nodes:
             raise Unavailable(f"{node.name} has another disk now, or has left the config")
 
     async def _ask_vitals(self, node: NodeLink, timeout: float) -> Vitals:
-        owner, accepted = self._register.owner(), "" if node.refusal else node.serial
-        call = replace(
-            self.pulse(),
-            accepted=accepted,
-            lake=owner.lake if owner.trusted or not accepted else "",  # It labels an accepted disk.
-            now=self._passed_lately(),
-        )
+        """A disk tells only its label until it is told that this is the site's lake."""
+        owner = self._register.owner()
+        lake = node.vitals.lake if node.vitals and not node.refusal else ""
+        lake = owner.lake if owner.trusted else lake
+        vitals = await self._pulse(node, lake, timeout)
+        if vitals.lake not in ("", lake) and not await self._recogniser.refusal(node, vitals):
+            return await self._pulse(node, vitals.lake, timeout)
+        return vitals
+
+    async def _pulse(self, node: NodeLink, lake: str, timeout: float) -> Vitals:
+        accepted = "" if node.refusal else node.serial
+        call = replace(self.pulse(), accepted=accepted, lake=lake, now=self._passed_lately())
         try:
             node.reported = await node.pulse.ask(call, timeout)
         except Unavailable:

@@ -51,7 +51,7 @@ class Recogniser:
         ):
             return None  # A twin is noticed by the heartbeat of whichever comes second.
         if vitals.lake:
-            if not self._register.owner().lake:
+            if not self._register.owner().trusted:
                 await self._hear_all()
             labels = [reported.lake for reported in self._answering().values()]
             refusal = belonging.judge_label(vitals.lake, self._register.owner(), labels)

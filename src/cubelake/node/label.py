@@ -26,9 +26,6 @@ class Label:
             marks[0].split(".")[1:3] if marks else ("", runtime().random_name(8))
         )
 
-    def is_foreign_to(self, lake: str) -> bool:
-        return bool(lake and self.lake) and lake != self.lake
-
     def write(self, lake: str) -> None:
         (self._root / f"disk.{lake}.{self.serial}").touch()
         sync_folder(self._root)

@@ -35,7 +35,7 @@ log = logging.getLogger(__name__)
 SLOW_READ = 0.25  # seconds, from which a read is logged
 ASIDE_PAUSE = 10.0  # between looks at what has been kept aside for long enough
 # The disk's deadlines, in units of `silence`. One sync may rightly take many seconds.
-READ_SILENCES, SYNC_SILENCES = 2, 8
+READ_SILENCES, SYNC_SILENCES = 2, 4
 
 
 def threaded(work: Callable[[Any, memoryview], Any], pool: Executor | None) -> Handler:
@@ -127,7 +127,8 @@ class Node:
 
     async def _pulse(self, call: calls.Pulse, body: memoryview) -> calls.Vitals:
         self.watchdog.check()
-        if self.label.is_foreign_to(call.lake):
+        vouched_for = call.lake == self.label.lake or call.accepted is None
+        if self.label.lake and not vouched_for:
             return self._label_only()
         if self._journal is None:
             await asyncio.to_thread(lambda: self.journal)
