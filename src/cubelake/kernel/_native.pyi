@@ -1,5 +1,8 @@
 """The C module. It trusts the sizes and offsets that this package has checked."""
 
+from collections.abc import Callable, Mapping
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -97,3 +100,45 @@ def region_sums(
     hard: NDArray[np.bool_],
     /,
 ) -> None: ...
+
+_Take = Callable[[int], memoryview]
+_Outcome = tuple[memoryview | None, bytes, bytes, bytes, int]
+_Volumes = Mapping[int, object]
+
+def read_headers(*fields_status_and_headers: NDArray[Any]) -> None: ...
+def write_fields(*arguments: NDArray[Any] | bytes | int | _Take) -> memoryview | None: ...
+def write_plane(*arguments: NDArray[np.uint32] | bytes | int | _Take) -> memoryview: ...
+def open_volume(
+    fd: int,
+    seed: int,
+    start: int,
+    stop: int,
+    offset: int,
+    stretches: NDArray[np.void],
+    sheets: NDArray[np.void],
+    rows: NDArray[np.void],
+    chunk_starts: NDArray[np.int64],
+    chunk_lengths: NDArray[np.uint32],
+    /,
+) -> object: ...
+def locate(volumes: _Volumes, pieces: NDArray[np.int64], plane: int, /) -> _Outcome: ...
+def sealed_tile(
+    volumes: _Volumes,
+    pieces: NDArray[np.int64],
+    patches: NDArray[np.int64],
+    ranges: NDArray[np.int64],
+    plane: int,
+    take: _Take,
+    /,
+) -> _Outcome: ...
+def restore(
+    volumes: _Volumes,
+    pieces: NDArray[np.int64],
+    patches: NDArray[np.int64],
+    destinations: NDArray[np.void],
+    start: int,
+    stop: int,
+    ahead: int,
+    /,
+) -> _Outcome: ...
+def read_ranges(fd: int, ranges: NDArray[np.int64], out: memoryview, /) -> bool: ...

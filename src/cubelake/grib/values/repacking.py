@@ -16,7 +16,7 @@ _GRIB1_SPECTRAL = 0x80
 
 
 class Repacked(NamedTuple):
-    data: bytes  # not a message: the integers, then any bitmap
+    data: bytes  # not a message: a zero, any bitmap, then the integers
     packing: Packing
     values: Floats  # as ecCodes decodes the original
 
@@ -42,14 +42,15 @@ def repack(message: Buffer) -> Repacked | None:
             return None
         bits = 16 if codes.max() < 2**16 else 32
         integers = codes.astype(f">u{bits // 8}").tobytes()
-    bitmap = b"" if present.all() else b"\0" + np.packbits(present).tobytes()
+    bitmap = b"" if present.all() else np.packbits(present).tobytes()
     packing = Packing(
         "simple",
         len(values),
         len(known),
         bits,
         *scaling,
+        data_offset=1 + len(bitmap),
         data_length=len(integers),
-        bitmap_offset=len(integers) + 1 if bitmap else -1,  # The kernel takes 0 for none.
+        bitmap_offset=1 if bitmap else -1,  # The kernel takes 0 for none.
     )
-    return Repacked(integers + bitmap, packing, values)
+    return Repacked(b"\0" + bitmap + integers, packing, values)

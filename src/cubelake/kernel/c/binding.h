@@ -7,6 +7,7 @@
 #include "extract.h"
 
 extern PyMethodDef segment_methods[];
+extern PyMethodDef sheet_methods[];
 
 static inline PyObject *fail(const char *cause) {
     PyErr_SetString(PyExc_ValueError, cause);

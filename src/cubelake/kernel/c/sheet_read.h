@@ -1,0 +1,88 @@
+/* Reading sealed volumes: from addresses to byte ranges, and from those to verified records. */
+#pragma once
+
+#include "sheet_record.h"
+
+/* Consecutive positions of a column, at consecutive rows of a sheet. */
+typedef struct {
+    int64_t column, position, count, sheet, row;
+} Stretch;
+
+typedef struct {
+    int fd;
+    uint32_t seed;
+    int64_t start, stop, offset; /* the part of the body that the file has, and where */
+    const Stretch *stretches;    /* ascending */
+    size_t stretch_count;
+    const Sheet *sheets;
+    const SheetRow *rows;
+    const int64_t *chunk_starts;
+    const uint32_t *chunk_lengths;
+} SealedVolume;
+
+typedef enum { SERVED, ABSENT, WAITING, ONLY_WHOLE } Fate;
+
+/* A row of model/pieces.py, and what became of it. */
+typedef struct {
+    int64_t volume, column, position, count, stride, row;
+    int64_t fate;
+    int64_t first_field; /* in the volume's table of rows, unless it is absent */
+    const SealedVolume *held;
+    const Sheet *sheet;
+} Part;
+
+/* Bytes of a body that are wanted from elsewhere, or have come from there. */
+typedef struct {
+    int64_t volume, start, length;
+    int64_t detail; /* of a wanted one: whether it was found damaged. Of a patch: its address. */
+} Fetched;
+
+/* What is wanted of one sheet. */
+typedef struct {
+    Part *parts;
+    size_t part_count, row_count;
+    const SealedVolume *held;
+    const Sheet *sheet; /* or that of one of its planes */
+    size_t first_run, stop_run;
+    size_t first_extent, stop_extent;
+    bool by_table, waiting;
+} Job;
+
+typedef struct Reading Reading;
+
+/* What a kind of read does with each job. The records are indexed by the sheet's rows. */
+typedef struct {
+    /* The first piece of the sheet that it wants from `piece` on, or SIZE_MAX. `*hint` starts at 0. */
+    size_t (*next_piece)(Reading *reading, const Sheet *sheet, size_t piece, size_t *hint);
+    void (*open)(Reading *reading, const Job *job);
+    bool (*take)(Reading *reading, const Job *job, size_t piece, const Bytes *records);
+    void (*close)(Reading *reading, const Job *job, bool served);
+} Taker;
+
+/* Starts zeroed but for the first four, and ends with reading_free(). */
+struct Reading {
+    const Fetched *patches; /* ascending */
+    size_t patch_count;
+    int64_t plane;
+    int64_t ahead; /* further bytes of a chunk that a cold disk should bring in with a few rows */
+
+    Growing parts, jobs, wanted, extents, pieces, bytes;
+    uint64_t read_bytes;
+    bool out_of_memory;
+    uint16_t rows[MOST_ROWS]; /* of the sheet, for each of the job's fields */
+    Decoder *decoder;
+};
+
+/* Adds the parts of a row of pieces. `held` is NULL for a volume that is not here. */
+void add_parts(Reading *reading, const int64_t *piece, const SealedVolume *held);
+
+/* Orders the parts, and groups them. */
+void make_jobs(Reading *reading);
+
+/* Sets every part's fate, and lists the bytes that those still WAITING want. */
+void run_jobs(Reading *reading, const Taker *taker);
+
+void reading_free(Reading *reading);
+
+/* Ranges of a file as (offset, length), end to end. A cold disk gets them all at once. */
+bool read_ranges(int fd, const int64_t *ranges, size_t count, uint8_t *out);

@@ -1,0 +1,163 @@
+"""Sheets of the sealed form, as the kernel writes and reads them for `cubelake.sealed`."""
+
+from collections.abc import Mapping
+from typing import NamedTuple, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cubelake import buffers
+from cubelake.kernel import _native
+from cubelake.kernel.extraction import StoredFields, checked_ranges
+from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Ints
+
+SLACK = 64  # bytes that the kernel may write past what it fills
+MOST_ROWS = 1024
+FEWEST_PIECE_CELLS, MOST_PIECE_CELLS = 32, 8192
+OPAQUE, SIMPLE, CCSDS = range(3)  # kinds
+ABSENT, WAITING, ONLY_WHOLE = 1, 2, 3  # fates
+FATE, FIRST_FIELD = 6, 7  # the columns that a part has beyond those of a piece
+
+Records = NDArray[np.void]
+
+
+def _int64s(names: str) -> np.dtype[np.void]:
+    return np.dtype([(name, "<i8") for name in names.split()])
+
+
+SHEET = _int64s("cells piece_cells band_pieces rows run_rows first_row first_chunk planes")
+STRETCH = _int64s("column position count sheet row")
+CURSOR = _int64s("rank bits greatest block_bit last_value zero_blocks")
+DESTINATION = _int64s("bitmap data limit bits")
+_SCALING = [("reference", "<f8"), ("binary_scale", "<i2"), ("decimal_scale", "<i2")]
+_CCSDS = [("ccsds_flags", "u1"), ("ccsds_block_size", "<u2"), ("ccsds_interval", "<u2")]
+_KIND = [("kind", "u1"), ("bits", "u1")]
+ROW = np.dtype([*_SCALING, ("greatest", "<u4"), *_KIND, ("has_bitmap", "u1"), *_CCSDS])
+INDEX_HEADER = np.dtype(
+    [
+        *[("version", "u1"), *_KIND, *_CCSDS, ("cells", "<u4"), ("count", "<u4"), *_SCALING],
+        *[("spacing", "<u4"), ("data_offset", "<i8"), ("data_length", "<i8")],
+        *[("bitmap_offset", "<i8"), ("message_length", "<i8"), ("message_checksum", "<u4")],
+    ]
+)
+
+
+def read_headers(fields: StoredFields) -> tuple[Records, NDArray[np.uint8]]:
+    """Each field's index header, and its status."""
+    count = len(fields.fds)
+    headers, status = np.zeros(count, INDEX_HEADER), np.empty(count, np.uint8)
+    _native.read_headers(*fields, status, headers)
+    return headers, status
+
+
+class Slab(NamedTuple):
+    """Consecutive pieces of a sheet."""
+
+    sheet: np.void
+    seed: int
+    first_piece: int
+    pieces: int
+
+    def _arguments(self) -> tuple[bytes, int, int, int, NDArray[np.uint32]]:
+        runs = -(-self.sheet["rows"] // self.sheet["run_rows"])
+        run_ends = np.empty((self.pieces, runs), np.uint32)
+        return self.sheet.tobytes(), self.seed, self.first_piece, self.pieces, run_ends
+
+
+class Chunks(NamedTuple):
+    data: memoryview
+    run_ends: NDArray[np.uint32]  # [piece, run], from the start of each chunk
+
+
+def write_fields(
+    slab: Slab, fields: StoredFields, headers: Records, cursors: Records, sums: NDArray[np.uint32]
+) -> Chunks | NDArray[np.uint8]:
+    """Moves the cursors on, and fills `sums` unless it is empty. Statuses if any is damaged."""
+    status, own = np.empty(len(headers), np.uint8), slab._arguments()
+    share = slab.pieces * int(slab.sheet["piece_cells"]) / int(slab.sheet["cells"])
+    expected = int(1.25 * min(share, 1) * headers["message_length"].sum())
+    data = _native.write_fields(
+        *fields, status, headers, cursors, sums, expected, *own, buffers.take
+    )
+    return status if data is None else Chunks(data[:-SLACK], own[-1])
+
+
+def write_plane(slab: Slab, integers: NDArray[np.uint32]) -> Chunks:
+    """`integers` is [row, cell of the slab]."""
+    own, integers = slab._arguments(), np.ascontiguousarray(integers, np.uint32)
+    data = _native.write_plane(integers, integers.shape[1], *own, buffers.take)
+    return Chunks(data[:-SLACK], own[-1])
+
+
+open_volume = _native.open_volume
+
+
+class Opened(Protocol):
+    handle: object  # from open_volume
+
+
+class Outcome(NamedTuple):
+    tile: memoryview | None
+    spans: bytes  # the rows that were served, in the tile's order
+    others: Ints  # parts: pieces, each with its FATE and FIRST_FIELD
+    wanted: Ints  # volume, start, length, and whether those bytes were found damaged
+    read_bytes: int
+
+
+def _outcome(
+    tile: memoryview | None, spans: bytes, others: bytes, wanted: bytes, read_bytes: int
+) -> Outcome:
+    return Outcome(tile, spans, _table(others, 8), _table(wanted, 4), read_bytes)
+
+
+def _table(packed: bytes, width: int) -> Ints:
+    return np.ndarray((len(packed) // (8 * width), width), np.int64, packed)
+
+
+def locate(volumes: Mapping[int, Opened], pieces: Ints, plane: int = 0) -> Ints:
+    """The parts of the pieces. Nothing is read."""
+    return _outcome(*_native.locate(volumes, _packed(pieces), plane)).others
+
+
+def cut_tile(
+    volumes: Mapping[int, Opened], pieces: Ints, patches: Ints, ranges: Ints, plane: int
+) -> Outcome:
+    """`patches` are ascending rows of volume, start, length and the address of those bytes."""
+    cells = checked_ranges(ranges)
+    return _outcome(
+        *_native.sealed_tile(volumes, _packed(pieces), patches, cells, plane, buffers.take)
+    )
+
+
+def restore(
+    volumes: Mapping[int, Opened],
+    pieces: Ints,
+    patches: Ints,
+    destinations: Records,
+    cells: tuple[int, int],
+    ahead: int,
+) -> Outcome:
+    """Writes the messages' own bits for whole pieces of cells, to each row's destination."""
+    return _outcome(
+        *_native.restore(volumes, _packed(pieces), patches, destinations, *cells, ahead)
+    )
+
+
+def _packed(table: Ints) -> Ints:
+    return np.ascontiguousarray(table, np.int64)
+
+
+def address_of(buffer: Buffer) -> int:
+    return np.frombuffer(buffer, np.uint8).ctypes.data
+
+
+def read_ranges(fd: int, ranges: Ints) -> memoryview:
+    """Rows of offset and length, end to end. A cold disk is given them all at once."""
+    ranges = _packed(ranges).reshape(-1, 2)
+    if ranges.min(initial=0) < 0 or ranges.max(initial=0) >> 44:
+        raise ValueError("an offset or a length is out of range")
+    out = buffers.take(int(ranges[:, 1].sum()))
+    if not _native.read_ranges(fd, ranges, out):
+        raise OSError("the file is cut short or cannot be read")
+    return out

@@ -1,0 +1,30 @@
+"""The sealed form of a volume: its bytes, its parity, and reading it. No network or waiting."""
+
+from cubelake.kernel.sheets import read_ranges
+from cubelake.sealed.building import Built, build
+from cubelake.sealed.errors import BadHead, Unsealable
+from cubelake.sealed.fetching import Part, Served, Task, run
+from cubelake.sealed.messages import digests, headers, messages
+from cubelake.sealed.parity import Code, split
+from cubelake.sealed.values import values
+from cubelake.sealed.volume import Sealed, shard_of
+
+__all__ = [
+    "BadHead",
+    "Built",
+    "Code",
+    "Part",
+    "Sealed",
+    "Served",
+    "Task",
+    "Unsealable",
+    "build",
+    "digests",
+    "headers",
+    "messages",
+    "read_ranges",
+    "run",
+    "shard_of",
+    "split",
+    "values",
+]

@@ -1,0 +1,15 @@
+"""What can go wrong with a sealed volume, beside a failing disk."""
+
+from cubelake.model.arrays import Ints
+
+
+class BadHead(ValueError):
+    """It is damaged, or of a version that this release does not know."""
+
+
+class Unsealable(Exception):
+    """Some fields did not give their digests, so this copy of them is damaged."""
+
+    def __init__(self, fields: Ints) -> None:
+        super().__init__(f"{len(fields)} of the volume's fields are damaged")
+        self.fields = fields  # their places among those that were given

@@ -1,0 +1,125 @@
+"""Notes: what a body keeps of some fields beside their values. One kind has their digests, and
+the other their frames, which are the messages without their bitmaps and coded values."""
+
+from collections.abc import Mapping, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+
+from cubelake.kernel.sheets import read_ranges
+from cubelake.model.answer import Buffer
+from cubelake.sealed.fetching import LENGTH, MOST_FAILURES, Served, Task, ask
+from cubelake.sealed.head import zstd
+from cubelake.sealed.volume import Sealed
+
+DIGEST_BYTES = 16
+
+
+class Outline(NamedTuple):
+    """Of a message. A section's bytes are those that the frame lacks."""
+
+    length: int
+    bitmap_offset: int = 0
+    bitmap_bytes: int = 0
+    data_offset: int = 0
+    data_bytes: int = 0
+
+    @property
+    def framing(self) -> list[tuple[int, int]]:
+        """The three ranges of the message that its frame has."""
+        return [
+            (0, self.bitmap_offset),
+            (self.bitmap_offset + self.bitmap_bytes, self.data_offset),
+            (self.data_offset + self.data_bytes, self.length),
+        ]
+
+
+class Frame(NamedTuple):
+    outline: Outline
+    data: Buffer
+
+    def parts(self) -> list[Buffer]:
+        first, second, _ = (stop - start for start, stop in self.outline.framing)
+        return [self.data[:first], self.data[first : first + second], self.data[first + second :]]
+
+    def put_in(self, message: memoryview) -> None:
+        for (start, stop), part in zip(self.outline.framing, self.parts(), strict=True):
+            message[start:stop] = part
+
+
+def encode_frames(frames: Sequence[Frame]) -> bytes:
+    outlines = np.array([frame.outline for frame in frames], "<i8").T.tobytes()
+    count = len(frames).to_bytes(4, "little")
+    return zstd.compress(b"".join([count, outlines, *(frame.data for frame in frames)]))
+
+
+def decode_frames(note: Buffer) -> list[Frame]:
+    plain = memoryview(zstd.decompress(note))
+    count, width = int.from_bytes(plain[:4], "little"), len(Outline._fields)
+    table = np.frombuffer(plain, "<i8", count * width, 4).reshape(width, count)
+    at, frames = 4 + table.nbytes, []
+    for outline in map(Outline._make, table.T.tolist()):
+        length = outline.length - outline.bitmap_bytes - outline.data_bytes
+        frames.append(Frame(outline, plain[at : at + length]))
+        at += length
+    return frames
+
+
+def checksum(note: Buffer) -> int:
+    return xxhash.xxh3_64_intdigest(note)
+
+
+class Note(NamedTuple):
+    volume: int
+    start: int
+    length: int
+    checksum: int
+    first_field: int
+
+
+def notes_of(volumes: Mapping[int, Sealed], number: int, frames: bool) -> list[Note]:
+    head, starts = volumes[number].head, volumes[number].note_starts
+    table = head.frame_notes if frames else head.digest_notes
+    starts = starts[len(head.digest_notes) * frames :].tolist()
+    return [
+        Note(number, start, length, check, first)
+        for start, (first, length, check) in zip(starts, table.tolist(), strict=False)
+    ]
+
+
+def read_notes(
+    volumes: Mapping[int, Sealed], notes: Sequence[Note], served: Served
+) -> Task[dict[Note, memoryview]]:
+    """Those that pass their checksums."""
+    found: dict[Note, memoryview] = {}
+    failures = dict.fromkeys(notes, 0)
+
+    def consider(note: Note, data: memoryview | None) -> None:
+        served.read_bytes += note.length
+        if data is not None and checksum(data) == note.checksum:
+            found[note] = data
+        else:
+            failures[note] += 1
+
+    for note in failures:
+        volume = volumes[note.volume]
+        if volume.start <= note.start <= volume.stop - note.length:
+            consider(note, _read_locally(volume, note))
+    while left := [n for n, count in failures.items() if n not in found and count <= MOST_FAILURES]:
+        wants = np.array([(note.volume, note.start, note.length, failures[note]) for note in left])
+        answer = yield from ask(wants)
+        for note, (start, stop) in zip(
+            left, pairwise([0, *wants[:, LENGTH].cumsum()]), strict=True
+        ):
+            consider(note, answer[start:stop])
+    return found
+
+
+def _read_locally(volume: Sealed, note: Note) -> memoryview | None:
+    offset = note.start - volume.start + volume.offset
+    try:
+        return read_ranges(volume.fd, np.array([offset, note.length]))
+    except OSError:
+        return None

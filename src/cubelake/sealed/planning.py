@@ -1,0 +1,126 @@
+"""Which fields share a sheet, and how finely each sheet is cut. Readers take any such choice."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from cubelake.kernel import blocks
+from cubelake.kernel.sheets import (
+    CCSDS,
+    FEWEST_PIECE_CELLS,
+    MOST_PIECE_CELLS,
+    MOST_ROWS,
+    OPAQUE,
+    SHEET,
+    STRETCH,
+    Records,
+)
+from cubelake.model.arrays import Ints
+from cubelake.sealed.head import pieces_in
+
+SHARED_ROWS = 256  # of a sheet of short columns, all of which a read of one passes over
+RECORD_COST = 3.7  # bytes that a record has beside the message's bits
+RECORD_SHARE = 0.09  # of the message, that those may take
+SUMMED_RECORD_SHARE = 0.04  # where block sums take the rest
+MASKED_RECORD_SHARE = 0.13  # A mask is mostly far shorter than the bitmap, which pays for this.
+CHUNK_BYTES = 2048  # at least, since every shard's head lists each chunk
+RUN_BYTES = 1024  # at least, since each has a checksum
+BANDS = 256
+# One field of a sheet that is too large to read through takes a disk read for each piece.
+LARGE_SHEET_BYTES = 1 << 29
+MOST_PIECES = 1 << 17
+PLANE_PIECE = 64  # blocks
+SUMS, MISSING, HIGHS, LOWS, LARGE_MISSING = PLANES = range(1, 6)
+
+
+class Plan(NamedTuple):
+    order: Ints  # of the given fields, as rows of the volume
+    stretches: Records
+    sheets: Records
+
+
+def plan(addresses: Ints, headers: Records) -> Plan:
+    cells = np.where(headers["kind"] == OPAQUE, 0, headers["cells"]).astype(np.int64)
+    order = np.lexsort([addresses[:, 1], addresses[:, 0], cells])
+    cells, headers, (column, position) = cells[order], headers[order], addresses[order].T
+    shapes = [
+        shape
+        for start, stop in pairwise([*_sheet_starts(cells, column), len(order)])
+        for shape in _shapes(int(cells[start]), headers[start:stop], start)
+    ]
+    sheets = np.array(shapes, SHEET)
+    sheets["first_chunk"] = pieces_in(sheets).cumsum() - pieces_in(sheets)
+
+    breaks = (np.diff(column, prepend=-1) != 0) | (np.diff(position, prepend=-2) != 1)
+    breaks[sheets["first_row"]] = True
+    starts, first_rows = np.flatnonzero(breaks), sheets["first_row"]
+    sheet = first_rows.searchsorted(first_rows[first_rows.searchsorted(starts, "right") - 1])
+    counts = np.diff(starts, append=len(order))
+    table = [column[starts], position[starts], counts, sheet, starts - first_rows[sheet]]
+    stretches = np.column_stack(table).view(STRETCH).ravel()
+    return Plan(order, np.sort(stretches, order=["column", "position"]), sheets)
+
+
+def _sheet_starts(cells: Ints, column: Ints) -> Iterator[int]:
+    edges = np.flatnonzero(np.diff(cells, prepend=-1) | np.diff(column, prepend=-1)).tolist()
+    room = 0
+    for start, stop in pairwise([*edges, len(cells)]):
+        count = stop - start
+        if count > room or cells[start] != cells[start - 1]:
+            parts = -(-count // MOST_ROWS)
+            yield from (start + count * part // parts for part in range(parts))
+            room = SHARED_ROWS
+        room -= count
+
+
+def _shapes(cells: int, headers: Records, first_row: int) -> Iterator[tuple[int, ...]]:
+    """A sheet, and then those of its block sums."""
+    rows = len(headers)
+
+    def shape(cells: int, piece: int, record_bytes: float, planes: int) -> tuple[int, ...]:
+        run_rows = min(_power_of_two(RUN_BYTES / record_bytes), MOST_ROWS)
+        return (
+            cells,
+            piece,
+            max(1, -(-cells // (piece * BANDS))),
+            rows,
+            run_rows,
+            first_row,
+            0,
+            planes,
+        )
+
+    coded = headers[headers["bits"] > 0]
+    data_bytes = int(coded["data_length"].sum())
+    cell_bytes = max(data_bytes, 1) / (rows * max(cells, 1))
+    summed = cells >= blocks.FEWEST_CELLS
+    fewest = [
+        _record_bytes(coded, summed) / cell_bytes,
+        CHUNK_BYTES / (rows * cell_bytes),
+        cells / MOST_PIECES if data_bytes > LARGE_SHEET_BYTES else 0,
+        blocks.SMALL if summed else FEWEST_PIECE_CELLS,
+    ]
+    piece = min(_power_of_two(max(fewest)), MOST_PIECE_CELLS)
+    yield shape(cells, piece, piece * cell_bytes + 1, len(PLANES) * summed)
+    for plane in PLANES if summed else ():
+        count = -(-cells // (blocks.SMALL if plane <= MISSING else blocks.LARGE))
+        is_missing = plane in (MISSING, LARGE_MISSING)
+        yield shape(count, PLANE_PIECE, 4 if is_missing else 2 * PLANE_PIECE, 0)
+
+
+def _record_bytes(coded: Records, summed: bool) -> float:
+    """The least that the average record should have of its message."""
+    ccsds = coded[coded["kind"] == CCSDS]
+    share = SUMMED_RECORD_SHARE if summed else RECORD_SHARE
+    # With a bitmap or an odd size, a piece's first block is also the last of the piece before.
+    size = ccsds["ccsds_block_size"].astype(np.int64)
+    repeats = (ccsds["bitmap_offset"] > 0) | (FEWEST_PIECE_CELLS % size > 0)
+    repeated = (RECORD_COST + size * ccsds["data_length"] / ccsds["count"].clip(1))[repeats].sum()
+    cost = RECORD_COST * len(ccsds) + (len(coded) - len(ccsds))
+    return float(cost / share + repeated / MASKED_RECORD_SHARE) / max(len(coded), 1)
+
+
+def _power_of_two(least: float) -> int:
+    return 1 << max(int(np.ceil(least)) - 1, 0).bit_length()

@@ -1,0 +1,110 @@
+"""Volumes that are sealed into shard files, and read as a node with one of those would."""
+
+import numpy as np
+import xxhash
+
+from cubelake import grib, kernel, sealed
+from cubelake.model.pieces import pieces_at, rows_of
+from tests.kernel.fields import Field, Shelf
+
+NUMBER = 7
+
+
+def field_of(message):
+    return Field(bytes(message), grib.describe(message).packing, grib.decode(message))
+
+
+def build(folder, fields, scratch, spoil=None):
+    """`fields` is a dict by (column, position)."""
+    with open(folder / "fields", "w+b", buffering=0) as file:
+        shelf = Shelf(file)
+        places = np.array([shelf.add(field) for field in fields.values()])
+        if spoil:
+            spoil(shelf)
+        digests = b"".join(xxhash.xxh3_128_digest(field.message) for field in fields.values())
+        return sealed.build(
+            kernel.StoredFields.of(*places.T),
+            np.array(list(fields)),
+            np.frombuffer(digests, np.int64).reshape(-1, 2),
+            scratch.fileno(),
+        )
+
+
+def shards_of(built, code):
+    stripes = [shards for _, shards in built.stripes(code, 50_000)]
+    return [bytearray(b"".join(parts)) for parts in zip(*stripes, strict=True)]
+
+
+class Site:
+    """Holds shard `own` in a file, and the others in memory."""
+
+    def __init__(self, folder, fields, code=None, own=0):
+        self.fields, self.code, self.own = fields, code or sealed.Code(1, 0), own
+        with open(folder / "scratch", "w+b") as scratch:
+            built = build(folder, fields, scratch)
+            self.shards = shards_of(built, self.code)
+        self.head, self.length = built.head, len(self.shards[0])
+        self.cuts = built.cuts(self.length, self.code.data)
+        self.file = open(folder / "shard", "w+b", buffering=0)  # noqa: SIM115
+        self.lost, self.asked = set(), []
+        self.hold(own)
+
+    def __del__(self):
+        if hasattr(self, "file"):
+            self.file.close()
+
+    def hold(self, own):
+        self.file.seek(0)
+        self.file.write(b"label" + self.shards[own])
+        span = own * self.length, (own + 1) * self.length
+        self.volumes = {NUMBER: sealed.Sealed(self.head, self.file.fileno(), *span, offset=5)}
+
+    def fetch(self, wants):
+        self.asked.append(wants)
+        found = []
+        for _, start, length, failures in wants.tolist():
+            for shard, first, size in sealed.split([start, length], self.length).tolist():
+                ranges = {n: own[first : first + size] for n, own in enumerate(self.shards)}
+                gone = self.lost | ({shard} if failures and self.code.spare else set())
+                found.append(self.code.rebuild({n: ranges[n] for n in ranges.keys() - gone}, shard))
+        return b"".join(found)
+
+    def serve(self, read, addresses, *more):
+        pieces = pieces_at([(NUMBER, *address) for address in addresses])
+        return sealed.run(read(self.volumes, pieces, *more), self.fetch)
+
+    def values(self, addresses, ranges, plane=0):
+        """By row, for those that were served."""
+        ranges, found = np.array(ranges).reshape(-1, 2), {}
+        self.served = self.serve(sealed.values, addresses, ranges, plane)
+        for part in self.served.parts:
+            rows = rows_of(part.spans).tolist()
+            out = np.empty((len(rows), int(np.diff(ranges).sum())))
+            kernel.decode_tile(b"".join(part.buffers), out, [0, len(rows)])
+            found |= zip(rows, out, strict=True)
+        return found
+
+    def messages(self, addresses, read=sealed.messages):
+        self.served = self.serve(read, addresses)
+        return {
+            row: bytes(message)
+            for part in self.served.parts
+            for row, message in zip(rows_of(part.spans).tolist(), part.buffers, strict=True)
+        }
+
+    def wrong_values(self, addresses, ranges, found):
+        cells = np.concatenate([np.arange(*pair) for pair in np.reshape(ranges, (-1, 2))])
+        return [
+            addresses[row]
+            for row, values in found.items()
+            if values.tobytes() != self.fields[addresses[row]].values[cells].tobytes()
+        ]
+
+    def check_values(self, addresses, ranges):
+        found = self.values(addresses, ranges)
+        assert sorted(found) == list(range(len(addresses)))
+        assert self.wrong_values(addresses, ranges, found) == []
+
+    def check_messages(self, addresses):
+        expected = {row: self.fields[address].message for row, address in enumerate(addresses)}
+        assert self.messages(addresses) == expected
