@@ -1,8 +1,8 @@
 """The rows of Shares that are part of the answer, once omissions are taken out."""
 
 from collections.abc import Iterable, Iterator
-from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from cubelake.model.answer import Omission, Series, Share
@@ -10,7 +10,7 @@ from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moments
 
 
-class Delivery(NamedTuple):
+class Delivery(msgspec.Struct, frozen=True, gc=False):
     share: Share
     series: Series
     moments: Moments
@@ -30,8 +30,8 @@ def deliveries(shares: Iterable[Share], omissions: Iterable[Omission] = ()) -> I
         timelines = [Moments.unpack(packed) for packed in share.timelines]
         for number, series in enumerate(share.series):
             moments = timelines[series.timeline]
-            rows = np.arange(series.row, series.row + len(moments))
-            if cuts := omitted.get((share.site, number)):
+            rows = np.arange(series.row, series.row + len(moments.base))
+            if omitted and (cuts := omitted.get((share.site, number))):
                 kept = np.ones(len(moments), bool)
                 for cut in cuts:
                     kept[slice(None) if cut is None else np.frombuffer(cut, "<i8")] = False

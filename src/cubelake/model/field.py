@@ -19,7 +19,7 @@ FROM_START = "fs"  # the timespan of a period that starts at step 0
 Identity = tuple[tuple[tuple[str, str], ...], tuple[str, ...]]
 
 
-class Variable(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+class Variable(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """A field's key without its time. The key always has `param` and `gridspec`."""
 
     key: dict[str, str]

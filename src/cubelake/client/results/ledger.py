@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -17,8 +18,7 @@ from cubelake.model.pieces import rows_of, spans_of, table_of
 JOIN_FROM = 1 << 19  # values; fewer are copied together faster than their rows are looked up
 
 
-@dataclass(frozen=True, slots=True, eq=False)
-class Piece:
+class Piece(msgspec.Struct, frozen=True, eq=False, gc=False):
     """The delivered fields of one variable, from one stream of one site."""
 
     variable: Variable
@@ -105,9 +105,9 @@ class Ledger:
 
     def pieces(self) -> Iterator[Piece]:
         for own in self._deliveries():
-            site, cells = own.share.site, own.share.cells.get(own.grid)
-            account = self._accounts[site]
-            places, matrix = account.places.get(own.grid), account.matrices[own.grid]
+            site, grid = own.share.site, own.grid
+            account, cells = self._accounts[site], own.share.cells.get(grid)
+            places, matrix = account.places.get(grid), account.matrices[grid]
             rows = own.rows if places is None else places[own.rows]
             yield Piece(
                 own.series.variable, site, own.moments, rows, matrix, cells, own.series.own_keys

@@ -3,7 +3,8 @@
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
-from itertools import pairwise
+from itertools import pairwise, repeat
+from operator import itemgetter
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -12,9 +13,10 @@ from numpy.typing import NDArray
 from cubelake.client.results.ledger import Piece
 from cubelake.client.results.statistics import Reduced
 from cubelake.client.threads import concatenate
+from cubelake.model.answer import Cells
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.dating import Dating
-from cubelake.model.field import SOFT_KEYS, Identity, key_text
+from cubelake.model.field import SOFT_KEYS, Identity, Variable, key_text
 from cubelake.model.meaning import Meaning, meaning_of
 from cubelake.model.moments import Moments
 
@@ -45,12 +47,15 @@ class Series:
         self.share = reduced.share if reduced else None  # [time, region] of it that had values
         self.steps = reduced.steps if reduced else None  # the fields in each period
         self.whole = reduced.whole if reduced else None  # whether those are all of its steps
-        self.pieces = sorted(pieces, key=lambda piece: _moment(piece, 0))
+        self.pieces = sorted(pieces, key=_start) if len(pieces) > 1 else pieces
         self.variable = pieces[0].variable
         if reduced:
             self.variable = reduced.describe(self.variable)
         self.key = self.variable.key
-        self.sites = sorted({piece.site for piece in pieces})
+
+    @cached_property
+    def sites(self) -> list[str]:
+        return sorted({piece.site for piece in self.pieces})
 
     def __len__(self) -> int:
         return sum(len(piece.rows) for piece in self.pieces)
@@ -106,6 +111,11 @@ class Series:
     @cached_property
     def values(self) -> Floats:
         """A view of the answer where its rows lie in order; else a copy."""
+        piece = self.pieces[0]
+        if len(self.pieces) == 1 and self._path is None and _order_of(piece.cells) is None:
+            first, count = piece.rows.item(0), len(piece.rows)
+            if piece.rows.item(-1) == first + count - 1:  # as for each of an ensemble's thousands
+                return piece.matrix[first : first + count]
         return self.read(0, len(self))
 
     @cached_property
@@ -214,17 +224,28 @@ class Series:
 
     @cached_property
     def _order(self) -> Ints | None:
-        cells = self.pieces[0].cells
-        if cells is None or cells.order is None:
-            return None
-        order = np.frombuffer(cells.order, "<i8")
-        return None if np.array_equal(order, np.arange(cells.count)) else order
+        return _order_of(self.pieces[0].cells)
 
     def _per_cell(self, name: str, dtype: str) -> NDArray:
         if self.region:
             return getattr(self.region.centres, name)
         column = np.frombuffer(getattr(self.pieces[0].cells, name), dtype)
         return column if self._order is None else column[self._order]
+
+
+def _order_of(cells: Cells | None) -> Ints | None:
+    """The columns in the order asked, unless they are in it already."""
+    return _reordering(cells.order, cells.count) if cells and cells.order else None
+
+
+@lru_cache(maxsize=4)
+def _reordering(packed: bytes, count: int) -> Ints | None:
+    order = np.frombuffer(packed, "<i8")
+    return None if np.array_equal(order, np.arange(count)) else order
+
+
+def _start(piece: Piece) -> tuple[int, int]:
+    return _moment(piece, 0)
 
 
 def _moment(piece: Piece, row: int) -> tuple[int, int]:
@@ -247,10 +268,26 @@ def _rank(identity: Identity, first: Piece) -> tuple:
     return (*filter(None, map(_rank_of_pair, identity[0])),), _moment(first, 0), identity
 
 
+def _told_apart(variables: list[Variable]) -> list[Identity]:
+    """Their identities, less the keys on which all agree if all have the same keys."""
+    keys = [variable.key for variable in variables]
+    if not keys or set(map(len, keys)) != {len(keys[0])} or len(keys[0]) < 2:
+        return [variable.identity for variable in variables]
+    names = sorted(keys[0])
+    try:
+        columns = zip(names, zip(*map(itemgetter(*names), keys), strict=True), strict=True)
+    except KeyError:
+        return [variable.identity for variable in variables]
+    varying = [zip(repeat(name), own) for name, own in columns if own.count(own[0]) < len(own)]
+    pairs = zip(*varying, strict=True) if varying else repeat(())
+    return list(zip(pairs, [variable.axes for variable in variables], strict=False))
+
+
 def merge(pieces: Iterable[Piece], path: "Trajectory | None" = None) -> list[Series]:
     """One Series for each variable, in key order."""
+    pieces = list(pieces)
     groups: dict[Identity, list[Piece]] = {}
-    for piece in pieces:
-        groups.setdefault(piece.variable.identity, []).append(piece)
+    for identity, piece in zip(_told_apart([p.variable for p in pieces]), pieces, strict=True):
+        groups.setdefault(identity, []).append(piece)
     series = {identity: Series(own, path) for identity, own in groups.items()}
     return [series[key] for key in sorted(series, key=lambda i: _rank(i, series[i].pieces[0]))]
