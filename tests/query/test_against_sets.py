@@ -122,7 +122,8 @@ def test_missing_keys_are_exactly_those_asked_and_not_delivered(seed):
                     strangers.add(who)
                     continue
                 stride = reduce(gcd, [day - held[0] for day in held]) or 1
-                stride = stride if held[-1] - held[0] >= 2 * stride else 1  # It must repeat.
+                usual = 2 * sum(day + stride in held for day in held) >= len(held) - 1
+                stride = stride if usual and held[-1] - held[0] >= 4 * stride else 1
                 dates = [day for day in dates if (day - held[0]) % stride == 0]
             axes = [["all"] if v == "all" else v for v in (dates, asked["time"], asked["step"])]
             due |= {who + when for when in product(*axes)}

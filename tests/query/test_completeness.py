@@ -84,7 +84,10 @@ YEARLY = [(seconds(f"{year}-01-01"), 0) for year in range(2000, 2012)]
     [
         (every("1995-01-01", 2, days=3652), "19950101/to/20141231", False),
         (every("2000-01-01", 2, days=7), "20000101/to/20000108", False),
-        (every("2000-01-01", 3, days=7), "20000101/to/20000115", True),
+        (every("2000-01-01", 3, days=7), "20000101/to/20000115", False),
+        (every("2000-01-01", 5, days=7), "20000101/to/20000115", True),
+        ([JANUARY[day] for day in (0, 4, 10, 12, 24)], "20000101/to/20000102", False),
+        ([monthly(2000, 1)[month] for month in (0, 2, 5, 11)], "20000101/to/20000131", False),
         (monthly(2000, 1)[:2], "20000101/to/20000201", False),
         (monthly(2000, 1), "20000101/to/20001231", True),
         (YEARLY, "20000101/to/20111231", False),

@@ -21,10 +21,11 @@ _MEANINGS = {
     "crs": "CRS84 only",
     "f": "The format",
     "limit": "Has no effect, since answers are not paged",
+    "join": "The ids of collections that continue this one, with commas",
     "partial": "With true, an incomplete answer comes marked, instead of being refused",
 } | dict.fromkeys(EXTRA_KEYS, "As the key of that name in a request")
 _PLACES = {"radius": ["coords", "within"], "cube": ["bbox"]}
-_OPTIONS = ["datetime", "z", "parameter-name", "crs", "f", "limit", "partial", *EXTRA_KEYS]
+_OPTIONS = ["datetime", "z", "parameter-name", "crs", "f", "limit", "join", "partial", *EXTRA_KEYS]
 _STATUSES = (400, 401, 404, 409, 413, 429, 503, 507)
 _REFUSALS = REFUSALS | {
     400: "A parameter is unknown or malformed",

@@ -3,6 +3,7 @@
 import math
 import re
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from typing import Any
 
 import msgspec
@@ -57,6 +58,17 @@ def read_order(kind: str, given: Given, within: Collection, token: str) -> Order
     if form != "covjson" and (crop.times or crop.levels):
         raise BadRequest("a trajectory with Z or M comes only as CoverageJSON")
     return Order(token, form, msgspec.json.encode(Query(request, partial == "true")), crop)
+
+
+def joined(first: Collection, others: list[Collection]) -> Collection:
+    """One whose keys ask for them all as one series. The first has precedence."""
+    if any(other.keys.keys() != first.keys.keys() or other.axes != first.axes for other in others):
+        raise BadRequest("`join` takes collections that have the same keys, such as a scenario's")
+    values = {k: dict.fromkeys(each.keys[k] for each in [first, *others]) for k in first.keys}
+    differing = sorted((k for k in values if len(values[k]) > 1), key=lambda k: -len(values[k]))
+    differing.sort(key=lambda name: name != "experiment")
+    keys = {name: "/".join(own) for name, own in values.items()}
+    return replace(first, keys=keys | ({"join": "/".join(differing)} if differing else {}))
 
 
 def _position(given: Given, crop: Crop) -> Json:

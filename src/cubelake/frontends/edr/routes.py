@@ -11,6 +11,7 @@ from cubelake.frontends.edr.collections import Collection, Collections, Listed
 from cubelake.frontends.edr.queries import (
     FEATURES,
     Given,
+    joined,
     read_box,
     read_order,
     read_parameters,
@@ -122,5 +123,8 @@ async def query(request: web.Request) -> web.StreamResponse:
     kind, given = request.match_info["kind"], read_parameters(request.query.items())
     partial = given.get("partial", "").lower() == "true"
     within = await request.app[COLLECTIONS].for_query(request.match_info["id"], partial)
+    names = dict.fromkeys(filter(None, given.pop("join", "").split(",")))
+    others = [await request.app[COLLECTIONS].for_query(name, False) for name in names]
+    within = joined(within, others) if others else within
     order = await request.app[GATEWAY].site.compute(read_order, kind, given, within, token)
     return await convert_and_send(request, subject, order)

@@ -1,5 +1,6 @@
 """The rhythm of a series: which values a range without `by` stands for."""
 
+from collections.abc import Callable
 from math import gcd
 
 import msgspec
@@ -15,6 +16,7 @@ from cubelake.query.selection import distinct, first_days, months_of
 from cubelake.query.spelling import DAY
 
 SHORTEST_MONTH, LONGEST_MONTH = 28 * DAY, 31 * DAY
+FIRST_REPEATS = 4  # intervals, after which the cadence that a series starts with counts
 NEARBY = LONGEST_MONTH  # how far from the times asked a series' other times count
 
 
@@ -77,25 +79,28 @@ class Cadence(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     def declaring(self, schedule: Schedule) -> "Cadence":
         return replace(self, schedule=self.schedule.then(schedule))
 
-    def as_far_as_shown(self, axes: tuple[str, ...], dating: Dating) -> "Cadence":
+    def as_far_as_shown(
+        self, axes: tuple[str, ...], dating: Dating, nearby: Callable[[], Moments]
+    ) -> "Cadence":
         """Without any stride of over a day that could as well be a gap.
 
-        One counts if each field's period fills it, or if it repeats and is a month at most.
+        One counts if each field's period fills it. Else it must be a month at most, have lasted,
+        and be the usual distance between the fields `nearby`, not just divide all distances.
         """
         covered = LONGEST_MONTH if dating.calendar_month is not None else dating.length or 0
         if "date" not in axes or (self.is_monthly(axes) and "time" not in axes):
             covered = max(covered, SHORTEST_MONTH if {"date", "month"} & {*axes} else STEP_YEAR)
         if self.is_monthly(axes):
             months = covered // SHORTEST_MONTH if covered < STEP_YEAR else covered // STEP_YEAR * 12
-            repeats = self.last - self.first > LONGEST_MONTH
+            repeats = self.last - self.first > LONGEST_MONTH and _is_usual(LONGEST_MONTH, nearby())
             if self.month_stride <= max(months, repeats):
                 return self
             if months:
                 return replace(self, month_stride=gcd(self.month_stride, months))
         else:
             stride = self.day_stride * DAY
-            repeats = self.last - self.first >= 2 * stride and stride <= LONGEST_MONTH
-            if stride <= max(covered, DAY) or repeats:
+            lasted = self.last - self.first >= FIRST_REPEATS * stride and stride <= LONGEST_MONTH
+            if stride <= max(covered, DAY) or (lasted and _is_usual(stride, nearby())):
                 return self
         daily = gcd(self.stride, DAY)
         return replace(self, stride=daily, day_stride=1, day_of_month=0, month_ends=False)
@@ -158,6 +163,11 @@ class Cadence(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
 
 
 _decode = msgspec.msgpack.Decoder(Cadence).decode
+
+
+def _is_usual(stride: int, moments: Moments) -> bool:
+    distances = np.diff(distinct(moments.base // DAY)) * DAY
+    return 2 * int(np.count_nonzero(distances <= stride)) >= len(distances)
 
 
 def _stride(ascending: Ints) -> int:

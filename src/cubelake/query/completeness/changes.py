@@ -8,12 +8,16 @@ import numpy as np
 
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import DAY
-from cubelake.query.completeness.cadence import LONGEST_MONTH, SHORTEST_MONTH, due_leads
+from cubelake.query.completeness.cadence import (
+    FIRST_REPEATS,
+    LONGEST_MONTH,
+    SHORTEST_MONTH,
+    due_leads,
+)
 from cubelake.query.completeness.history import History
 from cubelake.query.selection import distinct
 
-FIRST_REPEATS = 4  # intervals, for the cadence that a series starts with
-LATER_REPEATS, LATER_SPAN = 8, 14 * DAY  # both, for one that follows a finer
+LATER_REPEATS, LATER_SPAN = 8, 14 * DAY  # both, for a cadence that follows a finer
 
 
 def in_a_pause(history: History, times: Ints) -> Flags:

@@ -33,7 +33,9 @@ class History:
         # At the sites that answered; and with what the silent ones held when last heard.
         self.held = timelines.cadence(tuple(stock.cadence for stock in self._answering))
         merged = timelines.cadence(tuple(stock.cadence for stock in stocks))
-        self.cadence: Cadence = merged.as_far_as_shown(axes, dating)
+        self.cadence: Cadence = merged.as_far_as_shown(
+            axes, dating, lambda: self.nearby or self.stored
+        )
 
     @cached_property
     def stored(self) -> Moments:

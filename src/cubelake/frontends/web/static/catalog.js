@@ -101,7 +101,8 @@ function card(simulation) {
 function fitOneRequest(simulations) {
   const values = (pick) => new Set(simulations.map(({ keys }) => pick(keys))).size;
   const varying = Object.keys(simulations[0].keys).filter((name) => values((keys) => keys[name]) > 1);
-  return values((keys) => Object.keys(keys).join()) === 1 && varying.length <= 1;
+  const follows = (name) => name === "activity" && varying.includes("experiment");
+  return values((keys) => Object.keys(keys).join()) === 1 && varying.filter((name) => !follows(name)).length <= 1;
 }
 
 /** Returns whether it is now ticked. The last one stays so. */

@@ -10,6 +10,7 @@ const NONE = "(none)";
 const FIRST = ["levtype", "resolution", "levelist", "number"]; // Each choice narrows those after it.
 const ONE_AT_A_TIME = ["levtype", "resolution"];
 const NEVER_CHOSEN = ["gridspec", "startoffset", "endoffset"];
+const JOINABLE = ["experiment", "expver"];
 const TYPING_PAUSE = 500;
 
 const unique = (values) => [...new Set(values)];
@@ -64,28 +65,37 @@ function chooseTimes(parameters, isGrowing) {
 /** Returns the body for /v1/extract as `query`, or a `problem`, or neither while a choice is open. */
 export function follow(simulations) {
   if (!simulations.length) return {};
+  const differing = Object.keys(simulations[0].keys).filter((name) => unique(simulations.map(({ keys }) => keys[name])).length > 1);
+  const joinable = JOINABLE.find((name) => differing.includes(name));
+  $("joining").hidden = !joinable;
+  const join = state.join && joinable && unique([joinable, ...differing]).join("/");
+  const start = ({ parameters }) => Math.min(...parameters.map(({ first }) => first));
+  if (join) simulations = simulations.toSorted((a, b) => start(a) - start(b)); // The earlier has precedence.
   const [{ keys, dated }] = simulations;
   const parameters = chooseParameter(simulations);
   const { asked, offers } = narrow(parameters.flatMap((each) => each.keys), keys);
   render($("other-keys"), offers, () => offers.map(({ name, options, chosen }) =>
     element("label", {}, words.KEYS[name] ?? name, element("select", { name }, ...options.map((value) => option([value, value], chosen))))));
   $("dates").hidden = !dated;
-  const valid = chooseTimes(parameters, simulations.some(({ growing }) => growing));
+  const valid = chooseTimes(parameters, !join && simulations.some(({ growing }) => growing));
   if (dated && state.from && state.to && state.from > state.to) return { problem: "From is later than To." };
   if (!state.place) return {};
   const request = Object.fromEntries(Object.keys(keys).map((name) => [name, unique(simulations.map((each) => each.keys[name])).join("/")]));
+  if (!join && differing.length > 1) request.activity = ALL; // It follows from the experiment.
   const param = unique(parameters.map(({ name }) => name)).length > 1 ? parameters[0].param : parameters[0].name;
   const times = dated ? { valid } : Object.fromEntries(parameters[0].axes.map((axis) => [axis, ALL]));
   const reduce = reduction(state.show, !state.place.isPoints);
-  Object.assign(request, { param }, asked, { match: "exact" }, times, reduce && { reduce }, { feature: state.place.feature });
+  Object.assign(request, { param }, asked, { match: "exact" }, times, reduce && { reduce }, join && { join }, { feature: state.place.feature });
   return { query: { request, partial: state.partial } };
 }
 
 $("show").append(...Object.keys(STATISTICS).map((name) => option([name, name], state.show)));
-$("partial").checked = state.partial;
 $("choices").addEventListener("submit", (event) => event.preventDefault());
 $("other-keys").addEventListener("change", ({ target }) => choose({ keys: { ...state.keys, [target.name]: target.value } }));
-$("partial").addEventListener("change", ({ target }) => choose({ partial: target.checked }));
+for (const id of ["partial", "join"]) {
+  $(id).checked = state[id];
+  $(id).addEventListener("change", ({ target }) => choose({ [id]: target.checked }));
+}
 $("all-dates").addEventListener("click", () => choose({ from: "", to: "" }));
 for (const id of ["param", "show"]) $(id).addEventListener("change", ({ target }) => choose({ [id]: target.value }));
 for (const id of ["from", "to"]) {

@@ -1,7 +1,7 @@
 // What the user has chosen. It lives in the address, so a reload keeps it and a link shares it.
 
 const LONGEST_PLACE = 8000; // characters in a link. Only this tab remembers a larger one.
-const DEFAULTS = { simulations: [], param: "", keys: {}, from: "", to: "", show: "", partial: false, place: null };
+const DEFAULTS = { simulations: [], param: "", keys: {}, from: "", to: "", show: "", partial: false, join: false, place: null };
 
 function fromAddress() {
   const read = {};
