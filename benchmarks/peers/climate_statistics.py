@@ -79,11 +79,11 @@ def rechunk(folder: Path, runs: int) -> None:
 
 def peers(folder: Path, runs: int) -> None:
     import geopandas
-    import rioxarray  # noqa: F401
     import xagg
     import xarray as xr
     import xclim
     from exactextract import exact_extract
+    from exactextract.raster import NumPyRasterSource
 
     xagg.set_options(silent=True)
     store = repository(folder).readonly_session("main").store
@@ -100,7 +100,9 @@ def peers(folder: Path, runs: int) -> None:
 
     def by_exactextract(chunks: str) -> np.ndarray:
         basins, rain = monthly(chunks)
-        raster = rain.rename(lat="y", lon="x").rio.write_crs("EPSG:4326")
+        edges = rain.lon[0] - 0.125, rain.lat[-1] - 0.125, rain.lon[-1] + 0.125, rain.lat[0] + 0.125
+        # As plain arrays. Given the DataArray itself, it takes minutes.
+        raster = [NumPyRasterSource(month, *map(float, edges), name=str(at)) for at, month in enumerate(rain.values)]
         operation = "mean(coverage_weight=area_spherical_m2)"
         return exact_extract(raster, basins, operation, output="pandas").to_numpy().T
 
@@ -115,7 +117,8 @@ def peers(folder: Path, runs: int) -> None:
         cities = {"lat": xr.DataArray(north, dims="city"), "lon": xr.DataArray(east, dims="city")}
         series = opened(f"2t/{chunks}", dask).sel(cities, method="nearest").load()
         coldest = series.coarsen(time=4, coord_func="min").min().assign_attrs(units="K")
-        return xclim.atmos.tropical_nights(coldest, thresh="293.15 K", freq="YS").transpose("time", ...).values
+        nights = xclim.atmos.tropical_nights(coldest, thresh="293.15 K", freq="YS")
+        return nights["tropical_nights"].transpose("time", ...).values
 
     for chunks in CHUNKS:
         ways = {

@@ -163,6 +163,8 @@ class Aggregator:
                 return exact("weighted") / exact("weight")
             case "sum" if self.stage.over == "area":
                 return np.where(exact("weight") > 0, exact("weighted"), np.nan)
+            case "min" | "max":
+                return states[name][0]
             case "count":
                 return states["hits"][0]
             case "fraction":
@@ -185,7 +187,9 @@ def component(which: str, degrees: Floats) -> Floats:
 def hits(values: Floats, thresholds: Sequence[Threshold]) -> Floats:
     """1 where a value meets all thresholds, 0 where it does not, and NaN where it is missing."""
     met = np.logical_and.reduce([_COMPARISONS[how](values, limit) for how, limit in thresholds])
-    return np.where(np.isnan(values), np.nan, met)
+    met = met.astype(np.float64)
+    met[np.isnan(values)] = np.nan
+    return met
 
 
 def by_run(operation: np.ufunc, values: Floats, starts: Ints) -> Floats:

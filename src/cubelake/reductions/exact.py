@@ -41,7 +41,7 @@ def sum_terms(values: Floats, longest: int, add_up: Callable[[Floats], Floats]) 
 def rounded(terms: list[Floats]) -> Floats:
     """The float64 nearest to the exact total, ties to even. Zero is +0.0."""
     with np.errstate(invalid="ignore"):
-        plain = sum(terms, np.zeros_like(terms[0]))
+        plain = sum(terms[1:], terms[0] + 0.0)
         if len(terms) <= 2:
             return plain
         return np.where(np.isfinite(plain), _round_expansion(_expansion(terms)) + 0.0, plain)
@@ -64,8 +64,10 @@ def fewest_terms(terms: Floats) -> Floats:
 
 
 def canonical(results: Floats) -> Floats:
-    """With one NaN and one zero, whose signs would otherwise depend on the order of the terms."""
-    return np.where(np.isnan(results), np.nan, results + 0.0)
+    """In place, with one NaN and one zero, whose signs would depend on the order of the terms."""
+    results += 0.0
+    results[np.isnan(results)] = np.nan
+    return results
 
 
 def _magnitude(values: Floats) -> float:

@@ -32,6 +32,7 @@ from cubelake.reductions.planning import plan_reduction
 from cubelake.reductions.planning.portions import Portion, work_of
 
 SLICE_SECONDS = 0.1  # of work for each three nodes, after which other analysts get their turn
+SHORTEST_SLICE = 0.01
 SLICES_AT_ONCE = 6  # of one batch
 _decode_heads = msgspec.msgpack.Decoder(list[PartialHead]).decode
 
@@ -92,8 +93,11 @@ class Reducer:
         self, flow: _Flow, portion: Portion, at_once: asyncio.Semaphore, batch: Batch
     ) -> None:
         site, cascade, merging = self._site, Cascade(flow.program), asyncio.Lock()
-        read = self._reads[flow.grid]
-        most = SLICE_SECONDS * max(1, len(site.config.sites[site.name].nodes) / 3)
+        read, site_nodes = self._reads[flow.grid], max(3, len(site.config.sites[site.name].nodes))
+        share = (portion.columns[1] - portion.columns[0]) / flow.columns
+        # Even a short request is spread over a node's threads.
+        most = read.expected.seconds * share * len(portion.rows) / site.settings.threads * 1.01
+        most = min(max(most, SHORTEST_SLICE), SLICE_SECONDS * site_nodes / 3)
 
         async def reduce_all(part: Portion, way: GridRead) -> None:
             a_value = way.seconds / flow.columns

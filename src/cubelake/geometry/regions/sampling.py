@@ -9,7 +9,7 @@ from cubelake.geometry.grids.base import Grid
 from cubelake.geometry.regions.shapes import Shape, boxes, each_region, region_count
 from cubelake.geometry.selection import area_of, is_line
 from cubelake.geometry.sphere import to_degrees, to_vectors
-from cubelake.model.arrays import Floats, ramps
+from cubelake.model.arrays import Flags, Floats, ramps
 
 FINE, COARSE, PROBES = 256, 32, 12  # points across a region
 _APART = 4096.0  # degrees between the spans of two parallels, when they are merged as one line
@@ -22,11 +22,10 @@ def shares_on_grid(grid: Grid, feature: Shape) -> Floats:
         return shares
     doubtful = None
     if isinstance(feature, Polygons):
-        low, high = (corner[:, None] for corner in boxes(feature))
-        steps = np.indices((PROBES, PROBES)).reshape(2, -1).T / (PROBES - 1)
-        outside = grid.nearest(*(low + steps * (high - low)).reshape(-1, 2).T)[1]
-        assert outside is not None
-        doubtful = np.flatnonzero(outside.reshape(len(shares), -1).any(axis=1))
+        low, high = boxes(feature)
+        if not _reach_beyond(grid, low.min(axis=0)[None], high.max(axis=0)[None], FINE // 8):
+            return shares
+        doubtful = np.flatnonzero(_reach_beyond(grid, low, high, PROBES))
     for number, shape in each_region(feature, doubtful):
         latitude, longitude, areas = _scatter(area_of(shape), FINE if len(shares) < COARSE else 64)
         outside = grid.nearest(latitude, longitude)[1] if len(areas) else None
@@ -45,6 +44,14 @@ def centres(feature: Shape) -> tuple[Floats, Floats]:
         middles.append(np.average(vectors, axis=0, weights=areas))
     latitude, longitude = to_degrees(np.array(middles))
     return latitude.round(6) + 0.0, longitude.round(6) % 360
+
+
+def _reach_beyond(grid: Grid, low: Floats, high: Floats, across: int) -> Flags:
+    """For boxes, by their corners, whether a lattice of points in each finds one off the grid."""
+    steps = np.indices((across, across)).reshape(2, -1).T / (across - 1)
+    outside = grid.nearest(*(low[:, None] + steps * (high - low)[:, None]).reshape(-1, 2).T)[1]
+    assert outside is not None
+    return np.any(outside.reshape(len(low), -1), axis=1)
 
 
 def _scatter(area: Area, across: int) -> tuple[Floats, Floats, Floats]:

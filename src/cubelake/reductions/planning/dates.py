@@ -24,15 +24,17 @@ def for_days_wanted(request: Request, basis: Basis) -> Request | None:
     stage, days = basis.reduction.first_period, _days_asked(request)
     if stage is None or days is None or basis.reduction.span:
         return None
+    stepped = any("step" in own.variable.axes for share in basis.shares for own in share.series)
+    if not (stepped or stage.utc_offset):
+        return None
     tracks = stored_tracks(basis, over_time=True)
     cut = before = ends = False
     for track in {(track.times, track.meaning): track for track in tracks}.values():
         times, dating = track.times, track.meaning.dating
-        runs = len(np.unique(times.moments.base))
-        if dating.run_day is not None or dating.dated_by_start:
+        longest, one_run = times.moments.lead.max(), not np.ptp(times.moments.base)
+        if dating.run_day is not None:
             return None
-        longest = times.moments.lead.max()
-        if longest and not request.valid and (runs < 2 or longest > LONGEST_STEP):
+        if longest and not request.valid and (one_run or longest > LONGEST_STEP):
             return None
         rows = successive(track, "day", stage.utc_offset, None)
         if not len(rows.sizes):
@@ -43,8 +45,9 @@ def for_days_wanted(request: Request, basis: Basis) -> Request | None:
             cut |= begin[0] % DAY >= stride or (end[-1] + stride) % DAY >= stride
         else:
             cut |= bool(begin[0] % DAY or end[-1] % DAY)
-        ends |= not times.are_instants
-        before |= times.are_instants or bool((rows.sizes > 1).any())
+        by_start = times.are_instants or dating.dated_by_start
+        ends |= not by_start
+        before |= by_start or bool((rows.sizes > 1).any())
     if not cut:
         return None
     start, stop = (edge - stage.utc_offset for edge in days)

@@ -28,6 +28,10 @@ def successive(
     """`unit` is that of the first stage's periods. What begins outside `span` is left out."""
     times, statistic = track.times, track.meaning.statistic
     rows = np.arange(len(times))
+    apart = (times.begin[1:] >= times.end[:-1]) & (times.end[1:] > times.end[:-1])
+    alike = times.are_instants if statistic == "instant" else (times.end > times.begin).all()
+    if alike and apart.all() and not span:  # as nearly always
+        return Grouping(times, rows, np.ones_like(rows), {})
     if times.are_instants and statistic != "instant":
         rows = rows[:0]  # Step 0 of a total covers no time.
     elif not times.are_instants:
