@@ -1,20 +1,36 @@
-"""Monthly rainfall over a basin: basin_rainfall.py LAKE [GEOJSON or SHAPEFILE]"""
+"""Monthly rain for every sub-basin: basin_rainfall.py LAKE [POLYGONS [PROPERTY THAT NAMES THEM]]"""
 
 import sys
+
+import shapely
 
 import cubelake
 from cubelake.demo.places import BASIN_OUTLINE
 
-lake = cubelake.connect(sys.argv[1])
-basin = sys.argv[2] if len(sys.argv) > 2 else {"type": "polygon", "shape": BASIN_OUTLINE}
-request = {"model": "icon", "expver": "0001", "param": "avg_tprate", "date": "all"}
-# The storage nodes reduce the basin's cells and each month's days, so little has to travel.
-result = lake.extract(request, feature=basin, reduce="area-mean/monthly-mean")
 
-rate = result.to_xarray()["avg_tprate"]  # kg m-2 s-1, which is mm a second
-millimetres = rate * 86400 * rate.time.dt.days_in_month
-for month, total in millimetres.to_series().tail(12).items():
-    print(f"{month:%Y-%m} {total:5.0f} mm {'#' * round(total / 10)}")
-print(
-    f"Moved {result.bytes_moved / 1e3:,.0f} kB; the fields hold {result.whole_bytes / 1e3:,.0f} kB"
-)
+def made_up_sub_basins() -> dict:
+    """A sketch of the Amazon basin, cut in three."""
+    basin = shapely.Polygon([(east, north) for north, east in BASIN_OUTLINE])
+    parts = {"upper": (-80, -70), "middle": (-70, -60), "lower": (-60, -50)}
+    features = [
+        {
+            "type": "Feature",
+            "geometry": (basin & shapely.box(west, -90, east, 90)).__geo_interface__,
+            "properties": {"name": name},
+        }
+        for name, (west, east) in parts.items()
+    ]
+    return {"type": "FeatureCollection", "features": features}
+
+
+lake = cubelake.connect(sys.argv[1])
+basins = sys.argv[2] if len(sys.argv) > 2 else made_up_sub_basins()
+by = sys.argv[3] if len(sys.argv) > 3 else "name" if len(sys.argv) == 2 else None
+request = {"model": "icon", "expver": "0001", "param": "avg_tprate", "date": "all"}
+# The storage nodes reduce each polygon's cells and each month's days, so little has to travel.
+reduce = [{"area": "mean", "by": by, "weights": "fraction"}, {"time": "total", "period": "month"}]
+result = lake.extract(request, feature=basins, reduce=reduce)
+
+millimetres = result.to_xarray()["avg_tprate"].to_pandas()  # A kg of water on a m2 is a mm.
+print(millimetres.tail(12).round().to_string())
+print(f"Moved {result.bytes_moved / 1e3:,.0f} kB of the fields' {result.whole_bytes / 1e3:,.0f} kB")

@@ -39,11 +39,17 @@ def write(folder: Path, param: str, site: str, steps: range) -> None:
     number, hours = PARAMS[param]
     array = np.load(folder / f"{param}.npy", mmap_mode="r+")
     handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib2")
-    corners = {"First": (NORTH, WEST), "Last": (NORTH - STEP * (ROWS - 1), WEST + STEP * (COLUMNS - 1))}
+    corners = {
+        "First": (NORTH, WEST),
+        "Last": (NORTH - STEP * (ROWS - 1), WEST + STEP * (COLUMNS - 1)),
+    }
     keys = {"Ni": COLUMNS, "Nj": ROWS, "paramId": number}
     keys |= {f"{axis}DirectionIncrementInDegrees": STEP for axis in "ij"}
     for which, (north, east) in corners.items():
-        keys |= {f"latitudeOf{which}GridPointInDegrees": north, f"longitudeOf{which}GridPointInDegrees": east}
+        keys |= {
+            f"latitudeOf{which}GridPointInDegrees": north,
+            f"longitudeOf{which}GridPointInDegrees": east,
+        }
     for key, value in keys.items():
         eccodes.codes_set(handle, key, value)
     eccodes.codes_set_values(handle, values_of(param, FIRST).ravel())
@@ -64,7 +70,10 @@ def write(folder: Path, param: str, site: str, steps: range) -> None:
 
 def sub_basins(count: int) -> list[shapely.Polygon]:
     """They tile a basin of about the Danube's size, with a vertex every 2 km."""
-    random, basin = np.random.default_rng(1), shapely.affinity.scale(shapely.Point(19, 46).buffer(1), 10, 3.5)
+    random, basin = (
+        np.random.default_rng(1),
+        shapely.affinity.scale(shapely.Point(19, 46).buffer(1), 10, 3.5),
+    )
     seeds = shapely.points(random.uniform([9, 42.5], [29, 49.5], (4 * count, 2)))
     seeds = shapely.multipoints(seeds[shapely.contains(basin, seeds)][:count])
     tiles = shapely.intersection(shapely.get_parts(shapely.voronoi_polygons(seeds)), basin)
@@ -83,7 +92,9 @@ def main(folder: Path) -> None:
         {"type": "Feature", "geometry": shape.__geo_interface__, "properties": {"id": at}}
         for at, shape in enumerate(sub_basins(300))
     ]
-    (folder / "basins.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": features}))
+    (folder / "basins.geojson").write_text(
+        json.dumps({"type": "FeatureCollection", "features": features})
+    )
     cities = np.random.default_rng(2).uniform([36, 1], [59, 39], (200, 2)).round(4)
     np.savetxt(folder / "cities.csv", cities, "%.4f", ",", header="latitude,longitude", comments="")
     with LocalCluster(folder / "lake").up(sites=SITES, nodes=3, copies=1) as cluster:
@@ -91,7 +102,9 @@ def main(folder: Path) -> None:
             work = []
             for param, (_, hours) in PARAMS.items():
                 count = DAYS * 24 // hours
-                np.lib.format.open_memmap(folder / f"{param}.npy", "w+", np.float32, (count, ROWS, COLUMNS))
+                np.lib.format.open_memmap(
+                    folder / f"{param}.npy", "w+", np.float32, (count, ROWS, COLUMNS)
+                )
                 for at, site in enumerate(SITES):  # The sites change in the middle of a day.
                     steps = range(count * at // 3, count * (at + 1) // 3)
                     work.append(pool.submit(write, folder, param, site, steps))

@@ -25,7 +25,10 @@ def timed(name: str, work: Callable, runs: int, cpu: Callable[[], float] = time.
         work()
         rows.append((time.perf_counter() - began, cpu() - before))
     wall, used = zip(*rows, strict=True)
-    print(f"| {name} | {median(wall):.3f} [{min(wall):.3f}-{max(wall):.3f}] | {median(used):.2f} |", flush=True)
+    print(
+        f"| {name} | {median(wall):.3f} [{min(wall):.3f}-{max(wall):.3f}] | {median(used):.2f} |",
+        flush=True,
+    )
     return found
 
 
@@ -34,13 +37,23 @@ def lake(folder: Path, runs: int) -> None:
 
     from cubelake.local import LocalCluster
 
-    nights = [{"time": "min", "period": "day"}, {"time": "count", "above": 293.15, "period": "year"}]
+    nights = [
+        {"time": "min", "period": "day"},
+        {"time": "count", "above": 293.15, "period": "year"},
+    ]
     asks = {
-        "rain": ("tp", "basins.geojson", {"area": "mean", "by": "id", "time": "sum", "period": "month"}),
+        "rain": (
+            "tp",
+            "basins.geojson",
+            {"area": "mean", "by": "id", "time": "sum", "period": "month"},
+        ),
         "nights": ("2t", "cities.csv", nights),
     }
     with LocalCluster(folder / "lake").up() as cluster:
-        client, names = cluster.connect(), cluster.names(role="node") + cluster.names(role="gateway")
+        client, names = (
+            cluster.connect(),
+            cluster.names(role="node") + cluster.names(role="gateway"),
+        )
         servers = [psutil.Process(cluster.pid(name)) for name in names]
 
         def cpu() -> float:
@@ -48,7 +61,12 @@ def lake(folder: Path, runs: int) -> None:
 
         for name, (param, file, reduce) in asks.items():
             request = {"param": param, "date": DATES, "time": "all", "reduce": reduce}
-            result = timed(f"{name}: cubelake", lambda r=request, f=file: client.extract(r, feature=folder / f), runs, cpu)
+            result = timed(
+                f"{name}: cubelake",
+                lambda r=request, f=file: client.extract(r, feature=folder / f),
+                runs,
+                cpu,
+            )
             np.save(folder / f"{name}.npy", values := result.series()[0].values)
             print(f"  {result.site_bytes:,} bytes between sites, for {values.nbytes:,} of results")
 
@@ -57,7 +75,9 @@ def repository(folder: Path):
     import icechunk
 
     icechunk.set_logs_filter("error")
-    return icechunk.Repository.open_or_create(icechunk.local_filesystem_storage(str(folder / "icechunk")))
+    return icechunk.Repository.open_or_create(
+        icechunk.local_filesystem_storage(str(folder / "icechunk"))
+    )
 
 
 def rechunk(folder: Path, runs: int) -> None:
@@ -67,13 +87,19 @@ def rechunk(folder: Path, runs: int) -> None:
     session = repository(folder).writable_session("main")
     for param, hours in (("tp", 24), ("2t", 6)):
         values = np.load(folder / f"{param}.npy")
-        times = np.datetime64("1990-01-01", "ns") + np.arange(len(values)) * np.timedelta64(hours, "h")
+        times = np.datetime64("1990-01-01", "ns") + np.arange(len(values)) * np.timedelta64(
+            hours, "h"
+        )
         places = {"time": times, "lat": 60 - 0.25 * np.arange(100), "lon": 0.25 * np.arange(160)}
         dataset = xr.DataArray(values, places, name="v").to_dataset()
         for name, chunks in CHUNKS.items():
             codec = zarr.codecs.BloscCodec(cname="zstd", clevel=1, shuffle="shuffle")
-            encoding = {"v": {"chunks": np.minimum(chunks, values.shape).tolist(), "compressors": codec}}
-            dataset.to_zarr(session.store, group=f"{param}/{name}", encoding=encoding, consolidated=False)
+            encoding = {
+                "v": {"chunks": np.minimum(chunks, values.shape).tolist(), "compressors": codec}
+            }
+            dataset.to_zarr(
+                session.store, group=f"{param}/{name}", encoding=encoding, consolidated=False
+            )
     session.commit("rechunked")
 
 
@@ -102,7 +128,10 @@ def peers(folder: Path, runs: int) -> None:
         basins, rain = monthly(chunks)
         edges = rain.lon[0] - 0.125, rain.lat[-1] - 0.125, rain.lon[-1] + 0.125, rain.lat[0] + 0.125
         # As plain arrays. Given the DataArray itself, it takes minutes.
-        raster = [NumPyRasterSource(month, *map(float, edges), name=str(at)) for at, month in enumerate(rain.values)]
+        raster = [
+            NumPyRasterSource(month, *map(float, edges), name=str(at))
+            for at, month in enumerate(rain.values)
+        ]
         operation = "mean(coverage_weight=area_spherical_m2)"
         return exact_extract(raster, basins, operation, output="pandas").to_numpy().T
 
@@ -130,7 +159,8 @@ def peers(folder: Path, runs: int) -> None:
         for name, way in ways.items():
             theirs = timed(f"{name}, {chunks} chunks", way, runs)
             ours = np.load(folder / f"{name.partition(':')[0]}.npy")
-            print(f"  differs by at most {np.abs(theirs - ours).max():.2g}, of {ours.mean():.3g} on average")
+            worst = np.abs(theirs - ours).max()
+            print(f"  differs by at most {worst:.2g}, of {ours.mean():.3g} on average")
 
 
 if __name__ == "__main__":

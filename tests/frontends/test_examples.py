@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import shapely
 
 from cubelake.demo.archive import Archive
 from cubelake.demo.places import BASIN_OUTLINE
@@ -56,9 +57,23 @@ def test_city_warming(sample):
 
 
 def test_basin_rainfall(sample):
-    months = dict(re.findall(r"(\d{4}-\d\d) +(\d+) mm", run("basin_rainfall", sample)))
+    lines = re.findall(r"(\d{4}-\d\d)-01((?: +[\d.]+){3})", run("basin_rainfall", sample))
+    months = {month: list(map(float, values.split())) for month, values in lines}
     assert len(months) == 12
     february = [datetime(1991, 2, day) for day in range(1, 29)]
-    basin = {"type": "polygon", "shape": BASIN_OUTLINE}
-    expected = mean_of(sample, basin, "icon", "avg_tprate", february) * 86400 * 28
-    assert int(months["1991-02"]) == round(expected) > 0
+    middle = shapely.Polygon(BASIN_OUTLINE) & shapely.box(-90, -70, 90, -60)
+    inside = shapely.get_coordinates(
+        shapely.MultiPoint(np.mgrid[-25:10:0.2, -69.9:-60:0.2].reshape(2, -1).T) & middle
+    )
+    rate = mean_of(
+        sample, {"type": "position", "points": inside.tolist()}, "icon", "avg_tprate", february
+    )
+    assert months["1991-02"][1] == pytest.approx(rate * 86400 * 28, rel=0.03) and rate > 0
+
+
+def test_tropical_nights(sample):
+    nights = dict(re.findall(r"(.+?) +([\d.]+) nights", run("tropical_nights", sample)))
+    miami = {"type": "position", "points": [[25.76, -80.19]]}
+    request = {"model": "icon", "expver": "0001", "param": "2t", "date": "all"}
+    [series] = sample.connect().extract(request, feature=miami).series()
+    assert len(nights) == 13 and float(nights["Miami"]) == (series.values > 293.15).sum() / 2 > 0
