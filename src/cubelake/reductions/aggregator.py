@@ -152,7 +152,8 @@ class Aggregator:
 
     def _statistic(self, name: str, states: States, counts: Ints) -> Floats:
         def exact(ingredient: str) -> Floats:
-            return rounded(list(states[ingredient]))
+            terms = states[ingredient]
+            return terms[0] if len(terms) == 1 else rounded(list(terms))
 
         inputs = counts[:, None, None].astype(np.float64)
         match name:
@@ -163,8 +164,6 @@ class Aggregator:
                 return exact("weighted") / exact("weight")
             case "sum" if self.stage.over == "area":
                 return np.where(exact("weight") > 0, exact("weighted"), np.nan)
-            case "min" | "max":
-                return states[name][0]
             case "count":
                 return states["hits"][0]
             case "fraction":

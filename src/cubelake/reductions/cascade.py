@@ -194,7 +194,8 @@ class Cascade:
             rows = aggregator.finish(whole.states, whole.counts)
         if step.stage.over == "area":
             assert self.ground
-            had, areas = rounded(list(whole.states["weight"])), self.ground.areas
+            weights, areas = whole.states["weight"], self.ground.areas
+            had = weights[0] if len(weights) == 1 else rounded(list(weights))
             if (had != areas).any():
                 rows[COVER] = np.where(had == areas, 1, had / areas).min(1, keepdims=True)[None]
         return Partial(whole.level + 1, whole.columns, groups, np.ones_like(groups), rows)

@@ -31,6 +31,10 @@ log = logging.getLogger(__name__)
 BATCH_BYTES = 2 << 20
 # About the seconds that a node takes, through its byte index.
 A_FIELD, A_RANGE, A_CELL, A_REDUCED_CELL, A_MESSAGE_BYTE = 4e-6, 1e-6, 1e-8, 3e-9, 2e-9
+SERIES_FROM, SERIES_GAIN = (
+    64,
+    8,
+)  # Pieces of so many steps are read that much faster, in time order.
 A_SUMMED_VALUE = 6e-9  # on an outline or in a block, from the series copy
 
 
@@ -102,7 +106,7 @@ class Batcher:
         for name in plan.pieces:
             grid, rows = site.state.tables.grids[name], share.rows[name]
             try:
-                reads[name] = read = await self._read_of(grid, share, call)
+                reads[name] = read = await self._read_of(grid, plan, call)
             except geometry.OffGrid as error:
                 if UNCOVERED not in call.tolerated:
                     raise
@@ -118,19 +122,21 @@ class Batcher:
         sizes = [(name, share.rows[name], read.sent_bytes) for name, read in reads.items()]
         return Batches(reads, [] if request.reduce else _fill_batches(sizes), total, gaps)
 
-    async def _read_of(self, grid: GridSpec, share: Share, call: OpenShare) -> GridRead:
-        feature, reduction = call.request.feature, call.request.reduce
+    async def _read_of(self, grid: GridSpec, plan: Plan, call: OpenShare) -> GridRead:
+        share, feature, reduction = plan.share, call.request.feature, call.request.reduce
         if feature is None:
             return _whole_fields(grid, share, call.request_id)
+        in_series = share.rows[grid.name] >= SERIES_FROM * len(plan.pieces[grid.name])
         if reduction and reduction.area:
             coordinates = await self._grid_files.coordinates(grid)
-            facts = grid, feature, coordinates, reduction, call.request_id
+            facts = grid, feature, coordinates, reduction, call.request_id, in_series
             read, share.reach[grid.name] = await self._site.compute(_over_area, *facts)
             return read
         selection = await self._select(grid, feature)
         share.cells[grid.name] = selection.cells()
-        read = _values(selection.ranges, call.request_id, reduced=reduction is not None)
+        read = _values(selection.ranges, call.request_id)
         if reduction:
+            read = _reduced(read, in_series=in_series)
             share.reach[grid.name] = Reach(read.values, read.seconds)
         return read
 
@@ -149,11 +155,17 @@ def _whole_fields(grid: GridSpec, share: Share, request_id: str) -> GridRead:
     return GridRead(Read("messages", b"", request=request_id), size * A_MESSAGE_BYTE, size, 0)
 
 
-def _values(ranges: Ints, request_id: str, *, reduced: bool) -> GridRead:
+def _values(ranges: Ints, request_id: str) -> GridRead:
     cells = int((ranges[:, 1] - ranges[:, 0]).sum())
     size = min(8 * cells, 2 * cells + 16)  # as floats, or as packed integers and their scaling
-    seconds = A_FIELD + A_RANGE * len(ranges) + (A_CELL + A_REDUCED_CELL * reduced) * cells
+    seconds = A_FIELD + A_RANGE * len(ranges) + A_CELL * cells
     return GridRead(Read("values", b"", ranges.tobytes(), request_id), seconds, size, cells)
+
+
+def _reduced(read: GridRead, *, in_series: bool) -> GridRead:
+    """Its work is cut into slices by this estimate, so a far too high one costs many calls."""
+    reading = read.seconds / (SERIES_GAIN if in_series else 1)
+    return replace(read, seconds=reading + A_REDUCED_CELL * read.values)
 
 
 def _over_area(
@@ -162,10 +174,12 @@ def _over_area(
     coordinates: Coordinates | None,
     reduction: Reduction,
     request_id: str,
+    in_series: bool,
 ) -> tuple[GridRead, Reach]:
     assert reduction.area
     regions = select_regions(grid, feature, coordinates, reduction.area)
-    read = replace(_values(in_columns(regions.runs)[0], request_id, reduced=True), regions=regions)
+    read = _reduced(_values(in_columns(regions.runs)[0], request_id), in_series=in_series)
+    read = replace(read, regions=regions)
     if may_use_blocks(reduction, grid.size):
         split = split_runs(regions.runs)
         if 2 * split.values < read.values:

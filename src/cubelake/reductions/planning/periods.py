@@ -52,7 +52,11 @@ def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
     else:
         whole = (local.begin[first] == starts) & (local.end[first + sizes - 1] == stops)
         whole &= np.add.reduceat(times.end - times.begin, first) == stops - starts
-    lengths = _lengths(local, first, sizes, whole, stops) if unit else _lengths_in_all(local, whole)
+    lengths = sizes[:0]
+    if {"mean", "total", "spell"}.intersection(stage.statistics):
+        lengths = (
+            _lengths(local, first, sizes, whole, stops) if unit else _lengths_in_all(local, whole)
+        )
     if not unit:
         whole = (whole | asked.dates_given) & (not asked.lacking)
     whole &= np.logical_and.reduceat(times.whole, first)
