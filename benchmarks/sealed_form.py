@@ -1,0 +1,235 @@
+"""The sealed form on one core: its size, what sealing costs, and what reads of it cost.
+
+    python benchmarks/sealed_form.py size FILE...   # the CCSDS fields of any GRIB files
+    python benchmarks/sealed_form.py small          # nside 64, warm
+    python benchmarks/sealed_form.py large          # 100 MB fields, cold
+"""
+
+import argparse
+import os
+import tempfile
+import time
+from datetime import datetime, timedelta
+
+import eccodes
+import numpy as np
+import xxhash
+
+from cubelake import grib, kernel, sealed
+from cubelake.grib.synthetic import climate_field
+
+PARAMS = ("2t", "avg_tprate", "msl", "10u", "10v", "2d", "tcc", "skt")
+CODES = [sealed.Code(11, 3), sealed.Code(4, 2), sealed.Code(1, 2)]
+
+
+class Fields:
+    """Messages and their indexes in one file, as a node keeps them."""
+
+    def __init__(self, folder):
+        self.folder, self.file = folder, self.new_file(folder)
+        self.places, self.addresses, self.digests = [], [], []
+
+    @staticmethod
+    def new_file(folder):
+        return tempfile.TemporaryFile(dir=folder, buffering=0)
+
+    def add(self, address, message, index=None):
+        index = index or kernel.build_index(message, grib.describe(message).packing)
+        offset = self.file.seek(0, os.SEEK_END)
+        self.file.writelines([message, index])
+        self.places.append((self.file.fileno(), offset, len(message), len(index), kernel.seal(index)))
+        self.addresses.append(address)
+        self.digests.append(xxhash.xxh3_128_digest(message))
+
+    @property
+    def bytes(self):
+        return sum(place[2] for place in self.places)
+
+    def seal(self, code=CODES[0]):
+        """Returns the head, a file of the whole body, and CPU seconds a GB, parity included."""
+        body = self.new_file(self.folder)
+        with self.new_file(self.folder) as scratch:
+            start = time.process_time()
+            built = sealed.build(
+                kernel.StoredFields.of(*np.array(self.places).T),
+                np.array(self.addresses),
+                np.frombuffer(b"".join(self.digests), np.int64).reshape(-1, 2),
+                scratch.fileno(),
+            )
+            for _ in built.stripes(code):
+                pass
+            cost = (time.process_time() - start) / self.bytes * 1e9
+            for offset in range(0, built.length, 1 << 24):
+                body.write(built.read(offset, min(1 << 24, built.length - offset)))
+        return built.head, body, cost
+
+
+def opened(head, body):
+    return sealed.Sealed(head, body.fileno(), 0, body.tell())
+
+
+def on_disk(head, length, code):
+    return (code.data + code.spare) * (code.shard_length(length) + len(head))
+
+
+def varied(message, steps):
+    """The field turned further round at each step, with a gain and an offset that drift."""
+    handle, rng = eccodes.codes_new_from_message(message), np.random.default_rng(0)
+    eccodes.codes_set(handle, "missingValue", 1e30)
+    values = eccodes.codes_get_values(handle)
+    present = values != 1e30
+    known, varied = values[present], []
+    for step in range(steps):
+        values[present] = np.roll(known, 37 * step) * (1 + 0.01 * rng.random() * bool(step))
+        eccodes.codes_set_values(handle, values)
+        varied.append(eccodes.codes_get_message(handle))
+    eccodes.codes_release(handle)
+    return varied
+
+
+def synthetic(param, step, nside):
+    return climate_field("icon", param, datetime(2020, 1, 1) + timedelta(step), nside=nside)
+
+
+def columns_of(options):
+    for path in options.files:
+        with open(path, "rb") as file:
+            while handle := eccodes.codes_grib_new_from_file(file):
+                if eccodes.codes_get(handle, "packingType") == options.packing:
+                    name = eccodes.codes_get(handle, "shortName")
+                    yield name, varied(eccodes.codes_get_message(handle), options.steps)
+                eccodes.codes_release(handle)
+    for param in () if options.files else PARAMS:
+        yield param, [synthetic(param, step, options.nside) for step in range(options.steps)]
+
+
+def size(options):
+    print("field          cells  bits  piece   form   11+3    4+2  3 copies  CPU s/GB")
+    totals = np.zeros(6)
+    for name, messages in columns_of(options):
+        fields = Fields(options.folder)
+        for step, message in enumerate(messages):
+            fields.add((0, step), message)
+        head, body, cost = fields.seal()
+        cells, piece = opened(head, body).head.sheets[0].tolist()[:2]
+        stored = [body.tell() + len(head), *(on_disk(head, body.tell(), code) for code in CODES)]
+        totals += [fields.bytes, *stored, cost * fields.bytes]
+        bits = 8 * fields.bytes / len(messages) / max(cells, 1)
+        ratios = "".join(f"{own / fields.bytes:7.3f}" for own in stored)
+        print(f"{name:10}{cells:10}{bits:6.1f}{piece:7}{ratios}{cost:10.1f}")
+    ratios = "".join(f"{own:7.3f}" for own in totals[1:5] / totals[0])
+    print(f"{'together':33}{ratios}{totals[5] / totals[0]:10.1f}")
+
+
+def disc(rng, nside, cells):
+    """Ranges of the nested cells nearest to a random place."""
+    side = int(np.sqrt(cells)) + 3
+    x, y = np.mgrid[:side, :side].reshape(2, -1)
+    near = np.hypot(x - side / 2, y - side / 2).argsort()[:cells]
+    x, y = np.stack([x[near], y[near]]) + rng.integers(0, nside - side, (2, 1))
+    number = sum((x >> b & 1) << 2 * b | (y >> b & 1) << 2 * b + 1 for b in range(13))
+    number = np.sort(number) + rng.integers(12) * nside**2
+    breaks = np.flatnonzero(np.diff(number) > 1)
+    return np.column_stack([number[[0, *breaks + 1]], number[[*breaks, -1]] + 1])
+
+
+def served(task):
+    found = sealed.run(task, None)
+    assert found.parts
+    assert not len(found.absent) + len(found.damaged)
+    return found
+
+
+def small(options):
+    """A request of the main job: so many volumes of one column each, and a call for every 2 MiB."""
+    volumes, files, rng = {}, [], np.random.default_rng(0)
+    for number, param in enumerate(PARAMS):
+        fields = Fields(options.folder)
+        for step in range(options.steps):
+            fields.add((0, step), synthetic(param, step, options.nside))
+        head, body, cost = fields.seal()
+        files.append(body)
+        print(f"{param}: {body.tell() / fields.bytes:.3f} of the messages, {cost:.1f} CPU s/GB")
+        volumes |= {number + 8 * copy: opened(head, body) for copy in range(4)}
+    steps = options.steps
+    pieces = np.array([(n, 0, 0, steps, 1, n * steps) for n in volumes])
+    print("cells   ns a field   read a field   tile a field")
+    for cells, calls in [(1, 300), (125, 60), (1000, 30)]:
+        own, spent, read, sent = pieces[: 4 if cells == 1000 else None], [], 0, 0
+        for call in range(calls):
+            ranges, own = disc(rng, options.nside, cells), np.roll(pieces, 4 * call, 0)[: len(own)]
+            start = time.thread_time()
+            found = served(sealed.values(volumes, own, ranges))
+            spent.append(time.thread_time() - start)
+            read, sent = read + found.read_bytes, sent + len(found.parts[0].buffers[0])
+        count = calls * len(own) * steps
+        print(f"{cells:5}{1e9 * sum(spent) / count:13.0f}{read / count:15.0f}{sent / count:15.1f}")
+    for count in (1, 64):
+        start = time.thread_time()
+        for number in range(8):
+            served(sealed.messages(volumes, np.array([[number, 0, 99, count, 1, 0]])))
+        print(f"{count} whole fields: {(time.thread_time() - start) / 8 * 1e3:.1f} ms")
+
+
+def large(options):
+    fields, rng = Fields(options.folder), np.random.default_rng(0)
+    distinct = [synthetic("2t", step, options.nside) for step in range(3)]
+    indexes = [kernel.build_index(own, grib.describe(own).packing) for own in distinct]
+    for step in range(options.steps):  # No record depends on another step, so they may repeat.
+        fields.add((0, step), distinct[step % 3], indexes[step % 3])
+    head, body, cost = fields.seal()
+    each, volumes = fields.bytes / options.steps, {0: opened(head, body)}
+    print(f"{options.steps} fields of {each / 1e6:.0f} MB: {body.tell() / fields.bytes:.3f} of them")
+    print(f"head {len(head)} B, {volumes[0].memory} B in memory; {cost:.1f} CPU s/GB")
+    print("cells a piece:", volumes[0].head.sheets["piece_cells"][0])
+    os.fsync(body.fileno())
+    os.fsync(fields.file.fileno())
+
+    def cold(name, work):
+        for file in (body, fields.file):
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        for state in ("cold", "warm"):
+            start, cpu = time.perf_counter(), time.thread_time()
+            work()
+            took, cpu = time.perf_counter() - start, time.thread_time() - cpu
+            print(f"{name:34}{state}{1e3 * took:9.1f} ms, {1e3 * cpu:.1f} of CPU")
+
+    def steps(first, count):
+        return np.array([[0, 0, first, count, 1, 0]])
+
+    def cut(pieces, ranges):
+        return lambda: served(sealed.values(volumes, pieces, ranges))
+
+    def in_order():
+        for step in range(16):
+            served(sealed.messages(volumes, steps(step, 1)))
+
+    def unsealed():
+        for fd, offset, length, *_ in fields.places[:16]:
+            xxhash.xxh3_128_digest(sealed.read_ranges(fd, [offset, length]))
+
+    middle, area = options.steps // 2, options.nside**2
+    cold("a point, every step", cut(steps(0, options.steps), disc(rng, options.nside, 1)))
+    cold("79,000 cells, every step", cut(steps(0, options.steps), disc(rng, options.nside, 79_000)))
+    cold("4% of the globe, one step", cut(steps(middle, 1), disc(rng, options.nside, area // 2)))
+    cold("one whole field", lambda: served(sealed.messages(volumes, steps(middle, 1))))
+    cold("16 whole fields, one at a time", in_order)
+    cold("the same, not sealed", unsealed)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("what", choices=["size", "small", "large"])
+    parser.add_argument("files", nargs="*")
+    parser.add_argument("--steps", type=int)
+    parser.add_argument("--nside", type=int)
+    parser.add_argument("--packing", default="grid_ccsds")
+    parser.add_argument("--folder", help="on the disk to measure")
+    options = parser.parse_args()
+    options.steps = options.steps or (340 if options.what == "small" else 64)
+    options.nside = options.nside or (2048 if options.what == "large" else 64)
+    {"size": size, "small": small, "large": large}[options.what](options)
+
+
+if __name__ == "__main__":
+    main()
