@@ -1,6 +1,6 @@
 #include "ccsds.h"
 
-#include "bitpack.h"
+#include "ccsds_wide.h"
 
 /* GRIB's ccsdsFlags. */
 enum {
@@ -23,12 +23,20 @@ typedef uint32_t Eight __attribute__((vector_size(32)));
 static uint8_t ones_in[256];
 static Eight ends_in[256];
 
+/* The two samples of each second-extension code, which numbers pairs diagonal by diagonal. */
+static uint32_t pair_of[LARGEST_PAIR_CODE + 1][2];
+
 void ccsds_init(void) {
     for (unsigned byte = 0; byte < 256; byte++) {
         unsigned ones = 0;
         for (unsigned bit = 0; bit < 8; bit++)
             if (byte & 128 >> bit) ends_in[byte][ones++] = bit + 1;
         ones_in[byte] = ones;
+    }
+    for (unsigned code = 0; code <= LARGEST_PAIR_CODE; code++) {
+        unsigned second = code, sum = 0;
+        while (second > sum) second -= ++sum;
+        pair_of[code][0] = sum - second, pair_of[code][1] = second;
     }
 }
 
@@ -105,17 +113,15 @@ INLINE bool take_split(Stream *stream, unsigned low_bits, uint32_t largest, unsi
     return all_high <= largest >> low_bits && all_low <= largest;
 }
 
-/* The second extension: one code numbers a pair of samples, diagonal by diagonal. */
+/* The second extension: one code stands for a pair of samples. */
 INLINE bool take_pairs(Stream *stream, uint32_t largest, unsigned pairs, uint32_t *out) {
     uint32_t codes[CCSDS_LARGEST_BLOCK / 2 + 8];
     if (!take_unary(stream, pairs, codes)) return false;
     for (size_t i = 0; i < pairs; i++) {
-        uint32_t second = codes[i], sum = 0;
-        if (second > LARGEST_PAIR_CODE) return false;
-        while (second > sum) second -= ++sum;
-        out[2 * i] = sum - second;
-        out[2 * i + 1] = second;
-        if (sum - second > largest || second > largest) return false;
+        if (codes[i] > LARGEST_PAIR_CODE) return false;
+        const uint32_t *pair = pair_of[codes[i]];
+        if (MAX(pair[0], pair[1]) > largest) return false;
+        memcpy(out + 2 * i, pair, sizeof pair_of[0]);
     }
     return true;
 }
@@ -214,12 +220,30 @@ INLINE bool decode_block(Stream *stream, const CcsdsOptions *options, CcsdsState
     return true;
 }
 
-VECTORISED bool ccsds_decode(const CcsdsOptions *options, CcsdsState *state, const uint8_t *data,
-                             size_t length, size_t blocks, uint32_t *out) {
+VECTORISED bool ccsds_decode_narrow(const CcsdsOptions *options, CcsdsState *state,
+                                    const uint8_t *data, size_t length, size_t blocks,
+                                    uint32_t *out) {
     Stream stream = {data, state->bit, 8 * (uint64_t)length};
     if (stream.bit > stream.limit) return false;
     for (; blocks--; out += options->block_size)
         if (!decode_block(&stream, options, state, out)) return false;
     state->bit = stream.bit;
     return true;
+}
+
+#ifdef X86_DISPATCH
+WIDE static bool decode_wide(const CcsdsOptions *options, CcsdsState *state, const uint8_t *data,
+                             size_t length, size_t blocks, uint32_t *out) {
+    CcsdsOptions own = *options; /* which no store to `out` can change */
+    return ccsds_decode_wide(&own, state, data, length, blocks, out);
+}
+#endif
+
+bool ccsds_decode(const CcsdsOptions *options, CcsdsState *state, const uint8_t *data,
+                  size_t length, size_t blocks, uint32_t *out) {
+#ifdef X86_DISPATCH
+    if (has_wide() && suits_wide(options))
+        return decode_wide(options, state, data, length, blocks, out);
+#endif
+    return ccsds_decode_narrow(options, state, data, length, blocks, out);
 }

@@ -31,3 +31,7 @@ bool ccsds_options(unsigned bits, unsigned flags, unsigned block_size, unsigned 
 /* False if the data are corrupt or end early. `data` and `out` need SLACK. */
 bool ccsds_decode(const CcsdsOptions *options, CcsdsState *state, const uint8_t *data,
                   size_t length, size_t blocks, uint32_t *out);
+
+/* The same without AVX-512. */
+bool ccsds_decode_narrow(const CcsdsOptions *options, CcsdsState *state, const uint8_t *data,
+                         size_t length, size_t blocks, uint32_t *out);

@@ -5,7 +5,17 @@
 /* after_zeros[n][b] is the checksum of byte b followed by n zero bytes. */
 static uint32_t after_zeros[8][256];
 
+/* What carries 16 bytes over the 64 that follow: powers of x, modulo the polynomial. */
+static uint64_t carriers[2];
+
+static uint32_t power_of_x(unsigned exponent) {
+    uint32_t power = 0x80000000u;
+    while (exponent--) power = power >> 1 ^ (power & 1 ? POLYNOMIAL : 0);
+    return power;
+}
+
 void crc32c_init(void) {
+    carriers[0] = power_of_x(512 + 31), carriers[1] = power_of_x(512 - 33);
     for (uint32_t byte = 0; byte < 256; byte++) {
         uint32_t crc = byte;
         for (int zeros = 0; zeros < 8; zeros++) {
@@ -38,10 +48,25 @@ static uint32_t with_instructions(uint64_t crc, const uint8_t *data, size_t leng
     while (length--) crc = _mm_crc32_u8(crc, *data++);
     return crc;
 }
+
+#define WORTH_FOLDING 256
+
+/* Folds all whole vectors into one that has the same checksum. */
+WIDE static uint32_t by_folding(uint32_t crc, const uint8_t *data, size_t length) {
+    __m512i carrier = _mm512_broadcast_i32x4(_mm_loadu_si128((const __m128i *)carriers));
+    __m512i folded = _mm512_loadu_si512(data) ^ _mm512_zextsi128_si512(_mm_cvtsi32_si128(crc));
+    for (data += 64, length -= 64; length >= 64; data += 64, length -= 64)
+        folded = _mm512_clmulepi64_epi128(folded, carrier, 0x00) ^
+                 _mm512_clmulepi64_epi128(folded, carrier, 0x11) ^ _mm512_loadu_si512(data);
+    uint8_t bytes[64];
+    _mm512_storeu_si512(bytes, folded);
+    return with_instructions(with_instructions(0, bytes, 64), data, length);
+}
 #endif
 
 uint32_t crc32c(uint32_t crc, const void *data, size_t length) {
 #ifdef X86_DISPATCH
+    if (length >= WORTH_FOLDING && has_wide()) return by_folding(crc, data, length);
     if (__builtin_cpu_supports("sse4.2")) return with_instructions(crc, data, length);
 #endif
     return with_tables(crc, data, length);

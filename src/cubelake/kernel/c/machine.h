@@ -23,6 +23,21 @@
 #include <immintrin.h>
 #endif
 
+/* For a function that may be called only if has_wide(): AVX-512 as from Ice Lake and Zen 4 on. */
+#ifdef X86_DISPATCH
+#define WIDE \
+    __attribute__((target("avx512f,avx512bw,avx512vl,avx512dq,avx512vbmi,avx512vbmi2,gfni," \
+                          "vpclmulqdq,pclmul,bmi,bmi2,lzcnt,popcnt,sse4.2")))
+static inline bool has_wide(void) {
+#ifdef CUBELAKE_NO_AVX512
+    return false;
+#else
+    return __builtin_cpu_supports("avx512vbmi2") && __builtin_cpu_supports("gfni") &&
+           __builtin_cpu_supports("vpclmulqdq");
+#endif
+}
+#endif
+
 /* Compiles a function twice and lets the loader choose, which takes glibc. */
 #if defined(X86_DISPATCH) && defined(__GLIBC__) && !defined(__clang__)
 #define VECTORISED __attribute__((target_clones("avx2", "default")))

@@ -1,4 +1,17 @@
-#include "record.h"
+#include "record_wide.h"
+
+#ifdef X86_DISPATCH
+PairPacking pair_packings[WIDEST_WIDE_RECORD + 1];
+
+__attribute__((constructor)) static void make_pair_packings(void) {
+    for (unsigned width = 0; width <= WIDEST_WIDE_RECORD; width++)
+        for (unsigned pair = 0, start = 0; pair < 8; pair++, start += 2 * width) {
+            pair_packings[width].phases[pair] = start % 8;
+            for (unsigned byte = 0; byte < 8; byte++)
+                pair_packings[width].picks[start / 8 + byte] = 8 * pair + 7 - byte;
+        }
+}
+#endif
 
 INLINE uint8_t *encode_record(const uint32_t *integers, CellSet present, unsigned cells,
                               uint8_t *to) {

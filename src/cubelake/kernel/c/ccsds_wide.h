@@ -1,0 +1,120 @@
+/* The usual CCSDS block with AVX-512: 32 predicted samples, each split into a unary high part
+ * and plain low bits. Any other block goes to ccsds_decode_narrow(). */
+#pragma once
+
+#include "bitpack.h"
+#include "ccsds.h"
+
+#ifdef X86_DISPATCH
+#define WIDE_BLOCK 32
+
+INLINE bool suits_wide(const CcsdsOptions *options) {
+    return options->block_size == WIDE_BLOCK && options->predicted && options->bits <= WIDEST_IN_LANE;
+}
+
+WIDE INLINE __m512i lane_numbers(void) {
+    return _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+}
+
+WIDE INLINE __m512i byte_numbers(void) {
+    return _mm512_add_epi8(_mm512_mullo_epi32(lane_numbers(), _mm512_set1_epi32(0x04040404)),
+                           _mm512_set1_epi32(0x03020100));
+}
+
+/* Takes 16 samples for plain steps from `*last` and sums them. Then each that had no room to be
+ * one, from the left, is put right with all that follow it. False if a sample is too large. */
+WIDE INLINE bool add_sixteen_steps(__m512i samples, __m512i largest, __m512i *last, uint32_t *out) {
+    __m512i zero = _mm512_setzero_si512();
+    __m512i steps = _mm512_srli_epi32(samples, 1) ^ _mm512_srai_epi32(_mm512_slli_epi32(samples, 31), 31);
+    __m512i sums = _mm512_add_epi32(steps, _mm512_slli_epi64(steps, 32));
+    sums = _mm512_add_epi32(sums, _mm512_maskz_shuffle_epi32(0xCCCC, sums, 0x55));
+    __m512i quarters = _mm512_shuffle_epi32(sums, 0xFF);
+    __m512i earlier = _mm512_add_epi32(_mm512_alignr_epi32(quarters, zero, 12),
+                                       _mm512_alignr_epi32(quarters, zero, 8));
+    earlier = _mm512_add_epi32(earlier, _mm512_alignr_epi32(quarters, zero, 4));
+    __m512i values = _mm512_add_epi32(_mm512_add_epi32(sums, *last), earlier);
+    for (__mmask16 unchecked = 0xFFFF;;) {
+        __m512i before = _mm512_sub_epi32(values, steps);
+        __m512i room = _mm512_min_epu32(before, _mm512_sub_epi32(largest, before));
+        unsigned wrong = _mm512_mask_cmpgt_epu32_mask(unchecked, samples, _mm512_add_epi32(room, room));
+        if (__builtin_expect(!wrong, 1)) break;
+        if (_mm512_cmpgt_epu32_mask(samples, largest)) return false;
+        __m512i right = _mm512_mask_sub_epi32(samples, _mm512_cmpneq_epu32_mask(room, before),
+                                              largest, samples);
+        __m512i error = _mm512_permutexvar_epi32(_mm512_set1_epi32(__builtin_ctz(wrong)),
+                                                 _mm512_sub_epi32(right, values));
+        values = _mm512_mask_add_epi32(values, wrong | -wrong, values, error);
+        unchecked = wrong ^ -wrong;
+    }
+    _mm512_storeu_si512(out, values);
+    *last = _mm512_permutexvar_epi32(_mm512_set1_epi32(15), values);
+    return true;
+}
+
+/* False, with nothing changed but `out`, for a block that is not a usual one. */
+WIDE INLINE bool take_wide_block(const CcsdsOptions *options, const uint8_t *data, uint64_t limit,
+                                 uint64_t *bit, __m512i *last, uint32_t *out) {
+    unsigned option = bits_from(data, *bit) >> (64 - options->option_bits), low_bits = option - 1;
+    uint64_t start = *bit + options->option_bits;
+    if (low_bits >= MIN((1u << options->option_bits) - 2, options->bits)) return false;
+
+    /* With each byte's bits reversed, the unary codes end at the set bits of two words. */
+    __m128i unary = _mm_gf2p8affine_epi64_epi8(_mm_loadu_si128((const __m128i *)(data + start / 8)),
+                                               _mm_set1_epi64x(0x8040201008040201), 0);
+    uint64_t first = (uint64_t)unary[0] >> start % 8, second = unary[1];
+    unsigned in_first = __builtin_popcountll(first), first_bits = 64 - start % 8;
+    uint64_t end_in_first = _pdep_u64(1u << 31, first);
+    uint64_t end_in_second = _pdep_u64((1ull << 31) >> in_first % 64, second);
+    if (!(end_in_first | end_in_second)) return false;
+    uint64_t lows = start + 1 + _tzcnt_u64(end_in_first | 1ull << (first_bits - 1)) +
+                    ((_tzcnt_u64(end_in_second) + 1) & -(uint64_t)!end_in_first);
+    uint64_t stop = lows + WIDE_BLOCK * low_bits;
+    if (stop > limit) return false;
+
+    __m512i numbers = _mm512_add_epi8(byte_numbers(), _mm512_set1_epi8(1));
+    __m512i later = _mm512_add_epi8(numbers, _mm512_set1_epi8(first_bits));
+    __m512i ends = _mm512_mask_expand_epi8(_mm512_mask_compress_epi8(numbers, first, numbers),
+                                           ~_bzhi_u64(-1, in_first),
+                                           _mm512_mask_compress_epi8(later, second, later));
+    __m512i before = _mm512_maskz_permutexvar_epi8(~1ull, _mm512_sub_epi8(numbers, _mm512_set1_epi8(2)), ends);
+    __m512i highs = _mm512_sub_epi8(_mm512_sub_epi8(ends, _mm512_set1_epi8(1)), before);
+
+    __m512i width = _mm512_set1_epi32(low_bits), largest = _mm512_set1_epi32((1u << options->bits) - 1);
+    __m512i starts = _mm512_add_epi32(_mm512_mullo_epi16(lane_numbers(), width), _mm512_set1_epi32(lows % 8));
+    __m512i firsts = _mm512_shuffle_epi8(_mm512_srli_epi32(starts, 3), _mm512_set4_epi32(0x0C0C0C0C, 0x08080808, 0x04040404, 0));
+    __m512i picks = _mm512_add_epi32(firsts, _mm512_set1_epi32(0x00010203));
+    __m512i phases = starts & _mm512_set1_epi32(7), value = *last;
+    for (unsigned half = 0; half < 2; half++) {
+        __m512i bytes = _mm512_loadu_si512(data + lows / 8 + 2 * low_bits * half);
+        __m512i low = _mm512_sllv_epi32(_mm512_permutexvar_epi8(picks, bytes), phases);
+        __m512i high = _mm512_cvtepu8_epi32(half ? _mm512_extracti32x4_epi32(highs, 1)
+                                                 : _mm512_castsi512_si128(highs));
+        if (!add_sixteen_steps(_mm512_shldv_epi32(high, low, width), largest, &value, out + 16 * half))
+            return false;
+    }
+    *bit = stop, *last = value;
+    return true;
+}
+
+/* As ccsds_decode(), for options that suit. */
+WIDE INLINE bool ccsds_decode_wide(const CcsdsOptions *options, CcsdsState *state,
+                                   const uint8_t *data, size_t length, size_t blocks, uint32_t *out) {
+    __m512i last = _mm512_set1_epi32(state->last_value);
+    uint64_t bit = state->bit;
+    unsigned block = state->block, zero_blocks = state->zero_blocks;
+    if (bit > 8 * length) return false;
+    for (; blocks--; out += WIDE_BLOCK) {
+        if (zero_blocks) {
+            _mm512_storeu_si512(out, last), _mm512_storeu_si512(out + 16, last);
+            zero_blocks--;
+        } else if (!block || !take_wide_block(options, data, 8 * length, &bit, &last, out)) {
+            CcsdsState own = {bit, _mm512_cvtsi512_si32(last), 0, block};
+            if (!ccsds_decode_narrow(options, &own, data, length, 1, out)) return false;
+            bit = own.bit, zero_blocks = own.zero_blocks, last = _mm512_set1_epi32(own.last_value);
+        }
+        if (++block == options->interval) block = 0;
+    }
+    *state = (CcsdsState){bit, _mm512_cvtsi512_si32(last), zero_blocks, block};
+    return true;
+}
+#endif
