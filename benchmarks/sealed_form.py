@@ -1,8 +1,8 @@
 """The sealed form on one core: its size, what sealing costs, and what reads of it cost.
 
-    python benchmarks/sealed_form.py size FILE...   # the CCSDS fields of any GRIB files
-    python benchmarks/sealed_form.py small          # nside 64, warm
-    python benchmarks/sealed_form.py large          # 100 MB fields, cold
+python benchmarks/sealed_form.py size FILE...   # the CCSDS fields of any GRIB files
+python benchmarks/sealed_form.py small          # nside 64, warm
+python benchmarks/sealed_form.py large          # 100 MB fields, cold
 """
 
 import argparse
@@ -37,7 +37,9 @@ class Fields:
         index = index or kernel.build_index(message, grib.describe(message).packing)
         offset = self.file.seek(0, os.SEEK_END)
         self.file.writelines([message, index])
-        self.places.append((self.file.fileno(), offset, len(message), len(index), kernel.seal(index)))
+        self.places.append(
+            (self.file.fileno(), offset, len(message), len(index), kernel.seal(index))
+        )
         self.addresses.append(address)
         self.digests.append(xxhash.xxh3_128_digest(message))
 
@@ -179,7 +181,7 @@ def large(options):
         fields.add((0, step), distinct[step % 3], indexes[step % 3])
     head, body, cost = fields.seal()
     each, volumes = fields.bytes / options.steps, {0: opened(head, body)}
-    print(f"{options.steps} fields of {each / 1e6:.0f} MB: {body.tell() / fields.bytes:.3f} of them")
+    print(f"{options.steps} fields of {each / 1e6:.0f} MB: {body.tell() / fields.bytes:.3f} times")
     print(f"head {len(head)} B, {volumes[0].memory} B in memory; {cost:.1f} CPU s/GB")
     print("cells a piece:", volumes[0].head.sheets["piece_cells"][0])
     os.fsync(body.fileno())

@@ -159,3 +159,16 @@ def test_block_sums_are_those_of_the_packed_integers(tmp_path, monkeypatch):
     large = plane(planning.HIGHS, 66) * 65536 + plane(planning.LOWS, 66)
     assert large.tolist() == sums(present, 4096)
     assert plane(planning.LARGE_MISSING, 66).tolist() == sums(missing, 4096)
+
+
+@pytest.mark.parametrize("bits", [1, 3, 8, 9, 12, 16, 17, 24, 25, 30])
+def test_many_steps_of_one_coding(tmp_path, bits):
+    """Those are decoded many rows at once."""
+    rng = np.random.default_rng(bits)
+    ccsds = (14, 32, int(rng.choice([5, 128])))
+    fields = {
+        (0, at): encode(patchwork(rng, 7013, bits), bits=bits, ccsds=ccsds) for at in range(75)
+    }
+    site = Site(tmp_path, fields)
+    for ranges in [[0, 7013], [7012, 7013], *(random_ranges(rng, 7013) for _ in range(30))]:
+        site.check_values(list(fields), ranges)

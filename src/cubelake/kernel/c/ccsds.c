@@ -188,7 +188,7 @@ INLINE uint32_t undo_prediction(uint32_t value, uint32_t largest, unsigned count
 }
 
 INLINE bool decode_block(Stream *stream, const CcsdsOptions *options, CcsdsState *state,
-                         uint32_t *out) {
+                         bool as_samples, uint32_t *out) {
     unsigned size = options->block_size, uncoded = (1u << options->option_bits) - 1;
     uint32_t largest = UINT32_MAX >> (32 - options->bits);
     /* The first sample of an interval is the value itself. */
@@ -211,10 +211,11 @@ INLINE bool decode_block(Stream *stream, const CcsdsOptions *options, CcsdsState
     }
     if (state->zero_blocks) {
         state->zero_blocks--;
-        for (size_t i = 0; i < size; i++) out[i] = state->last_value; /* 0 unless predicted */
+        uint32_t same = as_samples ? 0 : state->last_value; /* 0 unless predicted */
+        for (size_t i = 0; i < size; i++) out[i] = same;
     } else if (options->predicted) {
         if (references) out[0] = 0;
-        state->last_value = undo_prediction(state->last_value, largest, size, out);
+        if (!as_samples) state->last_value = undo_prediction(state->last_value, largest, size, out);
     }
     if (++state->block == options->interval) state->block = 0;
     return true;
@@ -226,12 +227,22 @@ VECTORISED bool ccsds_decode_narrow(const CcsdsOptions *options, CcsdsState *sta
     Stream stream = {data, state->bit, 8 * (uint64_t)length};
     if (stream.bit > stream.limit) return false;
     for (; blocks--; out += options->block_size)
-        if (!decode_block(&stream, options, state, out)) return false;
+        if (!decode_block(&stream, options, state, false, out)) return false;
     state->bit = stream.bit;
     return true;
 }
 
 #ifdef X86_DISPATCH
+WIDE bool ccsds_take_samples(const CcsdsOptions *options, CcsdsState *state, const uint8_t *data,
+                             size_t length, uint32_t *out) {
+    Stream stream = {data, state->bit, 8 * (uint64_t)length};
+    CcsdsOptions known = *options;
+    known.block_size = WIDE_BLOCK, known.predicted = true;
+    if (stream.bit > stream.limit || !decode_block(&stream, &known, state, true, out)) return false;
+    state->bit = stream.bit;
+    return true;
+}
+
 WIDE static bool decode_wide(const CcsdsOptions *options, CcsdsState *state, const uint8_t *data,
                              size_t length, size_t blocks, uint32_t *out) {
     CcsdsOptions own = *options; /* which no store to `out` can change */

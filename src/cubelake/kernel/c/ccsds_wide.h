@@ -51,48 +51,70 @@ WIDE INLINE bool add_sixteen_steps(__m512i samples, __m512i largest, __m512i *la
     return true;
 }
 
+/* Where the parts of a split block lie. */
+typedef struct {
+    uint64_t first, second; /* the unary codes end at their set bits, from the lowest on */
+    unsigned first_bits, in_first;
+    unsigned low_bits;
+    uint64_t lows, stop;
+} Split;
+
+/* False for a block of another kind, or with unary codes of over 120 bits. */
+WIDE INLINE bool find_split(const uint8_t *data, uint64_t bit, unsigned option_bits,
+                            unsigned options, Split *split) {
+    split->low_bits = (bits_from(data, bit) >> (64 - option_bits)) - 1;
+    if (split->low_bits >= options) return false;
+    uint64_t start = bit + option_bits;
+    __m128i reversed = _mm_gf2p8affine_epi64_epi8(_mm_loadu_si128((const __m128i *)(data + start / 8)),
+                                                  _mm_set1_epi64x(0x8040201008040201), 0);
+    split->first = (uint64_t)reversed[0] >> start % 8, split->second = reversed[1];
+    split->first_bits = 64 - start % 8, split->in_first = __builtin_popcountll(split->first);
+    uint64_t in_first = _pdep_u64(1u << 31, split->first);
+    uint64_t in_second = _pdep_u64((1ull << 31) >> split->in_first % 64, split->second);
+    uint64_t last = in_first | in_second;
+    split->lows = start + 1 + _tzcnt_u64(last) + (split->first_bits & -(split->in_first < 32));
+    split->stop = split->lows + WIDE_BLOCK * split->low_bits;
+    return last;
+}
+
+INLINE unsigned split_options(const CcsdsOptions *options) {
+    return MIN((1u << options->option_bits) - 2, options->bits);
+}
+
+/* One block, of any kind, whose prediction is not undone. A reference becomes the last value. */
+bool ccsds_take_samples(const CcsdsOptions *options, CcsdsState *state, const uint8_t *data,
+                        size_t length, uint32_t *out);
+
 /* False, with nothing changed but `out`, for a block that is not a usual one. */
 WIDE INLINE bool take_wide_block(const CcsdsOptions *options, const uint8_t *data, uint64_t limit,
                                  uint64_t *bit, __m512i *last, uint32_t *out) {
-    unsigned option = bits_from(data, *bit) >> (64 - options->option_bits), low_bits = option - 1;
-    uint64_t start = *bit + options->option_bits;
-    if (low_bits >= MIN((1u << options->option_bits) - 2, options->bits)) return false;
-
-    /* With each byte's bits reversed, the unary codes end at the set bits of two words. */
-    __m128i unary = _mm_gf2p8affine_epi64_epi8(_mm_loadu_si128((const __m128i *)(data + start / 8)),
-                                               _mm_set1_epi64x(0x8040201008040201), 0);
-    uint64_t first = (uint64_t)unary[0] >> start % 8, second = unary[1];
-    unsigned in_first = __builtin_popcountll(first), first_bits = 64 - start % 8;
-    uint64_t end_in_first = _pdep_u64(1u << 31, first);
-    uint64_t end_in_second = _pdep_u64((1ull << 31) >> in_first % 64, second);
-    if (!(end_in_first | end_in_second)) return false;
-    uint64_t lows = start + 1 + _tzcnt_u64(end_in_first | 1ull << (first_bits - 1)) +
-                    ((_tzcnt_u64(end_in_second) + 1) & -(uint64_t)!end_in_first);
-    uint64_t stop = lows + WIDE_BLOCK * low_bits;
-    if (stop > limit) return false;
-
+    Split split;
+    if (!find_split(data, *bit, options->option_bits, split_options(options), &split) ||
+        split.stop > limit)
+        return false;
     __m512i numbers = _mm512_add_epi8(byte_numbers(), _mm512_set1_epi8(1));
-    __m512i later = _mm512_add_epi8(numbers, _mm512_set1_epi8(first_bits));
-    __m512i ends = _mm512_mask_expand_epi8(_mm512_mask_compress_epi8(numbers, first, numbers),
-                                           ~_bzhi_u64(-1, in_first),
-                                           _mm512_mask_compress_epi8(later, second, later));
+    __m512i later = _mm512_add_epi8(numbers, _mm512_set1_epi8(split.first_bits));
+    __m512i ends = _mm512_mask_expand_epi8(_mm512_mask_compress_epi8(numbers, split.first, numbers),
+                                           ~_bzhi_u64(-1, split.in_first),
+                                           _mm512_mask_compress_epi8(later, split.second, later));
     __m512i before = _mm512_maskz_permutexvar_epi8(~1ull, _mm512_sub_epi8(numbers, _mm512_set1_epi8(2)), ends);
     __m512i highs = _mm512_sub_epi8(_mm512_sub_epi8(ends, _mm512_set1_epi8(1)), before);
 
-    __m512i width = _mm512_set1_epi32(low_bits), largest = _mm512_set1_epi32((1u << options->bits) - 1);
-    __m512i starts = _mm512_add_epi32(_mm512_mullo_epi16(lane_numbers(), width), _mm512_set1_epi32(lows % 8));
+    __m512i width = _mm512_set1_epi32(split.low_bits), largest = _mm512_set1_epi32((1u << options->bits) - 1);
+    __m512i starts = _mm512_add_epi32(_mm512_mullo_epi16(lane_numbers(), width), _mm512_set1_epi32(split.lows % 8));
     __m512i firsts = _mm512_shuffle_epi8(_mm512_srli_epi32(starts, 3), _mm512_set4_epi32(0x0C0C0C0C, 0x08080808, 0x04040404, 0));
     __m512i picks = _mm512_add_epi32(firsts, _mm512_set1_epi32(0x00010203));
     __m512i phases = starts & _mm512_set1_epi32(7), value = *last;
+#pragma GCC unroll 2
     for (unsigned half = 0; half < 2; half++) {
-        __m512i bytes = _mm512_loadu_si512(data + lows / 8 + 2 * low_bits * half);
+        __m512i bytes = _mm512_loadu_si512(data + split.lows / 8 + 2 * split.low_bits * half);
         __m512i low = _mm512_sllv_epi32(_mm512_permutexvar_epi8(picks, bytes), phases);
         __m512i high = _mm512_cvtepu8_epi32(half ? _mm512_extracti32x4_epi32(highs, 1)
                                                  : _mm512_castsi512_si128(highs));
         if (!add_sixteen_steps(_mm512_shldv_epi32(high, low, width), largest, &value, out + 16 * half))
             return false;
     }
-    *bit = stop, *last = value;
+    *bit = split.stop, *last = value;
     return true;
 }
 

@@ -26,8 +26,8 @@
 /* For a function that may be called only if has_wide(): AVX-512 as from Ice Lake and Zen 4 on. */
 #ifdef X86_DISPATCH
 #define WIDE \
-    __attribute__((target("avx512f,avx512bw,avx512vl,avx512dq,avx512vbmi,avx512vbmi2,gfni," \
-                          "vpclmulqdq,pclmul,bmi,bmi2,lzcnt,popcnt,sse4.2")))
+    __attribute__((target("avx512f,avx512bw,avx512vl,avx512dq,avx512cd,avx512vbmi,avx512vbmi2," \
+                          "gfni,vpclmulqdq,pclmul,bmi,bmi2,lzcnt,popcnt,sse4.2")))
 static inline bool has_wide(void) {
 #ifdef CUBELAKE_NO_AVX512
     return false;

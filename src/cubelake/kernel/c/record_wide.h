@@ -16,8 +16,10 @@ typedef struct {
 
 extern PairPacking pair_packings[WIDEST_WIDE_RECORD + 1];
 
-/* `lanes` has the first cell in its lowest bit. */
-WIDE INLINE uint8_t *write_wide_record(const uint32_t *integers, __mmask16 lanes, uint8_t *to) {
+WIDE INLINE uint8_t *write_wide_record(const uint32_t *integers, CellSet wanted, uint8_t *to) {
+    __mmask16 lanes = _mm256_test_epi16_mask(
+        _mm256_set1_epi16(wanted),
+        _mm256_setr_epi16(INT16_MIN, 16384, 8192, 4096, 2048, 1024, 512, 256, 128, 64, 32, 16, 8, 4, 2, 1));
     __m512i values = _mm512_loadu_si512(integers), ones = _mm512_set1_epi32(-1);
     /* One search finds the least value and the least of the complements. */
     __m512i lows = _mm512_mask_mov_epi32(ones, lanes, values);
@@ -45,6 +47,6 @@ WIDE INLINE uint8_t *write_wide_record(const uint32_t *integers, __mmask16 lanes
     __m512i words = _mm512_sllv_epi64(pairs, left - widths - widths) |
                     _mm512_sllv_epi64(_mm512_alignr_epi64(pairs, pairs, 7), left);
     _mm512_storeu_si512(to, _mm512_permutexvar_epi8(_mm512_load_si512(packing->picks), words));
-    return to + (__builtin_popcount(lanes) * width + 7) / 8;
+    return to + (__builtin_popcount(wanted) * width + 7) / 8;
 }
 #endif

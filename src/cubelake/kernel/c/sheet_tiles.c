@@ -1,7 +1,6 @@
 #include <math.h>
 
-#include "ccsds_wide.h"
-#include "record_wide.h"
+#include "sheet_cut.h"
 #include "sheet_takers.h"
 
 #define FEWEST_STRIP_CELLS 8 /* in a row of a tile; fewer travel as float64 */
@@ -77,134 +76,16 @@ static void open_job(Reading *reading, const Job *job) {
     }
 }
 
-/* The work on one piece of a job. */
-typedef struct {
-    Decoder *decoder;
-    const Bytes *records;
-    const SheetRow *table;
-    const uint16_t *rows;
-    size_t row_count, row_step; /* a step of 0 gives every row the table's first coding */
-    size_t needed;              /* of the piece's cells, from its first on */
-    size_t count;               /* of the cells, or the strips, that are wanted */
-    uint16_t places[MOST_PIECE_CELLS / STRIP_CELLS]; /* their first cells in the piece */
-    CellSet wanted[MOST_PIECE_CELLS / STRIP_CELLS];
-    uint8_t *ends[MOST_PIECE_CELLS / STRIP_CELLS];   /* of each strip's records so far */
-    uint32_t *integers; /* [row][cell] for floats */
-    bool *missing;
-} Cut;
-
-INLINE const SheetRow *row_at(const Cut *cut, size_t i) {
-    return cut->table + cut->rows[i] * cut->row_step;
-}
-
-static void add_integers(Cut *cut, size_t i) {
-    const Decoder *decoder = cut->decoder;
-    for (size_t n = 0; n < cut->count; n++) {
-        size_t cell = cut->places[n], to = i * cut->count + n;
-        if (!decoder->mask)
-            cut->integers[to] = decoder->integers[cell];
-        else if (mask_has(decoder->mask, cell))
-            cut->integers[to] = decoder->integers[count_present(decoder->mask, cell)];
-        else
-            cut->integers[to] = 0, cut->missing[to] = true;
-    }
-}
-
-/* `integers` are those of the strip's `present` cells. */
-INLINE uint8_t *add_record(const uint32_t *integers, CellSet present, CellSet wanted, uint8_t *to) {
-    if ((present & wanted) == UINT16_MAX) return write_record(integers, present, STRIP_CELLS, to);
-    uint32_t chosen[STRIP_CELLS + SLACK / 4];
-    unsigned cells = 0, count = 0;
-    CellSet kept = 0;
-    for (unsigned left = wanted; left; cells++) {
-        unsigned cell = __builtin_clz(left) - 16;
-        left ^= 0x8000 >> cell;
-        if (!has_cell(present, cell)) continue;
-        chosen[count++] = integers[__builtin_popcount(present & first_cells(cell))];
-        kept |= 0x8000 >> cells;
-    }
-    return write_record(chosen, kept, cells, to);
-}
-
-VECTORISED static void add_records(Cut *cut) {
-    const uint8_t *mask = cut->decoder->mask;
-    for (size_t n = 0, rank = 0, counted = 0; n < cut->count; n++) {
-        size_t cell = cut->places[n];
-        rank = mask ? rank + count_present(mask + counted / 8, cell - counted) : cell;
-        CellSet present = mask ? mask[cell / 8] << 8 | mask[cell / 8 + 1] : UINT16_MAX;
-        cut->ends[n] = add_record(cut->decoder->integers + rank, present, cut->wanted[n], cut->ends[n]);
-        counted = cell;
-    }
-}
-
-#ifdef X86_DISPATCH
-INLINE bool is_usual(const Decoder *decoder) {
-    Coding coding = decoder->coding;
-    return coding.kind == KIND_CCSDS && coding.bits && coding.bits <= WIDEST_WIDE_RECORD &&
-           !coding.has_bitmap && suits_wide(&decoder->ccsds);
-}
-
-/* Takes rows from `i` on while they have the decoder's coding. Returns the next, or SIZE_MAX. */
-WIDE INLINE size_t take_usual_rows(Cut *cut, size_t i, size_t blocks, bool as_strips) {
-    const CcsdsOptions options = cut->decoder->ccsds;
-    const Coding coding = cut->decoder->coding;
-    const size_t count = cut->count, row_count = cut->row_count, block = cut->decoder->block;
-    uint32_t *room = cut->decoder->room;
-    uint16_t lanes[MOST_PIECE_CELLS / STRIP_CELLS];
-    for (size_t n = 0; as_strips && n < count; n++)
-        lanes[n] = __builtin_bswap16(_mm_gf2p8affine_epi64_epi8(
-            _mm_cvtsi32_si128(cut->wanted[n]), _mm_set1_epi64x(0x8040201008040201), 0)[0]);
-    for (; i < row_count && !memcmp(&cut->table[cut->rows[i]].coding, &coding, sizeof coding); i++) {
-        Bytes record = cut->records[cut->rows[i]];
-        CcsdsState state = take_state(record.at, 0, options.bits, block);
-        if (!ccsds_decode_wide(&options, &state, record.at, record.length, blocks, room))
-            return SIZE_MAX;
-        for (size_t n = 0; n < count; n++)
-            if (as_strips)
-                cut->ends[n] = write_wide_record(room + cut->places[n], lanes[n], cut->ends[n]);
-            else
-                cut->integers[i * count + n] = room[cut->places[n]];
-    }
-    return i;
-}
-
-WIDE static size_t take_wide_rows(Cut *cut, size_t i) {
-    size_t blocks = divide_up(cut->needed, WIDE_BLOCK);
-    if (cut->integers)
-        return blocks == 1 ? take_usual_rows(cut, i, 1, false) : take_usual_rows(cut, i, blocks, false);
-    return blocks == 1 ? take_usual_rows(cut, i, 1, true) : take_usual_rows(cut, i, blocks, true);
-}
-#endif
-
-static bool take_rows(Cut *cut) {
-    for (size_t i = 0; i < cut->row_count;) {
-        if (!use_coding(cut->decoder, row_at(cut, i)->coding)) return false;
-#ifdef X86_DISPATCH
-        if (has_wide() && is_usual(cut->decoder)) {
-            if ((i = take_wide_rows(cut, i)) == SIZE_MAX) return false;
-            continue;
-        }
-#endif
-        if (!decode_piece(cut->decoder, cut->records[cut->rows[i]], cut->needed)) return false;
-        if (cut->integers)
-            add_integers(cut, i);
-        else
-            add_records(cut);
-        i++;
-    }
-    return true;
-}
-
-static bool add_floats(Tiling *tiling, Cut *cut, const WantedStrip *strips, size_t count) {
-    uint32_t integers[MOST_ROWS * FEWEST_STRIP_CELLS];
-    bool missing[MOST_ROWS * FEWEST_STRIP_CELLS];
+static bool add_floats(Tiling *tiling, PieceCut *cut, const WantedStrip *strips, size_t count) {
+    uint32_t integers[CUT_ROWS * FEWEST_STRIP_CELLS];
+    bool missing[CUT_ROWS * FEWEST_STRIP_CELLS];
     cut->integers = integers, cut->missing = missing, cut->count = 0;
     for (const WantedStrip *strip = strips; strip < strips + count; strip++)
         for (unsigned cell = 0; cell < STRIP_CELLS; cell++)
             if (has_cell(strip->cells, cell))
                 cut->places[cut->count++] = strip->number * STRIP_CELLS + cell - cut->decoder->first_cell;
-    memset(missing, 0, cut->row_count * cut->count);
-    if (!take_rows(cut)) return false;
+    for (size_t n = 0; n < cut->count; n++) memset(missing + n * CUT_ROWS, 0, cut->row_count);
+    if (!cut_piece(cut)) return false;
 
     const size_t row_bytes = tiling->cells * sizeof(double), cells = cut->count;
     uint8_t *to = tiling->part + tiling->column * sizeof(double);
@@ -223,7 +104,7 @@ static bool add_floats(Tiling *tiling, Cut *cut, const WantedStrip *strips, size
             if (!scaling.constant) decimal_scale = row->decimal_scale, decimal = factors.decimal;
         }
         for (size_t n = 0; n < cells; n++) {
-            double value = missing[i * cells + n] ? NAN : scale_value(&factors, integers[i * cells + n]);
+            double value = missing[n * CUT_ROWS + i] ? NAN : scale_value(&factors, integers[n * CUT_ROWS + i]);
             memcpy(to + n * sizeof value, &value, sizeof value);
         }
     }
@@ -231,7 +112,7 @@ static bool add_floats(Tiling *tiling, Cut *cut, const WantedStrip *strips, size
 }
 
 /* Each strip grows in a lane of its own, until the lanes are closed up in the tile. */
-static bool add_strips(Tiling *tiling, Cut *cut, const WantedStrip *strips, size_t count) {
+static bool add_strips(Tiling *tiling, PieceCut *cut, const WantedStrip *strips, size_t count) {
     size_t lane = cut->row_count * LARGEST_RECORD + SLACK;
     uint8_t *lanes = room_in(&tiling->lanes, count * lane);
     if (!lanes) return !(tiling->reading.out_of_memory = true);
@@ -240,7 +121,7 @@ static bool add_strips(Tiling *tiling, Cut *cut, const WantedStrip *strips, size
         cut->ends[n] = lanes + n * lane, cut->wanted[n] = strips[n].cells;
         cut->places[n] = strips[n].number * STRIP_CELLS - cut->decoder->first_cell;
     }
-    if (!take_rows(cut)) return false;
+    if (!cut_piece(cut)) return false;
     for (size_t n = 0; n < count; n++) {
         uint32_t length = cut->ends[n] - (lanes + n * lane);
         tiling->at = append(tiling->at, lanes + n * lane, length);
@@ -255,7 +136,7 @@ static bool take_piece(Reading *reading, const Job *job, size_t piece, const Byt
     size_t count = 0, stop = (piece + 1) * (job->sheet->piece_cells / STRIP_CELLS);
     while (tiling->strip < strip_count(tiling) && strips[count].number < stop)
         tiling->strip++, count++;
-    Cut cut;
+    PieceCut cut;
     cut.decoder = reading->decoder, cut.records = records, cut.table = table_of(reading, job);
     cut.rows = reading->rows, cut.row_count = job->row_count, cut.row_step = !reading->plane;
     cut.needed = stop_of(strips + count - 1) - cut.decoder->first_cell;
