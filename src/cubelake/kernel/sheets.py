@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from cubelake import buffers
 from cubelake.kernel import _native
-from cubelake.kernel.extraction import StoredFields, checked_ranges
+from cubelake.kernel.extraction import StoredFields
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Ints
 
@@ -124,7 +124,7 @@ def cut_tile(
     volumes: Mapping[int, Opened], pieces: Ints, patches: Ints, ranges: Ints, plane: int
 ) -> Outcome:
     """`patches` are ascending rows of volume, start, length and the address of those bytes."""
-    cells = checked_ranges(ranges)
+    cells = _packed(ranges)
     return _outcome(
         *_native.sealed_tile(volumes, _packed(pieces), patches, cells, plane, buffers.take)
     )

@@ -12,8 +12,8 @@ from cubelake.kernel.sheets import OPAQUE, ROW, Records, read_ranges
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Ints
 from cubelake.sealed import notes
-from cubelake.sealed.checking import SheetCheck
-from cubelake.sealed.errors import Unsealable
+from cubelake.sealed.checking import SheetCheck, check_tables
+from cubelake.sealed.errors import BadScratch, Unsealable
 from cubelake.sealed.fetching import FAILURES, START, Served, run
 from cubelake.sealed.head import NOTE, WHOLE_GRID, Body, Head, lay_out
 from cubelake.sealed.notes import Frame, Outline
@@ -152,6 +152,7 @@ class _Builder:
             np.concatenate([chunk_lengths, body.table_lengths, np.diff(body.note_starts)]),
         )
         built = Built(head.encode(), int(body.note_starts[-1]), body, scattered)
+        check_tables(scattered, body, [d for writer in writers for d in writer.table_digests])
         self._check(Sealed(built.head), scattered, written)
         return built
 
@@ -208,7 +209,7 @@ class _Builder:
 
         def read(note: notes.Note) -> memoryview:
             if not (found := run(notes.read_notes({0: volume}, [note], Served()), fetch)):
-                raise OSError("the scratch file does not give back what was written to it")
+                raise BadScratch
             return found[note]
 
         def each_frame() -> Iterator[Frame | None]:
@@ -231,6 +232,7 @@ class _Builder:
                     for row, frame in zip(rows, own, strict=True)
                 ]
                 check = SheetCheck(volume, number, fetch)
+                check.read_planes()
                 self._coded.verify(rows, check.digests(frames, written[number]))
 
 

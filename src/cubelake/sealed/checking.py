@@ -11,15 +11,23 @@ from cubelake.kernel import sheets
 from cubelake.kernel.sheets import DESTINATION, SLACK, Records
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Ints
+from cubelake.sealed.errors import BadScratch
 from cubelake.sealed.fetching import Served, run, until_served
+from cubelake.sealed.head import Body
 from cubelake.sealed.notes import Frame
+from cubelake.sealed.scratch import Scattered
+from cubelake.sealed.values import values
 from cubelake.sealed.volume import Sealed
 from cubelake.sealed.writing import Written
+
+TABLES_AT_ONCE = 64
+RECORDS_AT_ONCE = 1 << 16
 
 
 class SheetCheck:
     def __init__(self, volume: Sealed, sheet: int, fetch: Callable[[Ints], Buffer]) -> None:
         self._volumes, self._fetch = {0: volume}, fetch
+        self._planes = volume.head.sheets[sheet + 1 :][: volume.head.sheets["planes"][sheet]]
         own = volume.head.stretches["sheet"] == sheet
         self._pieces = volume.pieces(0)[own]
         self._pieces[:, -1] = volume.head.stretches["row"][own]
@@ -37,6 +45,15 @@ class SheetCheck:
         for own, (_, _, last) in zip(hashes, parts, strict=True):
             own.update(last)
         return [own.digest() for own in hashes]
+
+    def read_planes(self) -> None:
+        """A cell of each piece of block sums, which takes every run through its checksum."""
+        for plane, sheet in enumerate(self._planes, 1):
+            cells = np.arange(0, sheet["cells"], sheet["piece_cells"])
+            for some in np.array_split(cells, -(-len(cells) * sheet["rows"] // RECORDS_AT_ONCE)):
+                task = values(self._volumes, self._pieces, some[:, None] + [0, 1], plane)
+                if len(run(task, self._fetch).damaged):
+                    raise BadScratch
 
     def _add(
         self, hashes: Sequence[xxhash.xxh3_128], written: Written, masked: Ints, *, bitmaps: bool
@@ -59,9 +76,22 @@ class SheetCheck:
                 own.update(room[start:stop])
 
     def _restore(self, to: Records, cells: tuple[int, int]) -> None:
+        served = Served()
         task = until_served(
             lambda left, patches: sheets.restore(self._volumes, left, patches, to, cells, 0),
             self._pieces,
-            Served(),
+            served,
         )
         run(task, self._fetch)
+        if len(served.damaged):
+            raise BadScratch
+
+
+def check_tables(scattered: Scattered, body: Body, digests: Sequence[bytes]) -> None:
+    """Only reads of a few steps use the tables of runs, so no message vouches for them."""
+    tables = np.column_stack([body.table_starts, body.table_lengths])
+    for first in range(0, len(tables), TABLES_AT_ONCE):
+        some, expected = tables[first:][:TABLES_AT_ONCE], digests[first : first + TABLES_AT_ONCE]
+        data, edges = scattered.read(some), pairwise([0, *some[:, 1].cumsum().tolist()])
+        if [xxhash.xxh3_64_digest(data[start:stop]) for start, stop in edges] != expected:
+            raise BadScratch

@@ -7,6 +7,11 @@ class BadHead(ValueError):
     """It is damaged, or of a version that this release does not know."""
 
 
+class BadScratch(OSError):
+    def __init__(self) -> None:
+        super().__init__("the scratch file does not give back what was written to it")
+
+
 class Unsealable(Exception):
     """Some fields did not give their digests, so this copy of them is damaged."""
 

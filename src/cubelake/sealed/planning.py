@@ -24,7 +24,7 @@ SHARED_ROWS = 256  # of a sheet of short columns, all of which a read of one pas
 RECORD_COST = 3.7  # bytes that a record has beside the message's bits
 RECORD_SHARE = 0.09  # of the message, that those may take
 SUMMED_RECORD_SHARE = 0.04  # where block sums take the rest
-MASKED_RECORD_SHARE = 0.13  # A mask is mostly far shorter than the bitmap, which pays for this.
+MASK_SAVING = 0.02  # Masks are mostly far shorter than the bitmap, which pays for so much more.
 CHUNK_BYTES = 2048  # at least, since every shard's head lists each chunk
 RUN_BYTES = 1024  # at least, since each has a checksum
 BANDS = 256
@@ -119,7 +119,7 @@ def _record_bytes(coded: Records, summed: bool) -> float:
     repeats = (ccsds["bitmap_offset"] > 0) | (FEWEST_PIECE_CELLS % size > 0)
     repeated = (RECORD_COST + size * ccsds["data_length"] / ccsds["count"].clip(1))[repeats].sum()
     cost = RECORD_COST * len(ccsds) + (len(coded) - len(ccsds))
-    return float(cost / share + repeated / MASKED_RECORD_SHARE) / max(len(coded), 1)
+    return float(cost / share + repeated / (share + MASK_SAVING)) / max(len(coded), 1)
 
 
 def _power_of_two(least: float) -> int:

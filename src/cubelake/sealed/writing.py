@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from cubelake.kernel import DAMAGED, StoredFields, blocks, sheets
@@ -27,6 +28,7 @@ class SheetWriter:
         self.chunk_offsets = np.zeros(self.pieces, np.int64)
         self.chunk_lengths = np.zeros(self.pieces, np.uint32)
         self.table_offsets: list[int] = []
+        self.table_digests: list[bytes] = []
         self._run_starts = np.zeros((0, int(runs_in(sheet)) - 1), np.uint32)  # of an open band
 
     def next_slab(self, pieces: int) -> Slab:
@@ -43,6 +45,7 @@ class SheetWriter:
         tables = [starts[first : first + band].T.tobytes() for first in range(0, whole, band)]
         offset = self._scratch.append(b"".join(tables))
         self.table_offsets += [offset + at * len(tables[0]) for at in range(len(tables))]
+        self.table_digests += map(xxhash.xxh3_64_digest, tables)
         self._run_starts = starts[whole:]
 
     def add_integers(self, integers: NDArray[np.uint32]) -> None:

@@ -177,6 +177,10 @@ static PyObject *py_locate(PyObject *module, PyObject *args) {
 }
 
 static PyObject *tile_of(Tiling *tiling, const Py_buffer *ranges, PyObject *take) {
+    const uint64_t *edge = ranges->buf, *end = edge + ranges->len / sizeof *edge;
+    for (uint64_t before = 0; edge < end; before = *edge++)
+        if (*edge < before || *edge > UINT32_MAX)
+            return fail("ranges must be ascending, disjoint and within a field");
     choose_cells(tiling, ranges->buf, ranges->len / sizeof(Range));
     size_t capacity = tiling_capacity(tiling), length;
     if (!capacity) return fail_extraction(RANGE_OUTSIDE_FIELD);

@@ -76,6 +76,28 @@ static void open_job(Reading *reading, const Job *job) {
     }
 }
 
+static void scale_column(const PieceCut *cut, const uint32_t *integers, const bool *missing,
+                         size_t cells, uint8_t *to) {
+    const SheetRow *table = cut->table;
+    const uint16_t *rows = cut->rows;
+    int decimal_scale = 0;
+    double decimal = 1;
+    for (size_t i = 0, count = cut->row_count, step = cut->row_step; i < count; i++) {
+        const SheetRow *row = table + rows[i] * step;
+        /* The binary scale may change at every step, so its factor is made without a call. */
+        uint64_t biased = row->binary_scale + 1023, power = biased << 52;
+        Factors factors = {0, row->reference, decimal};
+        memcpy(&factors.binary, &power, sizeof power);
+        if (__builtin_expect((row->decimal_scale != decimal_scale) | !row->coding.bits | (biased - 1 > 2045), 0)) {
+            Scaling scaling = row_scaling(row);
+            factors = factors_of(&scaling);
+            if (!scaling.constant) decimal_scale = row->decimal_scale, decimal = factors.decimal;
+        }
+        double value = missing[i] ? NAN : scale_value(&factors, integers[i]);
+        memcpy(to + i * cells * sizeof value, &value, sizeof value);
+    }
+}
+
 static bool add_floats(Tiling *tiling, PieceCut *cut, const WantedStrip *strips, size_t count) {
     uint32_t integers[CUT_ROWS * FEWEST_STRIP_CELLS];
     bool missing[CUT_ROWS * FEWEST_STRIP_CELLS];
@@ -87,27 +109,9 @@ static bool add_floats(Tiling *tiling, PieceCut *cut, const WantedStrip *strips,
     for (size_t n = 0; n < cut->count; n++) memset(missing + n * CUT_ROWS, 0, cut->row_count);
     if (!cut_piece(cut)) return false;
 
-    const size_t row_bytes = tiling->cells * sizeof(double), cells = cut->count;
-    uint8_t *to = tiling->part + tiling->column * sizeof(double);
-    tiling->column += cells;
-    /* The binary scale may change at every step, so it is worked out each time. */
-    int decimal_scale = 0;
-    double decimal = 1;
-    for (size_t i = 0, rows = cut->row_count; i < rows; i++, to += row_bytes) {
-        const SheetRow *row = row_at(cut, i);
-        uint64_t power = (uint64_t)(row->binary_scale + 1023) << 52;
-        Factors factors = {0, row->reference, decimal};
-        memcpy(&factors.binary, &power, sizeof power);
-        if (row->decimal_scale != decimal_scale || !row->coding.bits || abs(row->binary_scale) > 1000) {
-            Scaling scaling = row_scaling(row);
-            factors = factors_of(&scaling);
-            if (!scaling.constant) decimal_scale = row->decimal_scale, decimal = factors.decimal;
-        }
-        for (size_t n = 0; n < cells; n++) {
-            double value = missing[n * CUT_ROWS + i] ? NAN : scale_value(&factors, integers[n * CUT_ROWS + i]);
-            memcpy(to + n * sizeof value, &value, sizeof value);
-        }
-    }
+    for (size_t n = 0; n < cut->count; n++)
+        scale_column(cut, integers + n * CUT_ROWS, missing + n * CUT_ROWS, tiling->cells,
+                     tiling->part + tiling->column++ * sizeof(double));
     return true;
 }
 

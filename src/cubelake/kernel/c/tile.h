@@ -3,7 +3,7 @@
 
 #include "scaling.h"
 
-typedef enum { TILE_FLOAT = 1, TILE_PACKED = 2, TILE_STRIPS = 3 } Encoding;
+typedef enum { TILE_FLOAT = 1, TILE_PACKED = 2, TILE_STRIPS = 3, TILE_SERIES = 4 } Encoding;
 
 /* Zeros that end a tile of strips, so that its last records can be read by whole vectors. */
 #define STRIPS_PADDING SLACK
@@ -51,6 +51,10 @@ size_t tile_finish(TileWriter *tile);
 
 /* Writes a row's header and reference, and returns where they end. */
 uint8_t *add_scaling(uint8_t *start, const Scaling *scaling);
+
+/* Makes a tile of series from a whole tile of floats, and returns its length. */
+size_t series_capacity(const TileHeader *header);
+size_t write_series(const uint8_t *floats, uint8_t *tile);
 
 /* Consecutive rows of a matrix. */
 typedef struct {

@@ -33,3 +33,4 @@ INLINE bool take_scaling(Input *input, RowHeader *header, Scaling *scaling) {
 
 /* The spans hold `rows` rows in all. */
 DecodeResult decode_strips(Input *input, const Matrix *out, const Span *spans, size_t rows);
+DecodeResult decode_series(Input *input, const Matrix *out, const Span *spans, size_t rows);
