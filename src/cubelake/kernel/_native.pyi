@@ -88,6 +88,14 @@ def gather(
     /,
 ) -> tuple[bytes, int, int]: ...
 def runs_are_intact(seed: int, place: int, entries: NDArray[np.void], runs: Buffer, /) -> bool: ...
+def run_sums(
+    values: NDArray[np.float64],
+    width: int,
+    bounds: NDArray[np.int64],
+    squares: bool,
+    out: NDArray[np.float64],
+    /,
+) -> bool: ...
 def region_sums(
     values: NDArray[np.float64],
     width: int,

@@ -10,6 +10,7 @@ from functools import partial
 
 import numpy as np
 
+from cubelake.kernel.run_sums import run_sums
 from cubelake.model.arrays import Flags, Floats, Ints, ramps
 from cubelake.model.reduction import Stage, Threshold, branches, quantile_of
 from cubelake.reductions.exact import canonical, fewest_terms, products, rounded, sum_terms
@@ -77,10 +78,14 @@ class Aggregator:
     def fold(self, rows: States, starts: Ints, factors: Factors) -> States:
         """A state for the rows from each of `starts` up to the next. NaN spreads."""
         values = rows[VALUES][0]
-        single = {name: self._alone(name, values, factors) for name in self.ingredients}
+        others = self.ingredients - {"squares"}
+        single = {name: self._alone(name, values, factors) for name in others}
         if COVER in rows:
             single[COVER] = rows[COVER]
-        return self.merge(single, starts, np.ones(len(values), np.int64))
+        states = self.merge(single, starts, np.ones(len(values), np.int64))
+        if "squares" in self.ingredients:
+            states["squares"] = _sums(values[None], starts, squares=True)
+        return states
 
     def merge(self, states: States, starts: Ints, counts: Ints) -> States:
         """Joins the states from each of `starts` up to the next. `counts` are their inputs."""
@@ -128,8 +133,6 @@ class Aggregator:
                 values = factor(CENTRED) ** 2
             case "hits":
                 values = hits(values, self.stage.thresholds)
-            case "squares":
-                return np.stack(products([values], [values]))
             case "spell":  # those that begin the inputs, that end them, and the longest
                 met = hits(values, self.stage.thresholds)
                 return np.stack([met * factor(FOLLOWS), met, met])
@@ -146,9 +149,7 @@ class Aggregator:
                 return by_run(np.add, own[0], starts)[None]
             case "spell":
                 return _merged_spells(own, starts, counts)
-        terms, starts = own.swapaxes(0, 1).reshape(-1, *own.shape[2:]), starts * len(own)
-        longest = int(np.diff(starts, append=len(terms)).max())
-        return np.stack(sum_terms(terms, longest, partial(by_run, np.add, starts=starts)))
+        return _sums(own, starts)
 
     def _statistic(self, name: str, states: States, counts: Ints) -> Floats:
         def exact(ingredient: str) -> Floats:
@@ -177,6 +178,12 @@ class Aggregator:
                 terms += products(-states["sum"], states["sum"])
                 return np.sqrt(rounded(list(fewest_terms(np.stack(terms))))) / inputs
         return exact(name)
+
+
+def seconds_a_value(stage: Stage) -> float:
+    """About what a node's core takes for each input."""
+    slow = {"std": 4e-9, "spell": 6e-8, "wind_speed": 1.5e-8}
+    return sum(2e-8 if quantile_of(n) is not None else slow.get(n, 2e-9) for n in stage.statistics)
 
 
 def component(which: str, degrees: Floats) -> Floats:
@@ -215,6 +222,17 @@ def joined(several: Sequence[States]) -> States:
             if (own := states.get(name)) is not None:
                 whole[: len(own), stop - own.shape[1] : stop] = own
     return out
+
+
+def _sums(terms: Floats, starts: Ints, *, squares: bool = False) -> Floats:
+    """Of [term, state, ...], or of its squares, over the states from each of `starts` on."""
+    flat, starts = terms.swapaxes(0, 1).reshape(-1, *terms.shape[2:]), starts * len(terms)
+    if (sums := run_sums(flat, starts, squares=squares)) is not None:
+        return sums
+    if squares:
+        return _sums(np.stack(products([flat], [flat])), starts)
+    longest = int(np.diff(starts, append=len(flat)).max())
+    return np.stack(sum_terms(flat, longest, partial(by_run, np.add, starts=starts)))
 
 
 def _rows(statistics: list[Floats], cover: Floats | None) -> States:

@@ -24,13 +24,14 @@ from cubelake.model.pieces import COUNT, ROW
 from cubelake.model.reduction import UNCOVERED, Reduction
 from cubelake.node.calls import Read
 from cubelake.query.gaps import Gap
+from cubelake.reductions.aggregator import seconds_a_value
 from cubelake.reductions.blocks import may_use_blocks, split_runs
 from cubelake.transport import Reply
 
 log = logging.getLogger(__name__)
 BATCH_BYTES = 2 << 20
 # About the seconds that a node takes, through its byte index.
-A_FIELD, A_RANGE, A_CELL, A_REDUCED_CELL, A_MESSAGE_BYTE = 4e-6, 1e-6, 1e-8, 3e-9, 2e-9
+A_FIELD, A_RANGE, A_CELL, A_MESSAGE_BYTE = 4e-6, 1e-6, 1e-8, 2e-9
 SERIES_FROM, SERIES_GAIN = (
     64,
     8,
@@ -136,7 +137,7 @@ class Batcher:
         share.cells[grid.name] = selection.cells()
         read = _values(selection.ranges, call.request_id)
         if reduction:
-            read = _reduced(read, in_series=in_series)
+            read = _reduced(read, reduction, 0, in_series)
             share.reach[grid.name] = Reach(read.values, read.seconds)
         return read
 
@@ -162,10 +163,15 @@ def _values(ranges: Ints, request_id: str) -> GridRead:
     return GridRead(Read("values", b"", ranges.tobytes(), request_id), seconds, size, cells)
 
 
-def _reduced(read: GridRead, *, in_series: bool) -> GridRead:
+def _reduced(read: GridRead, reduction: Reduction, regions: int, in_series: bool) -> GridRead:
     """Its work is cut into slices by this estimate, so a far too high one costs many calls."""
-    reading = read.seconds / (SERIES_GAIN if in_series else 1)
-    return replace(read, seconds=reading + A_REDUCED_CELL * read.values)
+    seconds, width = read.seconds / (SERIES_GAIN if in_series else 1), read.values
+    for stage in reduction.stages:
+        seconds += width * seconds_a_value(stage)
+        width = (width * regions // read.values if stage.over == "area" else width) * len(
+            stage.statistics
+        )
+    return replace(read, seconds=seconds)
 
 
 def _over_area(
@@ -178,8 +184,8 @@ def _over_area(
 ) -> tuple[GridRead, Reach]:
     assert reduction.area
     regions = select_regions(grid, feature, coordinates, reduction.area)
-    read = _reduced(_values(in_columns(regions.runs)[0], request_id), in_series=in_series)
-    read = replace(read, regions=regions)
+    read = _values(in_columns(regions.runs)[0], request_id)
+    read = replace(_reduced(read, reduction, len(regions.areas), in_series), regions=regions)
     if may_use_blocks(reduction, grid.size):
         split = split_runs(regions.runs)
         if 2 * split.values < read.values:

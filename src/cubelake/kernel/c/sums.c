@@ -95,3 +95,44 @@ VECTORISED void region_sums(const double *values, size_t rows, size_t width,
         hard[row] = !exact;
     }
 }
+
+/* Returns what the rounded sum lacks (Knuth). */
+INLINE double add_to(double *restrict sum, double term) {
+    double total = *sum + term, from_term = total - *sum;
+    double error = (*sum - (total - from_term)) + (term - from_term);
+    *sum = total;
+    return error;
+}
+
+INLINE bool add_row(const double *restrict row, size_t width, bool squares, double *restrict high,
+                    double *restrict middle, double *restrict low) {
+    int64_t failed = 0;
+    for (size_t i = 0; i < width; i++) {
+        double value = row[i], term = squares ? value * value : value;
+        double lost = fabs(add_to(low + i, add_to(middle + i, add_to(high + i, term))));
+        if (squares) { /* what the square's rounding left out (Dekker) */
+            double spread = value * (0x1p27 + 1), top = spread - (spread - value);
+            double rest = value - top, error = ((top * top - term) + 2 * top * rest) + rest * rest;
+            lost += fabs(add_to(low + i, add_to(middle + i, error)));
+        }
+        failed |= (lost > 0) | (fabs(term) > LARGEST);
+    }
+    return !failed;
+}
+
+VECTORISED bool run_sums(const double *values, size_t width, const int64_t *bounds, size_t runs,
+                         bool squares, double *out) {
+    size_t plane = runs * width;
+    for (size_t run = 0; run < runs; run++, out += width) {
+        double *middle = out + plane, *low = middle + plane;
+        for (int64_t at = bounds[run]; at < bounds[run + 1]; at++) {
+            const double *row = values + at * width;
+            if (squares ? !add_row(row, width, true, out, middle, low)
+                        : !add_row(row, width, false, out, middle, low))
+                return false;
+        }
+        for (size_t i = 0; i < width; i++)
+            if (isnan(out[i])) middle[i] = low[i] = 0;
+    }
+    return true;
+}

@@ -1,4 +1,4 @@
-/* Exact weighted sums over regions, as two terms each. */
+/* Exact weighted sums over regions and over runs of rows, as a few terms each. */
 #pragma once
 
 #include "machine.h"
@@ -16,3 +16,10 @@ typedef struct {
  * terms cannot hold. `scratch` has room for a double for each entry. */
 void region_sums(const double *values, size_t rows, size_t width, const Entries *entries,
                  double *scratch, double *totals, double *areas, uint8_t *hard);
+
+#define RUN_TERMS 3
+
+/* Sums the rows from each of `bounds` up to the next, or their squares, into `out`, which is
+ * [RUN_TERMS][runs][width] and zeroed. NaN spreads. False if so few terms cannot hold some sum. */
+bool run_sums(const double *values, size_t width, const int64_t *bounds, size_t runs, bool squares,
+              double *out);
