@@ -28,7 +28,8 @@ from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.reading.plan import Planner
-from cubelake.gateway.writing.commit import Field, Terms, commit
+from cubelake.gateway.writing.commit import Committer
+from cubelake.gateway.writing.fields import Field, Terms
 from cubelake.local import LocalCluster
 from cubelake.local.control import fetch_from_gateway
 from cubelake.query import parse_request
@@ -160,7 +161,9 @@ async def simulate(
                 (volume, Field(site.view.numbers[identity], name, moment, address, size, None))
             )
         committing = time.monotonic()
-        await commit(site, [one for _, one in placed], Terms(running=True), time.time() + life)
+        await Committer(site, gateway.comparer).commit(
+            [one for _, one in placed], Terms(running=True), time.time() + life
+        )
         waits.append(time.monotonic() - committing)
         for volume, _ in placed:
             volume.uploads -= 1

@@ -61,11 +61,7 @@ def test_a_node_is_known_to_other_processes_only_by_its_calls_and_table_rows():
 
 def test_the_catalog_is_read_only_through_its_view():
     """A rescue makes a catalog of its own, and so is no reader."""
-    readers = [
-        path
-        for path in SOURCE.glob("gateway/**/*.py")
-        if path.name not in ("rescue.py", "batches.py", "site.py")
-    ]
+    readers = [path for path in SOURCE.glob("gateway/**/*.py") if path.name != "rescue.py"]
     reaching_in = [
         str(path)
         for path in [*readers, *SOURCE.glob("cli/*.py"), *SOURCE.glob("frontends/**/*.py")]

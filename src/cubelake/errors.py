@@ -13,13 +13,15 @@ class Missing(msgspec.Struct, frozen=True):
     """
 
     key: dict[str, str]
-    reason: str  # absent, expired, lost or unreachable; incomplete for a reduced period
+    reason: str  # absent, expired, withdrawn, superseded, lost, unreachable; incomplete (a period)
     count: int | None = None
     site: str | None = None
+    note: str | None = None  # why, in a person's words
 
     def __str__(self) -> str:
         where = f" ({self.site})" if self.site else ""
-        return f"{self.reason}{where}: " + ",".join(f"{k}={v}" for k, v in self.key.items())
+        note = f" ({self.note})" if self.note else ""
+        return f"{self.reason}{where}: " + ",".join(f"{k}={v}" for k, v in self.key.items()) + note
 
 
 class Problem(msgspec.Struct, omit_defaults=True):

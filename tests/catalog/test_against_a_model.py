@@ -7,12 +7,13 @@ import pytest
 
 from cubelake.catalog import checkpoints, records
 from cubelake.catalog.entries import encode_entry
-from cubelake.catalog.listing import list_stream
+from cubelake.catalog.listing import list_streams
 from cubelake.catalog.rules import apply_entry
 from cubelake.catalog.state import State
 from cubelake.catalog.view import View
 from cubelake.gateway.reading.plan import Planner
-from cubelake.gateway.writing.commit import Field, appends_for
+from cubelake.gateway.writing.fields import Field
+from cubelake.gateway.writing.steps import appends_for
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moments, time_key
 from cubelake.model.pieces import expand
@@ -27,6 +28,7 @@ class Site:
     def __init__(self):
         self.state, self.volume, self.next_position = State(), 0, {}
         self.columns = [0, 1, 2]
+        self.apply(records.Upgrade(2))
         self.apply(records.Define(VARIABLES, [GridSpec("g", "healpix", 12)]))
 
     def apply(self, record):
@@ -127,9 +129,10 @@ def test_plans_follow_the_model(seed):
             {key for key in expired if key[1] in asked},
         )
         stream = site.state.tables.streams["s"]
-        assert list_stream(stream, {}, {}).fields == len(live)
+        assert list_streams("s", stream.last, [stream], ({}, {})).fields == len(live)
         for key in dice.sample(sorted(expiry), min(5, len(expiry))):
-            assert site.state.locate(key[0], (key[1], 0)).address == live.get(key)
+            saved = site.state.locate(key[0], (key[1], 0))
+            assert (saved and saved.address) == live.get(key)
 
 
 def test_the_commit_itself_refuses_a_key_that_another_stream_holds():

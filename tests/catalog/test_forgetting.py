@@ -1,11 +1,12 @@
 """Streams that expired long ago leave the catalog, and their sequences stay taken."""
 
 from cubelake.catalog import forgetting, records
-from cubelake.catalog.listing import step_key
 from cubelake.catalog.rules import apply
 from cubelake.catalog.state import State
+from cubelake.catalog.view import View
 from cubelake.gateway.federation import Heard, Summarize, Summary
-from cubelake.gateway.writing.commit import Field, appends_for
+from cubelake.gateway.writing.fields import Field
+from cubelake.gateway.writing.steps import appends_for
 from cubelake.model.api import StreamListing
 from cubelake.model.field import Variable
 
@@ -19,7 +20,7 @@ def write(state, name, day, expires):
     volume = apply(state, records.Open(["a"], "gateway", 1))
     number = state.numbers[variable(name).identity]
     field = Field(number, name, (day * 86400, 0), (volume, 0, 0), 1, None)
-    step = name, forgetting.stream_or_blank(state.tables, name).last + 1
+    step = name, 1
     assert apply(state, records.Commit(appends_for({step: [field]}, expires), [], {volume: 1}))
     state.index += 1
     return volume
@@ -29,6 +30,7 @@ def test_only_the_latest_spent_streams_are_kept(monkeypatch):
     monkeypatch.setattr(forgetting, "SPENT_KEPT", 2)
     monkeypatch.setattr(forgetting, "FORGOTTEN_AT_ONCE", 3)
     state = State()
+    apply(state, records.Upgrade(2))
     write(state, "live", 0, 99.0)
     for number in range(10):
         volume = write(state, f"s{number}", 0, 1.0)
@@ -40,8 +42,8 @@ def test_only_the_latest_spent_streams_are_kept(monkeypatch):
         assert list(kept.tables.streams) == ["live", "s8", "s9"]
         assert len(kept.numbers) == 3
         write(kept, "s0", 5, 99.0)
-        stream = kept.tables.streams["s0"]
-        assert [step_key(stream, n).get("date") for n in (1, stream.last)] == [None, "19700106"]
+        changes = View(kept).changes("s0", 0, 9)
+        assert [(c.number, c.key.get("date")) for c in changes] == [(1, None), (2, "19700106")]
 
 
 def test_other_gateways_drop_a_forgotten_stream_once():

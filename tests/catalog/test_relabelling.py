@@ -7,7 +7,8 @@ import pytest
 from cubelake.catalog import records as r
 from cubelake.catalog import rules
 from cubelake.catalog.state import State
-from cubelake.gateway.writing.commit import Field, appends_for
+from cubelake.gateway.writing.fields import Field
+from cubelake.gateway.writing.steps import appends_for
 from cubelake.model.field import Variable
 from cubelake.model.pieces import expand
 from cubelake.query import parse_request

@@ -40,16 +40,16 @@ def expected(lake):
     return [decode(field(day))[cell] for day in (1, 2, 3)]
 
 
-def test_ingest_states_the_expiry_replays_and_side_streams(lake, run_cli, tmp_path):
+def test_ingest_states_the_expiry_replays_and_backfills(lake, run_cli, tmp_path):
     def ingest(*fields):
         path = write(tmp_path / "[red]a.grib", *fields)
         return run_cli("ingest", lake, path, "--site", "lynx", "--expires", "3d").stdout
 
     later = field(6, expver="cli2"), field(5, expver="cli2")
     first = ingest(*later)
-    assert "2 steps saved" in first and "(in 3 days)" in first and "side stream" not in first
+    assert "2 steps saved" in first and "(in 3 days)" in first
     assert "2 steps already there" in ingest(*later)
-    assert "side stream" in ingest(field(4, expver="cli2"))
+    assert "_cli2: 1 step saved" in ingest(field(4, expver="cli2"))
 
 
 def test_ls_shows_streams_and_keys(lake, run_cli):

@@ -8,7 +8,7 @@ import pytest
 from cubelake.client.write import step as client_step
 from cubelake.client.write.affinity import LONGEST_STAY, Affinity
 from cubelake.gateway.writing import balance
-from cubelake.gateway.writing.commit import Terms
+from cubelake.gateway.writing.fields import Terms
 from cubelake.runtime import Runtime
 from tests.cluster.test_unlucky_timing import body, gateway_here, until
 from tests.lake import Simulation

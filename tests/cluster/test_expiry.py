@@ -26,7 +26,12 @@ def test_expired_steps_are_reported_and_their_space_returns(make_cluster):
     assert {missing.reason for missing in refusal.value.missing} == {"expired"}
     eventually(lambda: stored_bytes(cluster, NODE) < len(messages) / 5)
     run.check_readable(lake, [4, 5])
-    assert [step.status for step in lake.ingest(run.steps([3, 4])).steps] == ["expired", "replayed"]
+    rerun = Simulation(nside=64, seed=1)
+    receipt = lake.ingest(rerun.steps([3]) + run.steps([4]))
+    assert [step.status for step in receipt.steps] == ["saved", "replayed"]
+    rerun.check_readable(lake, [3])
+    with pytest.raises(cubelake.Incomplete, match="1 steps were extended, but 2 had expired"):
+        lake.extend(stream, "2h", first=6, last=8)
     events = lake.subscribe(stream, timeout=30)
     assert [next(events).expired for _ in range(7)] == [True] * 4 + [False] * 2 + [True]
 

@@ -3,7 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import cubelake
-from tests.lake import BOX, Simulation
+from tests.lake import Simulation
 
 
 @pytest.fixture
@@ -44,15 +44,14 @@ def test_one_upload_may_repeat_a_field_but_not_contradict_it(lake):
         write(lake, run.field(1) + rival.field(1))
 
 
-def test_files_open_a_side_stream_where_writers_are_refused(lake):
+def test_files_add_variables_to_a_step_and_a_running_writer_does_not(lake):
     run = Simulation("i004")
-    main = lake.ingest(run.steps([5, 6], ["2t"])).steps[0].stream
-    for late in (run.steps([5], ["msl"]), run.steps([1])):
-        with pytest.raises(cubelake.Conflict, match="never changes"):
-            write(lake, late)
-        with pytest.raises(cubelake.Conflict, match="never changes"):
-            lake.ingest(late, stream=main)
-    assert lake.ingest(run.steps(range(8))).side_streams == [f"{main}.side1"]
+    name = lake.ingest(run.steps([5, 6], ["2t"])).steps[0].stream
+    with pytest.raises(cubelake.Conflict, match="already has that step"):
+        write(lake, run.steps([5], ["msl"]))
+    assert write(lake, run.steps([1])).sequence == 3
+    receipt = lake.ingest(run.steps(range(8)))
+    assert {step.stream for step in receipt.steps} == {name} and len(receipt.steps) == 8
     run.check_readable(lake, range(8))
 
 
@@ -100,11 +99,12 @@ def test_a_failed_step_leaves_nothing(lake):
 def test_a_key_at_two_sites_must_agree(lake):
     run, rival = Simulation("i007"), Simulation("i007", seed=1)
     lake.ingest(run.steps([0, 1, 2]), site="kestrel")
-    lake.ingest(run.steps([1]) + rival.steps([2]), site="orca")
-    run.check_readable(lake, [0, 1])
-    with pytest.raises(cubelake.Conflict, match=r"kestrel and orca.*19900103"):
-        run.check_readable(lake, [0, 1, 2])
-    rival.check(lake.extract(run.request([2], feature=BOX, site="orca")), [2])
+    with pytest.raises(cubelake.Conflict, match=r"kestrel holds different bytes.*19900103"):
+        lake.ingest(run.steps([1]) + rival.steps([2]), site="orca")
+    lake.ingest(run.steps([1, 3]), site="orca")
+    with pytest.raises(cubelake.Conflict, match="orca holds different bytes"):
+        lake.ingest(rival.steps([3]), site="kestrel")
+    run.check_readable(lake, range(4))
 
 
 def test_a_large_answer_over_many_volumes_is_exact(lake):

@@ -11,7 +11,8 @@ import cubelake
 from cubelake.catalog import records
 from cubelake.catalog.entries import encode_entry
 from cubelake.catalog.stores import open_store
-from cubelake.gateway.writing.commit import Field, appends_for
+from cubelake.gateway.writing.fields import Field
+from cubelake.gateway.writing.steps import appends_for
 from tests.cluster.test_recovery import FOUR, ONE, RUN, THREE, TWO, forget_catalog
 from tests.lake import PARAMS, Simulation, eventually, is_mended, volume_files
 

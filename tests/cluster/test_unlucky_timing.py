@@ -11,8 +11,8 @@ import pytest
 import cubelake
 from cubelake.catalog.records import Open
 from cubelake.gateway.assembly import Gateway
-from cubelake.gateway.writing import commit
-from cubelake.gateway.writing.commit import Terms
+from cubelake.gateway.writing import fields
+from cubelake.gateway.writing.fields import Terms
 from cubelake.node.calls import Delete
 from tests.lake import Simulation, eventually, is_mended, stored_bytes, volume_files
 
@@ -63,7 +63,7 @@ def test_a_disk_lost_between_an_append_and_its_commit_is_refilled(make_cluster):
 def test_a_resend_that_its_lost_attempt_overtakes_is_a_replay(make_cluster, monkeypatch):
     async def main():
         async with gateway_here(make_cluster()) as gateway:
-            save, terms, read = gateway.ingest.save, Terms(stream="s"), commit.read_digests
+            save, terms, read = gateway.ingest.save, Terms(stream="s"), fields.read_digests
             await save(body(RUN.steps([0])), terms)
 
             async def be_overtaken(site, addresses):
@@ -71,7 +71,7 @@ def test_a_resend_that_its_lost_attempt_overtakes_is_a_replay(make_cluster, monk
                 await save(body(RUN.steps([0, 1])), terms)
                 return await read(site, addresses)
 
-            monkeypatch.setattr(commit, "read_digests", be_overtaken)
+            monkeypatch.setattr(fields, "read_digests", be_overtaken)
             receipt = await save(body(RUN.steps([0, 1])), terms)
             assert [step.status for step in receipt.steps] == ["replayed", "replayed"]
 

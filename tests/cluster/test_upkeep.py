@@ -5,7 +5,7 @@ import shutil
 
 from cubelake.catalog.records import Abandon, Close, Expire
 from cubelake.errors import Unavailable
-from cubelake.gateway.writing.commit import Terms
+from cubelake.gateway.writing.fields import Terms
 from cubelake.node.calls import Fill, Inventory, Release
 from cubelake.node.disk import Disk
 from cubelake.transport import Peer, Server

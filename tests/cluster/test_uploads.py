@@ -7,7 +7,7 @@ import pytest
 
 import cubelake
 from cubelake.gateway.writing import upload
-from cubelake.gateway.writing.commit import Terms
+from cubelake.gateway.writing.fields import Terms
 from cubelake.grib import describe
 from cubelake.node.uncached import LARGE_BYTES
 from tests.cluster.test_unlucky_timing import ONE, THREE, TWO, body, gateway_here, until

@@ -11,6 +11,7 @@ import cubelake
 from cubelake.local.ports import reserve_port
 from tests.cluster.test_disk_identity import contents, nodes_of, put_in, rename_nodes, rotate
 from tests.compatibility.store_a_cluster import (
+    CURSOR,
     EXPIRED_DAYS,
     PLACEHOLDER,
     RUN,
@@ -50,7 +51,7 @@ def total(cluster, lake, name):
     return sum(counter(lake, node, name) for node in cluster.names(role="node"))
 
 
-def check_contents(cluster, lake):
+def check_contents(cluster, lake, upgraded=True):
     expected = json.loads((cluster.folder / "expected.json").read_text())
     fields = {canonical(field["key"]): field for field in expected["fields"]}
     assert sorted(map(canonical, lake.keys())) == sorted(fields)
@@ -64,11 +65,31 @@ def check_contents(cluster, lake):
             values[canonical(field.key)] = digest(field.values.tobytes())
     assert values == {key: field["values"] for key, field in fields.items()}
 
-    assert history(lake) == expected["streams"]
+    if upgraded:
+        check_histories(lake, expected["streams"])
+    else:
+        assert history(lake) == expected["streams"]
     for day in EXPIRED_DAYS:
         with pytest.raises(cubelake.Incomplete) as refusal:
             lake.download(RUN.request([day]))
         assert {missing.reason for missing in refusal.value.missing} == {"expired"}
+
+
+def check_histories(lake, stored):
+    """Every name still gives its events and cursor. Side streams' steps now follow as backfills."""
+    eventually(lambda: all(".side" not in stream.name for stream in lake.ls().sites[0].streams))
+    listed = history(lake)
+    assert list(listed) == [name for name in stored if ".side" not in name]
+    for name, now in listed.items():
+        parts = [own for other, own in stored.items() if other.partition(".side")[0] == name]
+        events = [event[1:] for own in parts for event in own["events"]]
+        assert now["events"] == [[number, *event] for number, event in enumerate(events, 1)]
+        assert now["resumes_at"] == stored[name]["resumes_at"]
+        assert now["first_expiry"] == min(own["first_expiry"] for own in parts)
+    for name in stored.keys() - listed:
+        events = lake.subscribe(name, after=0, timeout=0)
+        assert [[e.sequence, e.expired, e.key] for e in events] == stored[name]["events"]
+        assert next(lake.subscribe(name, cursor=CURSOR)).sequence == stored[name]["resumes_at"]
 
 
 def check_writing_goes_on(lake):
@@ -138,5 +159,5 @@ def test_a_disk_of_another_stored_lake_is_refused_though_they_were_fed_alike(clu
     cluster.start(*cluster.names())
     lake = cluster.connect()
     assert "another lake" in nodes_of(lake)[node]["refused"]
-    check_contents(cluster, lake)
+    check_contents(cluster, lake, upgraded=False)  # The site waits for the refused node.
     assert contents(cluster.data(node) / "v1" / "volumes") == before

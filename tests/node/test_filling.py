@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from cubelake.gateway.writing.commit import Terms
+from cubelake.gateway.writing.fields import Terms
 from cubelake.node.calls import Fill, Source
 from cubelake.node.disk import Disk
 from cubelake.node.mending import Mender

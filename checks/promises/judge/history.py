@@ -63,12 +63,14 @@ class History:
         # All sends first: the part that commits a step can be answered before the other parts.
         for write in sorted(self.all(record.Write), key=lambda write: write.start):
             self._note_send(write)
+        # Streams in which a step expired before its retry, and so was saved and announced again.
+        self.saved_twice: set[int] = set()
         for write in self.all(record.Write):
             self._note_receipt(write)
         for extension in self.all(record.Extend):
             self._note_extension(extension)
         for listen in self.all(record.Listen):
-            for event in listen.events:
+            for event in listen.events if listen.stream not in self.saved_twice else []:
                 self._note_sighting(self.step(listen.stream, event.sequence), event.at)
         for read in self.all(record.Read):
             for step in {self.step_of.get(key) for key, _ in self.delivered(read)}:
@@ -166,6 +168,10 @@ class History:
             step = self.step(write.stream, saved.day - first_day + 1)
             if saved.status != "pending":
                 self._note_sighting(step, write.end)
+            renumbered = saved.sequence not in (None, step.sequence)
+            if renumbered and step.may_have_expired(write.end):
+                self.saved_twice.add(write.stream)
+                continue
             if saved.status == "expired":
                 step.seen_expired = min(step.seen_expired, write.end)
             elif saved.status != "pending" and saved.expires is not None:

@@ -13,6 +13,8 @@ def judge_subscriptions(history: History) -> Iterator[Finding]:
     for ack in history.all(Ack):
         acks[ack.stream, ack.subject, ack.cursor].append(ack)
     for listen in history.all(Listen):
+        if listen.stream in history.saved_twice:
+            continue
         own = acks[listen.stream, listen.subject, listen.cursor]
         for rule in set(_breaches(history, listen, own)):
             whose = ", on a cursor whose name another subject uses" if listen.subject else ""

@@ -29,7 +29,7 @@ def judge_writes(history: History) -> Iterator[Finding]:
 
 
 def _receipt_breaches(history: History, write: Write) -> Iterator[tuple[Promise, str]]:
-    if write.error == "conflict" and write.intent != "conflict":
+    if write.error == "conflict" and write.intent != "conflict" and not _has_rival(history, write):
         yield Promise.SAVED, "a step that conflicts with nothing is refused"
     if write.error or write.intent == "abort":
         return
@@ -54,11 +54,19 @@ def _receipt_breaches(history: History, write: Write) -> Iterator[tuple[Promise,
                 yield Promise.EXACTLY_ONCE, "a step is saved a second time"
             if step.sent > write.end:
                 yield Promise.SNAPSHOT, "a step is committed before all of it was sent"
-            if saved.sequence != sequence:
+            if saved.sequence != sequence and write.stream not in history.saved_twice:
                 yield Promise.EXACTLY_ONCE, "a step has the wrong sequence"
             if step.seen_expired < write.start:
                 yield Promise.EXPIRY, "a replay revives an expired step"
             yield from _expiry_breaches(history, write, sequence, saved)
+
+
+def _has_rival(history: History, write: Write) -> bool:
+    """Whether another site had been sent other bytes for one of its keys."""
+    stream = history.streams[write.stream]
+    keys = (key for sequence in write.sequences for key in stream.keys(sequence))
+    rivals = filter(None, (history.step_of.get(key.rival()) for key in keys))
+    return any(step.stream.gridspec == stream.gridspec and step.sent < write.end for step in rivals)
 
 
 def _expiry_breaches(

@@ -30,7 +30,7 @@ def _write_pair(clients: Clients, dice: random.Random, number: int, pace: float)
     sites = dice.sample(list(clients.lakes), len(clients.lakes))
     grids = dice.sample(list(GRIDSPECS), 2)
     site, grid = sites[-1 if "site" in case else 0], grids["grid" in case]
-    named = dice.random() < 0.6  # otherwise as files, which at one site open a side stream
+    named = dice.random() < 0.6  # otherwise as files
     lifetimes = [KEPT, LONGEST_BRIEF if named and site == sites[0] else KEPT]
     if dice.random() < 0.4:
         lifetimes = [KEPT, LONGEST_BRIEF]
@@ -44,7 +44,7 @@ def _write_pair(clients: Clients, dice: random.Random, number: int, pace: float)
         progress = clients.open_stream(
             site,
             params,
-            named=named,
+            named=named or version > 0,
             generation=PAIRS_GENERATION,
             realization=realization + 1,
             first_day=2 * MOST_STEPS * rounds,
@@ -53,7 +53,7 @@ def _write_pair(clients: Clients, dice: random.Random, number: int, pace: float)
         )
         writer, sequences = Writer(clients, progress, dice, lifetimes[version]), range(1, steps + 1)
         saved = all(map(writer.save, sequences)) if named else writer.save_files([*sequences])
-        if not saved or not clients.rest(dice, pace):
+        if not (saved or writer.refused) or not clients.rest(dice, pace):
             return False
         progress.finished = True
     return True

@@ -36,13 +36,13 @@ def ingest_files(clients: Clients, dice: random.Random, pace: float, site: str) 
         progress = clients.open_stream(site, list(PARAMS), named=False)
         writer = Writer(clients, progress, dice, _any_lifetime(dice))
         for _ in range(dice.randint(1, 5)):
-            first = max(1, progress.saved + 1 - dice.randint(0, 2))
+            first = max(1, progress.saved + 1 - dice.randint(0, 2) * progress.kept)
             added = dice.choice([1, 2, 3, 5, 24])  # the last is enough for a series copy
             sequences = list(range(first, progress.saved + added + 1))
             if not writer.save_files(sequences) or not clients.rest(dice, 6 * pace):
                 return
         if dice.random() < 0.4:
-            side = clients.open_stream(site, [EXTRA_PARAM], named=False, simulation=progress.stream)
+            side = clients.open_stream(site, [EXTRA_PARAM], simulation=progress.stream)
             Writer(clients, side, dice, writer.lifetime).save_files([*range(1, progress.saved + 1)])
             side.finished = side.continued = True
         progress.finished = True

@@ -35,6 +35,9 @@ class Writer:
         self.stream, progress.kept = progress.stream, lifetime == KEPT
         self.lake = clients.lakes[self.stream.site]
         self._noise = np.random.default_rng(dice.getrandbits(64))
+        self.refused = False
+        self._saved_twice = False  # a step expired before its retry, so sequences have moved on
+        self._given_name = progress.name
         self._made: dict[int, list[bytes]] = {}
         self._grids: dict[Key, str] = {}
         self._forms = {param: self._any_form() for param in self.stream.params}
@@ -65,6 +68,8 @@ class Writer:
         return self._insist(sequences[-1], lambda: [self._send_files(sequences, messages)])
 
     def replay(self, sequence: int, parts: int) -> None:
+        if self.lifetime != KEPT:
+            return  # Bytes for an expired key would be a new run.
         lifetime = self.dice.randint(2, LONGEST_BRIEF)
         self._send_parts(sequence, range(parts), parts, lifetime)
 
@@ -86,10 +91,12 @@ class Writer:
 
     def contradict(self, sequence: int) -> None:
         """A saved step with one field changed: in its own stream or, if it is kept, in another."""
+        if self.lifetime != KEPT:
+            return
         messages = list(self.messages(sequence))
         changed = self.dice.randrange(len(messages))
         key = self.stream.keys(sequence)[changed]
-        rival = self.lifetime == KEPT and self.dice.random() < 0.5
+        rival = self.dice.random() < 0.5
         # On another grid it is a new field, which only its own stream must refuse: see rivals.py.
         grid = self._grids[key] if rival else self.dice.choice(fields.SMALL_GRIDS)
         messages[changed] = self._make(key, decoy=True, grid=grid)
@@ -97,6 +104,8 @@ class Writer:
         self._send_step(self._write("conflict", [sequence]), messages, name)
 
     def extend(self) -> None:
+        if self._saved_twice:
+            return
         last = self.dice.randint(1, self.progress.saved)
         first = self.dice.randint(max(1, last - 8), last)
         call = Extend(
@@ -111,9 +120,15 @@ class Writer:
             call.expired, call.expires = done.expired, done.expires
 
     def _insist(self, sequence: int, send: Callable[[], list[Write]]) -> bool:
-        while not any(step.status != "pending" for call in send() for step in call.receipt):
-            if self.clients.final or not self.clients.rest(self.dice, RETRY_PAUSE):
+        while True:
+            calls = send()
+            if any(step.status != "pending" for call in calls for step in call.receipt):
+                break
+            self.refused = any(call.error == "conflict" for call in calls)
+            if self.refused or self.clients.final or not self.clients.rest(self.dice, RETRY_PAUSE):
                 return False
+        numbers = [step.sequence for call in calls for step in call.receipt if step.sequence]
+        self._saved_twice |= max(numbers) != sequence
         self.progress.saved = max(self.progress.saved, sequence)
         return True
 
@@ -144,7 +159,9 @@ class Writer:
             for number in range(min(2, len(messages))):
                 Path(folder, f"{number}.grib2").write_bytes(b"".join(messages[number::2]))
             with self.clients.calling(call):
-                call.receipt = _steps(self.lake.ingest(folder, expires=_expiry(call)))
+                call.receipt = _steps(
+                    self.lake.ingest(folder, None, _expiry(call), self._given_name)
+                )
                 self.progress.name = call.receipt[0].name
         return call
 

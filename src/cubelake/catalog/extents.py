@@ -33,7 +33,11 @@ def unpack_members(members: bytes) -> Ints:
 def is_uniform(stream: Stream, live_steps: int) -> bool:
     """Whether every variable has every step, and the first and last are also the extremes."""
     is_full = stream.live_fields == live_steps * len(stream.roster.variables)
-    return is_full and ("step" not in stream.axes or stream.begins[0] == stream.ends[0])
+    return (
+        is_full
+        and not stream.hidings
+        and ("step" not in stream.axes or stream.begins[0] == stream.ends[0])
+    )
 
 
 def extents_of(stream: Stream, by_run: bool) -> list[Extent]:
@@ -41,9 +45,9 @@ def extents_of(stream: Stream, by_run: bool) -> list[Extent]:
     is_live = expiries != EXPIRED
     live, expiries = np.flatnonzero(is_live) + stream.first_kept, expiries[is_live]
     moments, extents = stream.moments(live), []
-    for packed, tracks in _tracks_by_steps(stream, live).items():
+    for packed, numbers in _variables_by_steps(stream, live).items():
         held = np.frombuffer(packed, np.int64) if packed is not None else np.arange(len(live))
-        members = pack_members(stream.roster.variables[np.isin(stream.roster.tracks, tracks)])
+        members = pack_members(numbers)
         runs = np.split(held, np.flatnonzero(np.diff(moments.base[held])) + 1) if by_run else [held]
         for steps in filter(len, runs):
             ends = float(expiries[steps].min()), float(expiries[steps].max())
@@ -51,15 +55,21 @@ def extents_of(stream: Stream, by_run: bool) -> list[Extent]:
     return extents
 
 
-def _tracks_by_steps(stream: Stream, live: Ints) -> dict[bytes | None, list[int]]:
+def _variables_by_steps(stream: Stream, live: Ints) -> dict[bytes | None, Ints]:
     """By the places in `live` of the steps that they hold; None for all."""
     alike: dict[bytes | None, list[int]] = {}
+    if stream.hidings:
+        for numbers in stream.alike(stream.roster.variables.tolist()):
+            places = np.searchsorted(live, stream.readable(numbers[0], live))
+            alike.setdefault(places.tobytes(), []).extend(numbers)
+        return {places: np.sort(numbers) for places, numbers in alike.items()}
     for number, track in enumerate(stream.tracks):
         runs, held = table_of(track), None
         if runs[:, LENGTH].sum() < stream.last:
             held = np.flatnonzero(np.isin(live, sequences_of(runs))).tobytes()
         alike.setdefault(held, []).append(number)
-    return alike
+    roster = stream.roster
+    return {held: roster.variables[np.isin(roster.tracks, own)] for held, own in alike.items()}
 
 
 def _corners(moments: Moments) -> tuple[Moment, ...]:

@@ -1,16 +1,17 @@
 """Streams that expired long ago leave memory, with the variables that only they had.
 
-Each leaves 16 bytes: a hash of its name, and its last sequence, so that none is given out twice.
+Each leaves 16 bytes: a hash of its name, and the last number that was given out under that name.
 """
 
 import itertools
 
 import numpy as np
 import xxhash
+from msgspec.structs import replace
 
 from cubelake.catalog.runs import IN_VOLUME
 from cubelake.catalog.state import State
-from cubelake.catalog.stream import LONG_AGO, STRETCH, Stream
+from cubelake.catalog.stream import Stream
 from cubelake.catalog.tables import VARIABLES_A_PAGE, Known, Tables
 from cubelake.model.field import Variable
 from cubelake.model.pieces import table_of
@@ -34,16 +35,6 @@ def forgotten_steps(tables: Tables, name: str) -> int:
     return int(traces["last"][traces["name"] == name_hash(name)].max(initial=0))
 
 
-def stream_or_blank(tables: Tables, name: str) -> Stream:
-    """For a name that the catalog does not have, one that goes on after any forgotten steps."""
-    if stream := tables.streams.get(name):
-        return stream
-    if not (last := forgotten_steps(tables, name)):
-        return Stream(name)
-    stretch = STRETCH.pack(1, *LONG_AGO, 0, 0)
-    return Stream(name, last, LONG_AGO, LONG_AGO, stretch, first_kept=last + 1)
-
-
 def is_spent(stream: Stream) -> bool:
     """Every step has expired, and every volume was dropped."""
     if stream.expiries or stream.sealed:
@@ -64,7 +55,17 @@ def due(state: State) -> list[str]:
 def forget(state: State, names: list[str]) -> None:
     tables = state.tables
     gone = [s for name in dict.fromkeys(names) if (s := tables.streams.get(name)) and is_spent(s)]
-    tables.forgotten += np.array([(name_hash(s.name), s.last) for s in gone], TRACE).tobytes()
+    traces = []
+    for stream in gone:
+        simulation = tables.simulations[stream.simulation]
+        kept = tuple("" if name == stream.name else name for name in simulation.streams)
+        state.put_simulation(
+            simulation.name, replace(simulation, streams=kept) if any(kept) else None
+        )
+        used = {stream.name: 0} | ({} if any(kept) else {simulation.name: simulation.last})
+        traces += [(name_hash(name), last) for name, last in used.items()]
+        tables.unread.pop(stream.name, None)
+    tables.forgotten += np.array(traces, TRACE).tobytes()
     for stream in gone:
         tables.unread.pop(stream.name, None)
     unheld = set(state.remove_streams(gone)).difference(state.staged_fields()[:, 0].tolist())

@@ -1,37 +1,29 @@
-"""A stream as people see it: what it holds, and until when."""
+"""A stream, or all those of a simulation, as people see it: what it holds, and until when."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 
 import numpy as np
 
-from cubelake.catalog.stream import EXPIRED, LONG_AGO, Stream
+from cubelake.catalog.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.model.api import StreamListing
-from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import time_key
 from cubelake.model.pieces import table_of
 
 Shape = tuple[dict[str, list[str]], dict[str, str]]
 
 
-def step_key(stream: Stream, sequence: int) -> dict[str, str]:
-    """A selector for the step's fields."""
-    if stream.moment(sequence) == LONG_AGO:
-        return {"source": stream.name}
-    shared = {name: value for name, value in stream.key.items() if name not in SOFT_KEYS}
-    return shared | time_key(stream.axes, *stream.moment(sequence))
-
-
-def sealed_notice(stream: Stream) -> str:
+def sealed_notice(name: str, last: int) -> str:
     return (
-        f"the stream {stream.name!r} ends at step {stream.last}, since any later ones were lost"
+        f"the stream {name!r} ends at step {last}, since any later ones were lost"
         " with the site's catalog: new steps go in another stream"
     )
 
 
-def describe_shape(view: View, stream: Stream) -> Shape:
+def describe_shape(view: View, numbers: Iterable[int]) -> Shape:
     """The values of each key, and the short name of each param."""
-    variables = [view.variable(n) for n in stream.roster.variables.tolist()]
+    variables = [view.variable(number) for number in numbers]
     pairs: dict[tuple[str, str], object] = {}
     for variable in variables:
         pairs |= dict.fromkeys(variable.key.items())
@@ -41,27 +33,52 @@ def describe_shape(view: View, stream: Stream) -> Shape:
     return dict(keys), {variable.key["param"]: variable.short_name for variable in variables}
 
 
-def list_stream(stream: Stream, keys: dict[str, list[str]], names: dict[str, str]) -> StreamListing:
-    """Where steps have expired, its bytes take every field at the stream's mean size."""
-    expiries = stream.expiry_array()
-    live = np.flatnonzero(expiries != EXPIRED)
-    first = stream.first_from((LONG_AGO[0] + 1, 0))
-    ends = (live[[0, -1]] + stream.first_kept).tolist() if len(live) else [first, stream.last]
-    return StreamListing(
-        name=stream.name,
-        keys=keys,
-        names=names,
-        first=time_key(stream.axes, *stream.moment(ends[0])),
-        last=time_key(stream.axes, *stream.moment(ends[1])),
-        steps=len(live),
-        expired_steps=stream.last - len(live),
-        sequence=stream.last,
-        fields=stream.live_fields,
-        bytes=stream.live_bytes,
-        first_expiry=stream.next_expiry if len(live) else None,
-        last_expiry=float(expiries.max()) if len(live) else None,
-        longest_lead=_longest_lead(stream),
+def list_streams(name: str, last: int, streams: list[Stream], shape: Shape) -> StreamListing:
+    """Where steps have expired or are hidden, bytes take every field at its stream's mean size."""
+    live = [s.readable(None, np.arange(s.first_kept, s.last + 1)) for s in streams]
+    pairs = list(zip(streams, live, strict=True))
+    expiries = np.concatenate([s.expiry_array()[own - s.first_kept] for s, own in pairs])
+    ends = [s.moment(int(at)) for s, own in pairs if len(own) for at in own[[0, -1]]]
+    ends = ends or [moment for stream in streams for moment in (stream.begins, stream.ends)]
+    steps, expired = (
+        len(expiries),
+        streams[0].last - int(np.count_nonzero(streams[0].expiry_array())),
     )
+    if len(streams) > 1:
+        shown = np.unique(np.concatenate([s.moments(own).sortable() for s, own in pairs]))
+        gone = np.concatenate([_expired_moments(stream) for stream in streams])
+        steps, expired = len(shown), len(np.setdiff1d(gone, shown))
+    axes = tuple(axis for axis in streams[0].axes if all(axis in s.axes for s in streams))
+    fields = [_readable_fields(stream) for stream in streams]
+    sizes = (s.live_bytes * n // s.live_fields for s, n in zip(streams, fields, strict=True) if n)
+    return StreamListing(
+        name=name,
+        keys=shape[0],
+        names=shape[1],
+        first=time_key(axes, *min(ends)),
+        last=time_key(axes, *max(ends)),
+        steps=steps,
+        expired_steps=expired,
+        sequence=last,
+        fields=sum(fields),
+        bytes=sum(sizes),
+        first_expiry=float(expiries.min()) if steps else None,
+        last_expiry=float(expiries.max()) if steps else None,
+        longest_lead=max(map(_longest_lead, streams)),
+    )
+
+
+def _expired_moments(stream: Stream) -> np.ndarray:
+    sequences = np.arange(1, stream.last + 1)
+    return stream.moments(sequences[~stream.are_live(sequences)]).sortable()
+
+
+def _readable_fields(stream: Stream) -> int:
+    if not stream.hidings:
+        return stream.live_fields
+    kept = np.arange(stream.first_kept, stream.last + 1)
+    groups = stream.alike(stream.roster.variables.tolist())
+    return sum(len(alike) * len(stream.readable(alike[0], kept)) for alike in groups)
 
 
 def _longest_lead(stream: Stream) -> int:

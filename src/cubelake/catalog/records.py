@@ -7,6 +7,7 @@ its preconditions. One whose preconditions fail changes nothing, on every gatewa
 import msgspec
 
 from cubelake.model.field import GridSpec, Variable
+from cubelake.model.moments import Moment
 
 
 class Record(msgspec.Struct, tag=True, array_like=True, forbid_unknown_fields=True):
@@ -106,11 +107,58 @@ class Stage(Record):
     at: float
 
 
+class Restart(Record):
+    """A simulation begins again at `start`, and what any site held from there on is superseded.
+
+    Its site commits it with the first new steps. Other sites take it as a record of its own.
+    """
+
+    name: str  # the default name
+    run: int | None  # the base time of an operational forecast
+    members: tuple[str, ...] | None  # of an ensemble, if not all
+    start: Moment
+    site: str
+    issued: float  # later than any other of the simulation that its site had heard of
+    entry: int = 0  # in its own site's log, once it has been applied there
+
+
 class Commit(Record):
     appends: list[Append]
     lengthen: list[Lengthen]
     sizes: dict[int, int]  # bytes of GRIB by volume
     completes: tuple[str, float] | None = None  # a staged step, and when it was begun
+    also_completes: list[tuple[str, float]] = []
+    restarts: list[Restart] = []
+    restarts_seen: int | None = None  # how many the site knew of, as the proposer saw it
+
+
+class Selection(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """Fields of one stream."""
+
+    stream: str
+    steps: tuple[tuple[int, int], ...]  # first and last sequences
+    variables: frozenset[int] | None  # None for all
+
+
+class Withdraw(Record):
+    selections: list[Selection]
+    reason: str
+
+
+class NoteWriter(Record):
+    """Another site writes under this default name, so steps are compared with it before saving."""
+
+    name: str
+    site: str
+
+
+class NoteRivals(Record):
+    """At which moments another site holds other bytes for keys of this default name."""
+
+    name: str
+    site: str
+    found: bytes  # packed moments
+    gone: bytes = b""
 
 
 class Relabelling(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
@@ -185,6 +233,10 @@ AnyRecord = (
     | Lengthen
     | Stage
     | Commit
+    | Restart
+    | Withdraw
+    | NoteWriter
+    | NoteRivals
     | Relabel
     | Abandon
     | Expire

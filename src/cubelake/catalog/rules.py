@@ -1,20 +1,20 @@
 """How each record changes the state. Deterministic: every gateway must come to the same result."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from sys import intern
 
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog import cursors, revising
+from cubelake.catalog import cursors, elsewhere, hiding, revising, simulations
 from cubelake.catalog import records as r
 from cubelake.catalog.entries import decode_entry
 from cubelake.catalog.eras import ERAS_KEPT, Era
-from cubelake.catalog.forgetting import forget, stream_or_blank
+from cubelake.catalog.forgetting import forget, forgotten_steps
 from cubelake.catalog.runs import IN_VOLUME, LENGTH
 from cubelake.catalog.state import State
-from cubelake.catalog.stream import Stream
+from cubelake.catalog.stream import SAVING, Stream
 from cubelake.catalog.tables import VARIABLES_A_PAGE, Known, Staged, Volume
 from cubelake.errors import CubelakeError
 from cubelake.membership.register import Enrolled
@@ -47,6 +47,14 @@ def apply(state: State, record: r.AnyRecord) -> int:
     match record:
         case r.Commit():
             return _commit(state, record)
+        case r.Restart():
+            return hiding.apply_restart(state, record)
+        case r.Withdraw():
+            hiding.apply_withdrawal(state, record)
+        case r.NoteWriter():
+            elsewhere.note_writer(tables, record)
+        case r.NoteRivals():
+            elsewhere.note_rivals(tables, record)
         case r.Relabel():
             return revising.apply_relabel(state, record)
         case r.Stage():
@@ -89,6 +97,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.Upgrade():
             if record.format > tables.format:
                 revising.begin(tables)
+                simulations.begin(state)
             tables.format = max(tables.format, record.format)
             cursors.drop_useless(tables)
     return True
@@ -192,8 +201,11 @@ def _lengthen(state: State, record: r.Lengthen) -> bool:
     stream = state.tables.streams.get(record.stream)
     if stream is None:  # Proposed before a rescue that lost the stream.
         return False
-    stream.lengthen(record.first, record.last, record.expires)
+    sequences = np.arange(max(record.first, stream.first_kept), min(record.last, stream.last) + 1)
+    stream.lengthen(sequences, record.expires)
     state.note_change(stream)
+    if state.tables.format >= 2:
+        simulations.share_expiry(state, stream, sequences)
     return True
 
 
@@ -201,6 +213,8 @@ def _expire(state: State, now: float) -> None:
     for _, name in state.live_streams.up_to(now):
         stream = state.tables.streams[name]
         state.note_shrunk(stream.expire(now))
+        if state.tables.format >= 2:
+            stream.expired_at = state.index
         state.note_change(stream)
 
 
@@ -208,35 +222,57 @@ def _commit(state: State, record: r.Commit) -> bool:
     # Staged parts are kept through a volume's closing. Anything else in it may be gone.
     if not record.completes and not state.open_volumes.issuperset(record.sizes):
         return False
-    if not all(_may_append(state, append) for append in record.appends):
+    tables = state.tables
+    if record.restarts_seen not in (None, len(tables.restarts)):
         return False
-    if record.completes and _unstage(state, *record.completes) is None:
+    if not all(_may_append(state, append, record.restarts) for append in record.appends):
         return False
+    completed = [record.completes, *record.also_completes] if record.completes else []
+    if any(step not in tables.staged or tables.staged[step].begun != at for step, at in completed):
+        return False
+    for step, begun in completed:
+        _unstage(state, step, begun)
+    for restart in record.restarts:
+        hiding.apply_restart(state, restart)
     for append in record.appends:
         _append(state, append)
     _fill_volumes(state, record)
-    if record.completes:
-        streams = [append.stream for append in record.appends]
-        revising.finish_staged(state.tables, record.completes[0], streams)
+    if tables.format >= 2:
+        _log_steps(state, record.appends)
+    for step, _ in completed:
+        revising.finish_staged(tables, step, [append.stream for append in record.appends])
     for lengthen in record.lengthen:
         _lengthen(state, lengthen)
     return True
 
 
-def _may_append(state: State, append: r.Append) -> bool:
+def _log_steps(state: State, appends: list[r.Append]) -> None:
+    steps: defaultdict[str, list[tuple[Moment, Stream, int]]] = defaultdict(list)
+    for append in appends:
+        stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
+        stream.savings += SAVING.pack(append.after + 1, state.index)
+        numbered = enumerate(moments.pairs(), append.after + 1)
+        steps[stream.simulation] += [(moment, stream, sequence) for sequence, moment in numbered]
+        simulations.share_expiry(state, stream, np.arange(append.after + 1, stream.last + 1))
+    for name, own in steps.items():
+        simulations.log_saved(state, name, own)
+
+
+def _may_append(state: State, append: r.Append, restarts: list[r.Restart]) -> bool:
     """The stream has not moved on, and no stream of the site holds any of these keys."""
-    if stream_or_blank(state.tables, append.stream).last != append.after:
+    stream = state.tables.streams.get(append.stream)
+    if (stream.last if stream else 0) != append.after:
         return False
-    moments = Moments.unpack(append.moments)
-    steps = list(zip(moments.base.tolist(), moments.lead.tolist(), strict=True))
+    steps = Moments.unpack(append.moments).pairs()
     for variable, first, length, spacing in _rows(append, 4):
-        if not state.tables.variables[variable].variable.key:  # forgotten during the upload
+        known = state.tables.variables[variable]
+        if not known.variable.key:  # forgotten during the upload
             return False
-        latest, start = state.tables.variables[variable].latest, first - append.after - 1
+        latest, start = known.latest, first - append.after - 1
         if latest is not None and steps[start] <= latest:
             for moment in steps[start : start + length * spacing : spacing]:
-                saved = state.locate(variable, moment)
-                if saved and saved.address:
+                replaces = any(hiding.supersedes(one, known.variable, moment) for one in restarts)
+                if not replaces and state.locate(variable, moment):
                     return False
     return True
 
@@ -248,7 +284,10 @@ def _rows(append: r.Append, width: int) -> Iterator[tuple[int, ...]]:
 
 def _append(state: State, append: r.Append) -> None:
     if append.stream not in state.tables.streams:
-        state.tables.streams[append.stream] = stream_or_blank(state.tables, intern(append.stream))
+        state.tables.streams[append.stream] = new = Stream(intern(append.stream))
+        if state.tables.format >= 2:
+            new.born = state.index
+            simulations.enter(state, new, forgotten_steps(state.tables, new.name))
     stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
     stream.add_steps(moments, append.expires)
     state.note_change(stream)
@@ -291,6 +330,8 @@ def _introduce(state: State, stream: Stream, newcomers: list[int]) -> None:
         if stream.axes != axes:
             stream.axes = tuple(axis for axis in stream.axes if axis in axes)
     state.enrol((stream,), newcomers)
+    if state.tables.format >= 2:
+        simulations.learn_names(state, stream, (known.variable for known in knowns))
 
 
 def _fill_volumes(state: State, record: r.Commit) -> None:

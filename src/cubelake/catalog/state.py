@@ -14,7 +14,7 @@ from cubelake.catalog.ranking import Ranking
 from cubelake.catalog.roster import Roster
 from cubelake.catalog.runs import AT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
 from cubelake.catalog.stream import EXPIRED, Stream
-from cubelake.catalog.tables import Tables, Volume, Writer
+from cubelake.catalog.tables import Restarted, Simulation, Tables, Volume, Writer
 from cubelake.model.arrays import Ints, ramps
 from cubelake.model.field import Identity, Variable
 from cubelake.model.moments import Moment
@@ -28,11 +28,11 @@ REMEMBERED_MOMENTS = 1000
 
 @dataclass(frozen=True, slots=True)
 class Saved:
-    """Where a key was committed. `address` is None once it has expired."""
+    """Where a key was committed."""
 
     stream: Stream
     sequence: int
-    address: Address | None
+    address: Address
 
 
 class State:
@@ -59,6 +59,17 @@ class State:
         for stream in streams:
             alike[stream.roster].append(stream)
         self._enrol_all(alike)
+        self.by_default_name: defaultdict[str, list[Stream]] = defaultdict(list)
+        for stream in streams:
+            for name in stream.default_names:
+                self.by_default_name[name].append(stream)
+        self.restarts_of: defaultdict[str, list[Restarted]] = defaultdict(list)  # by default name
+        for restarted in tables.restarts:
+            self.restarts_of[restarted.restart.name].append(restarted)
+        self.by_project: dict[str, set[str]] = {}
+        self.scoped: dict[frozenset[str], VariableIndex] = {}  # by the projects that are left out
+        for simulation in tables.simulations.values():
+            self.put_simulation(simulation.name, simulation)
 
         self.open_volumes: set[int] = set()
         self.opened_by: defaultdict[Writer, set[int]] = defaultdict(set)
@@ -97,6 +108,7 @@ class State:
 
     def enrol(self, streams: Streams, variables: Iterable[int]) -> None:
         """These streams now hold these variables."""
+        self.scoped = {}
         longer: dict[int, tuple[Streams, Streams]] = {}  # keeps the old alive, and so its id
         for variable in variables:
             before = self.streams_of[variable]
@@ -110,6 +122,11 @@ class State:
         for name in names:
             del self.tables.streams[name]
             self.by_change.put(name, None)
+        for default in {name for stream in streams for name in stream.default_names}:
+            kept = [s for s in self.by_default_name.pop(default) if s.name not in names]
+            if kept:
+                self.by_default_name[default] = kept
+        self.scoped = {}
         rosters = {stream.roster for stream in streams}
         variables = sorted({number for roster in rosters for number in roster.variables.tolist()})
         shorter: dict[int, tuple[Streams, Streams]] = {}  # keeps the old alive, and so its id
@@ -121,6 +138,20 @@ class State:
         self._steps_at.clear()
         self._key_pairs.clear()
         return [variable for variable in variables if not self.streams_of[variable]]
+
+    def put_simulation(self, name: str, simulation: Simulation | None) -> None:
+        """None forgets it."""
+        before, project = self.tables.simulations.get(name), simulation and simulation.project
+        if before and before.project != project and name in self.by_project.get(before.project, ()):
+            self.by_project[before.project].remove(name)
+            self.scoped = {}
+        if project and name not in self.by_project.setdefault(project, set()):
+            self.by_project[project].add(name)
+            self.scoped = {}
+        if simulation:
+            self.tables.simulations[name] = simulation
+        else:
+            del self.tables.simulations[name]
 
     def note_change(self, stream: Stream) -> None:
         stream.changed = self.index
@@ -166,18 +197,18 @@ class State:
             self._holdings[disk] = digest_volumes(self.volumes_on[disk])
         return self._holdings[disk]
 
-    def locate(self, variable: int, moment: Moment) -> Saved | None:
-        """A readable copy of a key if there is one, else an expired one."""
+    def locate(self, variable: int, moment: Moment, as_of: int | None = None) -> Saved | None:
+        """The readable copy of a key, now or after the entry `as_of`."""
         latest = self.tables.variables[variable].latest
         if latest is None or moment > latest:
             return None
-        expired = None
         for stream, sequence in self._steps(self.streams_of[variable], moment):
-            if address := stream.address(variable, sequence):
-                if stream.expiry(sequence) != EXPIRED:
-                    return Saved(stream, sequence, address)
-                expired = Saved(stream, sequence, None)
-        return expired
+            then = stream if as_of is None else stream.as_of(as_of)
+            readable = sequence <= then.last and then.expiry(sequence) != EXPIRED
+            address = readable and stream.address(variable, sequence)
+            if address and not (then.hidings and then.is_hidden(variable, sequence)):
+                return Saved(stream, sequence, address)
+        return None
 
     def estimate_bytes(self, volumes: Ints, counts: Ints) -> int:
         """The GRIB in so many fields of each volume, taking each at its volume's mean size."""

@@ -26,6 +26,10 @@ class StorageView:
         return self._state.index
 
     @property
+    def format(self) -> int:
+        return self._tables.format
+
+    @property
     def lake(self) -> str:
         return self._tables.lake
 

@@ -1,9 +1,12 @@
 """One stream's steps and where their fields lie, in space that follows its irregularities."""
 
 import bisect
+import copy
 import math
 import struct
 from collections import defaultdict
+from collections.abc import Iterable
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -19,17 +22,49 @@ from cubelake.catalog.runs import (
     around,
     begun_by,
     count_held,
+    sequences_of,
     without_volume,
 )
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Ints, ramps
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.pieces import Address, table_of
 
 # A stretch of evenly spaced steps: first sequence, base, lead, base stride, lead stride.
 STRETCH = struct.Struct("<5q")
 EXPIRED = 0.0
-LONG_AGO = (-1 << 40, 0)  # the moment of a forgotten step, which no request reaches
 SHORT_TRACK = 16 * RUN.size  # quicker to take whole than to search
+
+
+Ranges = tuple[tuple[int, int], ...]  # of sequences: first and last, ascending
+SAVING = struct.Struct("<2q")  # the first sequence that an entry saved, and the entry's index
+
+
+def ranges_of(sequences: Ints) -> Ranges:
+    parts = np.split(sequences, np.flatnonzero(np.diff(sequences) != 1) + 1)
+    return tuple((int(part[0]), int(part[-1])) for part in parts if len(part))
+
+
+def sequences_in(ranges: Ranges) -> Ints:
+    first, last = np.array(ranges, np.int64).reshape(-1, 2).T
+    return np.repeat(first, last + 1 - first) + ramps(last + 1 - first)
+
+
+class Hiding(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
+    """Fields that answers leave out from some entry on. Their bytes stay until they expire."""
+
+    steps: Ranges
+    variables: frozenset[int] | None  # None for all
+    entry: int
+    kind: Literal["withdrawn", "superseded"]
+    reason: str
+
+    def covers(self, variable: int | None) -> bool:
+        """With None: whether it takes whole steps."""
+        return self.variables is None or variable in self.variables
+
+    def has_step(self, sequence: int) -> bool:
+        at = bisect.bisect_right(self.steps, (sequence, math.inf))
+        return at > 0 and sequence <= self.steps[at - 1][1]
 
 
 class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
@@ -55,6 +90,67 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     axes: tuple[str, ...] = ()
     changed: int = 0  # the index of the last entry that touched it
     sealed: bool = False  # by a rescue: later sequences may have been given out, and lost
+    # The rest is kept only from format 2 on.
+    simulation: str = ""  # its name; empty where that is the stream's own
+    default_names: tuple[str, ...] = ()  # that its variables' keys give, without any run's time
+    savings: bytes = b""  # SAVING rows, from the one that has `first_kept`
+    born: int = 0  # the entry that began it
+    expired_at: int = 0  # the last entry that expired any step
+    hidings: tuple[Hiding, ...] = ()
+
+    @property
+    def source(self) -> str:
+        """The name that users know it by."""
+        return self.simulation or self.name
+
+    def last_at(self, entry: int) -> int:
+        """Its last sequence after that entry. Expired steps count as saved long before."""
+        if entry < self.born:
+            return 0
+        firsts, entries = table_of(self.savings, 2).T
+        later = int(np.searchsorted(entries, entry, "right"))
+        return int(firsts[later]) - 1 if later < len(firsts) else self.last
+
+    def as_of(self, entry: int) -> "Stream":
+        """A copy without the steps and hidings of later entries. What has expired stays so."""
+        earlier = copy.copy(self)
+        earlier.hidings = tuple(hiding for hiding in self.hidings if hiding.entry <= entry)
+        if (last := self.last_at(entry)) < self.last:
+            earlier.last, earlier.ends = last, self.moment(max(last, 1))
+            earlier.expiries = self.expiries[: 8 * max(last + 1 - self.first_kept, 0)]
+        return earlier
+
+    def is_hidden(self, variable: int | None, sequence: int) -> bool:
+        return any(one.covers(variable) and one.has_step(sequence) for one in self.hidings)
+
+    def steps_between(self, first: tuple[float, float], last: tuple[float, float]) -> Ints:
+        return np.arange(self.first_from(first), self.first_from((last[0], last[1] + 1)))
+
+    def steps_of(self, variable: int, among: Ints) -> Ints:
+        """Those of the ascending sequences that have the variable."""
+        if not (len(among) and (seat := self.roster.seat(variable))):
+            return among[:0]
+        runs = table_of(around(self.tracks[seat[0]], int(among[0]), int(among[-1])))
+        return among[np.isin(among, sequences_of(runs))]
+
+    def unhidden(self, variable: int | None, sequences: Ints) -> Ints:
+        for hiding in self.hidings:
+            if hiding.covers(variable):
+                sequences = sequences[~np.isin(sequences, sequences_in(hiding.steps))]
+        return sequences
+
+    def readable(self, variable: int | None, sequences: Ints) -> Ints:
+        """Those that are live and not hidden. With None: in which some variable may be so."""
+        own = sequences if variable is None else self.steps_of(variable, sequences)
+        return self.unhidden(variable, own[self.are_live(own)])
+
+    def alike(self, variables: Iterable[int]) -> list[list[int]]:
+        """Those that it has, in groups that have the same steps and hidings."""
+        groups: defaultdict[tuple[int, ...], list[int]] = defaultdict(list)
+        for variable in variables:
+            if seat := self.roster.seat(variable):
+                groups[seat[0], *(one.covers(variable) for one in self.hidings)].append(variable)
+        return list(groups.values())
 
     def moment(self, sequence: int) -> Moment:
         count = len(self.stretches) // STRETCH.size
@@ -163,10 +259,11 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         self.tracks = tuple(tracks)
         return firsts[were_on == NO_TRACK, 0].tolist()
 
-    def lengthen(self, first: int, last: int, expires: float) -> None:
-        expiries = self.expiry_array().copy()
-        part = expiries[max(first - self.first_kept, 0) : max(last + 1 - self.first_kept, 0)]
-        part[(part != EXPIRED) & (part < expires)] = expires
+    def lengthen(self, sequences: Ints, expires: float | NDArray[np.float64]) -> None:
+        """Those that are live."""
+        expiries, live = self.expiry_array().copy(), self.are_live(sequences)
+        kept = sequences[live] - self.first_kept
+        expiries[kept] = np.maximum(expiries[kept], np.broadcast_to(expires, len(live))[live])
         self._set_expiries(expiries)
 
     def expire(self, now: float) -> list[int]:
@@ -201,6 +298,8 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         gone = int(live[0]) if len(live) else len(expiries)
         self.first_kept += gone
         self.expiries = expiries[gone:].tobytes()
+        passed = int(np.searchsorted(table_of(self.savings, 2)[:, 0], self.first_kept, "right"))
+        self.savings = self.savings[max(passed - 1, 0) * SAVING.size :]
         self.next_expiry = float(expiries[live].min(initial=math.inf))
 
     def _stretch(self, number: int) -> tuple[int, ...]:

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Era
-from cubelake.catalog.records import Stage
+from cubelake.catalog.records import Restart, Stage
 from cubelake.catalog.stream import Stream
 from cubelake.membership.register import Enrolled
 from cubelake.model.field import GridSpec, Variable
@@ -46,6 +46,27 @@ class Staged(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     parts: dict[int, Stage]
 
 
+class Simulation(
+    msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True
+):
+    """All that the site has saved under one name. See simulations.py."""
+
+    name: str
+    streams: tuple[str, ...] = ()  # a forgotten one leaves an empty name
+    last: int = 0  # the number of its last change
+    head: Moment | None = None  # its latest step that is not hidden
+    log: bytes = b""
+    project: str = ""  # whose members alone may see it; empty if it is open
+
+
+class Restarted(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """A restart, as this site applied it."""
+
+    restart: Restart
+    entry: int
+    replaced: Moment | None  # the latest step that it superseded here
+
+
 class Tables(msgspec.Struct, forbid_unknown_fields=True):
     format: int = OLDEST_FORMAT  # that the site uses
     lake: str = ""
@@ -59,6 +80,10 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     reshaped: dict[int, int] = {}  # by page of variables: the last entry worth telling other sites
     grids: dict[str, GridSpec] = {}
     streams: dict[str, Stream] = {}
+    simulations: dict[str, Simulation] = {}
+    restarts: list[Restarted] = []  # of every site
+    writers: dict[tuple[str, str], None] = {}  # the latest default names and sites of NoteWriter
+    rivals: dict[tuple[str, str], bytes] = {}  # packed moments, by default name and site
     forgotten: bytes = b""  # what is left of other streams: see forgetting.py
     volumes: dict[int, Volume] = {}
     next_volume: int = 1

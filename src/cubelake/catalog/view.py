@@ -1,17 +1,22 @@
 """The one way to read the catalog. Its tables and indexes are known only inside this folder."""
 
-from collections.abc import Mapping
+import copy
+from collections.abc import Iterable, Mapping, Sequence, Set
 from typing import NamedTuple
 
-from cubelake.catalog import cursors, forgetting
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.catalog import changes, cursors, forgetting, hiding, simulations
+from cubelake.catalog.changes import Change
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.records import MoveCursor
-from cubelake.catalog.state import Saved, Streams
+from cubelake.catalog.records import MoveCursor, NoteRivals, Restart
+from cubelake.catalog.state import Saved, State, Streams
 from cubelake.catalog.storage_view import StorageView
 from cubelake.catalog.stream import Stream
-from cubelake.catalog.tables import VARIABLES_A_PAGE, Known
+from cubelake.catalog.tables import VARIABLES_A_PAGE, Known, Restarted, Simulation
 from cubelake.model.field import GridSpec, Identity, Variable
-from cubelake.model.moments import Moment
+from cubelake.model.moments import Moment, Moments
 from cubelake.query import Request
 
 
@@ -23,6 +28,17 @@ class Match(NamedTuple):
 
 class View(StorageView):
     """What the site holds. `Replica.sync` gives one that misses nothing acknowledged."""
+
+    def __init__(self, state: State) -> None:
+        super().__init__(state)
+        self.as_of: int | None = None  # the last entry that counts, for `match` and `locate`
+        self._projects: Set[str] | None = None
+
+    def narrowed(self, projects: Set[str] | None = None, as_of: int | None = None) -> "View":
+        """For a reader of only these projects and of open data, or as of an earlier entry."""
+        view = copy.copy(self)
+        view._projects, view.as_of = projects, as_of
+        return view
 
     @property
     def numbers(self) -> Mapping[Identity, int]:
@@ -47,10 +63,12 @@ class View(StorageView):
         return number is None or number in self._tables.outdated
 
     def mark(self, index: int | None = None) -> Mark:
-        return self._state.mark(index)
+        return self._state.mark(self.as_of if index is None else index)
 
     def has_passed(self, mark: Mark) -> bool:
         return self._state.has_passed(mark)
+
+    # Fields
 
     def variable(self, number: int) -> Variable:
         return self._tables.variables[number].variable
@@ -58,7 +76,8 @@ class View(StorageView):
     def match(self, request: Request) -> list[Match]:
         """The variables that its keys select, whatever its times."""
         knowns, streams = self._tables.variables, self._state.streams_of
-        return [Match(n, knowns[n], streams[n]) for n in self._state.searchable.match(request)]
+        found = [Match(n, knowns[n], streams[n]) for n in self._state.searchable.match(request)]
+        return found if self.as_of is None and not self._closed() else self._narrow(found)
 
     def all_about(self, variables: list[int]) -> tuple[int, list[Known], list[Streams]]:
         """Equal for as long as `match` and `alternatives` give what they gave."""
@@ -70,23 +89,109 @@ class View(StorageView):
         return self._state.searchable.alternatives(request)
 
     def locate(self, variable: int, moment: Moment) -> Saved | None:
-        return self._state.locate(variable, moment)
+        saved = self._state.locate(variable, moment, self.as_of)
+        return saved if saved and self.may_see(saved.stream.source) else None
+
+    # Simulations
+
+    def may_see(self, simulation: str) -> bool:
+        if self._projects is None or not (known := self._tables.simulations.get(simulation)):
+            return True
+        return not known.project or known.project in self._projects
+
+    def simulation(self, name: str) -> Simulation | None:
+        """The name of a side stream, which format 1 showed, gives that stream alone."""
+        if simulation := self._tables.simulations.get(name):
+            return simulation if self.may_see(name) else None
+        stream = self._tables.streams.get(name)
+        return simulations.of_one_stream(stream) if stream and self.may_see(stream.source) else None
+
+    def select(self, request: Request) -> list[str]:
+        """The simulations that have a variable which its keys select."""
+        groups = {id(match.streams): match.streams for match in self.match(request)}
+        allowed = (s for group in groups.values() for s in group if is_asked(request, s))
+        return sorted({stream.source for stream in allowed})
+
+    def streams_in(self, simulation: Simulation) -> list[Stream]:
+        return simulations.streams_of(self._tables, simulation)
+
+    def streams_by_default_name(self, name: str) -> list[Stream]:
+        """Those with variables whose keys give that name, apart from any run's time."""
+        return [s for s in self._state.by_default_name.get(name, ()) if self.may_see(s.source)]
+
+    def is_sealed(self, name: str) -> bool:
+        simulation = self.simulation(name)
+        return simulation is not None and simulations.is_sealed(self._tables, simulation)
+
+    def last_change(self, name: str) -> int:
+        """0 if the site has never had such a simulation."""
+        if simulation := self.simulation(name):
+            return simulation.last
+        hidden = name in self._tables.simulations or name in self._tables.streams
+        return 0 if hidden else forgetting.forgotten_steps(self._tables, name)
+
+    def changes(self, name: str, after: int, limit: int) -> list[Change]:
+        simulation = self.simulation(name) or Simulation(name, last=self.last_change(name))
+        return changes.read(self._tables, simulation, after, limit)
+
+    def last_readable(
+        self, variables: Iterable[int], first: Moment, last: tuple[float, float]
+    ) -> dict[int, Moment]:
+        """For each that has a readable field within those moments, its latest."""
+        knowns, found = self._tables.variables, dict[int, Moment]()
+        reaching = [n for n in variables if (latest := knowns[n].latest) and latest >= first]
+        groups = {id(self._state.streams_of[n]): self._state.streams_of[n] for n in reaching}
+        for stream in {s.name: s for group in groups.values() for s in group}.values():
+            steps = stream.steps_between(first, last)
+            for alike in stream.alike(reaching if len(steps) else ()):
+                if len(readable := stream.readable(alike[0], steps)):
+                    moment = stream.moment(int(readable[-1]))
+                    found |= {number: max(moment, found.get(number, moment)) for number in alike}
+        return found
+
+    # Other sites
+
+    @property
+    def restarts(self) -> Sequence[Restarted]:
+        """Of every site, in the order in which this one applied them."""
+        return self._tables.restarts
+
+    def restarts_of(self, default_name: str) -> list[Restarted]:
+        known = self._state.restarts_of.get(default_name, ())
+        return [one for one in known if self.as_of is None or one.entry <= self.as_of]
+
+    def knows_of(self, restart: Restart) -> bool:
+        return hiding.is_known(self._state, restart)
+
+    def is_written_at(self, default_name: str, site: str) -> bool:
+        return (default_name, site) in self._tables.writers
+
+    @property
+    def rivals(self) -> Mapping[tuple[str, str], bytes]:
+        """By default name and site, the packed moments at which that site has other bytes."""
+        return self._tables.rivals
+
+    def has_noted(self, rivals: NoteRivals) -> bool:
+        noted = Moments.unpack(self._tables.rivals.get((rivals.name, rivals.site), b""))
+        return bool(np.isin(Moments.unpack(rivals.found).sortable(), noted.sortable()).all())
+
+    # Streams
 
     def stream(self, name: str) -> Stream | None:
         return self._tables.streams.get(name)
-
-    def stream_or_blank(self, name: str) -> Stream:
-        return forgetting.stream_or_blank(self._tables, name)
 
     def streams_of(self, variable: int) -> Streams:
         return self._state.streams_of[variable]
 
     def count_streams(self) -> int:
-        return len(self._tables.streams)
+        """As users see them."""
+        return len(self._tables.simulations or self._tables.streams)
 
     def count_live_steps(self) -> int:
         streams = self._tables.streams
         return sum(len(streams[name].expiries) // 8 for name in self._state.live_streams)
+
+    # Cursors
 
     def cursor(self, subject: str, stream: str, name: str) -> int:
         return cursors.position(self._tables, subject, stream, name)
@@ -96,6 +201,8 @@ class View(StorageView):
 
     def has_room_for(self, cursor: MoveCursor) -> bool:
         return cursors.has_room(self._tables, cursor)
+
+    # For summaries
 
     def streams_changed_since(self, index: int) -> list[Stream]:
         """In the order of their last changes."""
@@ -116,3 +223,43 @@ class View(StorageView):
     def forgotten(self) -> bytes:
         """See forgetting.py. It only grows."""
         return self._tables.forgotten
+
+    def _closed(self) -> frozenset[str]:
+        """The projects that this reader is kept out of."""
+        if self._projects is None:
+            return frozenset()
+        held = (project for project, names in self._state.by_project.items() if names)
+        return frozenset(held).difference(self._projects)
+
+    def _narrow(self, matches: list[Match]) -> list[Match]:
+        """As if what the reader may not see, and what came later, had never been saved."""
+        groups: dict[int, list[Match]] = {}
+        for match in matches:
+            groups.setdefault(id(match.streams), []).append(match)
+        narrowed = []
+        for group in groups.values():
+            streams = tuple(s for s in group[0].streams if self.may_see(s.source))
+            if self.as_of is not None:
+                streams = tuple(then for s in streams if (then := s.as_of(self.as_of)).last)
+            elif len(streams) == len(group[0].streams):
+                narrowed += group
+                continue
+            numbers = [match.number for match in group]
+            held = {n for s in streams for own in s.alike(numbers) if _has_any(s, own) for n in own}
+            cadences = hiding.cadences(sorted(held), streams)
+            narrowed += [
+                Match(number, replace(known, cadence=cadences[number]), streams)
+                for number, known, _ in group
+                if number in held
+            ]
+        return sorted(narrowed, key=lambda match: match.number)
+
+
+def is_asked(request: Request, stream: Stream) -> bool:
+    """By its `source`."""
+    names = request.streams
+    return names is None or stream.source in names or stream.name in names
+
+
+def _has_any(stream: Stream, alike: list[int]) -> bool:
+    return len(stream.steps_of(alike[0], np.arange(1, stream.last + 1))) > 0

@@ -20,6 +20,7 @@ COMMANDS = {
     "download": "extract:download",
     "subscribe": "subscribe:subscribe",
     "extend": "ingest:extend",
+    "withdraw": "ingest:withdraw",
     "drain": "drain:drain",
     "settle": "settle:settle",
     "cleanup": "cleanup:cleanup",

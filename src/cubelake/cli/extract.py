@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from cubelake.client import Result
 
 SERIES_SHOWN = 40
+as_of_option = click.option("--as-of", metavar="SNAPSHOT", help="Read the lake as it was then.")
 
 
 class Destination(click.Path):
@@ -50,6 +51,7 @@ class Destination(click.Path):
 @click.option("--reduce", metavar="HOW", help="Such as area-mean, or area-mean/monthly-sum.")
 @click.option("--cost", is_flag=True, help="Only say what the request would take.")
 @click.option("--plot", type=Destination(".png", ".svg", ".pdf"), help="Draw a series or a map.")
+@as_of_option
 @partial_option
 def extract(
     lake: str,
@@ -59,6 +61,7 @@ def extract(
     reduce: str | None,
     cost: bool,
     plot: Path | None,
+    as_of: str | None,
     partial: bool,
     site: str | None,
 ) -> None:
@@ -72,7 +75,7 @@ def extract(
         if cost:
             return _print_cost(connected.cost(request, feature=feature, reduce=reduce))
         result = connected.extract(
-            request, partial, feature=feature, reduce=reduce, progress=progress
+            request, partial, feature=feature, reduce=reduce, progress=progress, as_of=as_of
         )
     click.echo(
         f"{counted(len(result), 'field')} in {result.seconds:.2f} s:"
@@ -80,12 +83,18 @@ def extract(
         err=True,
     )
     warn_missing(result.missing)
+    _print_snapshot(result.snapshot)
     if output:
         click.echo(f"Wrote {result.save(output, progress)}", err=True)
     if plot:
         click.echo(f"Wrote {result.plot(plot)}", err=True)
     if not (output or plot):
         (_print_summary if sys.stdout.isatty() else _print_csv)(result)
+
+
+def _print_snapshot(snapshot: str | None) -> None:
+    if snapshot:
+        click.echo(f"Snapshot: {snapshot}", err=True)
 
 
 def _print_cost(cost: Cost) -> None:
@@ -134,11 +143,17 @@ def _print_summary(result: "Result") -> None:
 @lake_options
 @click.argument("request", callback=request_text)
 @click.option("-o", "--output", type=Destination(), required=True, help="The GRIB file to write.")
+@as_of_option
 @partial_option
-def download(lake: str, request: str, output: Path, partial: bool, site: str | None) -> None:
+def download(
+    lake: str, request: str, output: Path, as_of: str | None, partial: bool, site: str | None
+) -> None:
     """Fetch whole fields, byte for byte as they were ingested."""
     with open_lake(lake, site) as connected:
-        got = connected.download(request, output, partial, progress=sys.stderr.isatty())
+        got = connected.download(
+            request, output, partial, progress=sys.stderr.isatty(), as_of=as_of
+        )
     assert not isinstance(got, bytes)
     warn_missing(got.missing)
+    _print_snapshot(got.snapshot)
     click.echo(f"Wrote {counted(got.fields, 'field')}, {size_text(got.bytes)}: {output}", err=True)

@@ -1,4 +1,4 @@
-"""`ingest` and `extend`: putting data in, and keeping it longer."""
+"""`ingest`, `extend` and `withdraw`: putting data in, keeping it longer, and taking it back."""
 
 import sys
 from collections import Counter
@@ -9,10 +9,11 @@ import msgspec
 
 from cubelake.cli.access import access_options, open_lake
 from cubelake.cli.display import counted, printable, size_text, time_text
-from cubelake.cli.options import assignments, holder, holder_option, json_option
+from cubelake.cli.options import assignments, holder, json_option, request_text
 from cubelake.model.api import Receipt, StepReceipt
+from cubelake.query import jsonable
 
-OUTCOMES = {"saved": "saved", "replayed": "already there", "expired": "EXPIRED, not saved again"}
+OUTCOMES = {"replayed": "already there", "expired": "EXPIRED", "pending": "awaiting other parts"}
 
 
 @click.command()
@@ -35,6 +36,9 @@ OUTCOMES = {"saved": "saved", "replayed": "already there", "expired": "EXPIRED, 
     help="The NetCDF or CSV grid file of fields on an unstructured grid.",
 )
 @click.option("--replace-grid", is_flag=True, help="Use it in place of the one that the site has.")
+@click.option("--supersede", is_flag=True, help="Replace the run from the first step that differs.")
+@click.option("--part", type=click.IntRange(0), help="Which part of each step these files are.")
+@click.option("--of", type=click.IntRange(1), help="How many parts each step has.")
 @json_option
 @access_options
 def ingest(
@@ -46,6 +50,9 @@ def ingest(
     overrides: dict[str, str],
     grid: str | None,
     replace_grid: bool,
+    supersede: bool,
+    part: int | None,
+    of: int | None,
     as_json: bool,
 ) -> None:
     """Save GRIB files or folders at a site.
@@ -62,6 +69,9 @@ def ingest(
             overrides,
             grid=grid,
             replace_grid=replace_grid,
+            supersede=supersede,
+            part=part,
+            of=of,
             progress=sys.stderr.isatty(),
         )
     click.echo(msgspec.json.encode(receipt) if as_json else printable(describe_receipt(receipt)))
@@ -73,10 +83,7 @@ def describe_receipt(receipt: Receipt) -> str:
     for stream, steps in groupby(by_stream, lambda step: step.stream):
         lines.append(f"  {stream}: {_describe_steps(list(steps))}")
     for name in receipt.side_streams:
-        lines.append(
-            f"Used the side stream {name}, for earlier dates or added variables."
-            " Requests see one datacube; subscribers follow each stream by its name."
-        )
+        lines.append(f"Used the side stream {name}, which subscribers follow by that name.")
     return "\n".join(lines)
 
 
@@ -93,7 +100,7 @@ def _describe_steps(steps: list[StepReceipt]) -> str:
 @click.option("--expires", required=True, metavar="WHEN", help="Such as 90d or 2031-01-31.")
 @click.option("--first", type=click.IntRange(1), default=1, help="The first step's sequence.")
 @click.option("--last", type=click.IntRange(1), help="The last step's.  [default: the newest]")
-@holder_option
+@click.option("--site", help="Only at this site.")
 @access_options
 def extend(
     lake: str,
@@ -103,13 +110,34 @@ def extend(
     last: int | None,
     site: str | None,
 ) -> None:
-    """Keep a stream's steps for longer. It never shortens."""
+    """Keep a simulation for longer, at every site. It never shortens.
+
+    STREAM is its name, or a selector such as expver=0002,date=20300101/to/20301231.
+    """
     with open_lake(lake) as connected:
-        site = site or holder(connected, stream)
-        done = connected.extend(stream, expires, site, first, last)
-    if done.steps:
-        click.echo(f"{counted(done.steps, 'step')}: none expires before {time_text(done.expires)}")
+        if first > 1 or last:
+            site = site or holder(connected, stream)
+        is_name = "=" not in stream or stream in (
+            s.name for at in connected.ls().sites for s in at.streams
+        )
+        done = connected.extend(stream if is_name else jsonable(stream), expires, site, first, last)
+    click.echo(f"{counted(done.steps, 'step')}: none expires before {time_text(done.expires)}")
     if done.expired:
         click.echo(f"{counted(done.expired, 'step')} had already expired.", err=True)
-    if not done.steps:
-        raise click.ClickException("no step was extended")
+
+
+@click.command()
+@click.argument("lake")
+@click.argument("selector", callback=request_text)
+@click.option("--reason", required=True, help="What readers and subscribers are told.")
+@click.option("--site", help="The site to enter by.")
+@access_options
+def withdraw(lake: str, selector: str, reason: str, site: str | None) -> None:
+    """Take steps out of answers, at every site. Nothing is deleted before its expiry.
+
+    SELECTOR is such as expver=0002,date=20300107/to/20301231.
+    """
+    with open_lake(lake, site) as connected:
+        done = connected.withdraw(selector, reason)
+    where = f"{', '.join(done.simulations)} at {', '.join(done.sites)}"
+    click.echo(printable(f"{counted(done.steps, 'step')} withdrawn from {where}"))

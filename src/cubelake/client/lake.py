@@ -28,8 +28,9 @@ from cubelake.client.write.affinity import Affinity
 from cubelake.client.write.step import Step
 from cubelake.config import load_config
 from cubelake.errors import BadRequest, Unauthorized
-from cubelake.model.api import Cost, Extended, Extension, Listing, Receipt
+from cubelake.model.api import Cost, Extended, Extension, Listing, Receipt, Withdrawal, Withdrawn
 from cubelake.model.simulations import Simulations
+from cubelake.query import jsonable
 
 T = TypeVar("T")
 Expiry = str | date | timedelta
@@ -120,13 +121,15 @@ class Lake:
         reduce: Any = None,
         progress: Progress | bool | None = None,
         most_values: int | None = None,
+        as_of: str | None = None,
     ) -> Result:
         """Cut a feature out of every field that the request names.
 
         An answer of more than `most_values` raises TooLarge before its values arrive.
+        With the `snapshot` of an earlier result as `as_of`, the lake is read as it was then.
         """
         began = time.perf_counter()
-        query = encode_query(request, partial, feature, reduce)
+        query = encode_query(request, partial, feature, reduce, as_of)
         with reporting(progress, "extracting") as report:
             result = self._ask(
                 "/v1/extract",
@@ -150,9 +153,10 @@ class Lake:
         partial: bool = False,
         *,
         progress: Progress | bool | None = None,
+        as_of: str | None = None,
     ) -> Download | GribBytes:
         """The original messages in key order: written to `path`, or else returned as bytes."""
-        query = encode_query(request, partial)
+        query = encode_query(request, partial, as_of=as_of)
         with reporting(progress, "downloading") as report:
             if path is None:
                 return self._ask("/v1/download", query, lambda got: download_bytes(got, report))
@@ -167,9 +171,15 @@ class Lake:
         query = msgspec.Raw(encode_query(request, True, feature, reduce))
         return self._gateways.json(Cost, "POST", "/v1/cost", query)
 
-    def keys(self, selector: RequestLike | None = None, partial: bool = False) -> Keys:
+    def keys(
+        self,
+        selector: RequestLike | None = None,
+        partial: bool = False,
+        *,
+        as_of: str | None = None,
+    ) -> Keys:
         """Every stored key that matches. A key left out of the selector matches anything."""
-        return self._ask("/v1/keys", encode_query(selector or {}, partial), Keys)
+        return self._ask("/v1/keys", encode_query(selector or {}, partial, as_of=as_of), Keys)
 
     def simulations(self, search: str | None = None, *, name: str | None = None) -> Simulations:
         """What exists, where, and until when. `search` takes words, and key=value.
@@ -197,11 +207,16 @@ class Lake:
         *,
         grid: PathLike | None = None,
         replace_grid: bool = False,
+        supersede: bool = False,
+        part: int | None = None,
+        of: int | None = None,
         progress: Progress | bool | None = None,
     ) -> Receipt:
         """Save files, folders or bytes, or an iterable of them. Returns once all are saved.
 
-        `grid` is a grid file, which is saved first, as by `add_grid`.
+        `grid` is a grid file, which is saved first, as by `add_grid`. With `supersede` the files
+        replace their simulation from the first step that differs. With `part` and `of`, each step
+        waits for the other parts.
         """
         from cubelake.client.write.ingest import ingest
         from cubelake.client.write.sources import rereadable
@@ -210,7 +225,7 @@ class Lake:
             paths_or_bytes = rereadable(paths_or_bytes)
             self.add_grid(grid, paths_or_bytes, site, replace=replace_grid)
         site, overrides = self._gateways.site_named(site), _texts(set)
-        path = _ingest_target(site, "files", stream, expires, overrides)
+        path = _ingest_target(site, "files", stream, expires, overrides, supersede, part, of)
         with reporting(progress, "ingesting") as report:
             return ingest(self._gateways, site, path, paths_or_bytes, stream, overrides, report)
 
@@ -235,12 +250,12 @@ class Lake:
         set: Mapping[str, Any] | None = None,
         part: int | None = None,
         of: int | None = None,
+        *,
+        supersede: bool = False,
     ) -> Step:
         """A step to `put` messages in. It commits on a clean exit from `with`, and only then."""
-        if (part is None) != (of is None):
-            raise BadRequest("part= and of= go together")
         site = self._gateways.site_named(site)
-        path = _ingest_target(site, "step", stream, expires, _texts(set), part=part, of=of)
+        path = _ingest_target(site, "step", stream, expires, _texts(set), supersede, part, of)
         if stream or part is not None:
             turn = zlib.crc32((stream or "").encode()) + (part or 0)
         else:  # only the gateway will know the stream's name
@@ -249,18 +264,26 @@ class Lake:
 
     def extend(
         self,
-        stream: str,
+        stream: str | Mapping[str, Any],
         expires: Expiry,
         site: str | None = None,
         first: int = 1,
         last: int | None = None,
     ) -> Extended:
-        """Lengthen the expiry of a stream's steps `first` to `last`, both included."""
-        site = self._gateways.site_named(site)
-        extension = Extension(stream, _expiry_text(expires), first, last)
-        return self._gateways.json(
-            Extended, "POST", target("/v1/expiry", site=site), extension, site
-        )
+        """Keep a simulation for longer: by its name or a selector, at every site or at `site`.
+
+        `first` and `last` are sequences at one site, both included.
+        """
+        site = site and self._gateways.site_named(site)
+        steps = stream if isinstance(stream, str) else jsonable(stream)
+        extension = Extension(steps, _expiry_text(expires), first, last)
+        path = target("/v1/expiry", site=site)
+        return self._gateways.json(Extended, "POST", path, extension, site or self.site)
+
+    def withdraw(self, selector: Mapping[str, Any] | str, reason: str) -> Withdrawn:
+        """Take steps out of answers, at every site. Earlier snapshots still read them."""
+        withdrawal = Withdrawal(jsonable(selector), reason)
+        return self._gateways.json(Withdrawn, "POST", "/v1/withdrawals", withdrawal, self.site)
 
     def drain(self, node: str, site: str | None = None, drain: bool = True) -> dict[str, Any]:
         """Have a node's copies moved elsewhere. `drain=False` puts it back in service."""
@@ -337,8 +360,12 @@ def _ingest_target(
     stream: str | None,
     expires: Expiry | None,
     overrides: Mapping[str, str],
-    **parts: int | None,
+    supersede: bool,
+    part: int | None,
+    of: int | None,
 ) -> str:
+    if (part is None) != (of is None):
+        raise BadRequest("part= and of= go together")
     return target(
         "/v1/ingest",
         site=site,
@@ -346,5 +373,7 @@ def _ingest_target(
         stream=stream,
         expires=None if expires is None else _expiry_text(expires),
         set=[f"{key}={value}" for key, value in overrides.items()],
-        **parts,
+        part=part,
+        of=of,
+        supersede="true" if supersede else None,
     )

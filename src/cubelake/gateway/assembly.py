@@ -10,6 +10,9 @@ from cubelake.gateway.listing.directory import Directory
 from cubelake.gateway.reading.admission import Admission
 from cubelake.gateway.reading.judging import Judge
 from cubelake.gateway.reading.shares import Shares
+from cubelake.gateway.simulations.amending import Amender
+from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.simulations.reconciling import Reconciler
 from cubelake.gateway.site import Site
 from cubelake.gateway.status import Reporter
 from cubelake.gateway.subscriptions import Subscriptions
@@ -37,7 +40,10 @@ class Gateway:
         self.directory = Directory(site, self.federation)
         self.judge = Judge(site, self.federation)
         self.admission = Admission()
-        self.ingest = Ingest(site)
+        self.comparer = Comparer(site, freshness)
+        self.amender = Amender(site)
+        self.ingest = Ingest(site, self.comparer)
+        self._reconciler = Reconciler(site, self.comparer)
         self._shares = Shares(site, freshness)
         self._subscriptions = Subscriptions(site, freshness)
         self._janitor = Janitor(site)
@@ -61,6 +67,9 @@ class Gateway:
         site.background.repeat(lambda: upgrade_when_ready(site), beat)
         site.background.repeat(lambda: reread_stored_fields(site), beat)
         site.background.repeat(lambda: forget_spent_streams(site), 10 * beat)
+        site.background.repeat(self._reconciler.hear_of_restarts, 4 * beat)
+        site.background.repeat(self._reconciler.look_for_rivals, 2 * beat)
+        site.background.repeat(self._reconciler.recheck_rivals, 10 * beat)
         site.background.repeat(site.reload_if_behind, 10 * beat)
         site.background.repeat(self.access.spread_revocations, 2 * beat)
 

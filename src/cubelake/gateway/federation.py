@@ -13,7 +13,7 @@ import numpy as np
 
 from cubelake.catalog.extents import Extent, extents_of, is_uniform, pack_members, unpack_members
 from cubelake.catalog.forgetting import forgotten_names, name_hash
-from cubelake.catalog.listing import Shape, describe_shape, list_stream
+from cubelake.catalog.listing import Shape, describe_shape, list_streams
 from cubelake.catalog.roster import Roster
 from cubelake.catalog.stream import Stream
 from cubelake.catalog.tables import VARIABLES_A_PAGE
@@ -46,6 +46,7 @@ class StreamSummary(NamedTuple):
     listing: StreamListing
     sightings: PackedSightings
     extents: list[Extent]  # none where the listing says it all
+    source: str  # the name that users know it by
 
 
 class Shaped(NamedTuple):
@@ -66,6 +67,9 @@ class Summary(msgspec.Struct):
     sightings: dict[int, bytes] = {}  # compressed, by page of variables
     extents: dict[str, list[Extent]] = {}  # by stream, unless it is uniform
     forgotten: bytes = b""  # the end of the catalog's traces, from where the caller had got to
+    # Of simulations with side streams: each stream's simulation, and each simulation as one.
+    owners: dict[str, str] = {}
+    wholes: list[StreamListing] = []
 
 
 class Summarize(Call[Summary]):
@@ -86,6 +90,8 @@ class Heard:
     members: dict[str, bytes] = field(default_factory=dict)
     sightings: dict[int, bytes] = field(default_factory=dict)
     extents: dict[str, list[Extent]] = field(default_factory=dict)
+    owners: dict[str, str] = field(default_factory=dict)
+    wholes: dict[str, StreamListing] = field(default_factory=dict)
     searchable: asyncio.Future[tuple[VariableIndex, list[Sighting]]] | None = None
 
     def take(self, call: Summarize, summary: Summary) -> None:
@@ -93,12 +99,14 @@ class Heard:
             # It starts from the beginning, and a rescued catalog may lack what the last one had.
             self.generation, self.index, self.searchable = summary.generation, 0, None
             self.streams, self.members, self.sightings, self.extents = {}, {}, {}, {}
-            self.forgotten = 0
+            self.forgotten, self.owners, self.wholes = 0, {}, {}
         if summary.generation == self.generation and summary.index >= self.index:
             self.index = summary.index
             start = call.forgotten if call.generation == summary.generation else 0
             self._forget(summary.forgotten[self.forgotten - start :])
             self.streams |= {stream.name: stream for stream in summary.streams}
+            self.owners |= summary.owners
+            self.wholes |= {whole.name: whole for whole in summary.wholes}
             self.members |= summary.members
             self.extents |= {s.name: summary.extents.get(s.name, []) for s in summary.streams}
             self.sightings |= summary.sightings
@@ -111,6 +119,12 @@ class Heard:
             gone = forgotten_names(traces)
             for name in [name for name in self.streams if name_hash(name) in gone]:
                 del self.streams[name], self.members[name], self.extents[name]
+                self.owners.pop(name, None)
+            self.wholes = {name: self.wholes[name] for name in self.owners.values()}
+
+    def as_users_see(self) -> list[StreamListing]:
+        names = sorted({self.owners.get(name, name) for name in self.streams})
+        return [self.wholes.get(name) or self.streams[name] for name in names]
 
 
 class Federation:
@@ -145,8 +159,7 @@ class Federation:
             names, await asyncio.gather(*map(self._refresh, names)), strict=True
         ):
             heard = self._heard[name]
-            streams = [heard.streams[stream] for stream in sorted(heard.streams)]
-            sites.append(SiteListing(name, fresh, heard.when, streams))
+            sites.append(SiteListing(name, fresh, heard.when, heard.as_users_see()))
         return Listing(sites)
 
     async def sightings(self, name: str, request: Request) -> list[Sighting]:
@@ -167,8 +180,13 @@ class Federation:
             return PackedSightings(members, tuple(filter(None, map(heard.sightings.get, pages))))
 
         return [
-            StreamSummary(stream, packed(heard.members[stream.name]), heard.extents[stream.name])
-            for stream in heard.streams.values()
+            StreamSummary(
+                stream,
+                packed(heard.members[name]),
+                heard.extents[name],
+                heard.owners.get(name, name),
+            )
+            for name, stream in heard.streams.items()
             if stream.steps
         ]
 
@@ -201,7 +219,10 @@ class Federation:
         for index, stream in streams:
             if index <= summary.index:
                 shape, summary.members[stream.name], by_run, same_axes = self._shape(view, stream)
-                summary.streams.append(listed := list_stream(stream, *shape))
+                listed = list_streams(stream.name, view.last_change(stream.name), [stream], shape)
+                summary.streams.append(listed)
+                if stream.source not in summary.owners.values():
+                    self._add_whole(view, stream.source, summary)
                 if listed.steps and not (same_axes and is_uniform(stream, listed.steps)):
                     summary.extents[stream.name] = extents_of(stream, by_run)
                 await pacer.rest()
@@ -211,12 +232,21 @@ class Federation:
                 await pacer.rest()
         return summary
 
+    @staticmethod
+    def _add_whole(view: View, name: str, summary: Summary) -> None:
+        if (simulation := view.simulation(name)) and len(simulation.streams) > 1:
+            streams = view.streams_in(simulation)
+            numbers = np.unique(np.concatenate([stream.roster.variables for stream in streams]))
+            shape = describe_shape(view, numbers.tolist())
+            summary.wholes.append(list_streams(name, simulation.last, streams, shape))
+            summary.owners |= {stream.name: name for stream in streams}
+
     def _shape(self, view: View, stream: Stream) -> Shaped:
         if stream.roster not in self._shapes:
             numbers = stream.roster.variables
             variables = [view.variable(number) for number in numbers.tolist()]
             self._shapes[stream.roster] = Shaped(
-                describe_shape(view, stream),
+                describe_shape(view, numbers.tolist()),
                 pack_members(numbers),
                 by_run=any(map(is_operational_forecast, variables)),
                 same_axes=len({variable.axes for variable in variables}) == 1,

@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from cubelake.catalog.replica import Replica
-from cubelake.catalog.state import State
 from cubelake.catalog.stores import open_store
 from cubelake.catalog.view import View
 from cubelake.catalog.witnesses import Witnesses
@@ -65,10 +64,6 @@ class Site:
     def view(self) -> View:
         """Perhaps a little behind. `catalog.sync()` gives the current one."""
         return self.catalog.view
-
-    @property
-    def state(self) -> State:
-        return self.catalog.state
 
     def reload(self) -> None:
         """Take up changed nodes, gateways, sites and routes. Settings need a restart."""

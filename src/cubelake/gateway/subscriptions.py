@@ -5,9 +5,8 @@ import contextlib
 
 from cubelake.catalog import cursors
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.listing import sealed_notice, step_key
+from cubelake.catalog.listing import sealed_notice
 from cubelake.catalog.records import DropCursor, MoveCursor
-from cubelake.catalog.stream import EXPIRED
 from cubelake.errors import BadRequest, Conflict, NotFound, TooLarge
 from cubelake.gateway.freshness import Freshness
 from cubelake.gateway.site import Site
@@ -66,9 +65,8 @@ class Subscriptions:
         after = call.after
         if call.cursor is not None:
             after = max(after, view.cursor(call.subject, call.stream, call.cursor))
-        known = view.stream(call.stream)
-        if known and known.sealed and after >= known.last:
-            raise Conflict(sealed_notice(known))
+        if view.is_sealed(call.stream) and after >= self._last(call.stream):
+            raise Conflict(sealed_notice(call.stream, self._last(call.stream)))
         self._check_history(call, after)
         self._waiting += 1
         self._awaited.set()
@@ -81,14 +79,13 @@ class Subscriptions:
             self._waiting -= 1
             if not self._waiting:
                 self._awaited.clear()
-        events = []
-        for sequence in range(after + 1, min(self._last(call.stream), after + EVENTS_A_CALL) + 1):
-            stream = site.view.stream_or_blank(call.stream)
-            key, expired = step_key(stream, sequence), stream.expiry(sequence) == EXPIRED
-            events.append(Event(sequence, key, stream.name, site.name, expired))
+        events = [
+            Event(c.number, c.key, call.stream, site.name, c.expired or c.hidden)
+            for c in site.view.changes(call.stream, after, EVENTS_A_CALL)
+        ]
         if not events or site.catalog.format < 2:  # An older sibling would refuse the mark.
             return Events(after, events, call.history)
-        return Events(after, events, str(site.view.mark(stream.changed)))
+        return Events(after, events, str(site.view.mark()))
 
     def _check_history(self, call: AwaitEvents, after: int) -> None:
         """Waiting would pass over the steps that are given those sequences next."""
@@ -128,4 +125,4 @@ class Subscriptions:
             await catalog.propose(DropCursor(call.stream, call.name, call.subject))
 
     def _last(self, name: str) -> int:
-        return self._site.view.stream_or_blank(name).last
+        return self._site.view.last_change(name)

@@ -134,6 +134,7 @@ class End(msgspec.Struct, tag="end"):
     omitted: list[Omission] = []
     site_bytes: int = 0  # received from other sites
     read_bytes: int = 0  # read by storage nodes
+    snapshot: str | None = None  # for `as_of`; None while a site uses format 1
 
 
 class Failure(msgspec.Struct, tag="failure"):

@@ -48,16 +48,19 @@ class StepReceipt(msgspec.Struct):
 class Receipt(msgspec.Struct):
     site: str
     steps: list[StepReceipt] = []
-    side_streams: list[str] = []  # used for earlier dates or added variables
+    side_streams: list[str] = []  # only at a site that still uses format 1
     fields: int = 0
     bytes: int = 0
     lighter_gateway: str | None = None  # a URL for this writer's next steps
 
 
 class Extension(msgspec.Struct, forbid_unknown_fields=True):
-    """Lengthen the expiry of a stream's steps `first` to `last`, both included."""
+    """Lengthen the expiry of a simulation's steps, at every site.
 
-    stream: str
+    `stream` is its name or a selector. `first` and `last` are sequences at one site, both included.
+    """
+
+    stream: str | dict[str, Any]
     expires: str
     first: int = 1
     last: int | None = None
@@ -69,12 +72,27 @@ class Extended(msgspec.Struct):
     expires: float  # none of the steps now expires before this
 
 
+class Withdrawal(msgspec.Struct, forbid_unknown_fields=True):
+    """Take the fields that a selector names out of answers, at every site."""
+
+    selector: dict[str, Any] | str
+    reason: str
+
+
+class Withdrawn(msgspec.Struct):
+    """Those that had been withdrawn already are counted too."""
+
+    steps: int
+    simulations: list[str]
+    sites: list[str]
+
+
 class Event(msgspec.Struct):
     sequence: int
     key: dict[str, str]  # a selector for the step's fields
     stream: str
     site: str
-    expired: bool = False
+    expired: bool = False  # or otherwise no longer in answers
 
 
 class Events(msgspec.Struct):

@@ -5,10 +5,12 @@ A moment is (base, lead). `base` is `date` and `time`, or the start of `year` an
 """
 
 import struct
+from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cubelake.model.arrays import Flags, Ints, ramps, run_starts
 
@@ -29,6 +31,17 @@ class Moments:
 
     def __getitem__(self, which: slice | Ints | Flags) -> "Moments":
         return Moments(self.base[which], self.lead[which])
+
+    def sortable(self) -> NDArray[np.complex128]:
+        """One exact number for each, in the order of moments, to search and intersect by."""
+        return self.base + 1j * self.lead
+
+    def pairs(self) -> list[Moment]:
+        return list(zip(self.base.tolist(), self.lead.tolist(), strict=True))
+
+    @classmethod
+    def of(cls, pairs: Iterable[Moment]) -> "Moments":
+        return cls(*np.array(list(pairs), np.int64).reshape(-1, 2).T.copy())
 
     def pack(self) -> bytes:
         """Little-endian int64 rows of (count, base, base stride, lead, lead stride)."""

@@ -43,6 +43,7 @@ class Request(msgspec.Struct, omit_defaults=True):
     valid: Window | None = None
     exact: bool = False  # a field with a further key does not match
     join: tuple[str, ...] = ()  # a key whose values make one series, and keys that change with it
+    as_of: dict[str, str] | None = None  # a mark for each site
 
     @property
     def infers_times(self) -> bool:

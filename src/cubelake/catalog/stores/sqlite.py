@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import fcntl
 import logging
+import math
 import operator
 import os
 import sqlite3
@@ -19,6 +20,7 @@ from cubelake.runtime import runtime
 log = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
+STUCK_AFTER, LEAST_ROOM = 3.0, 64 << 20  # A full disk gives I/O errors too.
 SIDE_FILES = ("-wal", "-shm")
 SMALLEST_PAGE = 512  # a file of any other size than a multiple was never a database
 ODD_VALUES = (TypeError, ValueError, IndexError)  # from rows that are not as they were written
@@ -256,6 +258,7 @@ class _Worker:
         self._handle = _Handle(path, synced)
         self._thread = runtime().thread_pool(1, "catalog")
         self._closed = False
+        self._failing_since = math.inf
 
     async def run(self, work: Work[T]) -> T:
         if self._closed:
@@ -270,16 +273,31 @@ class _Worker:
             await asyncio.wrap_future(self._thread.submit(self._handle.close))
             self._thread.shutdown()
 
+    def _is_stuck(self) -> bool:
+        """After an I/O error. Files that were overwritten under a connection give one for ever.
+
+        Reopening does not help while any other connection keeps the shared memory mapped.
+        """
+        now = runtime().monotonic()
+        self._failing_since = min(self._failing_since, now)
+        with contextlib.suppress(OSError):
+            has_room = runtime().disk_space(self._path.parent).free > LEAST_ROOM
+            return has_room and now - self._failing_since > STUCK_AFTER
+        return False
+
     def _persist(self, work: Work[T], deadline: float) -> T:
         # SQLite's own waiting backs off to 100 ms, which starves one gateway behind a busy other.
         while True:
             try:
                 with (db := self._handle.reopen_if_needed()):
                     db.execute(self._begin)
-                    return work(db)
+                    done = work(db)
+                self._failing_since = math.inf
+                return done
             except (sqlite3.DatabaseError, OSError, *ODD_VALUES) as error:
                 code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-                if code not in NO_DAMAGE and not isinstance(error, OSError):
+                damaged = code not in NO_DAMAGE and not isinstance(error, OSError)
+                if damaged or (code == sqlite3.SQLITE_IOERR and self._is_stuck()):
                     with contextlib.suppress(OSError):
                         self._handle.put_aside(str(error))
                 busy = code == sqlite3.SQLITE_BUSY or isinstance(error, BlockingIOError)

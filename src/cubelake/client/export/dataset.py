@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from cubelake.client.export import cf
 from cubelake.client.export.cube import Cube, KeyAxis
-from cubelake.client.export.labels import Tally, cell_methods, partial_mark, shared_keys
+from cubelake.client.export.labels import Tally, cell_methods, partial_mark, provenance, shared_keys
 from cubelake.client.export.periods import period_bounds
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
@@ -39,6 +39,7 @@ def to_dataset(
 ) -> xr.Dataset:
     series = result.series()
     attributes = _about_the_file(series) | shared_keys(series) | partial_mark(result)
+    attributes |= provenance(result)
     if not series:
         return xr.Dataset(attrs=attributes)
     cube = Cube(series, by_valid_time=result.by_valid_time)

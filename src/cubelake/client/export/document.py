@@ -20,7 +20,11 @@ def write_document(result: Extraction, path: Path, progress: Progress | None) ->
         _labels(each) | {"values": Joined(block for _, block in tally.blocks(each))}
         for each in result.series()
     )
-    head = {"partial": result.partial, "missing": msgspec.to_builtins(result.missing)}
+    head: dict[str, Any] = {
+        "partial": result.partial,
+        "missing": msgspec.to_builtins(result.missing),
+    }
+    head |= {"request": result.request, "snapshot": result.snapshot}
     write_json(head | {"stations": result.stations, "series": series}, path)
 
 

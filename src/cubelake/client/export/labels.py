@@ -21,6 +21,12 @@ def partial_mark(result: Extraction) -> dict[str, str]:
     }
 
 
+def provenance(result: Extraction) -> dict[str, str]:
+    """With these the same file can be made again: `request` is JSON, and `snapshot` its `as_of`."""
+    request = {"request": msgspec.json.encode(result.request).decode()}
+    return request | ({"snapshot": result.snapshot} if result.snapshot else {})
+
+
 def varying_keys(series: Iterable[Series]) -> list[str]:
     """The keys other than `param` that tell these series apart."""
     keys = [each.key for each in series]

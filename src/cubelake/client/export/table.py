@@ -16,6 +16,7 @@ from cubelake.client.export.labels import (
     cell_methods,
     is_forecast,
     partial_mark,
+    provenance,
     shared_keys,
     varying_keys,
 )
@@ -59,7 +60,7 @@ class _Table:
         same = [name for name in always if name in shared_keys(series)]
         self._keys += same
         self.schema = pa.schema(columns | dict.fromkeys(same, TEXT))
-        self.attributes = shared_keys(series) | partial_mark(result)
+        self.attributes = shared_keys(series) | partial_mark(result) | provenance(result)
 
     def batches(self, progress: Progress | None = None) -> Iterator[pa.RecordBatch]:
         tally = Tally(self._result, progress)

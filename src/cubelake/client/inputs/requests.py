@@ -18,7 +18,11 @@ RequestLike = Mapping[str, Any] | str | os.PathLike[str] | Query
 
 
 def encode_query(
-    request: RequestLike, partial: bool, feature: Any = None, reduce: Any = None
+    request: RequestLike,
+    partial: bool,
+    feature: Any = None,
+    reduce: Any = None,
+    as_of: str | None = None,
 ) -> bytes:
     """From a mapping, from MARS, JSON or YAML text, or from a Path to such text."""
     if isinstance(request, Query):  # Someone else's, so no file that it names is opened.
@@ -34,6 +38,8 @@ def encode_query(
     keys = jsonable(given)
     if reduce is not None and keys.setdefault("reduce", reduce) is not reduce:
         raise BadRequest("the request has a `reduce` already; give only one")
+    if as_of is not None and keys.setdefault("as_of", as_of) != as_of:
+        raise BadRequest("the request has another `as_of` already; give only one")
     if feature is not None:
         # Its many vertices are left to the encoder.
         keys["feature"] = load_feature(feature, _columns_named(keys.get("reduce")))

@@ -28,6 +28,7 @@ class Download:
     fields: int
     bytes: int
     missing: list[Missing]
+    snapshot: str | None = None
 
     @property
     def partial(self) -> bool:
@@ -42,6 +43,7 @@ class GribBytes(bytes):
 
     lengths: list[int]
     missing: list[Missing]
+    snapshot: str | None
 
     @property
     def partial(self) -> bool:
@@ -54,10 +56,10 @@ class GribBytes(bytes):
 
 def download_bytes(source: Source, progress: Progress | None) -> GribBytes:
     spool = io.BytesIO()
-    places, missing = _spool(source, spool, progress)
+    places, end = _spool(source, spool, progress)
     arrived = spool.getbuffer()
     grib = GribBytes(b"".join(arrived[start:stop] for start, stop in _runs(places)))
-    grib.lengths, grib.missing = places[:, 1].tolist(), missing
+    grib.lengths, grib.missing, grib.snapshot = places[:, 1].tolist(), end.missing, end.snapshot
     return grib
 
 
@@ -65,7 +67,7 @@ def download_file(source: Source, path: Path, draft: Path, progress: Progress | 
     """Writes `draft`, for the caller to rename to `path`."""
     arrivals = draft.with_name(draft.name + ".unsorted")
     with arrivals.open("w+b") as spool:
-        places, missing = _spool(source, spool, progress)
+        places, end = _spool(source, spool, progress)
         runs = _runs(places)
         if runs == [[0, spool.tell()]]:
             arrivals.replace(draft)
@@ -75,12 +77,10 @@ def download_file(source: Source, path: Path, draft: Path, progress: Progress | 
                     spool.seek(start)
                     for at in range(start, stop, COPY_BYTES):
                         ordered.write(spool.read(min(COPY_BYTES, stop - at)))
-    return Download(path, len(places), int(places[:, 1].sum()), missing)
+    return Download(path, len(places), int(places[:, 1].sum()), end.missing, end.snapshot)
 
 
-def _spool(
-    source: Source, spool: BinaryIO, progress: Progress | None
-) -> tuple[Ints, list[Missing]]:
+def _spool(source: Source, spool: BinaryIO, progress: Progress | None) -> tuple[Ints, End]:
     """Write messages as they arrive. Returns each one's offset and length, in key order."""
     reader = FrameReader(source)
     ledger = Ledger(lambda *_: 2, lambda *shape: np.zeros(shape, np.int64))
@@ -101,7 +101,7 @@ def _spool(
         elif isinstance(frame, End):
             ledger.close(frame)
     ordered = [series.read(0, len(series)) for series in merge(ledger.pieces())]
-    return np.concatenate([np.empty((0, 2), np.int64), *ordered]), ledger.end.missing
+    return np.concatenate([np.empty((0, 2), np.int64), *ordered]), ledger.end
 
 
 def _runs(places: Ints) -> list[list[int]]:

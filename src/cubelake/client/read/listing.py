@@ -22,6 +22,7 @@ class Keys(Iterator[dict[str, str]]):
                 ledger.close(frame, expect_rows=False)
         self.streams = ledger.streams
         self.missing = ledger.end.missing
+        self.snapshot = ledger.end.snapshot
         self.partial = bool(self.missing)
         self._keys = (key for series in merge(ledger.pieces()) for key in series.keys())  # noqa: SIM118
 

@@ -1,17 +1,21 @@
-"""Routes that change what this site holds."""
+"""Routes that change what the lake holds."""
 
 import asyncio
+import functools
 from collections.abc import AsyncIterator
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 from aiohttp import web
 
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.gateway.http.common import GATEWAY, authorize, read_body, read_query, reply
+from cubelake.gateway.simulations.calls import Steps
 from cubelake.gateway.site import Site
-from cubelake.gateway.writing.commit import Terms
-from cubelake.model.api import Extension
+from cubelake.gateway.writing.fields import Terms
+from cubelake.model.api import Extension, Withdrawal
+from cubelake.query import parse_request
+from cubelake.security import tokens
 
 routes = web.RouteTableDef()
 
@@ -32,6 +36,7 @@ class IngestQuery(AtSite):
     part: int | None = None
     of: int | None = None
     set: list[str] = []
+    supersede: bool = False
 
 
 @routes.post("/v1/ingest")
@@ -43,7 +48,13 @@ async def ingest(request: web.Request) -> web.Response:
         raise BadRequest(f"`set` takes KEY=VALUE, not {malformed[0]!r}")
     overrides = dict(pair.split("=", 1) for pair in query.set)
     terms = Terms(
-        query.expires, query.stream, overrides, query.mode == "step", query.part, query.of
+        query.expires,
+        query.stream,
+        overrides,
+        query.mode == "step",
+        query.part,
+        query.of,
+        query.supersede,
     )
     chunks = _chunks(request, gateway.site.settings.abandon_after)
     return reply(await gateway.ingest.save(chunks, terms))
@@ -51,10 +62,34 @@ async def ingest(request: web.Request) -> web.Response:
 
 @routes.post("/v1/expiry")
 async def extend(request: web.Request) -> web.Response:
-    authorize(request, "write")
-    gateway = request.app[GATEWAY]
-    read_query(request, AtSite).check(gateway.site)
-    return reply(await gateway.ingest.extend(await read_body(request, Extension)))
+    permit = functools.partial(tokens.require, authorize(request, "write"), "write")
+    gateway, site = request.app[GATEWAY], read_query(request, AtSite).site
+    extension = await read_body(request, Extension)
+    by_sequence = extension.first != 1 or extension.last is not None
+    if isinstance(extension.stream, str):
+        steps = Steps(extension.stream, None, extension.first, extension.last)
+    elif by_sequence:
+        raise BadRequest("`first` and `last` go with a name. In a selector, give dates")
+    else:
+        steps = _selected(extension.stream)
+    site = site or (gateway.site.name if by_sequence else None)  # Each site counts its own.
+    expires = gateway.ingest.expiry(extension.expires)
+    return reply(await gateway.amender.extend(steps, expires, permit, site))
+
+
+@routes.post("/v1/withdrawals")
+async def withdraw(request: web.Request) -> web.Response:
+    permit = functools.partial(tokens.require, authorize(request, "write"), "write")
+    order = await read_body(request, Withdrawal)
+    amender = request.app[GATEWAY].amender
+    return reply(await amender.withdraw(_selected(order.selector), order.reason, permit))
+
+
+def _selected(selector: dict[str, Any] | str) -> Steps:
+    request = parse_request(selector)
+    if request.feature or request.reduce or not (request.keys or request.streams):
+        raise BadRequest("a selector gives a simulation's keys or `source`, and no feature")
+    return Steps(request=request)
 
 
 async def _chunks(request: web.Request, patience: float) -> AsyncIterator[bytes]:

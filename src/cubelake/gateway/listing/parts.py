@@ -85,7 +85,7 @@ def parts_of(site: str, summary: StreamSummary) -> list[Part]:
                     run_name(group.name, base) if group.by_run else group.name,
                     time_key(("date", "time"), base, 0) if group.by_run else {},
                     site,
-                    stream.name,
+                    summary.source,
                     group,
                     int(valid.min()),
                     int(valid.max()),

@@ -1,5 +1,6 @@
 """One request across all sites: gather their shares, judge them, and relay the frames."""
 
+import contextlib
 import logging
 from dataclasses import replace
 
@@ -7,6 +8,7 @@ import msgspec
 from msgspec.structs import astuple
 
 from cubelake import query
+from cubelake.catalog.records import Restart
 from cubelake.errors import BadRequest, Conflict, NodesSilent, PeerBug, Unavailable
 from cubelake.flow.fair_queue import Turn
 from cubelake.flow.tasks import all_of
@@ -14,14 +16,19 @@ from cubelake.gateway.doors import ask_site
 from cubelake.gateway.reading.admission import Admission
 from cubelake.gateway.reading.calls import Digests
 from cubelake.gateway.reading.feed import Feed, Order, Outlet
+from cubelake.gateway.reading.histories import snapshot_of, unheard_restarts
 from cubelake.gateway.reading.judging import Evidence, Judge, Ruling
+from cubelake.gateway.simulations.calls import Tell
+from cubelake.gateway.simulations.reconciling import note_rivals
 from cubelake.gateway.site import Site
+from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.answer import Buffer, End, frame_head
 from cubelake.model.api import Cost, SiteCost
 from cubelake.model.delivery import Delivery, deliveries
 from cubelake.model.field import key_text
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import UNCOVERED
+from cubelake.model.snapshot import NOT_HEARD
 from cubelake.query.gaps import LOST, UNREACHABLE
 
 log = logging.getLogger(__name__)
@@ -48,6 +55,9 @@ class Answer:
         self._admission = admission
         self._order = order
         self._names = list(dict.fromkeys(map(site.check_site, request.sites or site.config.sites)))
+        if request.as_of:  # A site that has joined the lake since then held nothing.
+            then = [*map(site.check_site, request.as_of)]
+            self._names = [name for name in self._names if name in then]
         self._feeds: dict[str, Feed] = {}
         self._ruling = Ruling()
         self._ruled_on: Evidence | None = None
@@ -62,6 +72,8 @@ class Answer:
             except BadRequest:
                 await self._refuse_if_ambiguous()
                 raise
+            if behind := self._unheard_restarts():
+                await all_of([self._tell_and_reopen(name, own) for name, own in behind.items()])
             await self._settle()
         except BaseException:
             self.close()
@@ -103,7 +115,9 @@ class Answer:
         feeds, ruling = self._feeds_in_order(), self._ruling
         site_bytes = sum(feed.site_bytes for feed in feeds.values())
         read_bytes = sum(feed.read_bytes for feed in feeds.values())
-        return End(list(feeds), ruling.missing, ruling.omitted, site_bytes, read_bytes)
+        sites = list(self._order.request.as_of or self._site.config.sites)
+        snapshot = snapshot_of(sites, {name: feed.opened.history for name, feed in feeds.items()})
+        return End(list(feeds), ruling.missing, ruling.omitted, site_bytes, read_bytes, snapshot)
 
     def close(self) -> None:
         for feed in self._feeds.values():
@@ -113,6 +127,8 @@ class Answer:
 
     async def _open_feed(self, name: str, *, last_try: bool = False) -> None:
         """Fields on silent nodes are given up last, since another gateway may reach them."""
+        if (self._order.request.as_of or {}).get(name) == NOT_HEARD:
+            return
         tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try
         try:
             self._feeds[name] = await Feed.open(
@@ -127,6 +143,22 @@ class Answer:
                 await self._open_feed(name, last_try=True)
         except Unavailable as error:
             log.warning("%s is left out of an answer: %s", name, error)
+
+    def _unheard_restarts(self) -> dict[str, list[Restart]]:
+        return unheard_restarts(
+            {name: feed.opened for name, feed in self._feeds_in_order().items()}
+        )
+
+    async def _tell_and_reopen(self, name: str, restarts: list[Restart]) -> None:
+        if self._order.request.as_of:
+            raise Conflict(
+                f"that snapshot was taken before {name} had heard of a restart at"
+                f" {restarts[0].site}, and this request would mix the two runs"
+            )
+        self._withdraw(name)
+        with contextlib.suppress(Unavailable):
+            await ask_site(self._site, name, Tell(restarts), expected=1.0)
+            await self._open_feed(name)
 
     async def _refuse_if_ambiguous(self) -> None:
         """A grid that cannot be cut is beside the point if it may not be meant."""
@@ -177,11 +209,16 @@ class Answer:
             [feed.share for feed in feeds.values()],
             [name for name in self._names if name not in feeds],
             {name: list(feed.gaps) for name, feed in feeds.items()},
+            {name: feed.opened.history for name, feed in feeds.items()},
         )
 
     async def _settle(self) -> None:
         """Gets a ruling on the feeds as they stand, and acts on it. Raises if it is a refusal."""
         while (evidence := self._evidence()) != self._ruled_on:
+            if behind := self._unheard_restarts():  # One that came while shares were being sent.
+                for name in behind:
+                    self._withdraw(name)
+                continue
             ruling = await self._rule(evidence)
             if ruling.missing and not self._order.partial:
                 raise query.incomplete(ruling.missing, ruling.hints)
@@ -198,9 +235,11 @@ class Answer:
         series = share.series[twin.series_a]
         moments = Moments.unpack(share.timelines[series.timeline])[twin.rows_a]
         stored = series.variable.key | (series.own_keys or {})
-        call = Digests(msgspec.structs.replace(series.variable, key=stored), moments.pack())
+        variable = msgspec.structs.replace(series.variable, key=stored)
+        marks = self._order.request.as_of or {}
 
         async def digests(name: str) -> list[bytes | None]:
+            call = Digests(variable, moments.pack(), marks.get(name))
             try:
                 return await ask_site(self._site, name, call, expected=1.0)
             except Unavailable:
@@ -208,14 +247,20 @@ class Answer:
                 return []
 
         first, second = await all_of([digests(twin.site_a), digests(twin.site_b)])
-        for row, (one, other) in enumerate(zip(first, second, strict=False)):
-            if one != other and None not in (one, other):
-                key = key_text(
-                    series.variable.key_at(int(moments.base[row]), int(moments.lead[row]))
-                )
-                if not (one and other):
-                    raise Unavailable(f"a copy of {key} expired while two sites' were compared")
-                raise Conflict(
-                    f"{twin.site_a} and {twin.site_b} hold different bytes for {key}:"
-                    " add `site` to the request"
-                )
+        pairs = zip(moments.pairs(), first, second, strict=False)
+        differing = {
+            moment: both for moment, *both in pairs if both[0] != both[1] and None not in both
+        }
+        rivals = [moment for moment, both in differing.items() if all(both)]
+        if not differing:
+            return
+        key = key_text(series.variable.key_at(*next(iter(rivals or differing))))
+        if not rivals:
+            raise Unavailable(f"a copy of {key} expired while two sites' were compared")
+        if not marks:
+            sites = twin.site_a, twin.site_b
+            await note_rivals(self._site, simulation_name(variable), sites, rivals)
+        raise Conflict(
+            f"{twin.site_a} and {twin.site_b} hold different bytes for {key}:"
+            " add `site` to the request, or have a writer withdraw or supersede one of them"
+        )

@@ -105,7 +105,7 @@ class Batcher:
         site, share, request = self._site, plan.share, call.request
         reads, total, gaps, work = {}, SiteCost(whole_bytes=share.whole_bytes), [], 0
         for name in plan.pieces:
-            grid, rows = site.state.tables.grids[name], share.rows[name]
+            grid, rows = site.view.grids[name], share.rows[name]
             try:
                 reads[name] = read = await self._read_of(grid, plan, call)
             except geometry.OffGrid as error:

@@ -4,14 +4,27 @@ from typing import Literal
 
 import msgspec
 
+from cubelake.catalog.records import Restart
+from cubelake.errors import Missing
 from cubelake.model.answer import Basis, Share
 from cubelake.model.api import SiteCost
 from cubelake.model.field import Variable
 from cubelake.query import Request
+from cubelake.query.completeness.reasons import Gone
 from cubelake.query.gaps import Gap
 from cubelake.transport import Call
 
 Want = Literal["values", "messages", "keys", "cost"]
+
+
+class History(msgspec.Struct):
+    """Of a share. See history.py."""
+
+    mark: str = ""  # of its snapshot; empty at format 1
+    gone: list[Gone] = []
+    restarts: list[Restart] = []  # that the site has applied to these simulations
+    rivals: list[Missing] = []  # what it delivers that another site has with other bytes
+    lapsed: list[Missing] = []  # what may have expired since the snapshot that was asked for
 
 
 class Opened(msgspec.Struct):
@@ -20,6 +33,7 @@ class Opened(msgspec.Struct):
     batches: int  # still to be read; if none, the body has all the frames. 1 for a reduction
     read_bytes: int = 0
     gaps: list[Gap] = []
+    history: History = msgspec.field(default_factory=History)
 
 
 class ShortBatch(msgspec.Struct):
@@ -37,7 +51,8 @@ class OpenShare(Call[Opened]):
 
     def needs_format(self) -> int:
         request = self.request
-        return 2 if request.reduce or request.valid or request.exact or request.join else 1
+        newer = request.reduce or request.valid or request.exact or request.join or request.as_of
+        return 2 if newer else 1
 
 
 class HoldShare(Call[None]):
@@ -74,3 +89,7 @@ class Digests(Call[list[bytes | None]]):
 
     variable: Variable
     moments: bytes
+    as_of: str | None = None  # a mark
+
+    def needs_format(self) -> int:
+        return 2 if self.as_of else 1

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from cubelake.catalog.runs import LENGTH, around, sequences_of
-from cubelake.catalog.stream import STRETCH, Stream
+from cubelake.catalog.stream import STRETCH, Stream, sequences_in
 from cubelake.model.answer import Context
 from cubelake.model.moments import ROW
 from cubelake.model.pieces import table_of
@@ -45,11 +45,21 @@ class Contexts:
     def _look(self, stream: Stream, track: int) -> Context | None:
         packed = stream.tracks[track]
         has_all = len(stream.tracks) == 1 or table_of(packed)[:, LENGTH].sum() == stream.last
-        if has_all and len(stream.stretches) == STRETCH.size:  # the usual case
+        superseded = [hiding for hiding in stream.hidings if hiding.kind == "superseded"]
+        if has_all and len(stream.stretches) == STRETCH.size and not superseded:  # the usual case
             _, base, lead, base_stride, lead_stride = STRETCH.unpack(stream.stretches)
             return Context(ROW.pack(stream.last, base, base_stride, lead, lead_stride), b"")
         start = stream.first_from((self.bounds[0], -math.inf))
         stop = stream.first_from((self.bounds[1], math.inf))
+        if superseded:  # The run that replaced those steps may have another cadence.
+            every = np.arange(start, stop)
+            for hiding in superseded:
+                every = (
+                    every if hiding.variables else np.setdiff1d(every, sequences_in(hiding.steps))
+                )
+            own = np.intersect1d(every, sequences_of(table_of(around(packed, start, stop - 1))))
+            others = stream.moments(every).pack() * (len(own) < len(every))
+            return Context(stream.moments(own).pack(), others)
         if (steps := _steps(stream, start, stop)) is None or has_all:
             return None if steps is None else Context(steps, b"")
         sequences = sequences_of(table_of(around(packed, start, stop - 1)))

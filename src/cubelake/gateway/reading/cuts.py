@@ -51,6 +51,7 @@ def check_size(fields: int, most: int) -> None:
 class Cutter:
     def __init__(self, request: Request, bounds: tuple[int, int], most_fields: int) -> None:
         self.timelines: dict[bytes, int] = {b"": 0}
+        self.packed = [b""]  # the same, by number
         self._request = request
         self._most_fields = most_fields
         self._bounds = bounds  # of the bases that can be asked for
@@ -138,7 +139,9 @@ class Cutter:
         return Choice(taken, self._timeline(moments[taken].pack()), self._timeline(expired.pack()))
 
     def _timeline(self, packed: bytes) -> int:
-        return self.timelines.setdefault(packed, len(self.timelines))
+        if (number := self.timelines.setdefault(packed, len(self.packed))) == len(self.packed):
+            self.packed.append(packed)
+        return number
 
 
 def _clip(pattern: bytes, start: int, stop: int) -> Clipped:

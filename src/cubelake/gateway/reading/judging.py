@@ -9,12 +9,15 @@ from cachetools import LRUCache
 from cubelake import query
 from cubelake.errors import BadRequest, Missing
 from cubelake.gateway.federation import Federation
+from cubelake.gateway.reading.calls import History
+from cubelake.gateway.reading.histories import doubts
 from cubelake.gateway.reading.plans import selection_key
 from cubelake.gateway.site import Site
 from cubelake.model.answer import Omission, Share
 from cubelake.model.api import Sighting
 from cubelake.model.delivery import deliveries
 from cubelake.model.reduction import UNCOVERED
+from cubelake.query.completeness.reasons import with_reasons
 from cubelake.query.gaps import Gap, with_gaps
 
 SERIES_JUDGED_ON_THE_LOOP = 500  # more could hold up other requests for over 10 ms
@@ -28,6 +31,7 @@ class Evidence:
     shares: list[Share]
     silent: list[str]  # sites
     gaps: dict[str, list[Gap]]  # by site
+    histories: dict[str, History] = field(default_factory=dict)  # by site
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,7 +53,17 @@ def rule(evidence: Evidence, sighted: dict[str, list[Sighting]]) -> Ruling:
     verdict = with_gaps(first, shares, evidence.gaps)
     hints = verdict.hints + _off_grid(verdict, shares)
     sightings = [each for own in sighted.values() for each in own]
-    return Ruling(verdict.missing, verdict.omitted, first.twins, hints, sightings)
+
+    def again(narrowed: list[Share]) -> list[Missing]:
+        return query.judge(request, narrowed, sighted, listing=evidence.listing).missing
+
+    histories = evidence.histories
+    missing = with_reasons(
+        verdict.missing, shares, {n: h.gone for n, h in histories.items()}, again
+    )
+    if not evidence.listing:
+        missing = missing + doubts(list(histories.values()), evidence.silent, missing)
+    return Ruling(missing, verdict.omitted, first.twins, hints, sightings)
 
 
 def _off_grid(verdict: query.Verdict, shares: list[Share]) -> list[str]:
@@ -70,7 +84,8 @@ class Judge:
         self._whole: LRUCache[bytes, int] = LRUCache(KEPT_BYTES, int)
 
     async def rule(self, evidence: Evidence) -> Ruling:
-        key = None if evidence.silent or any(evidence.gaps.values()) else _key(evidence)
+        lapsed = any(history.lapsed for history in evidence.histories.values())
+        key = None if evidence.silent or lapsed or any(evidence.gaps.values()) else _key(evidence)
         if key and self._whole.get(key):
             return WHOLE
         request = evidence.request

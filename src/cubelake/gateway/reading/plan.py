@@ -3,7 +3,7 @@
 import copy
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -13,9 +13,10 @@ from cubelake.catalog.runs import AT, IN_COLUMN, IN_VOLUME
 from cubelake.catalog.state import Streams
 from cubelake.catalog.stream import Stream
 from cubelake.catalog.tables import Known
-from cubelake.catalog.view import Match, View
+from cubelake.catalog.view import Match, View, is_asked
 from cubelake.gateway.reading.contexts import Contexts
 from cubelake.gateway.reading.cuts import Cutter, check_size
+from cubelake.gateway.reading.history import Historian, Past
 from cubelake.model.answer import Series, Share
 from cubelake.model.api import Sighting
 from cubelake.model.arrays import Ints
@@ -36,6 +37,7 @@ Taker = tuple[bytes, bytes, int, int]  # a series' cut pieces, runs, column and 
 class Plan:
     share: Share
     pieces: dict[str, Ints]  # by grid, in row order
+    past: Past = field(default_factory=Past)
 
 
 class Narrowed(NamedTuple):
@@ -72,6 +74,8 @@ class Planner:
         self._share.alternatives = view.alternatives(request)
         self._matches = [(n, known, self._narrow(streams)) for n, known, streams in matches]
         self._share.holes = _holes(request, matches, siblings) if siblings else []
+        near = [stream for own in self._candidates.values() for stream in own.streams]
+        self._historian = Historian(view.as_of, near, self._bounds)
 
     def plan(self) -> Plan:
         for _ in self._work():
@@ -92,6 +96,7 @@ class Planner:
             yield from self._add_variable(number, known, narrowed)
         share.contexts = list(self._contexts.found)
         share.timelines, share.cadences = list(self._cutter.timelines), list(self._cadences)
+        self._plan.past = self._historian.finish()
         for grid, takers in self._takers.items():
             parts = []
             for some in _turns(takers):
@@ -107,6 +112,8 @@ class Planner:
         cadence = self._cadences.setdefault(known.cadence, len(self._cadences))
         grid, announced = variable.key["gridspec"], len(share.series)
         timing = self._request.timing(variable)
+        if self._historian.is_needed:
+            streams = self._historian.veil(streams, number)
         self._cutter.survey(streams, timing)
         for stream in streams:
             seat = stream.roster.seat(number)
@@ -116,8 +123,11 @@ class Planner:
                 row = share.rows.get(grid, 0)
                 share.rows[grid] = row + cut.rows
                 series = Series(
-                    variable, stream.name, cut.timeline, cut.expired, cadence, row, *rest
+                    variable, stream.source, cut.timeline, cut.expired, cadence, row, *rest
                 )
+                if cut.expired and self._historian.is_needed:
+                    gone = self._cutter.packed[cut.expired]
+                    self._historian.note_gone(len(share.series), variable, stream, gone)
                 share.series.append(series)
                 self._fields += cut.rows
                 if cut.rows:
@@ -131,13 +141,13 @@ class Planner:
 
     def _narrow(self, streams: Streams) -> Narrowed:
         if id(streams) not in self._candidates:
-            asked, (low, high) = self._request.streams, self._bounds
-            allowed = streams if asked is None else [s for s in streams if s.name in asked]
+            request, (low, high) = self._request, self._bounds
+            allowed = [s for s in streams if is_asked(request, s)] if request.streams else streams
             first, last = self._contexts.bounds
             nearby = [copy.copy(s) for s in allowed if s.begins[0] <= last and first <= s.ends[0]]
             near = [s for s in nearby if s.begins[0] <= high and low <= s.ends[0]]
             self._candidates[id(streams)] = Narrowed(
-                allowed[0].name if allowed else None, near, nearby
+                allowed[0].source if allowed else None, near, nearby
             )
         return self._candidates[id(streams)]
 

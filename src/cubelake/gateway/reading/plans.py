@@ -58,6 +58,8 @@ class Plans:
 
     async def plan(self, view: View, request: Request) -> Plan:
         """The catalog must be pinned. The caller may set the Share's members, but no more."""
+        if view.as_of is not None:
+            return await Planner(view, self._site, request, self._most_fields).plan_in_turns()
         if view is not self._view:
             self._view = view
             self._kept.clear()
@@ -77,4 +79,5 @@ class Plans:
         return Plan(
             msgspec.structs.replace(kept.plan.share, cells={}, off_grid={}, reach={}),
             kept.plan.pieces,
+            kept.plan.past,
         )

@@ -8,7 +8,9 @@ import asyncio
 import contextlib
 from dataclasses import dataclass, field
 
-from cubelake.errors import Unavailable
+from cubelake.catalog.eras import Mark
+from cubelake.catalog.view import View
+from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.freshness import Freshness
@@ -23,6 +25,7 @@ from cubelake.gateway.reading.calls import (
     ShortBatch,
 )
 from cubelake.gateway.reading.fanout import Fanout, read_digests
+from cubelake.gateway.reading.history import history_of
 from cubelake.gateway.reading.plan import Plan
 from cubelake.gateway.reading.plans import Plans
 from cubelake.gateway.reading.reducing import Reducer
@@ -70,8 +73,10 @@ class Shares:
         site = self._site
         with contextlib.ExitStack() as pin:
             pin.enter_context(site.catalog.pinned())
-            view = await self._freshness.current()
+            view = await self._view((call.request.as_of or {}).get(site.name))
+            mark = view.mark()
             plan = await self._plans.plan(view, call.request)
+            history = history_of(view, mark, plan.share, plan.past)
             batches = Batches() if call.want == "keys" else await self._batcher.divide(plan, call)
             snapshot, cost = Snapshot(plan, call, batches), batches.cost
             count = len(batches.slices)
@@ -79,18 +84,31 @@ class Shares:
                 # What to read is known only once the entry gateway has judged all shares.
                 snapshot.reducer, count = Reducer(site, plan, call, batches, self._batch_turns), 1
             if call.want == "cost" or not count:
-                return Reply(Opened(plan.share, cost, 0, 0, batches.gaps))
+                return Reply(Opened(plan.share, cost, 0, 0, batches.gaps, history))
             if len(batches.slices) == 1:
                 async with self._small_turns.turn(call.analyst, cost.node_seconds):
                     batch = await self._read(snapshot, 0)
                 gaps = batches.gaps + batch.gaps
-                return Reply(Opened(plan.share, cost, 0, batch.read_bytes, gaps), batch.frames)
+                return Reply(
+                    Opened(plan.share, cost, 0, batch.read_bytes, gaps, history), batch.frames
+                )
             snapshot.pin = pin.pop_all()
         snapshot.lapse = asyncio.get_running_loop().call_later(HOLD_WAIT, self._drop, call.ticket)
         self._held[call.ticket] = snapshot
         self._opened.set()
         self._opened = asyncio.Event()
-        return Reply(Opened(plan.share, cost, count, 0, batches.gaps))
+        return Reply(Opened(plan.share, cost, count, 0, batches.gaps, history))
+
+    async def _view(self, as_of: str | None) -> View:
+        view = await self._freshness.current()
+        if as_of is None:
+            return view
+        if not (view.format >= 2 and view.has_passed(mark := Mark.parse(as_of))):
+            raise Conflict(
+                f"{self._site.name} has no such snapshot: it is of another lake, or the site was"
+                " restored from an older copy since"
+            )
+        return view.narrowed(as_of=mark.entry)
 
     async def _hold(self, call: HoldShare, body: memoryview) -> None:
         snapshot = self._held.get(call.ticket)
@@ -145,10 +163,9 @@ class Shares:
 
     async def _digests(self, call: Digests, body: memoryview) -> list[bytes | None]:
         with self._site.catalog.pinned():
-            state = await self._freshness.current()
-            number, moments = state.numbers[call.variable.identity], Moments.unpack(call.moments)
-            pairs = zip(moments.base.tolist(), moments.lead.tolist(), strict=True)
-            found = [state.locate(number, moment) for moment in pairs]
+            view = await self._view(call.as_of)
+            number = view.numbers[call.variable.identity]
+            found = [view.locate(number, moment) for moment in Moments.unpack(call.moments).pairs()]
             addresses = [saved.address if saved else None for saved in found]
             digests = iter(await read_digests(self._site, [a for a in addresses if a]))
         return [next(digests) if address else b"" for address in addresses]

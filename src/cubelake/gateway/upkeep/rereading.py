@@ -53,8 +53,8 @@ class Findings:
 async def reread_stored_fields(site: Site) -> None:
     while site.catalog.ready and site.gateways.leads() and site.view.unread:
         view = await site.catalog.sync()
-        if name := next(iter(view.unread), None):
-            await _Rereading(site, view.stream_or_blank(name), view.unread[name]).advance()
+        if stream := view.stream(next(iter(view.unread), "")):
+            await _Rereading(site, stream, view.unread[stream.name]).advance()
 
 
 class _Rereading:

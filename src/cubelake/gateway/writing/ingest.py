@@ -1,18 +1,17 @@
-"""What a writer can do at this site: save steps, and lengthen their expiry."""
+"""Saves an upload at this site."""
 
 from collections.abc import AsyncIterator
 
-import numpy as np
-
-from cubelake.catalog.records import Lengthen
-from cubelake.errors import BadRequest, NotFound
+from cubelake.errors import BadRequest
+from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.balance import Intake
-from cubelake.gateway.writing.commit import Field, Terms, commit, key_of
-from cubelake.gateway.writing.parts import commit_part
+from cubelake.gateway.writing.commit import Committer
+from cubelake.gateway.writing.fields import Field, Terms, key_of
+from cubelake.gateway.writing.parts import Parts
 from cubelake.gateway.writing.upload import Upload
 from cubelake.gateway.writing.volumes import Volumes
-from cubelake.model.api import Extended, Extension, Receipt
+from cubelake.model.api import Receipt
 from cubelake.query import parse_expiry
 from cubelake.runtime import runtime
 
@@ -27,7 +26,8 @@ def check_name(kind: str, name: str) -> str:
 
 
 class Ingest:
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, comparer: Comparer) -> None:
+        self._committer = Committer(site, comparer)
         self.volumes = Volumes(site)
         self.intake = Intake()
         self._site = site
@@ -39,6 +39,8 @@ class Ingest:
     async def save(self, chunks: AsyncIterator[bytes], terms: Terms) -> Receipt:
         self._check(terms)
         site, receipt = self._site, None
+        if terms.supersede or (terms.part is not None and not terms.running):
+            await site.catalog.require_format(2, "`supersede`, or sending files in parts,")
         upload = Upload(site, self.volumes, terms, self._uploads)
         self._uploads.add(upload)
         brought = self.intake.total
@@ -47,8 +49,11 @@ class Ingest:
             if terms.running:
                 self._check_one_step(fields)
             with site.catalog.pinned():
-                finish = commit if terms.part is None else commit_part
-                receipt = await finish(site, fields, terms, self._expiry(terms.expires))
+                expires = self.expiry(terms.expires)
+                if terms.part is None:
+                    receipt = await self._committer.commit(fields, terms, expires)
+                else:
+                    receipt = await Parts(site, self._committer, fields, terms, expires).commit()
             assert receipt
             if terms.running:
                 receipt.lighter_gateway = self.intake.lighter(
@@ -58,19 +63,6 @@ class Ingest:
         finally:
             self._uploads.remove(upload)
             upload.finish(committed=receipt is not None)
-
-    async def extend(self, extension: Extension) -> Extended:
-        site, expires = self._site, self._expiry(extension.expires)
-        stream = (await site.catalog.sync()).stream(extension.stream)
-        if stream is None:
-            raise NotFound(f"{site.name} has no stream named {extension.stream!r}")
-        first, last = extension.first, stream.last if extension.last is None else extension.last
-        if not 1 <= first <= last <= stream.last:
-            raise BadRequest(f"the stream has steps 1 to {stream.last}, not {first} to {last}")
-        await site.catalog.propose(Lengthen(stream.name, first, last, expires))
-        stream = site.view.stream_or_blank(stream.name)
-        live = int(stream.are_live(np.arange(max(first, stream.first_kept), last + 1)).sum())
-        return Extended(live, last - first + 1 - live, expires)
 
     async def _counted(self, chunks: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
         async for chunk in chunks:
@@ -84,18 +76,18 @@ class Ingest:
             if link.serving and link.presence and link.presence.intake is not None
         }
 
-    def _expiry(self, text: str | None) -> float:
+    def expiry(self, text: str | None) -> float:
         now = self._site.nodes.now()
         return now + self._site.settings.default_expiry if text is None else parse_expiry(text, now)
 
     def _check(self, terms: Terms) -> None:
-        self._expiry(terms.expires)
+        self.expiry(terms.expires)
         if terms.stream is not None:
             check_name("stream", terms.stream)
         if terms.part is None and terms.of is None:
             return
-        if terms.part is None or terms.of is None or not terms.running:
-            raise BadRequest("`part` and `of` go together, and only with a single step")
+        if terms.part is None or terms.of is None:
+            raise BadRequest("`part` and `of` go together")
         if not (0 <= terms.part <= terms.of and 0 < terms.of <= MOST_PARTS):
             raise BadRequest(f"there is no part {terms.part} of {terms.of} (at most {MOST_PARTS})")
 

@@ -1,4 +1,8 @@
-"""A step from several writers: each part is staged, and whoever finds them all commits."""
+"""Steps from several writers: each part is staged, and whoever finds them all commits."""
+
+import asyncio
+from collections import defaultdict
+from dataclasses import replace
 
 import numpy as np
 
@@ -6,51 +10,121 @@ from cubelake.catalog.records import Abandon, Stage
 from cubelake.catalog.tables import Staged
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.site import Site
-from cubelake.gateway.writing.commit import ATTEMPTS, Field, Terms, commit, sort_out
+from cubelake.gateway.writing.commit import ATTEMPTS, Committer
+from cubelake.gateway.writing.fields import Field, Terms, sort_out
+from cubelake.gateway.writing.steps import is_there
 from cubelake.model.api import Receipt, StepReceipt
 from cubelake.model.moments import time_key
 from cubelake.model.pieces import table_of
 from cubelake.node.table import digest
 
 
-async def commit_part(site: Site, fields: list[Field], terms: Terms, expires: float) -> Receipt:
-    assert terms.part is not None and terms.of is not None
-    first = fields[0]
-    step = f"{first.stream} {first.moment[0]} {first.moment[1]}"
-    rows = [(one.variable, *(one.address or (0, 0, 0)), one.size) for one in fields]
-    own = Stage(
-        step,
-        terms.part,
-        terms.of,
-        digest(
-            b"".join(sorted(f"{one.variable}".encode() + (one.digest or b"") for one in fields))
-        ),
-        np.array(rows, "<i8").tobytes(),
-        expires,
-        site.nodes.now(),
-    )
-    await site.catalog.sync()
-    await sort_out(site, fields, terms)
-    for _ in range(ATTEMPTS):
-        stream = site.view.stream(first.stream)
-        staged = site.view.staged.get(step)
-        if stream and not stream.accepts(first.moment):  # A replay, or too late.
-            if staged:
-                await site.catalog.propose(Abandon(step, staged.begun))
-            receipt = await commit(site, fields, terms, expires)
-        elif staged and _is_among(staged, own):
-            if len(staged.parts) < terms.of:
-                return _pending(site, fields)
-            receipt = await _complete(site, staged, own, first, terms)
-        elif {row[1] for row in rows} - {0} <= site.view.open_volumes:
-            await site.catalog.propose(own)
-            continue
-        else:
-            break
+class Parts:
+    """One writer's part of each step in an upload."""
+
+    def __init__(
+        self, site: Site, committer: Committer, fields: list[Field], terms: Terms, expires: float
+    ) -> None:
+        self._site, self._committer, self._terms, self._expires = site, committer, terms, expires
+        self._fields = fields
+        self._waiting: defaultdict[str, list[Field]] = defaultdict(list)  # by step, until settled
+        for one in sorted(fields, key=lambda one: one.moment):
+            self._waiting[f"{one.stream} {one.moment[0]} {one.moment[1]}"].append(one)
+        self._own = {step: self._stage(step, own) for step, own in self._waiting.items()}
+        self._staged_once: set[str] = set()
+        self._receipt = Receipt(site.name, fields=len(fields), bytes=sum(f.size for f in fields))
+
+    async def commit(self) -> Receipt:
+        await self._site.catalog.sync()
+        await sort_out(self._site, self._fields, self._terms)
+        for _ in range(ATTEMPTS):
+            await self._settle_those_there()
+            await self._stage_or_complete()
+            if not self._waiting:
+                return self._receipt
+        raise Unavailable("the part could not be staged; send it again")
+
+    def _stage(self, step: str, fields: list[Field]) -> Stage:
+        assert self._terms.part is not None and self._terms.of is not None
+        rows = [(one.variable, *(one.address or (0, 0, 0)), one.size) for one in fields]
+        sums = sorted(f"{one.variable}".encode() + (one.digest or b"") for one in fields)
+        place, table = (step, self._terms.part, self._terms.of), np.array(rows, "<i8").tobytes()
+        return Stage(*place, digest(b"".join(sums)), table, self._expires, self._site.nodes.now())
+
+    async def _settle_those_there(self) -> None:
+        """A replay, or too late. With `supersede`, a step that is there may be the old run's."""
+        view, supersede = self._site.view, self._terms.supersede
+        there = [
+            step
+            for step, (first, *_) in self._waiting.items()
+            if view.is_sealed(first.stream)
+            or (
+                is_there(view, first.stream, first.moment)
+                and (not supersede or (step in self._staged_once and step not in view.staged))
+            )
+        ]
+        if there:
+            await self._abandon([(s, view.staged[s].begun) for s in there if s in view.staged])
+            fields = [one for step in there for one in self._waiting[step]]
+            terms = replace(self._terms, supersede=False)
+            self._settle(there, await self._committer.commit(fields, terms, self._expires))
+
+    async def _stage_or_complete(self) -> None:
+        site, staged = self._site, self._site.view.staged
+        among = {
+            s: staged[s]
+            for s in self._waiting
+            if s in staged and _is_among(staged[s], self._own[s])
+        }
+        self._staged_once.update(among)
+        if unstaged := [step for step in self._waiting if step not in among]:
+            volumes = {one.address[0] for s in unstaged for one in self._waiting[s] if one.address}
+            if not volumes <= site.view.open_volumes:
+                raise Unavailable("the part could not be staged; send it again")
+            outcomes = await asyncio.gather(*[site.catalog.propose(self._own[s]) for s in unstaged])
+            self._staged_once.update(
+                s for s, taken in zip(unstaged, outcomes, strict=True) if taken
+            )
+            return
+        whole = {step: own for step, own in among.items() if len(own.parts) >= self._own[step].of}
+        pending = [self._pending(step) for step in among if step not in whole]
+        self._settle([step for step in among if step not in whole], Receipt(site.name, pending))
+        if whole:
+            self._settle(list(whole), await self._complete(whole))
+
+    async def _complete(self, steps: dict[str, Staged]) -> Receipt | None:
+        fields = [
+            Field(
+                variable, first.stream, first.moment, (volume, *at) if volume else None, size, None
+            )
+            for step, staged in steps.items()
+            for first in self._waiting[step][:1]
+            for part in staged.parts.values()
+            for variable, volume, *at, size in table_of(part.fields, 5).tolist()
+        ]
+        asked = [part.expires for staged in steps.values() for part in staged.parts.values()]
+        completes = [(step, staged.begun) for step, staged in steps.items()]
+        try:
+            expires = max(self._expires, *asked)
+            return await self._committer.commit(fields, self._terms, expires, completes)
+        except Conflict:  # These parts can never make a step, so make way for others.
+            await self._abandon(completes)
+            raise
+
+    async def _abandon(self, steps: list[tuple[str, float]]) -> None:
+        await asyncio.gather(*[self._site.catalog.propose(Abandon(*step)) for step in steps])
+
+    def _settle(self, steps: list[str], receipt: Receipt | None) -> None:
         if receipt:
-            receipt.fields, receipt.bytes = len(fields), sum(one.size for one in fields)
-            return receipt
-    raise Unavailable("the part could not be staged; send it again")
+            self._receipt.steps += receipt.steps
+            self._receipt.side_streams += receipt.side_streams
+            for step in steps:
+                del self._waiting[step]
+
+    def _pending(self, step: str) -> StepReceipt:
+        first = self._waiting[step][0]
+        key = time_key(self._site.view.variable(first.variable).axes, *first.moment)
+        return StepReceipt(first.stream, key, "pending", len(self._waiting[step]))
 
 
 def _is_among(staged: Staged, own: Stage) -> bool:
@@ -62,27 +136,3 @@ def _is_among(staged: Staged, own: Stage) -> bool:
         if other.part == own.part and other.digest != own.digest:
             raise Conflict(f"part {own.part} of this step is already saved, with different bytes")
     return own.part in staged.parts
-
-
-async def _complete(
-    site: Site, staged: Staged, own: Stage, sample: Field, terms: Terms
-) -> Receipt | None:
-    parts = staged.parts.values()
-    fields = [
-        Field(variable, sample.stream, sample.moment, (volume, *at) if volume else None, size, None)
-        for part in parts
-        for variable, volume, *at, size in table_of(part.fields, 5).tolist()
-    ]
-    expires = max(part.expires for part in [own, *parts])
-    try:
-        return await commit(site, fields, terms, expires, completes=(own.step, staged.begun))
-    except Conflict:  # These parts can never make a step, so make way for others.
-        await site.catalog.propose(Abandon(own.step, staged.begun))
-        raise
-
-
-def _pending(site: Site, fields: list[Field]) -> Receipt:
-    first = fields[0]
-    key = time_key(site.view.variable(first.variable).axes, *first.moment)
-    step = StepReceipt(first.stream, key, "pending", len(fields))
-    return Receipt(site.name, [step], fields=len(fields), bytes=sum(one.size for one in fields))

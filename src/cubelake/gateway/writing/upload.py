@@ -13,7 +13,7 @@ from cubelake.errors import StorageFull, TooLarge, Unavailable
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.gateway.reading.fanout import read_digests
 from cubelake.gateway.site import Site
-from cubelake.gateway.writing.commit import Field, Terms, already_saved
+from cubelake.gateway.writing.fields import Field, Terms
 from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.gateway.writing.volumes import OpenVolume, Volumes
 from cubelake.membership.node_link import NodeLink
@@ -201,13 +201,12 @@ class Upload:
         return {variable.key["param"], variable.short_name}.isdisjoint(map(str, chosen))
 
     async def _are_saved(self, prepared: list[Prepared]) -> list[bool]:
-        """A key counts only if it has expired, or a node has just read a sound copy of it."""
-        view, saved, live = self._site.view, [], {}
-        for at, header in enumerate(one.header for one in prepared):
-            number, moment = view.numbers.get(header.variable.identity), (header.base, header.lead)
-            found = None if number is None else already_saved(view, number, moment, self._terms)
-            saved.append(found is not None)
-            if found and found.address:
+        """A key counts only if a node has just read a sound copy. A restart needs every field."""
+        view, saved, live = self._site.view, [False] * len(prepared), {}
+        for at, one in enumerate([] if self._terms.supersede else prepared):
+            number = view.numbers.get(one.header.variable.identity)
+            moment = one.header.base, one.header.lead
+            if number is not None and (found := view.locate(number, moment)):
                 live[at] = found.address
         digests = await read_digests(self._site, list(live.values()), verify=True)
         for at, digest in zip(live, digests, strict=True):

@@ -4,6 +4,8 @@ import re
 from collections.abc import Sequence
 from difflib import get_close_matches
 
+from msgspec.structs import replace
+
 from cubelake.errors import BadRequest, Incomplete, Missing
 from cubelake.model.answer import Share
 from cubelake.model.field import GRID_FILE_KEY, SOFT_KEYS, Variable
@@ -19,6 +21,7 @@ _MARS_KEYS = NUMERIC_KEYS | {
 }
 _OTHER_KEYS = {*TIME_AXES, *KEY_ALIASES}
 _OTHER_KEYS |= {"valid", "match", "join", "feature", "area", "site", "source", "reduce", "format"}
+_OTHER_KEYS |= {"as_of"}
 INFERRED = (
     "What `all` and ranges without `by` stand for comes from each series' schedule, cadence and"
     " siblings. If these were never to be written, list the values or give `by`, or have the writer"
@@ -100,7 +103,7 @@ def incomplete(missing: list[Missing], hints: Sequence[str] = ()) -> Incomplete:
     lines = [" ".join([cause, *hints])]
     for entry in missing[:_MOST_SHOWN]:
         key = {name: shorten(value, 120) for name, value in entry.key.items()}
-        lines.append(f"  {Missing(key, entry.reason, entry.count, entry.site)}")
+        lines.append(f"  {replace(entry, key=key)}")
     if len(missing) > _MOST_SHOWN:
         lines.append(f"  and {len(missing) - _MOST_SHOWN:,} more entries")
     lines.append("Ask for a partial answer (partial=True, --partial) to get the rest.")

@@ -9,6 +9,7 @@ from cubelake.errors import BadRequest
 from cubelake.geometry import Feature, parse_feature
 from cubelake.geometry.parsing.geojson import as_mapping, read_regions
 from cubelake.model.moments import TIME_AXES
+from cubelake.model.snapshot import parse_snapshot
 from cubelake.query import limits
 from cubelake.query.joins import read_join
 from cubelake.query.limits import check_limit
@@ -59,6 +60,8 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
         request.sites = list(dict.fromkeys(site.lower() for site in request.sites))
     if "valid" in given:
         request.valid = read_window(given.pop("valid"), today)
+    if "as_of" in given:
+        request.as_of = parse_snapshot(given.pop("as_of"))
     if "match" in given:
         if str(asked := given.pop("match")).lower() != "exact":
             raise bad_value("match", asked, "it can only be `exact`")

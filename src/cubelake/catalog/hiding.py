@@ -1,0 +1,142 @@
+"""The rules by which fields leave answers: a withdrawal, or a restart that supersedes them.
+
+Neither frees anything. Earlier snapshots read the fields until they expire.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import Literal
+
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.catalog import simulations
+from cubelake.catalog.records import Restart, Selection, Withdraw
+from cubelake.catalog.state import State
+from cubelake.catalog.stream import Hiding, Stream, ranges_of, sequences_in
+from cubelake.catalog.tables import VARIABLES_A_PAGE, Restarted
+from cubelake.grib.naming.streams import simulation_name
+from cubelake.model.arrays import Ints
+from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
+from cubelake.model.moments import Moment, time_key
+from cubelake.query import Cadence
+
+MEMBER_KEY = "number"
+
+
+def is_among(restart: Restart, variable: Variable) -> bool:
+    """Whether it is a variable of the simulation, and of the members, that began again."""
+    if restart.members is not None and variable.key.get(MEMBER_KEY) not in restart.members:
+        return False
+    return simulation_name(variable) == restart.name and GRID_FILE_KEY not in variable.key
+
+
+def end_of(run: int | None) -> tuple[float, float]:
+    return math.inf if run is None else run, math.inf
+
+
+def supersedes(restart: Restart, variable: Variable, moment: Moment) -> bool:
+    return restart.start <= moment <= end_of(restart.run) and is_among(restart, variable)
+
+
+def is_known(state: State, restart: Restart) -> bool:
+    known = (one.restart for one in state.restarts_of.get(restart.name, ()))
+    return any((one.site, one.issued) == (restart.site, restart.issued) for one in known)
+
+
+def apply_restart(state: State, restart: Restart) -> bool:
+    """News of it may come late. What was saved here since a later restart then stays."""
+    if is_known(state, restart):
+        return False
+    known = [one for one in state.restarts_of[restart.name] if one.restart.run == restart.run]
+    rank = restart.issued, restart.site
+    later = [one.entry for one in known if (one.restart.issued, one.restart.site) > rank]
+    selections = []
+    axes: tuple[str, ...] = ("date", "time")
+    for stream in state.by_default_name.get(restart.name, ()):
+        steps = stream.steps_between(restart.start, end_of(restart.run))
+        steps = steps[steps <= stream.last_at(min(later) - 1)] if later else steps
+        if len(steps):
+            numbers, axes = stream.roster.variables.tolist(), stream.axes
+            among = [n for n in numbers if is_among(restart, state.tables.variables[n].variable)]
+            selections.append(Selection(stream.name, ranges_of(steps), frozenset(among)))
+    reason = f"restarted at {restart.site} from {key_text(time_key(axes, *restart.start))}"
+    replaced = _hide(state, selections, "superseded", reason)
+    restart = replace(restart, entry=restart.entry or state.index)
+    state.tables.restarts.append(restarted := Restarted(restart, state.index, replaced))
+    state.restarts_of[restart.name].append(restarted)
+    return True
+
+
+def apply_withdrawal(state: State, record: Withdraw) -> None:
+    streams = state.tables.streams
+    _hide(state, [s for s in record.selections if s.stream in streams], "withdrawn", record.reason)
+
+
+def cadences(variables: Iterable[int], streams: Iterable[Stream]) -> dict[int, bytes]:
+    """Of all that these streams have held, but for what a restart has superseded."""
+    found = dict.fromkeys(variables, Cadence())
+    for stream in streams:
+        superseded = tuple(one for one in stream.hidings if one.kind == "superseded")
+        current = replace(stream, hidings=superseded)
+        for alike in current.alike(found):
+            steps = current.steps_of(alike[0], np.arange(1, stream.last + 1))
+            own = Cadence.of(stream.moments(current.unhidden(alike[0], steps)))
+            merged = {before: before.merge(own) for before in {found[n] for n in alike}}
+            found |= {number: merged[found[number]] for number in alike}
+    packed = {cadence: cadence.pack() for cadence in set(found.values())}
+    return {number: packed[cadence] for number, cadence in found.items()}
+
+
+def _hide(
+    state: State, selections: list[Selection], kind: Literal["withdrawn", "superseded"], reason: str
+) -> Moment | None:
+    """Returns the latest step that lost a field."""
+    hidden: defaultdict[str, list[tuple[Stream, Ints]]] = defaultdict(list)
+    touched: set[int] = set()
+    by_stream: defaultdict[str, list[Selection]] = defaultdict(list)
+    for selection in selections:
+        by_stream[selection.stream].append(selection)
+    for name, own in by_stream.items():
+        stream = state.tables.streams[name]
+        if hidings := _hidings(stream, own, Hiding((), None, state.index, kind, reason)):
+            stream.hidings += hidings
+            steps = np.unique(np.concatenate([sequences_in(one.steps) for one in hidings]))
+            hidden[stream.simulation].append((stream, steps))
+            touched.update(stream.roster.variables.tolist())
+            state.note_change(stream)
+    for name, steps_by_stream in hidden.items():
+        simulations.log_hidden(state, name, steps_by_stream)
+    if kind == "superseded":
+        _retake_cadences(state, sorted(touched))
+    ends = (stream.moment(int(steps[-1])) for own in hidden.values() for stream, steps in own)
+    return max(ends, default=None)
+
+
+def _hidings(stream: Stream, selections: list[Selection], blank: Hiding) -> tuple[Hiding, ...]:
+    """Only of fields that could be read. Steps with none left get one that names no variables."""
+    everything, none = stream.roster.variables.tolist(), np.zeros(0, np.int64)
+    partial = []
+    for selection in selections:
+        chosen = frozenset(everything) if selection.variables is None else selection.variables
+        asked = sequences_in(selection.steps)
+        shown = [stream.readable(alike[0], asked) for alike in stream.alike(chosen)]
+        partial.append((np.unique(np.concatenate([none, *shown])), chosen))
+    steps = np.unique(np.concatenate([own for own, _ in partial]))
+    tried = [replace(blank, steps=ranges_of(own), variables=chosen) for own, chosen in partial]
+    after = replace(stream, hidings=(*stream.hidings, *tried))
+    left = [after.readable(alike[0], steps) for alike in after.alike(everything)]
+    whole = np.setdiff1d(steps, np.concatenate([none, *left]))
+    rest = [(np.setdiff1d(own, whole), chosen) for own, chosen in partial]
+    kinds = [(whole, None), *rest]
+    return tuple(replace(blank, steps=ranges_of(s), variables=v) for s, v in kinds if len(s))
+
+
+def _retake_cadences(state: State, variables: list[int]) -> None:
+    """A run may begin again with another output frequency."""
+    groups = {id(state.streams_of[number]): state.streams_of[number] for number in variables}
+    streams = {stream.name: stream for group in groups.values() for stream in group}
+    for number, cadence in cadences(variables, streams.values()).items():
+        state.tables.variables[number] = replace(state.tables.variables[number], cadence=cadence)
+        state.tables.reshaped[number // VARIABLES_A_PAGE] = state.index

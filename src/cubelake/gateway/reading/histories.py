@@ -1,0 +1,46 @@
+"""The sites' histories side by side: whether they agree, and what they add to a ruling."""
+
+from collections.abc import Mapping, Sequence
+
+from cubelake.catalog.hiding import is_among
+from cubelake.catalog.records import Restart
+from cubelake.errors import Missing
+from cubelake.gateway.reading.calls import History, Opened
+from cubelake.model.snapshot import NOT_HEARD, snapshot_text
+
+
+def unheard_restarts(opened: Mapping[str, Opened]) -> dict[str, list[Restart]]:
+    """By site, the restarts that another share has seen and its own has not, though they matter.
+
+    Such a share may hold the old run, or lack the new one.
+    """
+    known = {(r.site, r.issued): r for one in opened.values() for r in one.history.restarts}
+    behind = {}
+    for name, one in opened.items() if known else ():
+        seen = {(restart.site, restart.issued) for restart in one.history.restarts}
+        unseen = [restart for which, restart in known.items() if which not in seen]
+        if lacking := [restart for restart in unseen if _concerns(restart, name, one)]:
+            behind[name] = lacking
+    return behind
+
+
+def _concerns(restart: Restart, site: str, opened: Opened) -> bool:
+    if restart.site == site:
+        return int(opened.history.mark.partition(".")[0] or 0) < restart.entry
+    delivered = (series for series in opened.share.series if series.timeline)
+    return any(is_among(restart, series.variable) for series in delivered)
+
+
+def doubts(
+    histories: Sequence[History], silent: Sequence[str], missing: Sequence[Missing]
+) -> list[Missing]:
+    """What else keeps the answer from being whole: a rival that cannot be asked, and expiry."""
+    rivals = [entry for one in histories for entry in one.rivals if entry.site in silent]
+    if any(entry.reason == "expired" for entry in missing):
+        return rivals
+    return rivals + [entry for one in histories for entry in one.lapsed]
+
+
+def snapshot_of(sites: Sequence[str], histories: Mapping[str, History]) -> str | None:
+    marks = {name: histories[name].mark if name in histories else NOT_HEARD for name in sites}
+    return snapshot_text(marks) if all(marks.values()) else None

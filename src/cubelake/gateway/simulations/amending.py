@@ -1,0 +1,144 @@
+"""`extend` and `withdraw`: every site is asked what it holds, and then those that hold any act."""
+
+import asyncio
+from collections.abc import Callable
+
+from cubelake.catalog.records import Commit, Lengthen, Selection, Withdraw
+from cubelake.catalog.stream import ranges_of
+from cubelake.errors import BadRequest, Conflict, Incomplete, Missing, NotFound, Unavailable
+from cubelake.gateway.doors import ask_site
+from cubelake.gateway.simulations.calls import Amend, Found, Steps
+from cubelake.gateway.simulations.selecting import count, select
+from cubelake.gateway.site import Site
+from cubelake.model.api import Extended, Withdrawn
+from cubelake.query.spelling import canonical_key, shorten
+from cubelake.query.window import time_text
+
+LONGEST_REASON = 500
+Permit = Callable[[str], None]  # raises unless the caller may change that site
+
+
+class Amender:
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        site.handlers[Amend] = self._amend
+
+    async def extend(
+        self, steps: Steps, expires: float, permit: Permit, site: str | None
+    ) -> Extended:
+        """Whatever can be kept longer is, even if the call then fails for the rest."""
+        found, silent = await self._look(steps, site)
+        for name in found:
+            permit(name)
+        if not (found or silent):
+            raise NotFound(f"{site or 'the lake'} has no {_described(steps)}")
+        firsts = [one.first_expiry for one in found.values() if one.first_expiry]
+        if firsts and min(firsts) > expires and not silent:
+            raise Conflict(
+                f"nothing was extended: no step expires before {time_text(int(min(firsts)))},"
+                f" which is later than {time_text(int(expires))}, and nothing shortens an expiry"
+            )
+        done, failed = await self._ask([n for n in found if found[n].live], Amend(steps, expires))
+        live = sum(one.live for one in done.values())
+        expired = sum(one.expired for one in (found | done).values())
+        if unasked := silent + failed:
+            raise Unavailable(
+                f"{live:,} steps were extended, but {', '.join(unasked)} cannot be asked, and may"
+                " hold more: try again later, or name a site"
+            )
+        if not live or (expired and _names_times(steps)):
+            raise Incomplete(
+                f"{live:,} steps were extended, but {expired:,} had expired"
+                + ("" if expired else ", and the rest were withdrawn"),
+                missing=[Missing({}, "expired", expired)] if expired else [],
+            )
+        return Extended(live, expired, expires)
+
+    async def withdraw(self, steps: Steps, reason: str, permit: Permit) -> Withdrawn:
+        """Nothing changes unless every site has answered. Doing it twice is safe."""
+        if not (reason.strip() and len(reason) <= LONGEST_REASON and reason.isprintable()):
+            raise BadRequest(f"a reason is 1 to {LONGEST_REASON} printable characters")
+        found, silent = await self._look(steps, None)
+        if silent:
+            raise Unavailable(
+                f"nothing was withdrawn, since {', '.join(silent)} cannot be asked: try again"
+                " later, or name sites in the selector"
+            )
+        found = {name: one for name, one in found.items() if one.live or one.withdrawn}
+        if not found:
+            raise NotFound(f"the lake has no live {_described(steps)}")
+        _check_one_is_meant(steps, {n: k for one in found.values() for n, k in one.keys.items()})
+        for name in found:
+            permit(name)
+        done, failed = await self._ask(list(found), Amend(steps, withdrawal_reason=reason))
+        if failed:
+            raise Unavailable(f"{', '.join(failed)} did not confirm the withdrawal: send it again")
+        sources = sorted({name for one in done.values() for name in one.sources})
+        return Withdrawn(sum(one.withdrawn for one in done.values()), sources, list(done))
+
+    async def _look(self, steps: Steps, only: str | None) -> tuple[dict[str, Found], list[str]]:
+        """What the sites that hold any of it have, and which did not answer."""
+        asked = [only] if only else (steps.request and steps.request.sites)
+        names = [*map(self._site.check_site, asked or self._site.config.sites)]
+        found, silent = await self._ask(names, Amend(steps))
+        return {name: one for name, one in found.items() if one.sources}, silent
+
+    async def _ask(self, names: list[str], call: Amend) -> tuple[dict[str, Found], list[str]]:
+        async def ask(name: str) -> Found | None:
+            try:
+                return await ask_site(self._site, name, call, expected=2.0)
+            except Unavailable:
+                return None
+
+        answers = dict(zip(names, await asyncio.gather(*map(ask, names)), strict=True))
+        return {n: a for n, a in answers.items() if a}, [n for n, a in answers.items() if not a]
+
+    async def _amend(self, call: Amend, body: memoryview) -> Found:
+        catalog = self._site.catalog
+        if call.withdrawal_reason:
+            await catalog.require_format(2, "withdrawing")
+        chosen = select(await catalog.sync(), call.steps)
+        if call.expires:
+            lengthen = [
+                Lengthen(one.stream.name, first, last, call.expires)
+                for one in chosen
+                for first, last in ranges_of(one.readable)
+            ]
+            await catalog.propose(Commit([], lengthen, {}))
+        if call.withdrawal_reason:
+            selections = [
+                Selection(one.stream.name, ranges_of(one.readable), one.variables)
+                for one in chosen
+                if len(one.readable)
+            ]
+            if selections:
+                await catalog.propose(Withdraw(selections, call.withdrawal_reason))
+        return count(catalog.view, chosen)
+
+
+def _described(steps: Steps) -> str:
+    if steps.name:
+        return f"stream named {shorten(steps.name, 200)!r}"
+    return "step that the selector names"
+
+
+def _names_times(steps: Steps) -> bool:
+    """Otherwise all that is left is meant, as of a run whose first steps have long gone."""
+    if request := steps.request:
+        return bool(request.valid) or not all(axis.every for axis in request.axes.values())
+    return steps.first > 1 or steps.last is not None
+
+
+def _check_one_is_meant(steps: Steps, simulations: dict[str, dict[str, str]]) -> None:
+    """Several may be withdrawn at once only by giving every key in which they differ."""
+    if len(simulations) < 2 or not steps.request or steps.request.streams:
+        return
+    names = sorted({name for keys in simulations.values() for name in keys})
+    values = {name: {keys.get(name, "") for keys in simulations.values()} for name in names}
+    given = steps.request.keys
+    if left_out := [n for n in names if len(values[n]) > 1 and canonical_key(n) not in given]:
+        choices = "; ".join(f"{n}={'/'.join(sorted(values[n] - {''}))}" for n in left_out)
+        raise BadRequest(
+            f"the selector fits {len(simulations)} simulations. Choose among"
+            f" {shorten(choices, 400)}, or give those keys as `all`"
+        )

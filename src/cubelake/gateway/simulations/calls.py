@@ -1,0 +1,97 @@
+"""What sites ask each other about simulations. A name here is a default name, without any run."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from cubelake.catalog.records import NoteRivals, Restart
+from cubelake.model.field import Variable
+from cubelake.model.moments import Moment
+from cubelake.query import Request
+from cubelake.transport import Call
+
+
+class Run(NamedTuple):
+    """A simulation, by its keys."""
+
+    name: str
+    base: int | None  # of an operational forecast, each of whose runs is a simulation
+
+
+class Span(NamedTuple):
+    run: Run
+    first: Moment
+    last: Moment
+
+
+class Held(NamedTuple):
+    """What a site has of a span's simulation."""
+
+    anything: bool  # that is live, under the name
+    in_span: bool
+    head: Moment | None  # the latest step that is not hidden
+
+
+class Surveyed(msgspec.Struct):
+    held: list[Held]
+    restarts: list[Restart]  # of the spans' simulations
+
+
+class Survey(Call[Surveyed]):
+    """It also tells the site that the caller writes these simulations, and of their restarts."""
+
+    caller: str
+    spans: list[Span]
+    restarts: list[Restart]
+
+
+class Compared(msgspec.Struct):
+    digests: dict[int, bytes]  # by place among the fields asked, of those that the site can read
+    latest: list[Moment | None]  # each variable's last readable field, from the span's first on
+
+
+class Compare(Call[Compared]):
+    span: Span
+    variables: list[Variable]
+    which: bytes  # int64 for each field: its place among the variables
+    moments: bytes
+
+
+class Tell(Call[None]):
+    restarts: list[Restart] = []
+    rivals: list[NoteRivals] = []
+
+
+class ListRestarts(Call[tuple[int, list[Restart]]]):
+    """Replies with the catalog's generation, and all from a place in its list on."""
+
+    generation: int
+    heard: int
+
+
+class Steps(msgspec.Struct):
+    """A name, or a selector."""
+
+    name: str | None = None
+    request: Request | None = None
+    first: int = 1  # sequences, with a name
+    last: int | None = None
+
+
+class Found(msgspec.Struct):
+    """Counts of steps."""
+
+    live: int = 0
+    expired: int = 0
+    withdrawn: int = 0
+    first_expiry: float | None = None
+    sources: list[str] = []
+    keys: dict[str, dict[str, str]] = {}  # of each simulation, by its default name
+
+
+class Amend(Call[Found]):
+    """With neither change, it only looks."""
+
+    steps: Steps
+    expires: float | None = None
+    withdrawal_reason: str | None = None

@@ -1,0 +1,213 @@
+"""Answers other sites' questions about this site's fields, and puts such questions to them."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+import numpy as np
+
+from cubelake.catalog.hiding import end_of
+from cubelake.catalog.records import NoteWriter, Record, Restart
+from cubelake.catalog.simulations import latest_step
+from cubelake.catalog.view import View
+from cubelake.errors import Unavailable
+from cubelake.gateway.doors import ask_site
+from cubelake.gateway.freshness import Freshness
+from cubelake.gateway.reading.fanout import read_digests
+from cubelake.gateway.simulations.calls import (
+    Compare,
+    Compared,
+    Held,
+    ListRestarts,
+    Run,
+    Span,
+    Survey,
+    Surveyed,
+    Tell,
+)
+from cubelake.gateway.site import Site
+from cubelake.model.moments import Moment, Moments
+from cubelake.runtime import runtime
+from cubelake.transport import Call
+
+R = TypeVar("R")
+Key = tuple[int, Moment]  # a variable's number here, and a moment
+ABSENCE_HOLDS = 60.0  # seconds, unless the other site says sooner that it writes the simulation
+ABSENCES_KEPT = 10_000
+
+
+@dataclass
+class Elsewhere:
+    """What the other sites hold of an upload's simulations."""
+
+    silent: list[str] = field(default_factory=list)
+    heads: dict[Run, Moment] = field(default_factory=dict)
+    digests: dict[Key, dict[str, bytes]] = field(default_factory=dict)  # by site
+    latest: dict[tuple[Run, int], Moment] = field(default_factory=dict)  # of each variable
+
+
+def head_of(view: View, run: Run) -> Moment | None:
+    first = (-math.inf if run.base is None else run.base, -math.inf)
+    return latest_step(view.streams_by_default_name(run.name), first, end_of(run.base))
+
+
+def restarts_of(view: View, runs: Iterable[Run]) -> list[Restart]:
+    known = (
+        one.restart for name in sorted({r.name for r in runs}) for one in view.restarts_of(name)
+    )
+    return [restart for restart in known if Run(restart.name, restart.run) in runs]
+
+
+class Comparer:
+    def __init__(self, site: Site, freshness: Freshness) -> None:
+        self._site, self._freshness = site, freshness
+        # By site and name: until when it need not be asked again, and its links' outages so far.
+        self._absences: dict[tuple[str, str], tuple[float, int]] = {}
+        site.handlers |= {
+            Survey: self._survey,
+            Compare: self._compare,
+            Tell: self._take_news,
+            ListRestarts: self._list_restarts,
+        }
+
+    @property
+    def others(self) -> list[str]:
+        site = self._site
+        return [
+            name for name in site.config.sites if name != site.name and site.catalog.format >= 2
+        ]
+
+    async def look_elsewhere(self, keys: dict[Run, list[Key]], *, ahead: bool) -> Elsewhere:
+        """`ahead`: at later steps too, as a restart must. A site that cannot be asked is silent."""
+        found = Elsewhere()
+        if keys and self.others:
+            await self._freshness.current()
+            await asyncio.gather(*[self._look_at(name, keys, ahead, found) for name in self.others])
+        return found
+
+    async def survey(self, name: str, spans: list[Span]) -> list[Held]:
+        """Both sites first learn of each other's restarts of these simulations."""
+        site = self._site
+        own = restarts_of(site.view, {span.run for span in spans})
+        surveyed = await self.ask(name, Survey(site.name, spans, own))
+        await self.adopt(surveyed.restarts)
+        return surveyed.held
+
+    async def compare(self, name: str, span: Span, numbers: list[int], keys: list[Key]) -> Compared:
+        places = {number: place for place, number in enumerate(numbers)}
+        which = np.array([places[number] for number, _ in keys], "<i8").tobytes()
+        variables = [self._site.view.variable(number) for number in numbers]
+        moments = Moments.of(moment for _, moment in keys).pack()
+        return await self.ask(name, Compare(span, variables, which, moments), len(keys) / 1e4)
+
+    async def tell_others(self, restarts: list[Restart]) -> None:
+        """Those that cannot be told ask for themselves when they can."""
+        asked = (self.ask(name, Tell(restarts)) for name in self.others)
+        for outcome in await asyncio.gather(*asked, return_exceptions=True):
+            if isinstance(outcome, BaseException) and not isinstance(outcome, Unavailable):
+                raise outcome
+
+    async def adopt(self, restarts: Sequence[Restart]) -> None:
+        await self._propose([one for one in restarts if not self._site.view.knows_of(one)])
+
+    async def ask(self, name: str, call: Call[R], work: float = 0.0) -> R:
+        """`work`: the seconds that it may take, beyond those of any call."""
+        site = self._site
+        if (links := site.gateways.partners(name)) and all(k.reads_format < 2 for k in links):
+            raise Unavailable(f"{name} runs an older release")
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(site.settings.site_deadline + work):
+                return await ask_site(site, name, call, expected=0.1 + work)
+        raise Unavailable(f"{name} did not answer in time")
+
+    async def _look_at(
+        self, name: str, keys: dict[Run, list[Key]], ahead: bool, found: Elsewhere
+    ) -> None:
+        outages = sum(link.outages for link in self._site.gateways.by_site[name])
+        moments = {run: [moment for _, moment in own] for run, own in keys.items()}
+        spans = [Span(run, min(own), max(own)) for run, own in moments.items()]
+        spans = [span for span in spans if ahead or not self._lacks(name, span.run.name, outages)]
+        try:
+            for span, held in zip(
+                spans, await self.survey(name, spans) if spans else [], strict=True
+            ):
+                run = span.run
+                if len(self._absences) >= ABSENCES_KEPT:
+                    self._absences.clear()
+                lasts = 0.0 if held.anything else runtime().monotonic() + ABSENCE_HOLDS
+                self._absences[name, run.name] = lasts, outages
+                if held.head:
+                    found.heads[run] = max(held.head, found.heads.get(run, held.head))
+                if held.in_span or (ahead and held.head and held.head >= span.first):
+                    numbers = sorted({number for number, _ in keys[run]})
+                    compared = await self.compare(name, span, numbers, keys[run])
+                    for place, digest in compared.digests.items():
+                        found.digests.setdefault(keys[run][place], {})[name] = digest
+                    for number, last in zip(numbers, compared.latest, strict=True):
+                        if last:
+                            found.latest[run, number] = max(
+                                last, found.latest.get((run, number), last)
+                            )
+        except Unavailable:
+            found.silent.append(name)
+
+    def _lacks(self, name: str, simulation: str, outages: int) -> bool:
+        """A site that begins to write it says so first, unless the link is down then."""
+        until, outages_then = self._absences.get((name, simulation), (0.0, 0))
+        unchanged = outages == outages_then and not self._site.view.is_written_at(simulation, name)
+        return unchanged and runtime().monotonic() < until
+
+    async def _propose(self, records: Sequence[Record]) -> None:
+        await asyncio.gather(*map(self._site.catalog.propose, records))
+
+    async def _current(self) -> View:
+        view = await self._freshness.current()
+        await self._site.catalog.require_format(2, "comparing with other sites")
+        return view
+
+    async def _survey(self, call: Survey, body: memoryview) -> Surveyed:
+        view, names = await self._current(), sorted({span.run.name for span in call.spans})
+        unheard = [name for name in names if not view.is_written_at(name, call.caller)]
+        await self._propose([NoteWriter(name, call.caller) for name in unheard])
+        await self.adopt(call.restarts)
+        view, held = self._site.view, []
+        for run, first, last in call.spans:
+            live = [stream for stream in view.streams_by_default_name(run.name) if stream.expiries]
+            near = (stream for stream in live if stream.begins <= last and first <= stream.ends)
+            in_span = any(len(s.readable(None, s.steps_between(first, last))) for s in near)
+            held.append(Held(bool(live), in_span, head_of(view, run)))
+        return Surveyed(held, restarts_of(view, {span.run for span in call.spans}))
+
+    async def _compare(self, call: Compare, body: memoryview) -> Compared:
+        with self._site.catalog.pinned():
+            view = await self._current()
+            numbers = [view.numbers.get(variable.identity) for variable in call.variables]
+            known = [number for number in numbers if number is not None]
+            latest = view.last_readable(known, call.span.first, end_of(call.span.run.base))
+            which = np.frombuffer(call.which, "<i8").tolist()
+            fields = enumerate(zip(which, Moments.unpack(call.moments).pairs(), strict=True))
+            addresses = {
+                place: saved.address
+                for place, (at, moment) in fields
+                if (number := numbers[at]) in latest and (saved := view.locate(number, moment))
+            }
+            digests = await read_digests(self._site, list(addresses.values()))
+        sound = {place: digest for place, digest in zip(addresses, digests, strict=True) if digest}
+        return Compared(
+            sound, [None if number is None else latest.get(number) for number in numbers]
+        )
+
+    async def _take_news(self, call: Tell, body: memoryview) -> None:
+        await self._current()
+        await self.adopt(call.restarts)
+        await self._propose([one for one in call.rivals if not self._site.view.has_noted(one)])
+
+    async def _list_restarts(
+        self, call: ListRestarts, body: memoryview
+    ) -> tuple[int, list[Restart]]:
+        view = self._site.view
+        start = call.heard if call.generation == view.generation else 0
+        return view.generation, [one.restart for one in view.restarts[start:]]

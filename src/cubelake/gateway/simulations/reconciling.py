@@ -1,0 +1,136 @@
+"""Catches up with what other sites did while they could not be asked: restarts, and rival bytes."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Collection, Iterator
+
+import numpy as np
+
+from cubelake.catalog.records import NoteRivals
+from cubelake.catalog.stream import Stream
+from cubelake.errors import Unavailable
+from cubelake.gateway.doors import ask_site
+from cubelake.gateway.reading.fanout import read_digests
+from cubelake.gateway.simulations.calls import ListRestarts, Run, Span, Tell
+from cubelake.gateway.simulations.comparing import Comparer, Key
+from cubelake.gateway.site import Site
+from cubelake.model.arrays import Ints
+from cubelake.model.moments import Moment, Moments
+
+log = logging.getLogger(__name__)
+SPANS_A_CALL = 100
+FIELDS_A_CALL = 5000
+REST = 0.05  # seconds between calls, since a simulation may be mirrored whole
+
+
+class Reconciler:
+    """Each site compares its own new steps with the others, so the later rival finds both."""
+
+    def __init__(self, site: Site, comparer: Comparer) -> None:
+        self._site, self._comparer = site, comparer
+        self._restarts_heard: dict[str, tuple[int, int]] = {}  # by site: a generation, and a count
+        self._compared: dict[str, int] = {}  # by site: the entry here up to which steps have been
+
+    async def hear_of_restarts(self) -> None:
+        await asyncio.gather(*map(self._hear_of_restarts, self._others()))
+
+    async def look_for_rivals(self) -> None:
+        for name in self._others():
+            with contextlib.suppress(Unavailable):
+                await self._compare_new_steps(name)
+
+    async def recheck_rivals(self) -> None:
+        """One of the two may have been withdrawn, been superseded or expired."""
+        for (default_name, name), packed in list(self._site.view.rivals.items()):
+            with contextlib.suppress(Unavailable):
+                if name in self._others():
+                    await self._recheck(default_name, name, Moments.unpack(packed))
+
+    def _others(self) -> list[str]:
+        on_duty = self._site.catalog.ready and self._site.gateways.leads()
+        return self._comparer.others if on_duty else []
+
+    async def _hear_of_restarts(self, name: str) -> None:
+        with contextlib.suppress(Unavailable):
+            generation, heard = self._restarts_heard.get(name, (0, 0))
+            now, restarts = await self._comparer.ask(name, ListRestarts(generation, heard))
+            await self._comparer.adopt(restarts)
+            self._restarts_heard[name] = now, heard * (now == generation) + len(restarts)
+
+    async def _compare_new_steps(self, name: str) -> None:
+        view, since = self._site.view, self._compared.get(name, -1)
+        reached, streams = view.index, view.streams_changed_since(since)
+        for at in range(0, len(streams), SPANS_A_CALL):
+            fresh = [
+                (stream, steps, Span(Run(default_name, None), *_ends(stream, steps)))
+                for stream in streams[at : at + SPANS_A_CALL]
+                if len(steps := _saved_since(stream, since))
+                for default_name in stream.default_names
+            ]
+            held = await self._comparer.survey(name, [span for *_, span in fresh]) if fresh else []
+            for (stream, steps, span), theirs in zip(fresh, held, strict=True):
+                found = theirs.in_span and await self._differing(name, span, stream, steps)
+                holders = self._site.name, name
+                if found and not await note_rivals(self._site, span.run.name, holders, found):
+                    return
+        self._compared[name] = reached
+
+    async def _recheck(self, default_name: str, name: str, noted: Moments) -> None:
+        moments = noted.pairs()
+        span, still = Span(Run(default_name, None), moments[0], moments[-1]), set[Moment]()
+        for stream in self._site.view.streams_by_default_name(default_name):
+            steps = stream.steps_between(span.first, span.last)
+            if len(steps := steps[np.isin(stream.moments(steps).sortable(), noted.sortable())]):
+                still |= await self._differing(name, span, stream, steps)
+        if gone := [moment for moment in moments if moment not in still]:
+            settled = NoteRivals(default_name, name, b"", Moments.of(gone).pack())
+            await self._site.catalog.propose(settled)
+
+    async def _differing(self, name: str, span: Span, stream: Stream, steps: Ints) -> set[Moment]:
+        site, found = self._site, set[Moment]()
+        numbers = stream.roster.variables.tolist()
+        latest = (await self._comparer.compare(name, span, numbers, [])).latest
+        shared = [number for number, last in zip(numbers, latest, strict=True) if last]
+        for keys in _in_batches(shared, stream.moments(steps).pairs()):
+            theirs = (await self._comparer.compare(name, span, shared, keys)).digests
+            with site.catalog.pinned():
+                view = await site.catalog.sync()
+                own = {place: saved for place in theirs if (saved := view.locate(*keys[place]))}
+                digests = await read_digests(site, [saved.address for saved in own.values()])
+            pairs = zip(own, digests, strict=True)
+            found |= {
+                keys[place][1] for place, digest in pairs if digest not in (None, theirs[place])
+            }
+            await asyncio.sleep(REST)
+        return found
+
+
+async def note_rivals(
+    site: Site, default_name: str, holders: tuple[str, str], moments: Collection[Moment]
+) -> bool:
+    """At both sites. Returns whether both could be told."""
+    log.warning(
+        "%s and %s hold other bytes for %d steps of %s", *holders, len(moments), default_name
+    )
+    packed = Moments.of(sorted(moments)).pack()
+    with contextlib.suppress(Unavailable):
+        for name, other in holders, holders[::-1]:
+            await ask_site(site, name, Tell(rivals=[NoteRivals(default_name, other, packed)]), 1.0)
+        return True
+    return False
+
+
+def _saved_since(stream: Stream, entry: int) -> Ints:
+    first = max(stream.last_at(entry) + 1, stream.first_kept)
+    return stream.readable(None, np.arange(first, stream.last + 1))
+
+
+def _ends(stream: Stream, steps: Ints) -> tuple[Moment, Moment]:
+    return stream.moment(int(steps[0])), stream.moment(int(steps[-1]))
+
+
+def _in_batches(variables: list[int], moments: list[Moment]) -> Iterator[list[Key]]:
+    size = max(1, FIELDS_A_CALL // max(len(variables), 1))
+    for at in range(0, len(moments) if variables else 0, size):
+        yield [(variable, moment) for variable in variables for moment in moments[at : at + size]]

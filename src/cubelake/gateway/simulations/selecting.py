@@ -1,0 +1,125 @@
+"""The steps of this site that a name or a selector stands for. No I/O."""
+
+from collections import defaultdict
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.catalog.simulations import numbers_of
+from cubelake.catalog.stream import Stream
+from cubelake.catalog.view import View, is_asked
+from cubelake.errors import BadRequest
+from cubelake.gateway.simulations.calls import Found, Steps
+from cubelake.grib.naming.streams import run_name, simulation_keys, simulation_name
+from cubelake.model.arrays import Ints
+from cubelake.query import Request, Timing
+
+
+class Chosen(NamedTuple):
+    """Of one stream, and of variables that have the same steps."""
+
+    stream: Stream
+    variables: frozenset[int] | None  # None for whole steps
+    steps: Ints
+
+    @property
+    def sample(self) -> int | None:
+        return min(self.variables) if self.variables else None
+
+    @property
+    def readable(self) -> Ints:
+        return self.stream.readable(self.sample, self.steps)
+
+
+def select(view: View, steps: Steps) -> list[Chosen]:
+    if steps.request:
+        return _by_keys(view, steps.request)
+    assert steps.name is not None
+    if steps.first != 1 or steps.last is not None:
+        return _by_sequence(view, steps.name, steps.first, steps.last)
+    return _by_name(view, steps.name)
+
+
+def count(view: View, chosen: list[Chosen]) -> Found:
+    """A step that lies in several streams counts once."""
+
+    def moments(steps: Callable[[Chosen], Ints]) -> np.ndarray:
+        own = (one.stream.moments(steps(one)).sortable() for one in chosen)
+        return np.unique(np.concatenate([np.zeros(0, complex), *own]))
+
+    def unexpired(one: Chosen) -> Ints:
+        superseded = tuple(hiding for hiding in one.stream.hidings if hiding.kind == "superseded")
+        return replace(one.stream, hidings=superseded).readable(one.sample, one.steps)
+
+    def expired(one: Chosen) -> Ints:
+        return one.stream.unhidden(one.sample, one.steps[~one.stream.are_live(one.steps)])
+
+    live = moments(lambda one: one.readable)
+    expiries = [one.stream.expiry_array()[one.readable - one.stream.first_kept] for one in chosen]
+    numbers = {n for one in chosen if len(unexpired(one)) for n in one.variables or ()}
+    variables = map(view.variable, sorted(numbers))
+    return Found(
+        live=len(live),
+        expired=len(np.setdiff1d(moments(expired), live)),
+        withdrawn=len(moments(lambda one: np.setdiff1d(unexpired(one), one.readable))),
+        first_expiry=min((float(own.min()) for own in expiries if len(own)), default=None),
+        sources=sorted({one.stream.source for one in chosen}),
+        keys={simulation_name(variable): simulation_keys(variable) for variable in variables},
+    )
+
+
+def _every_step(stream: Stream) -> Ints:
+    return np.arange(1, stream.last + 1)
+
+
+def _by_name(view: View, name: str) -> list[Chosen]:
+    """What was saved under it, and what has it as its default name."""
+    simulation = view.simulation(name)
+    own = view.streams_in(simulation) if simulation else []
+    whole = {stream.name: stream for stream in [*own, *view.streams_by_default_name(name)]}
+    chosen = [Chosen(stream, None, _every_step(stream)) for stream in whole.values()]
+    without_run = name.rpartition("_")[0]
+    for stream in view.streams_by_default_name(without_run):
+        ends = (run_name(without_run, base) for base, _ in (stream.begins, stream.ends))
+        if stream.name not in whole and next(ends) <= name <= next(ends):
+            bases = stream.moments(steps := _every_step(stream)).base
+            runs = [b for b in np.unique(bases).tolist() if run_name(without_run, b) == name]
+            chosen += [Chosen(stream, None, steps[bases == base]) for base in runs]
+    return chosen
+
+
+def _by_sequence(view: View, name: str, first: int, last: int | None) -> list[Chosen]:
+    if not (simulation := view.simulation(name)):
+        return []
+    last = simulation.last if last is None else last
+    if not 1 <= first <= last <= simulation.last:
+        raise BadRequest(f"the stream has steps 1 to {simulation.last}, not {first} to {last}")
+    chosen = []
+    for stream in view.streams_in(simulation):
+        numbers = numbers_of(simulation, stream.name, steps := _every_step(stream))
+        chosen.append(Chosen(stream, None, steps[(first <= numbers) & (numbers <= last)]))
+    return chosen
+
+
+def _by_keys(view: View, request: Request) -> list[Chosen]:
+    streams: dict[str, Stream] = {}
+    held: defaultdict[tuple[str, Timing], list[int]] = defaultdict(list)
+    low, high = request.base_bounds()
+    for number, known, own in view.match(request):
+        timing = request.timing(known.variable)
+        for stream in own:
+            if stream.begins[0] <= high and low <= stream.ends[0] and is_asked(request, stream):
+                streams[stream.name] = stream
+                held[stream.name, timing].append(number)
+    chosen = []
+    for (name, timing), numbers in held.items():
+        stream = streams[name]
+        steps = _every_step(stream)
+        if (asked := request.mask(timing, stream.moments(steps))) is not None:
+            steps = steps[asked]
+        for alike in stream.alike(numbers):
+            if len(own_steps := stream.steps_of(alike[0], steps)):
+                chosen.append(Chosen(stream, frozenset(alike), own_steps))
+    return chosen

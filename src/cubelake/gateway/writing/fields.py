@@ -1,0 +1,128 @@
+"""An upload's fields against what the site has: new, sent before, or in conflict."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from cubelake.catalog.state import Saved
+from cubelake.catalog.view import View
+from cubelake.errors import Conflict, Unavailable
+from cubelake.gateway.reading.fanout import read_digests
+from cubelake.gateway.simulations.calls import Run
+from cubelake.gateway.site import Site
+from cubelake.grib.naming.streams import is_operational_forecast, simulation_name
+from cubelake.model.field import GRID_FILE_KEY, key_text
+from cubelake.model.moments import Moment
+from cubelake.model.pieces import Address
+
+WAY_ON = "To replace the run from there on, pass `supersede`"
+
+
+@dataclass(frozen=True)
+class Terms:
+    """What a writer asks for, apart from its fields."""
+
+    expires: str | None = None
+    stream: str | None = None
+    overrides: dict[str, str] = field(default_factory=dict)
+    running: bool = False  # one step of a running simulation, not files
+    part: int | None = None
+    of: int | None = None
+    supersede: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Field:
+    variable: int
+    stream: str  # the name asked for, or the default
+    moment: Moment
+    address: Address | None  # None if it was not stored, being saved already
+    size: int
+    digest: bytes | None  # None where only the nodes know it
+
+    @property
+    def key(self) -> tuple[int, Moment]:
+        return self.variable, self.moment
+
+
+@dataclass
+class Sorting:
+    """Each key is in one of the first three."""
+
+    new: list[Field] = field(default_factory=list)
+    replayed: list[tuple[Field, Saved]] = field(default_factory=list)
+    differing: list[Field] = field(default_factory=list)  # only with `supersede`
+    lost: list[tuple[Address, Saved]] = field(default_factory=list)  # a copy that was sent again
+
+
+def key_of(view: View, one: Field) -> str:
+    return key_text(view.variable(one.variable).key_at(*one.moment))
+
+
+def by_run(view: View, fields: list[Field]) -> dict[Run, list[Field]]:
+    """Grid files are left out: each site keeps its own."""
+    variables = {number: view.variable(number) for number in {one.variable for one in fields}}
+    names = {
+        number: (simulation_name(variable), is_operational_forecast(variable))
+        for number, variable in variables.items()
+        if GRID_FILE_KEY not in variable.key
+    }
+    runs = defaultdict(list)
+    for one in fields:
+        if one.variable in names:
+            name, each_run = names[one.variable]
+            runs[Run(name, one.moment[0] if each_run else None)].append(one)
+    return runs
+
+
+async def sort_out(site: Site, fields: list[Field], terms: Terms) -> Sorting:
+    """Raises Conflict if a key comes with other bytes than it has here or, without leave, had."""
+    view, sorting = site.view, Sorting()
+    firsts: dict[tuple[int, Moment], Field] = {}
+    pairs: list[tuple[Field, Field | Saved]] = []
+    for one in fields:
+        first = firsts.setdefault(one.key, one)
+        if other := first if first is not one else view.locate(*one.key):
+            pairs.append((one, other))
+        elif one.address is None:
+            raise Unavailable(
+                "a saved key expired or was withdrawn during the upload; send it again"
+            )
+        else:
+            sorting.new.append(one)
+    sides = [(_source(one), _source(other)) for one, other in pairs]
+    addresses = sorted({side for pair in sides for side in pair if isinstance(side, tuple)})
+    digests = dict(zip(addresses, await read_digests(site, addresses), strict=True))
+    for (one, other), pair in zip(pairs, sides, strict=True):
+        mine, theirs = (digests[side] if isinstance(side, tuple) else side for side in pair)
+        differs = mine and theirs and mine != theirs
+        if isinstance(other, Field):
+            if differs:
+                raise Conflict(f"two different fields have the key {key_of(view, one)}")
+        elif differs and not terms.supersede:
+            raise Conflict(f"different bytes are already saved for {key_of(view, one)}. {WAY_ON}")
+        elif differs or (terms.supersede and not theirs):
+            sorting.differing.append(one)
+        elif not (theirs or one.address):
+            raise Unavailable("a saved field was lost during the upload; send it again")
+        else:
+            sorting.replayed.append((one, other))
+    # An upload skips only what it found sound.
+    doubted = [(one.address, saved) for one, saved in sorting.replayed if one.address]
+    sound = await read_digests(site, [saved.address for _, saved in doubted], verify=True)
+    for (sent, saved), digest in zip(doubted, sound, strict=True):
+        if not digest:
+            sorting.lost.append((sent, saved))
+        elif digest != digests[saved.address]:
+            raise Unavailable("another writer has just restored a field; send it again")
+    return sorting
+
+
+async def digests_of(site: Site, fields: list[Field]) -> list[bytes | None]:
+    addresses = [one.address for one in fields if one.address and not one.digest]
+    read = dict(zip(addresses, await read_digests(site, addresses), strict=True))
+    return [one.digest or (read[one.address] if one.address else None) for one in fields]
+
+
+def _source(one: Field | Saved) -> bytes | Address | None:
+    """Its digest, or where to ask for that."""
+    return (one.digest if isinstance(one, Field) else None) or one.address

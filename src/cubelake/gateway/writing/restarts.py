@@ -1,0 +1,65 @@
+"""Whether an upload begins its simulation again, or continues a superseded run. No I/O."""
+
+import math
+from collections.abc import Set
+
+from cubelake.catalog.hiding import MEMBER_KEY, end_of
+from cubelake.catalog.records import Restart
+from cubelake.catalog.view import View
+from cubelake.errors import Conflict
+from cubelake.gateway.simulations.calls import Run
+from cubelake.gateway.simulations.comparing import Elsewhere, Key, head_of, restarts_of
+from cubelake.model.field import key_text
+
+
+def restart_for(
+    view: View,
+    run: Run,
+    keys: list[Key],
+    alike: Set[Key],
+    elsewhere: Elsewhere,
+    site: str,
+    now: float,
+) -> Restart | None:
+    """It begins at the first field that differs from, or comes before, what its variable has.
+
+    So a writer may pass `supersede` with every step or file, and send any of them twice.
+    `alike` are the keys that the lake already has with the same bytes.
+    """
+    if not (news := [key for key in keys if key not in alike]):
+        return None
+    numbers, first = sorted({n for n, _ in news}), min(moment for _, moment in news)
+    here = view.last_readable(numbers, first, end_of(run.base))
+    starts = [
+        moment
+        for number, moment in news
+        for latest in (here.get(number), elsewhere.latest.get((run, number)))
+        if latest and moment <= latest
+    ]
+    members = sorted({view.variable(number).key.get(MEMBER_KEY, "") for number, _ in keys})
+    known = sorted(restarts_of(view, {run}), key=lambda restart: restart.issued)
+    own = [r for r in known if r.members is None or set(members).issubset(r.members)]
+    covered = own and own[-1].site == site and own[-1].start <= first
+    if elsewhere.silent and not covered:  # Such a site may hold any of these steps.
+        starts.append(first)
+    if not starts:
+        return None
+    issued = max([now, *(math.nextafter(restart.issued, math.inf) for restart in known)])
+    return Restart(*run, None if "" in members else tuple(members), min(starts), site, issued)
+
+
+def check_continues(view: View, run: Run, first: Key, elsewhere: Elsewhere) -> None:
+    """The job that a restart replaced may still be writing. It would leap over the new run."""
+    known = [one for one in view.restarts_of(run.name) if one.restart.run == run.base]
+    variable = view.variable(first[0])
+    for one in known:
+        restart, members = one.restart, one.restart.members
+        if not (one.replaced and first[1] > one.replaced):
+            continue
+        heads = filter(None, [head_of(view, run), elsewhere.heads.get(run)])
+        is_member = members is None or variable.key.get(MEMBER_KEY) in members
+        if is_member and max(heads, default=restart.start) < one.replaced:
+            raise Conflict(
+                f"{key_text(variable.key_at(*first[1]))} would continue steps that a restart at"
+                f" {restart.site} has superseded. If it belongs to the new run, pass `supersede`"
+            )

@@ -1,0 +1,139 @@
+"""Which stream takes each new step, and what the writer is told. No I/O."""
+
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Container, Iterable
+
+import numpy as np
+
+from cubelake.catalog.changes import step_key
+from cubelake.catalog.listing import sealed_notice
+from cubelake.catalog.records import Append, Lengthen
+from cubelake.catalog.runs import RUN, add_run
+from cubelake.catalog.simulations import has_step, numbers_of, side_stream_name
+from cubelake.catalog.stream import EXPIRED, Stream, ranges_of
+from cubelake.catalog.view import View
+from cubelake.errors import Conflict
+from cubelake.gateway.writing.fields import Field, Terms, key_of
+from cubelake.model.api import StepReceipt
+from cubelake.model.moments import Moment, Moments
+
+Step = tuple[str, int]  # stream and sequence
+
+
+def is_there(view: View, name: str, moment: Moment) -> bool:
+    simulation = view.simulation(name)
+    return simulation is not None and has_step(view.streams_in(simulation), moment)
+
+
+def number_steps(
+    view: View, new: list[Field], terms: Terms, replacing: Container[tuple[int, Moment]]
+) -> dict[Step, list[Field]]:
+    """`replacing`: the keys whose steps a restart is about to supersede."""
+    groups: defaultdict[str, defaultdict[Moment, list[Field]]] = defaultdict(
+        lambda: defaultdict(list)
+    )
+    for one in new:
+        groups[one.stream][one.moment].append(one)
+    steps: dict[Step, list[Field]] = {}
+    for asked, by_moment in sorted(groups.items()):
+        name = _unsealed(view, asked, terms)
+        simulation = view.simulation(name)
+        streams = view.streams_in(simulation) if simulation else []
+        chosen: Stream | None = None
+        added = Counter[str]()
+        for moment, members in sorted(by_moment.items()):
+            first = members[0]
+            if terms.running and first.key not in replacing and has_step(streams, moment):
+                raise Conflict(
+                    f"{key_of(view, first)} is new, but {name!r} already has that step: send a"
+                    " step in parts, or add variables with `ingest`"
+                )
+            # Staying with one stream keeps its steps evenly spaced. But format 1 announces only
+            # the steps of the first.
+            if not (chosen and view.format >= 2):
+                chosen = _stream_for(view, name, streams, first)
+            if view.format < 2 and chosen.name != name and (terms.running or terms.stream):
+                raise Conflict(f"{key_of(view, first)} is a backfill, which needs format 2")
+            added[chosen.name] += 1
+            steps[chosen.name, chosen.last + added[chosen.name]] = members
+    return steps
+
+
+def _unsealed(view: View, asked: str, terms: Terms) -> str:
+    if not view.is_sealed(asked):
+        return asked
+    if terms.stream or terms.running:
+        raise Conflict(sealed_notice(asked, view.last_change(asked)))
+    names = (side_stream_name(asked, number) for number in itertools.count(1))
+    return next(name for name in names if not view.is_sealed(name))
+
+
+def _stream_for(view: View, name: str, streams: list[Stream], first: Field) -> Stream:
+    """Of those that end earlier: one that has the variable, and of those the one that ends last."""
+    if fitting := [stream for stream in streams if stream.accepts(first.moment)]:
+        return max(fitting, key=lambda s: (bool(s.roster.seat(first.variable)), s.ends, s.born))
+    if not streams and not view.stream(name):
+        return Stream(name)
+    names = (side_stream_name(name, number) for number in itertools.count(1))
+    sides = (view.stream(side) or Stream(side) for side in names)
+    # At format 1 the site does not know its side streams for what they are.
+    return next(side for side in sides if not side.simulation and side.accepts(first.moment))
+
+
+def appends_for(steps: dict[Step, list[Field]], expires: float) -> list[Append]:
+    by_stream: defaultdict[str, list[int]] = defaultdict(list)
+    for name, sequence in steps:
+        by_stream[name].append(sequence)
+    appends = []
+    for name, sequences in by_stream.items():
+        runs: defaultdict[int, bytes] = defaultdict(bytes)
+        for sequence in sequences:
+            for one in steps[name, sequence]:
+                assert one.address
+                runs[one.variable] = add_run(runs[one.variable], (sequence, 1, 1, *one.address))
+        rows = [(v, *run) for v, packed in runs.items() for run in RUN.iter_unpack(packed)]
+        moments = Moments.of(steps[name, sequence][0].moment for sequence in sequences).pack()
+        table = np.array(rows, "<i8").tobytes()
+        appends.append(Append(name, sequences[0] - 1, moments, [expires] * len(sequences), table))
+    return appends
+
+
+def lengthenings(view: View, replayed: Iterable[Step], expires: float) -> list[Lengthen]:
+    records = []
+    for stream, sequences in _by_stream(view, replayed):
+        short = [at for at in sequences if EXPIRED < stream.expiry(at) < expires]
+        records += [Lengthen(stream.name, *ends, expires) for ends in ranges_of(np.array(short))]
+    return records
+
+
+def receipts(view: View, counts: Counter[Step], saved: Container[Step]) -> list[StepReceipt]:
+    """One for each step of a simulation, however many streams hold its fields."""
+    found: dict[tuple[str, Moment], StepReceipt] = {}
+    for stream, sequences in _by_stream(view, counts):
+        simulation = view.simulation(stream.source)
+        assert simulation
+        numbers = numbers_of(simulation, stream.name, np.array(sequences)).tolist()
+        for sequence, number in zip(sequences, numbers, strict=True):
+            step, expiry = (stream.name, sequence), stream.expiry(sequence)
+            own = StepReceipt(
+                simulation.name,
+                step_key(stream, sequence),
+                "expired" if expiry == EXPIRED else "saved" if step in saved else "replayed",
+                counts[step],
+                number,
+                expiry or None,
+            )
+            other = found.setdefault((simulation.name, stream.moment(sequence)), own)
+            if other is not own:
+                other.fields += own.fields
+                other.key = dict(sorted(other.key.items() & own.key.items()))
+                if own.status == "saved":
+                    other.status, other.sequence = own.status, own.sequence
+    return [found[step] for step in sorted(found)]
+
+
+def _by_stream(view: View, steps: Iterable[Step]) -> list[tuple[Stream, list[int]]]:
+    grouped = itertools.groupby(sorted(steps), lambda step: step[0])
+    streams = ((view.stream(name), [sequence for _, sequence in own]) for name, own in grouped)
+    return [(stream, sequences) for stream, sequences in streams if stream]

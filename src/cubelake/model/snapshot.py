@@ -1,0 +1,24 @@
+"""A snapshot as users hold it: for each site, the place in its log that an answer was read at."""
+
+import re
+from collections.abc import Mapping
+from urllib.parse import quote, unquote
+
+from cubelake.errors import BadRequest
+
+NOT_HEARD = "-"  # a site that did not answer, or was not asked
+_PART = re.compile(r"([\w.%-]+):(-|[0-9]{1,18}\.[0-9a-f]{1,8})", re.ASCII)
+
+
+def snapshot_text(marks: Mapping[str, str]) -> str:
+    """Safe in a URL and in MARS text."""
+    names = (quote(site, safe="").replace("~", "%7E") for site in marks)
+    return "~".join(f"{name}:{mark}" for name, mark in zip(names, marks.values(), strict=True))
+
+
+def parse_snapshot(text: object) -> dict[str, str]:
+    parts = [_PART.fullmatch(part) for part in str(text).strip().split("~", 100)]
+    marks = {unquote(part[1]): part[2] for part in parts if part}
+    if len(marks) < len(parts):
+        raise BadRequest(f"as_of={str(text)[:80]!r} is not the `snapshot` of a result")
+    return marks

@@ -1,0 +1,178 @@
+"""A simulation is one thing, whatever streams and sites hold it, through restarts and mistakes."""
+
+import json
+import time
+
+import pytest
+import xarray
+
+import cubelake
+from tests.lake import BOX, Simulation, eventually, when
+
+
+@pytest.fixture
+def lake(shared_cluster):
+    return shared_cluster.connect("orca")
+
+
+def date(day):
+    return f"{when(day):%Y%m%d}"
+
+
+def changes(lake, name, site="orca"):
+    events = lake.call("GET", f"/v1/events?site={site}&stream={name}")["events"]
+    return [int(event["key"]["date"]) - 19900101 for event in events]
+
+
+def refusal(lake, request, **more):
+    with pytest.raises(cubelake.Incomplete) as error:
+        lake.download(request, **more)
+    return {(entry.reason, entry.note) for entry in error.value.missing}
+
+
+def everything(run):
+    return run.request([]) | {"date": "all"}
+
+
+def test_backfills_and_added_variables_are_listed_announced_and_extended_as_one(lake):
+    run = Simulation("s001")
+    name = lake.ingest(run.steps([2, 3], ["2t"]), expires="1h").steps[0].stream
+    lake.ingest(run.steps([0, 1], ["2t"]), expires="1h")
+    lake.ingest(run.steps([3], ["msl"]), expires="2h")
+    lake.ingest(run.steps([4], ["2t"]), site="lynx", expires="1h")
+    assert changes(lake, name) == [2, 3, 0, 1, 3]
+    assert lake.ingest(run.steps([3], ["2t"]), expires="1m").steps[0].expires > time.time() + 7000
+
+    def listed():
+        return [one for site in lake.ls().sites for one in site.streams if name in one.name]
+
+    assert sorted((one.name, one.steps, one.fields) for one in listed()) == [
+        (name, 1, 1),
+        (name, 4, 5),
+    ]
+    assert lake.extend(name, "9d").steps == 5
+    assert min(one.first_expiry for one in listed()) > time.time() + 8 * 86400
+    assert lake.extend({"expver": "s001", "date": [date(1), date(4)]}, "20d").steps == 2
+    with pytest.raises(cubelake.Conflict, match="nothing was extended"):
+        lake.extend(name, "1d")
+
+
+def test_files_are_parts_of_the_same_steps(lake):
+    run = Simulation("s002")
+    first = lake.ingest(run.steps(range(5), ["2t"]), part=0, of=2)
+    assert {step.status for step in first.steps} == {"pending"}
+    assert not list(lake.keys({"expver": "s002"}))
+    second = lake.ingest(run.steps(range(5), ["msl"]), part=1, of=2)
+    assert changes(lake, second.steps[0].stream) == [0, 1, 2, 3, 4]
+    again = lake.ingest(run.steps(range(5), ["2t"]), part=0, of=2)
+    assert {step.status for step in again.steps} == {"replayed"}
+    run.check_readable(lake, range(5))
+
+
+@pytest.mark.parametrize(("expver", "site"), [("s003", "orca"), ("s004", "lynx")])
+def test_a_restart_replaces_the_run_and_an_earlier_snapshot_keeps_it(lake, expver, site):
+    old, new = Simulation(expver), Simulation(expver, seed=1)
+    name = lake.ingest(old.steps(range(6))).steps[0].stream
+    before = lake.extract(everything(old), feature=BOX)
+    with pytest.raises(cubelake.Conflict, match="supersede"):
+        lake.ingest(new.steps([3]), site=site)
+    for messages in new.steps([3], ["2t"]), new.steps([3], ["msl"]), new.steps([3]):
+        lake.ingest(messages, site=site, supersede=True)
+    with lake.step(site=site, supersede=True) as step:
+        step.put(new.steps([4]))
+
+    old.check_readable(lake, range(3))
+    new.check_readable(lake, [3, 4])
+    assert len(lake.download(everything(old)).messages()) == 10
+    note = f"restarted at {site} from date={date(3)},time=0000"
+    assert refusal(lake, old.request(range(6))) == {("superseded", note)}
+    assert changes(lake, name)[6:9] == [3, 4, 5]
+    with pytest.raises(cubelake.Conflict, match="would continue steps"):
+        lake.ingest(old.steps([6]))
+    again = lake.extract(everything(old), feature=BOX, as_of=before.snapshot)
+    old.check(again, range(6))
+    assert again.snapshot == before.snapshot
+
+
+def test_parts_of_a_restart_replace_a_step_together(lake):
+    old, new = Simulation("s005"), Simulation("s005", seed=1)
+    lake.ingest(old.steps(range(3)))
+    lake.ingest(old.steps([1], ["2t"]), part=0, of=2, supersede=True)
+    old.check_readable(lake, range(3))
+    lake.ingest(new.steps([1], ["msl"]), part=1, of=2, supersede=True)
+    assert lake.download(old.request([1], ["2t"])) == old.field(1)
+    new.check_readable(lake, [1], ["msl"])
+    assert {reason for reason, _ in refusal(lake, old.request([2]))} == {"superseded"}
+
+
+def test_a_withdrawal_reaches_every_site_and_deletes_nothing(
+    lake, shared_cluster, run_cli, tmp_path
+):
+    run, other = Simulation("s006"), Simulation("s007")
+    lake.ingest(run.steps(range(3)) + other.steps([2]))
+    lake.ingest(run.steps([3, 4]), site="lynx")
+    before = lake.extract(everything(run), feature=BOX)
+    with pytest.raises(cubelake.BadRequest, match="expver="):
+        lake.withdraw({"model": "icon", "date": date(2)}, "too wide")
+    for _ in range(2):
+        done = lake.withdraw({"expver": "s006", "date": f"{date(2)}/to/{date(3)}"}, "wrong forcing")
+        assert (done.steps, sorted(done.sites)) == (2, ["lynx", "orca"])
+    run_cli(
+        "withdraw", shared_cluster, f"expver=s006,param=msl,date={date(0)}", "--reason", "units"
+    )
+
+    assert refusal(lake, run.request(range(5))) == {
+        ("withdrawn", "wrong forcing"),
+        ("withdrawn", "units"),
+    }
+    run.check_readable(lake, [0, 1, 4], ["2t"])
+    other.check_readable(lake, [2])
+    assert lake.simulations(name=done.simulations[0]).fields == 5
+    with xarray.open_dataset(before.save(tmp_path / "figure.nc")) as saved:
+        request, snapshot = json.loads(saved.attrs["request"]), saved.attrs["snapshot"]
+    run.check(lake.extract(request, as_of=snapshot), range(5))
+    assert lake.ingest(run.steps([2])).steps[0].status == "saved"
+
+
+def test_a_snapshot_is_refused_once_its_fields_expire_or_if_it_is_none(lake):
+    run = Simulation("s008")
+    lake.ingest(run.steps([1]))
+    lake.ingest(run.steps([0]), expires="3s")
+    snapshot = lake.download(everything(run)).snapshot
+    eventually(lambda: len(lake.download(everything(run)).messages()) == 2)
+    assert refusal(lake, everything(run), as_of=snapshot) == {("expired", "since the snapshot")}
+    with pytest.raises(cubelake.BadRequest, match="not the `snapshot`"):
+        lake.download(everything(run), as_of="yesterday")
+    with pytest.raises(cubelake.Conflict, match="another lake"):
+        lake.download(everything(run), as_of="orca:99999999.1")
+
+
+def test_rivals_and_restarts_made_during_a_cut_are_known_once_it_heals(make_cluster):
+    cluster = make_cluster(sites=["orca", "lynx"])
+    orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+    run, rival = Simulation("0001"), Simulation("0001", seed=1)
+    old, new = Simulation("0002"), Simulation("0002", seed=1)
+    orca.ingest(run.steps(range(2)) + old.steps(range(4)))
+    key = next(orca.keys(run.request([1], ["2t"])))
+    cluster.links.cut("orca", "lynx")
+    lynx.ingest(rival.steps([1]))
+    lynx.ingest(new.steps([2]), supersede=True)
+    cluster.links.heal("orca", "lynx")
+
+    def whole():
+        try:
+            return orca.download(old.request([], ["2t"]) | {"date": "all"})
+        except cubelake.Incomplete:
+            return None
+
+    assert eventually(whole) == old.steps([0, 1], ["2t"]) + new.field(2)
+    log = cluster.processes.log
+    eventually(
+        lambda: any("other bytes" in log(f"{s}-gateway-1").read_text() for s in ("orca", "lynx"))
+    )
+    with pytest.raises(cubelake.Conflict, match="hold different bytes"):
+        orca.download(key)
+    cluster.links.cut("orca", "lynx")
+    for lake in orca, lynx:
+        assert refusal(lake, key) == {("unreachable", "it holds other bytes for this step")}
+    assert orca.download(key | {"date": date(0)}) == run.field(0)
