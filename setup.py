@@ -1,8 +1,10 @@
 """Builds the native kernel. Everything else about the package is in pyproject.toml."""
 
+import os
 from glob import glob
 
 from setuptools import Extension, setup
+from setuptools.command.build_ext import build_ext
 
 kernel = Extension(
     "cubelake.kernel._native",
@@ -13,4 +15,14 @@ kernel = Extension(
     extra_compile_args=["-std=gnu11", "-O3", "-ffp-contract=off", "-fvisibility=hidden"],
 )
 
-setup(ext_modules=[kernel])
+
+class BuildKernel(build_ext):
+    def run(self) -> None:
+        # A client does without the kernel. In a checkout, a failed build is an error.
+        for extension in self.extensions:
+            extension.optional = not self.inplace
+        super().run()
+
+
+wanted = os.environ.get("CUBELAKE_KERNEL") != "no"
+setup(ext_modules=[kernel] if wanted else [], cmdclass={"build_ext": BuildKernel})

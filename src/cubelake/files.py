@@ -3,11 +3,11 @@
 import os
 from pathlib import Path
 
-from cubelake.runtime import runtime
-
 
 def write_whole(path: Path, content: bytes, *, mode: int = 0o666, sync: bool = True) -> None:
     """Without `sync`, a power loss can leave the name with no content."""
+    from cubelake.runtime import runtime  # A client reads configs, and has no runtime.
+
     draft = path.with_name(path.name + ".draft")
     draft.unlink(missing_ok=True)
     with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:

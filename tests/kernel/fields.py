@@ -6,6 +6,7 @@ import eccodes
 import numpy as np
 
 from cubelake import kernel
+from cubelake.kernel import portable
 from cubelake.model.field import Packing
 
 MISSING = 1e30
@@ -125,8 +126,16 @@ def cut(values, ranges):
 
 def decoded(tile, rows, cells):
     out = np.full((rows, cells), -1.0)
-    kernel.decode_tile(tile, out, [[0, rows]])
+    decode_by_both(tile, out, [[0, rows]])
     return out
+
+
+def decode_by_both(tile, out, spans):
+    """As `kernel.decode_tile`, and the reader of clients without a kernel must agree."""
+    without = out.copy()
+    kernel.decode_tile(tile, out, spans)
+    portable.decode_tile(tile, without, np.array(spans, np.int64).reshape(-1, 2))
+    assert without.tobytes() == out.tobytes()
 
 
 class Shelf:

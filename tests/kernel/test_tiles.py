@@ -12,6 +12,12 @@ from cubelake.errors import CubelakeError
 from tests.kernel.fields import decoded, encode, random_field
 
 
+@pytest.fixture(params=["C", "NumPy"])
+def reader(request, monkeypatch):
+    if request.param == "NumPy":
+        monkeypatch.setattr(kernel.tiles, "_native", None)
+
+
 def test_a_point_costs_no_more_than_its_float64(shelf):
     place = shelf.add(encode(np.arange(100.0)))
     for cells in range(1, 9):
@@ -47,7 +53,7 @@ def test_a_packed_tile_written_from_the_documented_format_decodes():
 
 
 @pytest.mark.parametrize("packed", [False, True])
-def test_rows_land_at_their_spans(shelf, packed):
+def test_rows_land_at_their_spans(shelf, reader, packed):
     values = np.arange(30.0).reshape(3, 10)
     for row in values:
         shelf.add(encode(row))
@@ -73,7 +79,7 @@ def test_float_tiles_of_edge_shapes(shape):
 
 
 @pytest.mark.parametrize("cells", [2, 37, 1500])
-def test_damaged_tiles_stay_within_their_rows(shelf, cells):
+def test_damaged_tiles_stay_within_their_rows(shelf, reader, cells):
     rng = np.random.default_rng(cells)
     while len(shelf.places) < 6:
         field = random_field(rng)

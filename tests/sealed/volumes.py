@@ -5,7 +5,7 @@ import xxhash
 
 from cubelake import grib, kernel, sealed
 from cubelake.model.pieces import pieces_at, rows_of
-from tests.kernel.fields import Field, Shelf
+from tests.kernel.fields import Field, Shelf, decode_by_both
 
 NUMBER = 7
 
@@ -80,7 +80,7 @@ class Site:
         for part in self.served.parts:
             rows = rows_of(part.spans).tolist()
             out = np.empty((len(rows), int(np.diff(ranges).sum())))
-            kernel.decode_tile(b"".join(part.buffers), out, [0, len(rows)])
+            decode_by_both(b"".join(part.buffers), out, [0, len(rows)])
             found |= zip(rows, out, strict=True)
         return found
 

@@ -10,7 +10,7 @@ from cubelake.node.disk import Disk
 from cubelake.node.reading import Reading
 from cubelake.node.series.building import build, is_outdated
 from cubelake.node.series.segment import SEGMENT_STEPS, Slot
-from tests.kernel.fields import cut, encode, patchwork, with_holes
+from tests.kernel.fields import cut, decode_by_both, encode, patchwork, with_holes
 
 VOLUME = 7
 CELLS = 1003  # the last strip is not whole
@@ -75,7 +75,7 @@ class Bench:
         values = np.full((count, int(np.diff(ranges).sum())), -1.0)
         expected = values.copy()
         for tile, body in zip(reply.value.tiles, reply.buffers, strict=True):
-            kernel.decode_tile(body, values, table_of(tile.spans, 2))
+            decode_by_both(body, values, table_of(tile.spans, 2))
         rows = [r for r in range(count) if (column, first + r * stride) in self.held]
         for row in rows:
             expected[row] = cut(self.held[column, first + row * stride].values, ranges)

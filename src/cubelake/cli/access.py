@@ -1,13 +1,19 @@
 """How a command reaches its LAKE."""
 
+import socket
 from pathlib import Path
+from typing import TYPE_CHECKING
+from urllib.parse import urlsplit
 
 import click
 
 import cubelake
 from cubelake.cli.options import TOKEN_HELP, Command
 from cubelake.errors import Unavailable
-from cubelake.local import LocalCluster
+from cubelake.extras import MissingExtra
+
+if TYPE_CHECKING:
+    from cubelake.local import LocalCluster
 
 
 def access_options(command: Command) -> Command:
@@ -37,11 +43,33 @@ def open_lake(
     *,
     even_if_down: bool = False,
 ) -> "cubelake.Lake":
-    # The client would keep trying for a while, as it should when a gateway restarts.
-    if not even_if_down and Path(lake, "run", "lock").exists() and LocalCluster(lake).is_down():
-        raise Unavailable(f"the cluster in {lake} is not running; `cubelake up` starts it")
     given = click.get_current_context().meta
-    return cubelake.connect(lake, site, given["token"], given["ca"], timeouts=timeouts)
+    connected = cubelake.connect(lake, site, given["token"], given["ca"], timeouts=timeouts)
+    # The client would keep trying for a while, as it should when a gateway restarts.
+    if not even_if_down and Path(lake, "run", "lock").exists() and not _listens(connected):
+        cluster = local_cluster(lake)
+        if cluster and cluster.is_down():
+            raise Unavailable(f"the cluster in {lake} is not running; `cubelake up` starts it")
+    return connected
+
+
+def _listens(lake: "cubelake.Lake") -> bool:
+    """Far quicker than loading what looks at a cluster's processes."""
+    address = urlsplit(lake.sites[lake.site][0])
+    try:
+        socket.create_connection((address.hostname, address.port or 0), 1).close()
+    except OSError:
+        return False
+    return True
+
+
+def local_cluster(lake: str) -> "LocalCluster | None":
+    """None if it is none, or if this install is only a client."""
+    try:
+        from cubelake.local import LocalCluster
+    except MissingExtra:
+        return None
+    return LocalCluster(lake) if is_local_cluster(lake) else None
 
 
 def is_local_cluster(lake: str) -> bool:

@@ -4,17 +4,17 @@ import sys
 import time
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
+from typing import TYPE_CHECKING
 
 import click
-from rich import box
-from rich.console import Console
 from rich.filesize import decimal as size_text
-from rich.table import Table
-from rich.text import Text
 
 from cubelake.errors import Missing
 
-__all__ = ["counted", "print_table", "size_text", "time_text", "warn_missing"]
+if TYPE_CHECKING:
+    from rich.text import Text
+
+__all__ = ["counted", "describe_link", "print_table", "size_text", "time_text", "warn_missing"]
 
 MISSING_SHOWN = 20
 UNWRAPPED = 10_000  # columns, for a pipe: names must stay whole for grep
@@ -34,7 +34,18 @@ def time_text(moment: float) -> str:
     return f"{when:%Y-%m-%d %H:%M:%S} UTC ({f'in {span}' if gap >= 0 else f'{span} ago'})"
 
 
-def print_table(headers: Sequence[str], rows: Iterable[Sequence[str | Text]]) -> None:
+def describe_link(delay: float, loss: float, rate: float, cut_from: list[str]) -> str:
+    cap = f"{rate / 1e6:,g} Mbit/s" if rate else "no rate cap"
+    cut = {0: "", 1: f"CUT one way, from {''.join(cut_from)}; ", 2: "CUT; "}[len(cut_from)]
+    return f"{cut}{delay * 1e3:g} ms round trip, {loss * 100:g}% loss, {cap}"
+
+
+def print_table(headers: Sequence[str], rows: Iterable[Sequence["str | Text"]]) -> None:
+    from rich import box  # These are slow to load, and a pipe may get no table.
+    from rich.console import Console
+    from rich.table import Table
+    from rich.text import Text
+
     table = Table(box=box.SIMPLE_HEAD, show_edge=False, pad_edge=False)
     for header in headers:
         table.add_column(Text(header), overflow="fold")

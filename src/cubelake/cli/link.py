@@ -6,6 +6,7 @@ from typing import Any
 
 import click
 
+from cubelake.cli.display import describe_link
 from cubelake.cli.options import Command, folder_argument
 from cubelake.local import LocalCluster
 from cubelake.local.links.model import Conditions
@@ -55,12 +56,6 @@ def take_conditions(options: dict[str, Any]) -> dict[str, Any]:
         given["window"] = int(given["window"])
     Conditions(**given)  # refuses what is out of range before anything is started
     return given
-
-
-def describe_link(delay: float, loss: float, rate: float, cut_from: list[str]) -> str:
-    cap = f"{rate / 1e6:,g} Mbit/s" if rate else "no rate cap"
-    cut = {0: "", 1: f"CUT one way, from {''.join(cut_from)}; ", 2: "CUT; "}[len(cut_from)]
-    return f"{cut}{delay * 1e3:g} ms round trip, {loss * 100:g}% loss, {cap}"
 
 
 @click.command()

@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 
 from cubelake.config import load_config
-from cubelake.runtime import Runtime
+from cubelake.extras import require_servers
 
 
 @click.command()
@@ -17,9 +17,11 @@ def serve(config: Path, name: str) -> None:
 
     NAME is one of the processes in the file CONFIG. It runs until SIGTERM.
     """
+    require_servers()
     import resource
 
     from cubelake.buffers import keep_freed_memory
+    from cubelake.runtime import Runtime
 
     _, role, _ = load_config(config).locate(name)
     # Nodes keep their volumes open and gateways their clients; the usual 1,024 is too few.

@@ -10,13 +10,17 @@ import msgspec
 from rich.text import Text
 
 import cubelake
-from cubelake.cli.access import access_options, is_local_cluster, open_lake
-from cubelake.cli.display import counted, print_table, printable, size_text, time_text
-from cubelake.cli.link import describe_link
+from cubelake.cli.access import access_options, local_cluster, open_lake
+from cubelake.cli.display import (
+    counted,
+    describe_link,
+    print_table,
+    printable,
+    size_text,
+    time_text,
+)
 from cubelake.cli.options import json_option
 from cubelake.errors import Unavailable
-from cubelake.local import LocalCluster
-from cubelake.local.report import process_report
 from cubelake.model.status import NodeStatus, SiteStatus
 
 Report = dict[str, Any]
@@ -30,7 +34,11 @@ RENEW = 60 * 86400.0  # before a certificate ends
 @access_options
 def status(lake: str, site: str | None, as_json: bool) -> None:
     """Show processes, capacity, copies and links."""
-    report = process_report(LocalCluster(lake)) if is_local_cluster(lake) else {"sites": {}}
+    report: Report = {"sites": {}}
+    if cluster := local_cluster(lake):
+        from cubelake.local.report import process_report
+
+        report = process_report(cluster)
     impatient = cubelake.Timeouts(retry=0, silence=10)
     with open_lake(lake, site, impatient, even_if_down=True) as connected:
         names = [connected.site] if site else list(connected.sites)

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 from cubelake.client.progress import Progress, reporting
 from cubelake.client.results.extraction import Extraction
+from cubelake.extras import naming_extras
 
 if TYPE_CHECKING:
     import pandas
@@ -15,11 +16,13 @@ if TYPE_CHECKING:
 class Result(Extraction):
     """Each method loads the library that it needs when it is first called."""
 
+    @naming_extras("xarray")
     def to_xarray(self) -> "xarray.Dataset":
         from cubelake.client.export.dataset import to_dataset
 
         return to_dataset(self)
 
+    @naming_extras("tables")
     def to_pandas(self) -> "pandas.DataFrame":
         """A row for each value."""
         from cubelake.client.export.table import to_frame
@@ -33,6 +36,7 @@ class Result(Extraction):
         with reporting(progress, "saving") as report:
             return save(self, Path(path).expanduser(), report)
 
+    @naming_extras("plot")
     def plot(self, path: str | os.PathLike[str]) -> Path:
         """Draw series, profiles or maps into a .png, .svg or .pdf file."""
         from cubelake.client.export.plot import plot

@@ -3,11 +3,12 @@
 import contextlib
 import os
 import re
-import resource
 import tempfile
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
+
+import psutil
 
 PROCESS = Path("/proc/self")
 ON_DISK = "/var/tmp"  # by convention it outlasts a restart, so it is not in memory
@@ -22,9 +23,9 @@ class _Mount(NamedTuple):
 
 def memory_allowed() -> int:
     """Bytes: the least that the machine, any control group above this process, or Slurm gives."""
-    machine = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
-    data, _ = resource.getrlimit(resource.RLIMIT_DATA)
-    limits = [machine, data, *_control_group_limits(), *_slurm_limits(os.environ)]
+    limits = [psutil.virtual_memory().total, *_control_group_limits(), *_slurm_limits(os.environ)]
+    if hasattr(psutil, "RLIMIT_DATA"):
+        limits.append(psutil.Process().rlimit(psutil.RLIMIT_DATA)[0])
     return min(limit for limit in limits if limit > 0)
 
 

@@ -16,7 +16,8 @@ def pool() -> ThreadPoolExecutor:
     return ThreadPoolExecutor(THREADS, "cubelake")
 
 
-os.register_at_fork(after_in_child=pool.cache_clear)
+if hasattr(os, "register_at_fork"):  # Windows has no fork
+    os.register_at_fork(after_in_child=pool.cache_clear)
 
 
 def concatenate(slabs: list[NDArray]) -> NDArray:

@@ -1,5 +1,10 @@
 """The native kernel: byte indexes, extraction and tiles. Every long call releases the GIL."""
 
+try:
+    from cubelake.kernel import _native
+except ImportError:  # A client does without it: see `portable`.
+    _native = None  # type: ignore[assignment]
+
 from cubelake.kernel.extraction import DAMAGED, OK, OPAQUE, Extraction, StoredFields, extract
 from cubelake.kernel.index import build_index, seal
 from cubelake.kernel.tiles import decode_tile, float_tile

@@ -38,6 +38,7 @@ def region_sums(values: Floats, entries: Entries) -> Sums:
     if not fits or bounds[0] or bounds[-1] != count or (bounds[1:] < bounds[:-1]).any():
         raise ValueError("the entries do not fit the values")
     totals, areas = np.empty((2, 2, rows, len(bounds) - 1))
-    sums = Sums(totals, areas, np.empty(rows, bool))
-    _native.region_sums(values, width, columns, weights, bounds, np.empty(count), *sums)
+    sums = Sums(totals, areas, np.ones(rows, bool))
+    if _native:  # Without it, every row is left to the slow way.
+        _native.region_sums(values, width, columns, weights, bounds, np.empty(count), *sums)
     return sums

@@ -1,22 +1,20 @@
 """Tiles: rows of values as they travel from a node to a client."""
 
-import struct
-
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from cubelake.errors import CubelakeError
-from cubelake.kernel import _native
+from cubelake.kernel import _native, portable
 from cubelake.model.answer import Buffer
 
-_HEADER = struct.Struct("<BII")  # encoding, rows, cells
 _FLOAT = 1
 
 
 def float_tile(values: NDArray[np.float64]) -> bytes:
     """A tile of values that are decoded already, one row a field."""
     rows, cells = values.shape
-    return b"".join((_HEADER.pack(_FLOAT, rows, cells), np.ascontiguousarray(values, "<f8").data))
+    header = portable.HEADER.pack(_FLOAT, rows, cells)
+    return b"".join((header, np.ascontiguousarray(values, "<f8").data))
 
 
 def decode_tile(tile: Buffer, out: NDArray[np.float64], spans: ArrayLike) -> None:
@@ -28,6 +26,9 @@ def decode_tile(tile: Buffer, out: NDArray[np.float64], spans: ArrayLike) -> Non
         raise ValueError("out must be a writable, C-contiguous float64 matrix")
     pairs = np.require(spans, np.int64, ("C", "A")).reshape(-1, 2)
     try:
-        _native.decode_tile(tile, out, out.shape[0], out.shape[1], pairs)
+        if _native:
+            _native.decode_tile(tile, out, out.shape[0], out.shape[1], pairs)
+        else:
+            portable.decode_tile(tile, out, pairs)
     except ValueError as error:
         raise CubelakeError(f"a tile of values cannot be read: {error}") from error

@@ -1,6 +1,10 @@
 """A whole federation on one machine, as real processes."""
 
-from cubelake.local.cluster import LocalCluster
-from cubelake.local.layout import Shape
+from cubelake.extras import require_servers
+
+require_servers()
+
+from cubelake.local.cluster import LocalCluster  # noqa: E402
+from cubelake.local.layout import Shape  # noqa: E402
 
 __all__ = ["LocalCluster", "Shape"]

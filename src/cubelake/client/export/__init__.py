@@ -1,11 +1,13 @@
 """A Result as xarray, as pandas, as a file or as a picture. Each loads its library when used."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 from cubelake.client.files import drafting
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.errors import BadRequest
+from cubelake.extras import naming_extras
 
 SUFFIXES = (".nc", ".zarr", ".csv", ".parquet", ".json")
 
@@ -18,7 +20,14 @@ def check_suffix(path: Path) -> str:
 
 
 def save(result: Extraction, path: Path, progress: Progress | None) -> Path:
-    match check_suffix(path):
+    suffix = check_suffix(path)
+    with naming_extras("xarray" if suffix in (".nc", ".zarr") else None), drafting(path) as draft:
+        _writer(suffix)(result, draft, progress)
+    return path
+
+
+def _writer(suffix: str) -> Callable[[Extraction, Path, Progress | None], None]:
+    match suffix:
         case ".nc":
             from cubelake.client.export.netcdf import write_netcdf as write
         case ".zarr":
@@ -29,6 +38,4 @@ def save(result: Extraction, path: Path, progress: Progress | None) -> Path:
             from cubelake.client.export.table import write_parquet as write
         case _:
             from cubelake.client.export.document import write_document as write
-    with drafting(path) as draft:
-        write(result, draft, progress)
-    return path
+    return write

@@ -8,10 +8,12 @@ from pathlib import Path
 from typing import Any
 
 from cubelake.errors import BadRequest
+from cubelake.extras import naming_extras
 
 _WITH_LAYER = re.compile(r"(?is)(.*\.(?:gpkg|zip))(?::|\|layername=)(.+)")
 
 
+@naming_extras("geo")
 def load_feature(feature: Any, columns: Sequence[str] = ()) -> Any:
     """A mapping in Polytope's vocabulary or GeoJSON, from that, a geometry or a file's path.
 

@@ -5,7 +5,7 @@ import http.client
 import io
 import ipaddress
 import os
-import select
+import selectors
 import socket
 import ssl
 import time
@@ -21,6 +21,7 @@ from cubelake.errors import BadRequest
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 READ_BUFFER = 1 << 16
 PROBE_EVERY = 3  # seconds
+_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)  # one system call
 
 
 @dataclass(frozen=True)
@@ -87,9 +88,9 @@ class Connection:
         if self._pid != os.getpid() or self.http.sock is None:
             return False
         # An idle connection is readable only once the gateway has closed it.
-        poller = select.poll()
-        poller.register(self._sock, select.POLLIN)
-        return not poller.poll(0)
+        with _Selector() as selector:
+            selector.register(self._sock, selectors.EVENT_READ)
+            return not selector.select(0)
 
     def close(self) -> None:
         self.http.close()
@@ -169,7 +170,8 @@ def probe_when_idle(sock: socket.socket) -> None:
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     for name in ("TCP_KEEPIDLE", "TCP_KEEPALIVE", "TCP_KEEPINTVL"):  # the second is macOS's first
         if option := getattr(socket, name, None):
-            sock.setsockopt(socket.IPPROTO_TCP, option, PROBE_EVERY)
+            with contextlib.suppress(OSError):  # Older Windows knows the names and no more.
+                sock.setsockopt(socket.IPPROTO_TCP, option, PROBE_EVERY)
 
 
 def parse_url(url: str) -> SplitResult:

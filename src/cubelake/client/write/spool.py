@@ -1,9 +1,11 @@
 """Messages that are kept to be sent, or sent again: in memory up to a limit, then on disk."""
 
 import contextlib
+import functools
 import os
 import tempfile
-from collections.abc import Iterable, Iterator
+import threading
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import IO, NamedTuple, cast
 
@@ -17,7 +19,7 @@ READ_BYTES = 1 << 20
 
 
 class Extent(NamedTuple):
-    file: Path | int  # a user's file, or the spool's descriptor
+    file: "Path | Spool"  # a user's, or the spool's own
     offset: int
     length: int
 
@@ -33,6 +35,7 @@ class Spool:
     def __init__(self) -> None:
         self._room = IN_MEMORY
         self._file: IO[bytes] | None = None
+        self._seeking = threading.Lock()  # Windows has no pread.
 
     def keep(self, message: Buffer) -> Kept:
         """The caller may reuse its buffer afterwards."""
@@ -49,14 +52,20 @@ class Spool:
         try:
             if self._file is None:
                 self._file = tempfile.TemporaryFile(dir=scratch_folder())  # noqa: SIM115
-            offset = self._file.tell()
-            self._file.write(message)
-            self._file.flush()
+            with self._seeking:
+                offset = self._file.seek(0, os.SEEK_END)
+                self._file.write(message)
+                self._file.flush()
         except OSError as error:
             raise TooLarge(
                 f"cannot keep messages in {scratch_folder()}: {error.strerror}"
             ) from error
-        return Extent(self._file.fileno(), offset, len(message))
+        return Extent(self, offset, len(message))
+
+    def read(self, offset: int, size: int) -> bytes:
+        assert self._file
+        with self._seeking:
+            return _read_at(self._file, offset, size)
 
     def close(self) -> None:
         if self._file:
@@ -81,13 +90,21 @@ def chunks(messages: Iterable[Kept]) -> Iterator[Buffer]:
         yield from _read(run)
 
 
+def _read_at(file: IO[bytes], offset: int, size: int) -> bytes:
+    file.seek(offset)
+    return file.read(size)
+
+
 def _read(extent: Extent) -> Iterator[bytes]:
     file, offset, stop = extent.file, extent.offset, extent.offset + extent.length
     try:
         with contextlib.ExitStack() as stack:
-            fd = file if isinstance(file, int) else stack.enter_context(file.open("rb", 0)).fileno()
+            if isinstance(file, Spool):
+                read: Callable[[int, int], bytes] = file.read
+            else:
+                read = functools.partial(_read_at, stack.enter_context(file.open("rb", 0)))
             while offset < stop:
-                data = os.pread(fd, min(READ_BYTES, stop - offset), offset)
+                data = read(offset, min(READ_BYTES, stop - offset))
                 if not data:
                     raise BadGrib(f"{file} was cut while it was being sent")
                 offset += len(data)
