@@ -96,6 +96,8 @@ class Settings(Section):
     threads: int = 4  # of each process, for work that releases the GIL
     volume_bytes: Annotated[int, msgspec.Meta(gt=0)] = 32 << 30  # at which a volume closes
     lane_step_bytes: Annotated[int, msgspec.Meta(gt=0)] = 64 << 20  # of a step, in one volume
+    sealing: bool = False  # closed volumes are rewritten in time order, with parity for copies
+    seal_after: Annotated[float, msgspec.Meta(gt=0)] = 5.0  # a writer's pause that closes a volume
     series_copy: bool = True  # nodes keep each variable again in time order, for fast series
     series_params: list[str | int] | None = None  # if set, only for these ids or short names
     format_workers: int = 4  # processes of a gateway that write CoverageJSON and other formats

@@ -23,7 +23,8 @@ DESTRUCTIVE = {"unlink", "rmtree", "rename", "truncate", "ftruncate", "punch_hol
 MAY_DESTROY = {
     "node/removal.py": "the rule itself",
     "node/volume.py": "punches holes for removal.py",
-    "node/disk.py": "moves back what removal.py kept aside",
+    "node/disk.py": "moves in a finished shard, and what removal.py kept aside",
+    "node/shards/store.py": "drafts of shards, which nothing depends on",
     "node/journal.py": "a damaged copy of the catalog's log, and ballast",
     "node/series/shelf.py": "the series copy, which is made again from the fields",
     "node/series/building.py": "a draft of the series copy",

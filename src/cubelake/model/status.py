@@ -59,6 +59,15 @@ class Losses(msgspec.Struct):
     streams: list[str]  # that share a volume with those
 
 
+class SealProgress(msgspec.Struct):
+    """Of an order to seal, which covers the volumes that existed when it was first given."""
+
+    before: int  # the first that it does not cover
+    waiting: int  # volumes still to be sealed, merged or freed
+    stuck: int  # volumes that keep failing, and stay as copies meanwhile
+    obstacle: str | None = None
+
+
 class FailingJob(msgspec.Struct):
     process: str
     job: str
@@ -82,3 +91,7 @@ class SiteStatus(msgspec.Struct):
     lost_fields: int = 0  # that have no sound copy
     lost_streams: list[str] = []  # the first hundred to send again
     failing_jobs: list[FailingJob] = []
+    live_bytes: int = 0  # of GRIB
+    unsealed_bytes: int = 0  # of GRIB, in volumes that are still copies
+    unsealed_share: float = 0.0
+    code: tuple[int, int] | None = None  # the data and parity shards of a stripe sealed now

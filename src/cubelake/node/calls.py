@@ -90,6 +90,7 @@ class Tiles(msgspec.Struct, array_like=True):
     tiles: list[Tile]
     lacking: bytes = b""  # pieces that another copy must serve
     read_bytes: int = 0
+    unsure: bool = False  # Another node did not answer, so what is lacking need not be lost.
 
 
 class Read(Call[Tiles]):
@@ -102,21 +103,44 @@ class Read(Call[Tiles]):
     weights: bytes = b""  # Only the first release sends this, and `cuts`.
     cuts: bytes = b""
     verify: bool = False  # give a digest only of a message that has just been read and matches it
+    holders: bytes = b""  # a list of Holders, for the volumes that are stripes
+    grid_cells: int = 0  # of the whole grid. With `ranges`, it tells a gateway which shard to ask.
 
     def needs_format(self) -> int:
-        return 2 if self.reduce else 1
+        return 2 if self.reduce or self.holders else 1
 
 
 class Fetch(Call[bytes]):
     """Verified fields for another node, as the entries and body of an Append. May stop short."""
 
     pieces: bytes
+    holders: bytes = b""  # as in Read
+
+    def needs_format(self) -> int:
+        return 2 if self.holders else 1
 
 
 class Source(msgspec.Struct, array_like=True):
     name: str
     host: str
     port: int
+
+
+class Holders(msgspec.Struct, array_like=True):
+    """Where the shards of some stripes are."""
+
+    stripes: list[int]
+    sources: list[Source | None]  # by shard; None if its node is down
+    slow: list[int]  # shards that are quicker to rebuild than to ask for
+
+
+class Origin(msgspec.Struct, array_like=True):
+    """A node from which a volume's fields can be fetched: from a copy, or from their stripe."""
+
+    source: Source
+    volume: int
+    shift: int = 0  # of their positions there
+    holders: bytes = b""
 
 
 class Fill(Call[int]):
@@ -127,6 +151,96 @@ class Fill(Call[int]):
     pieces: bytes
     sources: list[Source]
     closed: bool = False  # and with no unfinished step, so only expiry will change these pieces
+    sealed: list[Origin] = []  # for what no copy has
+
+    def needs_format(self) -> int:
+        return 2 if self.sealed else 1
+
+
+class ShardInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """In each shard's header: enough to put its stripe back into a rescued catalog."""
+
+    stripe: int
+    index: int
+    data_shards: int
+    parity_shards: int
+    length: int  # of each shard
+    mark: int  # the digest of the stripe's head, which no other stripe has
+    cuts: list[int]  # where on a grid each data shard but the first begins
+    volumes: list[int]  # by slot
+    family: int
+    fields: int
+    bytes: int  # of GRIB
+
+
+class Member(msgspec.Struct, array_like=True):
+    volume: int
+    pieces: bytes
+    origins: list[Origin]
+
+
+class BuildStripe(Call[ShardInfo]):
+    """Seal these fields, and have each target sync its shard."""
+
+    stripe: int
+    family: int
+    data_shards: int
+    targets: list[Source]
+    members: list[Member]  # by slot
+    bytes: int
+
+
+class PutShard(Call[None]):
+    """The body is blocks of a draft, from `first` on."""
+
+    info: ShardInfo
+    body_at: int  # in the file
+    first: int
+    checksums: bytes
+
+
+class FinishShard(Call[None]):
+    """The body is the stripe's head. The draft becomes a shard, if all of it reads back."""
+
+    info: ShardInfo
+
+
+class ReadShards(Call[bytes]):
+    """The body is the ranges end to end. The reply has a byte for each: 1 if it is sound."""
+
+    index: int  # of the shard that the caller expects here
+    ranges: bytes  # int64 rows of (stripe, offset, length)
+    verify: bool  # against the blocks' checksums. Otherwise the caller has checksums of its own.
+
+
+class FetchHead(Call[ShardInfo]):
+    """The body is the stripe's head."""
+
+    stripe: int
+
+
+class ShardReport(msgspec.Struct):
+    info: ShardInfo | None  # None without a shard that can be opened
+    damaged: int  # blocks
+
+    def shard(self, mark: int) -> int:
+        """Which one it is, of the stripe with that mark, or else -1."""
+        return self.info.index if self.info and self.info.mark == mark else -1
+
+
+class InspectShard(Call[ShardReport]):
+    stripe: int
+    reread: bool  # every byte, now. Otherwise only the header.
+
+
+class FillShard(Call[int]):
+    """Copy or rebuild the shard, or its damaged blocks. Replies how many still are."""
+
+    stripe: int
+    entry: int  # of the catalog. An older Delete is ignored from now on.
+    index: int
+    mark: int
+    holders: Holders
 
 
 class Release(Call[None]):
@@ -143,7 +257,7 @@ class Delete(Call[None]):
 
     volumes: list[int]
     index: int
-    reason: Literal["expired", "surplus", "drained", "unnamed", "unstated"] = "unstated"
+    reason: Literal["expired", "replaced", "surplus", "drained", "unnamed", "unstated"] = "unstated"
     expired: bytes = b""  # pieces that are freed at once. Whatever else it holds is kept aside.
 
     def needs_format(self) -> int:

@@ -17,6 +17,7 @@ from cubelake.node.calls import digest_volumes
 from cubelake.node.files import lock_folder, sync_folder
 from cubelake.node.recent import Recent, announce
 from cubelake.node.series.shelf import Shelf
+from cubelake.node.shards.file import Shard
 from cubelake.node.table import OFFSET
 from cubelake.node.volume import Volume, address_keys, volume_files
 from cubelake.runtime import runtime
@@ -26,9 +27,16 @@ log = logging.getLogger(__name__)
 LAYOUT = "v1"  # Each later format adds an empty folder beside it, which older releases refuse.
 RESERVE_BYTES = 32 << 20  # left for the journal, so that a full disk can still record expiry
 MOST_HEADROOM = 2 << 30
+SHARD_MEMORY = 2 << 30  # for the heads of open shards
+
+
+def shard_file(folder: Path, stripe: int) -> Path:
+    return folder / f"{stripe}.shard"
 
 
 class Disk:
+    """A stripe of which it has a shard counts as one of its volumes, but `volume` is None."""
+
     def __init__(self, data: Path, capacity: int | None) -> None:
         readable = {f"v{number}": number for number in range(OLDEST_FORMAT, NEWEST_FORMAT + 1)}
         layouts = [path.name for path in data.glob("v[0-9]*")]
@@ -51,6 +59,10 @@ class Disk:
         # A power cut can leave either file of a volume without the other.
         self._sizes = {int(path.stem): 0 for path in self.folder.glob("[0-9]*.table")}
         self._sizes |= {int(path.stem): _stored(path) for path in self.folder.glob("[0-9]*.data")}
+        shards = {int(path.stem): _stored(path) for path in self.folder.glob("[0-9]*.shard")}
+        self._stripes, self._sizes = set(shards), self._sizes | shards
+        self.shard_changes = 0
+        self._open_shards: Recent[int, Shard] = Recent(SHARD_MEMORY)
         self.holdings = digest_volumes(self._sizes)
         self.field_bytes = sum(self._sizes.values())
         self.aside_bytes = 0
@@ -79,7 +91,11 @@ class Disk:
         return list(self._sizes)
 
     def unsettled(self) -> list[int]:
-        return [n for n in self.numbers() if n not in self.whole or n not in self.finished]
+        copies = [number for number in self.numbers() if number not in self._stripes]
+        return [n for n in copies if n not in self.whole or n not in self.finished]
+
+    def has_shard(self, stripe: int) -> bool:
+        return stripe in self._stripes
 
     def holds(self, number: int) -> bool:
         return number in self._sizes
@@ -99,7 +115,42 @@ class Disk:
 
     def volume(self, number: int) -> Volume | None:
         with self._lock:
-            return self._load(number) if number in self._sizes else None
+            is_copy = number in self._sizes and number not in self._stripes
+            return self._load(number) if is_copy else None
+
+    def open_shards(self, numbers: Iterable[int]) -> tuple[dict[int, Shard], list[int]]:
+        """Of these, the shards that are open, and the stripes of those that are not."""
+        with self._lock:
+            found = {n: self._open_shards.use(n) for n in self._stripes.intersection(numbers)}
+        closed = sorted(stripe for stripe, shard in found.items() if shard is None)
+        return {stripe: shard for stripe, shard in found.items() if shard}, closed
+
+    def keep_shard_open(self, stripe: int, shard: Shard, changes: int) -> None:
+        """Unless its file may have been replaced since `shard_changes` was that."""
+        with self._lock:
+            if changes == self.shard_changes:
+                self._open_shards.put(stripe, shard, shard.sealed.memory)
+
+    def close_shard(self, stripe: int) -> None:
+        with self._lock:
+            last_reference = self._open_shards.pop(stripe)
+        del last_reference
+
+    def attach_shard(self, stripe: int, path: Path, damaged: set[int]) -> None:
+        """Moves that file in. The caller syncs the folder."""
+        size = _stored(path)
+        with self._lock:
+            path.rename(shard_file(self.folder, stripe))
+            if stripe not in self._sizes:
+                self.holdings ^= digest_volumes([stripe])
+            self.field_bytes += size - self._sizes.get(stripe, 0)
+            self._sizes[stripe] = size
+            self._stripes.add(stripe)
+            self.shard_changes += 1
+            self._open_shards.pop(stripe)
+            self.damage.pop(stripe, None)
+            if damaged:
+                self.damage[stripe] = damaged
 
     def announce(self, numbers: Iterable[int]) -> None:
         """That these volumes will be opened next."""
@@ -156,8 +207,11 @@ class Disk:
     def detach(self, number: int, dispose: Callable[[Path], None]) -> None:
         """Forgets a volume, and hands over each of its files. Only removal.py may call it."""
         with self._lock:
-            for path in reversed(volume_files(self.folder, number)):
+            shard = [shard_file(self.folder, number)] if number in self._stripes else []
+            for path in shard or reversed(volume_files(self.folder, number)):
                 dispose(path)
+            self._stripes.discard(number)
+            self.shard_changes += 1
             self.finished.add(number)
             self.whole.discard(number)
             if number in self._sizes:
@@ -165,7 +219,7 @@ class Disk:
                 self.holdings ^= digest_volumes([number])
             self.damage.pop(number, None)
             self._open.pop(number, None)
-            last_reference = self._recent.pop(number)
+            last_reference = self._recent.pop(number), self._open_shards.pop(number)
         del last_reference  # Closing frees the blocks, which is too slow to do under the lock.
         self.series.remove_volume(number)
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from weakref import WeakValueDictionary
 
 import numpy as np
@@ -10,9 +10,9 @@ import numpy as np
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
 from cubelake.model.arrays import Ints
-from cubelake.model.pieces import COUNT, VOLUME, expand, gather, pieces_at, table_of
+from cubelake.model.pieces import COUNT, POSITION, VOLUME, expand, gather, pieces_at, table_of
 from cubelake.node import table
-from cubelake.node.calls import Fetch, Fill, Restore, Source, Verify
+from cubelake.node.calls import Fetch, Fill, Origin, Restore, Verify
 from cubelake.node.disk import Disk
 from cubelake.node.table import ENTRY_WIDTH, LENGTH, OFFSET
 from cubelake.node.volume import Volume, address_keys
@@ -73,6 +73,31 @@ def restore(disk: Disk, call: Restore, records: memoryview) -> None:
     disk.counters["restored_fields"] += len(entries)
 
 
+async def fetch_fields(
+    peer: Peer,
+    origin: Origin,
+    wanted: Ints,
+    keep: Callable[[Ints, memoryview], Awaitable[None]],
+    turn: asyncio.Lock | None = None,
+) -> Ints:
+    """Hands `keep` the entries and records of each batch. Returns what is still wanted."""
+    passed = 0
+    with contextlib.suppress(Unavailable):
+        while passed < wanted.shape[1]:
+            asked = gather(wanted[:, passed : passed + FETCH_FIELDS])
+            asked[:, VOLUME], asked[:, POSITION] = origin.volume, asked[:, POSITION] + origin.shift
+            async with turn or contextlib.nullcontext():
+                reply = await peer.call(Fetch(asked.tobytes(), origin.holders), timeout=FETCH_WAIT)
+                entries = table_of(reply.value, ENTRY_WIDTH).copy()
+                if not len(entries):
+                    passed += FETCH_FIELDS
+                    continue
+                entries[:, table.AT_POSITION] -= origin.shift
+                await keep(entries, reply.body)
+            wanted = wanted[:, ~np.isin(wanted[1] << 32 | wanted[2], address_keys(entries))]
+    return wanted
+
+
 class Mender:
     def __init__(self, disk: Disk, credentials: Credentials, settings: Settings) -> None:
         self._disk = disk
@@ -92,9 +117,9 @@ class Mender:
             self._disk.finished.discard(call.volume)
         reported = set(self._disk.damage.get(call.volume, ()))
         wanted = await asyncio.to_thread(self._lacking, call, reported)
-        for source in call.sources:
+        for origin in [*(Origin(source, call.volume) for source in call.sources), *call.sealed]:
             if wanted.shape[1]:
-                wanted = await self._fetch_from(source, call.volume, wanted)
+                wanted = await self._fetch_from(origin, call.volume, wanted)
         damage = self._disk.damage.get(call.volume, set())
         damage -= reported.difference((wanted[1] << 32 | wanted[2]).tolist())  # mended
         if not (wanted.shape[1] or damage):
@@ -121,21 +146,19 @@ class Mender:
         damaged = np.isin(address_keys(held), list(self._disk.damage.get(call.volume, ())))
         return len(entries) - len(held) + int(damaged.sum())
 
-    async def scrub(self) -> None:
-        """One pass over the disk."""
-        for number in self._disk.numbers():
-            volume = await asyncio.to_thread(self._disk.volume, number)
-            if volume is None:
-                continue
-            if not await asyncio.to_thread(volume.table_matches_disk):
-                await asyncio.to_thread(volume.write_table_again)
-            for batch in batches(volume.entries()):
-                if not self._disk.holds(number):
-                    break
-                await asyncio.to_thread(read_verified, self._disk, volume, batch)
-                size = int(table.sizes(batch).sum())
-                self._disk.counters["scrubbed_bytes"] += size
-                await asyncio.sleep(size / self._settings.scrub_rate)
+    async def scrub(self, number: int, rate: float) -> None:
+        volume = await asyncio.to_thread(self._disk.volume, number)
+        if volume is None:
+            return
+        if not await asyncio.to_thread(volume.table_matches_disk):
+            await asyncio.to_thread(volume.write_table_again)
+        for batch in batches(volume.entries()):
+            if not self._disk.holds(number):
+                break
+            await asyncio.to_thread(read_verified, self._disk, volume, batch)
+            size = int(table.sizes(batch).sum())
+            self._disk.counters["scrubbed_bytes"] += size
+            await asyncio.sleep(size / rate)
 
     def _lacking(self, call: Fill, damaged: set[int]) -> Ints:
         pieces = table_of(call.pieces)
@@ -147,24 +170,16 @@ class Mender:
         # Position by position, as they were first written, so that expiry frees whole pages.
         return fields[:, np.lexsort((fields[1], fields[2]))]
 
-    async def _fetch_from(self, source: Source, volume: int, wanted: Ints) -> Ints:
-        """Returns what is still wanted."""
+    async def _fetch_from(self, origin: Origin, volume: int, wanted: Ints) -> Ints:
+        async def keep(entries: Ints, records: memoryview) -> None:
+            await self._append(volume, entries, records)
+            self._disk.counters["repaired_bytes"] += len(records)
+            await asyncio.sleep(len(records) / self._settings.repair_rate)
+
+        source = origin.source
         peer = Peer(source.name, source.host, source.port, self._credentials)
-        passed = 0
-        with contextlib.suppress(Unavailable), contextlib.closing(peer):
-            while passed < wanted.shape[1]:
-                asked = wanted[:, passed : passed + FETCH_FIELDS]
-                async with self._turn:
-                    reply = await peer.call(Fetch(gather(asked).tobytes()), timeout=FETCH_WAIT)
-                    entries = table_of(reply.value, ENTRY_WIDTH)
-                    if not len(entries):
-                        passed += asked.shape[1]
-                        continue
-                    await self._append(volume, entries, reply.body)
-                    self._disk.counters["repaired_bytes"] += len(reply.body)
-                    await asyncio.sleep(len(reply.body) / self._settings.repair_rate)
-                wanted = wanted[:, ~np.isin(wanted[1] << 32 | wanted[2], address_keys(entries))]
-        return wanted
+        with contextlib.closing(peer):
+            return await fetch_fields(peer, origin, wanted, keep, self._turn)
 
     async def _append(self, volume: int, entries: Ints, records: memoryview) -> None:
         """Even if cancelled, it ends only with its thread, so the next fill sees the fields."""

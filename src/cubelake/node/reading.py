@@ -10,10 +10,13 @@ from cubelake import kernel
 from cubelake.errors import BadGrib
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Flags, Ints, aranges
-from cubelake.model.pieces import VOLUME, expand, gather, spans_of, table_of
+from cubelake.model.pieces import COUNT, VOLUME, expand, gather, spans_of, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.disk import Disk
 from cubelake.node.series.reading import SeriesReading
+from cubelake.node.shards.file import Shard
+from cubelake.node.shards.reading import Steps, read_sealed, run_alone
+from cubelake.node.shards.store import ShardStore
 from cubelake.node.table import DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL, Table
 from cubelake.node.volume import Volume
 from cubelake.transport import Reply
@@ -45,7 +48,7 @@ class Found:
 
 
 class Reading:
-    """One Read call. Runs on a thread."""
+    """One Read call. Its steps run on threads."""
 
     def __init__(self, disk: Disk, call: Read) -> None:
         self._disk = disk
@@ -55,17 +58,34 @@ class Reading:
         self._lacking: list[Ints] = []
 
     def run(self) -> Reply[Tiles]:
+        return run_alone(self.steps())
+
+    def steps(self) -> Steps[Reply[Tiles]]:
         read = {"values": self._values, "messages": self._messages, "digests": self._digests}
         read["headers"] = self._headers
         pieces = table_of(self._call.pieces)
-        self._disk.announce(set(pieces[:, VOLUME].tolist()))
-        if self._call.want == "values" and self._disk.series.bytes:
+        numbers = set(pieces[:, VOLUME].tolist())
+        if self._call.holders and (shards := ShardStore(self._disk).open_all(numbers)):
+            is_sealed = np.isin(pieces[:, VOLUME], list(shards)) if numbers - shards.keys() else ...
+            yield from self._sealed(shards, pieces[is_sealed])
+            pieces = pieces[:0] if is_sealed is ... else pieces[~is_sealed]
+        self._disk.announce(filter(self._disk.holds, set(pieces[:, VOLUME].tolist())))
+        if self._call.want == "values" and self._disk.series.bytes and len(pieces):
             pieces = self._from_series_copy(pieces)
         for found in self._find(pieces):
             read[self._call.want](found)
         self._answer.lacking = b"".join(pieces.tobytes() for pieces in self._lacking)
         self._disk.counters["read_bytes"] += self._answer.read_bytes
         return Reply(self._answer, self._buffers)
+
+    def _sealed(self, shards: dict[int, Shard], pieces: Ints) -> Steps[None]:
+        served = yield from read_sealed(shards, pieces, self._call)
+        self._answer.read_bytes += served.read_bytes
+        self._lacking += [served.absent, served.damaged]
+        self._disk.counters["sealed_fields"] += int(pieces[:, COUNT].sum())
+        for spans, buffers, lengths in served.parts:
+            self._answer.tiles.append(Tile(spans, sum(map(len, buffers)), lengths))
+            self._buffers += buffers
 
     def _find(self, pieces: Ints) -> Iterator[Found]:
         """Those that are held here, of many volumes at a time."""

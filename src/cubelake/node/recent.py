@@ -23,7 +23,8 @@ def announce(paths: list[Path], length: int = 0) -> None:
 class Recent(Generic[K, V]):
     """Drops the least recently used. Not thread-safe."""
 
-    def __init__(self) -> None:
+    def __init__(self, budget: int | None = None) -> None:
+        self._budget = budget or BUDGET
         self._held: OrderedDict[K, tuple[V, int]] = OrderedDict()
         self._bytes = 0
         files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
@@ -42,7 +43,7 @@ class Recent(Generic[K, V]):
         self.pop(key)
         self._held[key] = value, size
         self._bytes += size
-        while len(self._held) > FEWEST and (len(self._held) > self._most or self._bytes > BUDGET):
+        while len(self._held) > (FEWEST if self._bytes > self._budget else max(FEWEST, self._most)):
             self.pop(next(iter(self._held)))
 
     def pop(self, key: K) -> V | None:

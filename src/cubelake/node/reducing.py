@@ -16,6 +16,7 @@ from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.disk import Disk
 from cubelake.node.reading import Reading
 from cubelake.node.series.summing import Summing
+from cubelake.node.shards.reading import Steps, run_alone
 from cubelake.reductions import wire
 from cubelake.reductions.aggregator import VALUES, States
 from cubelake.reductions.area import within
@@ -27,7 +28,7 @@ CHUNK_VALUES = 1 << 20  # decoded at once
 
 
 class Reducing:
-    """Runs on a thread, as Reading does."""
+    """Its steps run on threads, as Reading's do."""
 
     def __init__(self, disk: Disk, call: Read) -> None:
         assert call.reduce
@@ -38,13 +39,16 @@ class Reducing:
         self._unsummed = self._rows[:0]
 
     def run(self) -> Reply[Tiles]:
+        return run_alone(self.steps())
+
+    def steps(self) -> Steps[Reply[Tiles]]:
         pieces = table_of(self._call.pieces)
         pieces = pieces[pieces[:, ROW].argsort()]
         rows = aranges(pieces[:, ROW], pieces[:, COUNT])
         feed = self._feed_blocks if self._job.by_blocks else self._feed_cells
         cascade = wire.cascade_for(self._job)
         # Another copy will serve all of a field that is damaged, so none of it may count here.
-        while len(lacking := feed(cascade, pieces, rows)):
+        while len(lacking := (yield from feed(cascade, pieces, rows))):
             self._answer.lacking += picked(pieces, lacking).tobytes()
             rows, cascade = np.setdiff1d(rows, lacking), wire.cascade_for(self._job)
         heads, buffers = wire.encode(cascade.drain())
@@ -53,23 +57,23 @@ class Reducing:
             self._answer.tiles.append(Tile(spans_of(self._unsummed), 0))
         return Reply(self._answer, buffers)
 
-    def _feed_cells(self, cascade: Cascade, pieces: Ints, rows: Ints) -> Ints:
+    def _feed_cells(self, cascade: Cascade, pieces: Ints, rows: Ints) -> Steps[Ints]:
         """Returns the rows that could not be read in full."""
         return self._feed(cascade, pieces, rows, self._ranges, self._job.first_column)
 
-    def _feed_blocks(self, cascade: Cascade, pieces: Ints, rows: Ints) -> Ints:
+    def _feed_blocks(self, cascade: Cascade, pieces: Ints, rows: Ints) -> Steps[Ints]:
         assert cascade.ground
         ground, first, cells = cascade.ground, self._job.first_column, _count(self._ranges)
         split = split_runs(in_cells(within(ground.runs, first, first + cells), self._ranges, first))
         cascade.ground, regions = replace(ground, runs=split.edges), len(ground.areas)
         if not len(split.inner):
-            return self._feed_edges(cascade, split, pieces, rows, {})
+            return (yield from self._feed_edges(cascade, split, pieces, rows, {}))
         summing, served, lacking = Summing(self._disk, split), [rows[:0]], [rows[:0]]
         most = max(1, CHUNK_VALUES // (split.small.size + split.large.size + len(split.inner)))
         for chunk in _chunks(pieces, rows, most):
             for own, *sums in summing.run(chunk):
                 states = fold_blocks(split.inner, regions, *sums)
-                lacking.append(self._feed_edges(cascade, split, pieces, own, states))
+                lacking.append((yield from self._feed_edges(cascade, split, pieces, own, states)))
                 served.append(own)
         self._answer.read_bytes += summing.read_bytes
         self._unsummed = np.setdiff1d(rows, np.concatenate(served))
@@ -77,7 +81,7 @@ class Reducing:
 
     def _feed_edges(
         self, cascade: Cascade, split: Split, pieces: Ints, rows: Ints, inside: States
-    ) -> Ints:
+    ) -> Steps[Ints]:
         """`inside` stands for all the cells that are not on an edge."""
         assert cascade.ground
         inputs, which = self._inputs_of(rows)
@@ -86,9 +90,13 @@ class Reducing:
             nothing = dict.fromkeys(["weighted", "weight"], np.zeros((1, len(rows), 1, regions)))
             states = {name: own[:, which] for name, own in (inside or nothing).items()}
             cascade.add(Partial(0, (0, regions), inputs, np.full(len(inputs), others), states))
-        return self._feed(cascade, pieces, rows, split.edge_ranges, 0) if edge_cells else rows[:0]
+        if not edge_cells:
+            return rows[:0]
+        return (yield from self._feed(cascade, pieces, rows, split.edge_ranges, 0))
 
-    def _feed(self, cascade: Cascade, pieces: Ints, rows: Ints, ranges: Ints, first: int) -> Ints:
+    def _feed(
+        self, cascade: Cascade, pieces: Ints, rows: Ints, ranges: Ints, first: int
+    ) -> Steps[Ints]:
         cells, lacking = _count(ranges), [rows[:0]]
         # The series copy is read in runs of steps, so a chunk is cut by cells before rows.
         band = min(cells, CHUNK_VALUES // min(len(rows) or 1, RUN_STEPS))
@@ -97,7 +105,7 @@ class Reducing:
             for start, stop in pairwise([*range(0, cells, band), cells]):
                 part = ranges_between(ranges, start, stop).tobytes()
                 call = msgspec.structs.replace(self._call, pieces=chunk.tobytes(), ranges=part)
-                reply = Reading(self._disk, call).run()
+                reply = yield from Reading(self._disk, call).steps()
                 self._answer.read_bytes += reply.value.read_bytes
                 if reply.value.lacking:
                     lacking.append(expand(table_of(reply.value.lacking))[3])

@@ -1,8 +1,9 @@
 """The one place where fields leave a disk.
 
-Fields that the caller names as expired are freed at once. Any others are logged and moved into the
-folder `aside`, where they stay for `keep_aside`. A clean-up that grows unusually large stops until
-an operator lets it go on. tests/node/test_removal.py holds the rest of the code to this.
+Fields that the caller names as expired, or as replaced by a stripe that it has just checked, are
+freed at once. Any others are logged and moved into the folder `aside`, where they stay for
+`keep_aside`. A clean-up that grows unusually large stops until an operator lets it go on.
+tests/node/test_removal.py holds the rest of the code to this.
 """
 
 import contextlib
@@ -20,7 +21,7 @@ from cubelake.model.arrays import Ints
 from cubelake.model.pieces import VOLUME, table_of
 from cubelake.node import table
 from cubelake.node.calls import Delete, KeptAside, Release
-from cubelake.node.disk import Disk
+from cubelake.node.disk import Disk, shard_file
 from cubelake.node.files import sync_folder
 from cubelake.node.mending import batches
 from cubelake.node.table import DIGEST, LENGTH
@@ -33,6 +34,7 @@ ASIDE = "aside"
 DAY = 86400.0
 USUAL_VOLUMES = 16  # a day, which never stop a clean-up, whatever share of the disk they are
 PERMIT_LAPSES = 3600.0  # after the last thing that it let through
+AT_ONCE = ("expired", "replaced")
 FOLDER_NAME = re.compile(r"(\d+)-(\d+)-([a-z]+)-[0-9a-f]+")  # time, volume, reason
 
 
@@ -114,13 +116,17 @@ class Remover:
     def delete(self, number: int, call: Delete) -> bool:
         """False if the clean-up has stopped, and the volume stays."""
         volume, pieces = self._disk.volume(number), table_of(call.expired)
+        if self._disk.has_shard(number) and call.reason not in AT_ONCE:
+            return self._move_aside(number, call.reason)
         if volume is not None:
             expired = volume.look_up(pieces[pieces[:, VOLUME] == number])
-            if call.reason != "expired" or len(_without(volume.entries(), expired)):
+            if call.reason not in AT_ONCE or len(_without(volume.entries(), expired)):
                 if len(expired):
                     volume.release(expired, unused_too=False)
                     self._disk.recount(volume)
-                return self._move_aside(number, call.reason.replace("expired", "unnamed"))
+                return self._move_aside(
+                    number, "unnamed" if call.reason in AT_ONCE else call.reason
+                )
         self._disk.detach(number, lambda path: path.unlink(missing_ok=True))
         self.held.discard(number)
         return True
@@ -135,7 +141,12 @@ class Remover:
         """Back into their volumes, where the janitor finds a use for them or puts them aside."""
         with self._lock:
             for folder, kept in reversed(list(self._aside.items())):
-                if not self._disk.attach(kept.volume, folder):
+                if (shard := shard_file(folder, kept.volume)).exists():
+                    if self._disk.holds(kept.volume):
+                        continue  # It may be another of the stripe's shards, so both stay.
+                    self._disk.attach_shard(kept.volume, shard, set())
+                    sync_folder(self._disk.folder)
+                elif not self._disk.attach(kept.volume, folder):
                     self._merge(Volume(folder, kept.volume))
                 log.warning("volume %d: brought back what was kept in %s", kept.volume, folder)
                 self._free(folder)

@@ -12,7 +12,7 @@ from typing import Any
 from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import Unavailable
 from cubelake.model.formats import NEWEST_FORMAT
-from cubelake.model.pieces import COUNT, table_of
+from cubelake.model.pieces import COUNT, VOLUME, table_of
 from cubelake.node import calls
 from cubelake.node.disk import Disk
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
@@ -22,6 +22,11 @@ from cubelake.node.reading import Reading
 from cubelake.node.reducing import Reducing
 from cubelake.node.removal import Remover
 from cubelake.node.series.keeper import TICK, Keeper
+from cubelake.node.shards.building import Builder
+from cubelake.node.shards.gathering import BULK_BYTES, Gatherer, Peers
+from cubelake.node.shards.reading import drive, fetch_sealed
+from cubelake.node.shards.repairing import ShardRepairer
+from cubelake.node.shards.store import ShardStore
 from cubelake.node.table import ENTRY_WIDTH
 from cubelake.node.watchdog import PROBE_PAUSE, Watchdog
 from cubelake.process import Background, halt, log_as, until_stopped
@@ -34,6 +39,7 @@ from cubelake.transport.tracing import traced
 log = logging.getLogger(__name__)
 SLOW_READ = 0.25  # seconds, from which a read is logged
 ASIDE_PAUSE = 10.0  # between looks at what has been kept aside for long enough
+SCRUB_WITHIN = 21 * 86400.0  # A node with more than `scrub_rate` reads in this time goes faster.
 # The disk's deadlines, in units of `silence`. One sync may rightly take many seconds.
 READ_SILENCES, SYNC_SILENCES = 2, 4
 
@@ -66,10 +72,17 @@ class Node:
         threads, silence = config.settings.threads, config.settings.silence
         self._readers = watchdog.pool(threads, "read", READ_SILENCES * silence)
         self._bulk_readers = watchdog.pool(threads, "read", READ_SILENCES * silence)
+        self._reducers = watchdog.pool(threads, "read", SYNC_SILENCES * silence)
         self._writers = watchdog.pool(threads, "write", SYNC_SILENCES * silence)
         self._witness = watchdog.pool(1, "write", SYNC_SILENCES * silence)
         self.other_work = watchdog.pool(None, "call", SYNC_SILENCES * silence)
         self.background = Background()
+        self.addressee = calls.addressee(section.name, self.label.serial)
+        self.shards = ShardStore(self.disk)
+        self._peers = Peers(self.credentials, self.addressee, self._read_shards)
+        self._builder = Builder(self.disk, self._peers, config.settings)
+        self._shard_repairer = ShardRepairer(self.disk, self.shards, self._peers, config.settings)
+        self._drafts_seen: set[tuple[Path, int]] = set()
 
     @property
     def journal(self) -> Journal:
@@ -86,7 +99,14 @@ class Node:
             calls.Read: traced(self._read, lambda call: call.request, SLOW_READ),
             calls.Append: threaded(self._append, self._writers),
             calls.Restore: threaded(lambda call, body: restore(disk, call, body), self._writers),
-            calls.Fetch: threaded(lambda call, _: serve_fetch(disk, call), None),
+            calls.Fetch: self._fetch,
+            calls.BuildStripe: lambda call, _: self._builder.build(call),
+            calls.PutShard: threaded(self._put_shard, None),
+            calls.FinishShard: lambda call, head: self._shard_repairer.finish(call.info, head),
+            calls.ReadShards: lambda call, _: self._read_shards(call),
+            calls.FetchHead: threaded(self._fetch_head, None),
+            calls.InspectShard: lambda call, _: self._shard_repairer.inspect(call),
+            calls.FillShard: self._fill_shard,
             calls.Fill: self._fill,
             calls.Verify: lambda call, _: self.mender.verify(call),
             calls.Cleanup: threaded(self._cleanup, None),
@@ -108,6 +128,7 @@ class Node:
     async def look_after_disk(self) -> None:
         """Not before it is accepted, so that another lake's disk stays as it is."""
         await self.accepted.wait()
+        self.background.repeat(self.discard_drafts, self._settings.abandon_after)
         self.background.repeat(self.scrub, self._settings.scrub_pause)
         self.background.spawn(self.keeper.catch_up())
         self.background.repeat(self.keeper.tick, TICK)
@@ -120,9 +141,19 @@ class Node:
     async def free_aside(self) -> None:
         await asyncio.to_thread(self.remover.free)
 
+    async def discard_drafts(self) -> None:
+        """Those that a builder or a repair left behind, and that no Delete has reached."""
+        discard = self.shards.discard_idle_drafts
+        self._drafts_seen = await asyncio.to_thread(discard, self._drafts_seen)
+
     async def scrub(self) -> None:
         await asyncio.to_thread(self.journal.verify)
-        await self.mender.scrub()
+        numbers = sorted(self.disk.numbers())
+        start = runtime().random.randrange(len(numbers) + 1)  # or restarts would starve the last
+        rate = max(self._settings.scrub_rate, self.disk.field_bytes / SCRUB_WITHIN)
+        for number in numbers[start:] + numbers[:start]:
+            scrubber = self._shard_repairer if self.disk.has_shard(number) else self.mender
+            await scrubber.scrub(number, rate)
         await self.keeper.scrub()
 
     async def _pulse(self, call: calls.Pulse, body: memoryview) -> calls.Vitals:
@@ -175,13 +206,46 @@ class Node:
 
     async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
         reading = (Reducing if call.reduce else Reading)(self.disk, call)
-        pool = self._bulk_readers if call.bulk else self._readers
-        reply = await asyncio.get_running_loop().run_in_executor(pool, reading.run)
+        pool = self._reducers if call.reduce else self._bulk_readers if call.bulk else self._readers
+        gatherer = Gatherer(self._peers, call.holders)
+        reply = await drive(reading.steps(), pool, gatherer)
+        reply.value.unsure = gatherer.unreached
         self.disk.counters["reads"] += 1
         if reply.value.lacking:
             fields = int(table_of(reply.value.lacking)[:, COUNT].sum())
             log.warning("%d fields of a read are absent or damaged here", fields)
         return reply
+
+    async def _read_shards(self, call: calls.ReadShards) -> Reply[bytes]:
+        is_bulk = table_of(call.ranges, 3)[:, 2].sum() >= BULK_BYTES
+        pool = self._bulk_readers if is_bulk else self._readers
+        return await asyncio.get_running_loop().run_in_executor(pool, self.shards.serve, call)
+
+    async def _fetch(self, call: calls.Fetch, body: memoryview) -> Reply[bytes]:
+        pieces = table_of(call.pieces)
+        stripe = int(pieces[0, VOLUME])
+        if call.holders and (shard := await asyncio.to_thread(self.shards.get, stripe)):
+            gatherer = Gatherer(self._peers, call.holders)
+            return await drive(fetch_sealed(shard, pieces), self._builder.pool, gatherer)
+        return await asyncio.to_thread(serve_fetch, self.disk, call)
+
+    def _put_shard(self, call: calls.PutShard, body: memoryview) -> None:
+        self.shards.put(call.info, call.body_at, call.first, body, call.checksums)
+
+    def _fetch_head(self, call: calls.FetchHead, body: memoryview) -> Reply[calls.ShardInfo]:
+        if found := self.shards.head(call.stripe):
+            return Reply(found[0].info, [found[1]])
+        raise Unavailable(f"the node has no shard of stripe {call.stripe}")
+
+    async def _fill_shard(self, call: calls.FillShard, body: memoryview) -> int:
+        await self._keep(call.stripe, call.entry)
+        return await self._shard_repairer.fill(call)
+
+    async def _keep(self, number: int, entry: int) -> None:
+        self.remover.held.discard(number)  # It is wanted here after all.
+        await asyncio.get_running_loop().run_in_executor(
+            self._witness, self.journal.set_fence, number, entry
+        )
 
     def _append(self, call: calls.Append, body: memoryview) -> None:
         if call.volume in self.disk.finished:
@@ -189,10 +253,7 @@ class Node:
         self.disk.append(call.volume, table_of(call.entries, ENTRY_WIDTH), body)
 
     async def _fill(self, call: calls.Fill, body: memoryview) -> int:
-        self.remover.held.discard(call.volume)  # It is wanted here after all.
-        await asyncio.get_running_loop().run_in_executor(
-            self._witness, self.journal.set_fence, call.volume, call.index
-        )
+        await self._keep(call.volume, call.index)
         return await self.mender.fill(call)
 
     def _release(self, call: calls.Release, body: memoryview) -> None:
@@ -205,6 +266,7 @@ class Node:
         for number in call.volumes:
             if self.journal.fence(number) <= call.index and self.remover.delete(number, call):
                 self.keeper.forget(number)
+                self.shards.discard_drafts(number)
                 self.journal.drop_fence(number, call.index)
 
     def _cleanup(self, call: calls.Cleanup, body: memoryview) -> calls.CleanupReport:
@@ -242,8 +304,7 @@ async def serve(config_path: Path, name: str) -> None:
     address = tls.listen_address(config, section)
     node = Node(config, section)
     asyncio.get_running_loop().set_default_executor(node.other_work)
-    with_disk = calls.addressee(name, node.label.serial)
-    server = Server(name, node.credentials, node.handlers(), with_disk)
+    server = Server(name, node.credentials, node.handlers(), node.addressee)
     await server.start(address, section.port)
     node.background.spawn(node.look_after_disk())
     gc.freeze()

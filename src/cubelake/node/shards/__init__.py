@@ -1,0 +1,1 @@
+"""Sealed storage on a node: its shards, and reading, building and repairing them."""

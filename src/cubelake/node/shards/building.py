@@ -1,0 +1,204 @@
+"""Seals volumes into a stripe, and sends each shard to its node."""
+
+import asyncio
+import contextlib
+import os
+import sys
+import tempfile
+from collections.abc import Callable, Iterator
+from typing import IO, Any, TypeVar
+
+import numpy as np
+import xxhash
+from msgspec.structs import replace
+
+from cubelake import kernel, sealed
+from cubelake.config import Settings
+from cubelake.errors import Conflict, StorageFull, Unavailable
+from cubelake.flow.tasks import all_of
+from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Ints
+from cubelake.model.pieces import SLOT_POSITIONS, expand, table_of
+from cubelake.node import table
+from cubelake.node.calls import BuildStripe, FinishShard, Member, PutShard, ShardInfo, Source
+from cubelake.node.disk import Disk
+from cubelake.node.files import write_at
+from cubelake.node.mending import batches, fetch_fields, read_verified
+from cubelake.node.shards import file
+from cubelake.node.shards.gathering import Peers, code_of
+from cubelake.node.shards.store import writing
+from cubelake.node.table import AT_POSITION, DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL
+from cubelake.node.volume import Volume, address_keys
+from cubelake.runtime import runtime
+from cubelake.transport import Call
+
+T = TypeVar("T")
+SEND_BYTES = 2 << 20  # of each shard at a time; whole blocks
+CALL_WAIT, LEAST_RATE = 20.0, 10e6
+SCRATCH_A_BYTE = 1.3
+NICENESS = 10  # not the lowest priority, since a starved thread may be holding the GIL
+
+
+def _yield_to_others() -> None:
+    if sys.platform == "linux":  # Only there is this the calling thread's alone.
+        with contextlib.suppress(OSError):
+            os.setpriority(os.PRIO_PROCESS, 0, NICENESS)
+
+
+class Builder:
+    def __init__(self, disk: Disk, peers: Peers, settings: Settings) -> None:
+        self._disk, self._peers = disk, peers
+        self.pool = runtime().thread_pool(settings.threads, "seal", _yield_to_others)
+
+    async def build(self, call: BuildStripe) -> ShardInfo:
+        """Returns once every shard is synced. Nothing that was on any disk changes."""
+        scratch = int(SCRATCH_A_BYTE * call.bytes)
+        if scratch > self._disk.spare():
+            raise StorageFull("the node has no room to seal in")
+        job = _Job(self._disk, self._peers, call, self._run)
+        try:
+            return await job.run()
+        finally:
+            job.abandoned = True
+
+    def _run(self, work: Callable[..., T], *arguments: Any) -> asyncio.Future[T]:
+        return asyncio.get_running_loop().run_in_executor(self.pool, work, *arguments)
+
+
+class _Job:
+    """Its files have no names, and close with the last thread that uses them."""
+
+    def __init__(
+        self, disk: Disk, peers: Peers, call: BuildStripe, run: Callable[..., asyncio.Future[Any]]
+    ) -> None:
+        self.abandoned = False
+        self._disk, self._peers, self._call, self._run = disk, peers, call, run
+        self._entries: list[Ints] = []  # at their addresses in the stripe
+        self._fds: list[Ints] = []
+        self._own: list[tuple[Volume, Ints]] = []
+        self._files: list[IO[bytes]] = []
+        self._fetched_bytes = 0
+
+    async def run(self) -> ShardInfo:
+        call = self._call
+        await self._run(self._open_scratch)
+        for slot, member in enumerate(call.members):
+            await self._collect(slot, member)
+        built: sealed.Built = await self._run(self._build)
+        code = code_of(call.data_shards, len(call.targets) - call.data_shards)
+        length, entries = code.shard_length(built.length), np.concatenate(self._entries)
+        info = ShardInfo(
+            stripe=call.stripe,
+            index=0,
+            data_shards=call.data_shards,
+            parity_shards=len(call.targets) - call.data_shards,
+            length=length,
+            mark=xxhash.xxh3_64_intdigest(built.head) >> 1,
+            cuts=list(built.cuts(length, call.data_shards)),
+            volumes=[member.volume for member in call.members],
+            family=call.family,
+            fields=len(entries),
+            bytes=int(entries[:, LENGTH].sum()),
+        )
+        infos = [replace(info, index=index) for index in range(len(call.targets))]
+        body_at = len(file.header_of(info, built.head))
+        rows = self._rows(infos, built.stripes(code, SEND_BYTES), body_at)
+        row = await self._run(next, rows, None)
+        while row:
+            sends = [self._send(to, *one) for to, one in zip(call.targets, row, strict=True)]
+            row = (await all_of([self._next_of(rows), *sends]))[0]
+        pairs = zip(call.targets, infos, strict=True)
+        await all_of([self._send(to, FinishShard(one), built.head, length) for to, one in pairs])
+        self._disk.counters["sealed_bytes"] += info.bytes
+        return info
+
+    def _open_scratch(self) -> None:
+        with writing():
+            self._files = [tempfile.TemporaryFile(dir=self._disk.root) for _ in range(2)]  # noqa: SIM115
+
+    async def _collect(self, slot: int, member: Member) -> None:
+        """From this disk where it can. The rest is fetched into a scratch file."""
+        wanted = await self._run(self._take_own, slot, member)
+
+        async def keep(entries: Ints, records: memoryview) -> None:
+            await self._run(self._keep, slot, entries, records)
+
+        for origin in member.origins:
+            if wanted.shape[1]:
+                peer = self._peers.to(origin.source, bulk=True)
+                wanted = await fetch_fields(peer, origin, wanted, keep)
+        if wanted.shape[1]:
+            raise Unavailable(f"no node gives {wanted.shape[1]} fields of volume {member.volume}")
+
+    def _take_own(self, slot: int, member: Member) -> Ints:
+        pieces = table_of(member.pieces)
+        volume = self._disk.volume(member.volume)
+        if volume is None:
+            return expand(pieces)
+        entries, damaged = volume.look_up(pieces), self._disk.damage.get(member.volume, ())
+        sound = (entries[:, LENGTH] > 0) & ~np.isin(address_keys(entries), list(damaged))
+        self._own.append((volume, entries[sound]))
+        self._add(slot, entries[sound], volume.fd)
+        return expand(pieces)[:, ~sound]
+
+    def _keep(self, slot: int, entries: Ints, records: memoryview) -> None:
+        with writing():
+            write_at(self._files[0].fileno(), records, self._fetched_bytes)
+        placed, sizes = entries.copy(), table.sizes(entries)
+        placed[:, OFFSET] = self._fetched_bytes + sizes.cumsum() - sizes
+        self._fetched_bytes += len(records)
+        self._add(slot, placed, self._files[0].fileno())
+
+    def _add(self, slot: int, entries: Ints, fd: int) -> None:
+        self._entries.append(entries := entries.copy())
+        entries[:, AT_POSITION] += slot * SLOT_POSITIONS
+        self._fds.append(np.full(len(entries), fd))
+
+    def _build(self) -> "sealed.Built":
+        entries, fds = np.concatenate(self._entries), np.concatenate(self._fds)
+        order = address_keys(entries).argsort()
+        entries, fds = entries[order], fds[order]
+        stored = kernel.StoredFields.of(fds, *entries.T[[OFFSET, LENGTH, INDEX_LENGTH, SEAL]])
+        scratch = self._files[1].fileno()
+        try:
+            with writing():
+                return sealed.build(
+                    stored, entries[:, :2], entries[:, DIGEST:], scratch, go_on=self._go_on
+                )
+        except sealed.Unsealable as error:
+            if not self._finds_damage():
+                raise Conflict(f"{len(error.fields)} fields do not come back as sent") from error
+            raise Unavailable("some fields are damaged here, and must be repaired first") from error
+
+    def _finds_damage(self) -> bool:
+        sound = sum(
+            len(read_verified(self._disk, volume, batch)[0])
+            for volume, entries in self._own
+            for batch in batches(entries)
+        )
+        return sound < sum(len(entries) for _, entries in self._own)
+
+    def _go_on(self) -> None:
+        if self.abandoned:
+            raise Unavailable("the caller has left")
+
+    def _rows(
+        self, infos: list[ShardInfo], parts: Iterator[tuple[int, list[Buffer]]], body_at: int
+    ) -> Iterator[list[tuple[PutShard, Buffer]]]:
+        for offset, shards in parts:
+            first = offset // file.BLOCK
+            yield [
+                (PutShard(info, body_at, first, file.checksums(info, first, data)), bytes(data))
+                for info, data in zip(infos, shards, strict=True)
+            ]
+
+    async def _next_of(self, rows: Iterator[T]) -> Any:
+        return await self._run(next, rows, None)
+
+    async def _send(self, target: Source, call: Call[None], body: Buffer, reread: int = 0) -> None:
+        peer = self._peers.to(target, bulk=True)
+        try:
+            await peer.call(call, [body], CALL_WAIT + reread / LEAST_RATE)
+        except Unavailable:
+            peer.close()
+            raise

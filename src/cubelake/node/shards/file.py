@@ -1,0 +1,146 @@
+"""One shard's file: a header, the stripe's head, the shard's bytes, and a checksum a block."""
+
+import io
+import os
+import struct
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import xxhash
+
+from cubelake import buffers, sealed
+from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Flags, Ints, aranges
+from cubelake.node.calls import ShardInfo
+from cubelake.node.files import read_into, write_at
+from cubelake.runtime import runtime
+
+MAGIC = b"CLSHARD2"
+PREFIX = struct.Struct("<8sIIQ")  # magic, the lengths of the info and the head, their checksum
+BLOCK = 64 << 10
+BATCH_BLOCKS = 64
+SUM_BYTES = 8
+FIRST_READ = 64 << 10  # holds most heads
+UNCACHED_FROM = 256 << 20  # A sweep through a larger shard would push out what reads need.
+
+
+class DamagedShard(Exception):
+    """Nothing in the file can be used."""
+
+
+def header_of(info: ShardInfo, head: Buffer) -> bytes:
+    packed = msgspec.msgpack.encode(info)
+    checksum = xxhash.xxh3_64_intdigest(packed + bytes(head))
+    return PREFIX.pack(MAGIC, len(packed), len(head), checksum) + packed + bytes(head)
+
+
+def count_blocks(info: ShardInfo) -> int:
+    return -(-info.length // BLOCK)
+
+
+def block_ranges(info: ShardInfo, blocks: Ints) -> Ints:
+    """Rows of (offset, length)."""
+    return np.stack([blocks * BLOCK, np.minimum(BLOCK, info.length - blocks * BLOCK)], axis=1)
+
+
+def in_batches(blocks: Ints) -> list[Ints]:
+    return [blocks[at : at + BATCH_BLOCKS] for at in range(0, len(blocks), BATCH_BLOCKS)]
+
+
+def checksums(info: ShardInfo, first: int, data: Buffer) -> bytes:
+    """Of the blocks from `first` on. No block passes for another, nor for another shard's."""
+    view, seed = memoryview(data).cast("B"), info.mark + (info.index << 40) + first
+    return b"".join(
+        xxhash.xxh3_64_digest(view[at : at + BLOCK], (seed + at // BLOCK) % 2**64)
+        for at in range(0, len(view), BLOCK)
+    )
+
+
+def write_blocks(
+    fd: int, body_at: int, info: ShardInfo, first: int, data: Buffer, sums: Buffer
+) -> None:
+    write_at(fd, data, body_at + first * BLOCK)
+    write_at(fd, sums, body_at + info.length + first * SUM_BYTES)
+
+
+class Shard:
+    """Thread-safe. The file closes with the last reference, so no reader loses its descriptor."""
+
+    def __init__(self, path: Path, stripe: int) -> None:
+        self._file = io.FileIO(path, "r+")
+        self.fd = self._file.fileno()
+        self.info, head, self._body_at = self._read_header()
+        if self.info.stripe != stripe:
+            raise DamagedShard
+        start, data = self.info.index * self.info.length, self.info.index < self.info.data_shards
+        if self.info.data_shards == 1:  # Each shard is then the whole body.
+            start, data = 0, True
+        stop = start + self.info.length * data
+        self.sealed = sealed.Sealed(head, self.fd, start, stop, self._body_at)
+
+    def head(self) -> bytes:
+        """From the disk. Raises DamagedShard if a restart could not open the file."""
+        status = os.fstat(self.fd)
+        if not status.st_nlink:
+            raise DamagedShard
+        return self._read_header()[1]
+
+    def read(self, ranges: Ints) -> Buffer:
+        """Rows of (offset, length), unchecked. Raises OSError."""
+        return sealed.read_ranges(self.fd, ranges + np.array([self._body_at, 0]))
+
+    def damaged_among(self, blocks: Ints) -> Ints:
+        """Rereads these ascending blocks."""
+        damaged: list[int] = []
+        for batch in in_batches(blocks):
+            for run in np.split(batch, np.flatnonzero(np.diff(batch) != 1) + 1):
+                damaged += run[~self._are_sound(int(run[0]), len(run))].tolist()
+        return np.array(damaged, np.int64)
+
+    def mend(self, blocks: Ints, data: Buffer) -> None:
+        """In place: they are damaged already, so a crash meanwhile makes nothing worse."""
+        view = memoryview(data).cast("B")
+        for block, (_, length) in zip(
+            blocks.tolist(), block_ranges(self.info, blocks).tolist(), strict=True
+        ):
+            own, view = view[:length], view[length:]
+            sums = checksums(self.info, block, own)
+            write_blocks(self.fd, self._body_at, self.info, block, own, sums)
+        runtime().fdatasync(self.fd)
+
+    def _are_sound(self, first: int, count: int) -> Flags:
+        offset = self._body_at + first * BLOCK
+        data = buffers.take(min(count * BLOCK, self.info.length - first * BLOCK))
+        sums = memoryview(bytearray(count * SUM_BYTES))
+        sums_at = self._body_at + self.info.length + first * SUM_BYTES
+        if not (read_into(self.fd, data, offset) and read_into(self.fd, sums, sums_at)):
+            if count == 1:
+                return np.zeros(1, bool)
+            return np.concatenate([self._are_sound(first + at, 1) for at in range(count)])
+        if self.info.length >= UNCACHED_FROM:
+            os.posix_fadvise(self.fd, offset, len(data), os.POSIX_FADV_DONTNEED)
+        return np.frombuffer(checksums(self.info, first, data), "<i8") == np.frombuffer(sums, "<i8")
+
+    def _read_header(self) -> tuple[ShardInfo, bytes, int]:
+        start = runtime().pread(self.fd, FIRST_READ, 0).ljust(PREFIX.size)
+        magic, info_length, head_length, checksum = PREFIX.unpack_from(start)
+        end = PREFIX.size + info_length + head_length
+        if magic != MAGIC or end > os.fstat(self.fd).st_size:
+            raise DamagedShard
+        if end > len(start):
+            start += runtime().pread(self.fd, end - len(start), len(start))
+        rest = start[PREFIX.size : end]
+        if xxhash.xxh3_64_intdigest(rest) != checksum:
+            raise DamagedShard
+        try:
+            info = msgspec.msgpack.decode(rest[:info_length], type=ShardInfo)
+        except msgspec.DecodeError:
+            raise DamagedShard from None
+        return info, rest[info_length:], end
+
+
+def blocks_of(ranges: Ints) -> tuple[Ints, Ints]:
+    """The blocks that each (offset, length) touches, end to end, and whose each is."""
+    first, last = ranges[:, 0] // BLOCK, (ranges.sum(axis=1) - 1) // BLOCK
+    return aranges(first, last + 1 - first), np.arange(len(ranges)).repeat(last + 1 - first)

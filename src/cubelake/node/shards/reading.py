@@ -1,0 +1,109 @@
+"""Reads sealed fields. The work is a generator, so that no thread waits for another node."""
+
+import asyncio
+from collections.abc import Generator, Mapping
+from concurrent.futures import Executor
+from typing import TypeVar
+
+import numpy as np
+
+from cubelake import kernel, sealed
+from cubelake.errors import BadGrib
+from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Ints
+from cubelake.model.field import Packing
+from cubelake.model.pieces import COUNT, ROW, expand, picked, rows_of, table_of
+from cubelake.node import table
+from cubelake.node.calls import Read
+from cubelake.node.shards.file import Shard
+from cubelake.node.shards.gathering import Gatherer, Wanted
+from cubelake.transport import Reply
+
+T = TypeVar("T")
+Steps = Generator[Wanted, Buffer, T]
+FETCH_BYTES = 8 << 20
+
+
+async def drive(steps: Steps[T], pool: Executor | None, gatherer: Gatherer) -> T:
+    """With a healthy stripe and cells in this node's shard, that is one turn on a thread."""
+    loop, got = asyncio.get_running_loop(), None
+    while isinstance(outcome := await loop.run_in_executor(pool, _step, steps, got), Wanted):
+        got = await gatherer.get(outcome)
+    return outcome
+
+
+def run_alone(steps: Steps[T]) -> T:
+    """For a read that needs no other node."""
+    outcome = _step(steps, None)
+    assert not isinstance(outcome, Wanted)
+    return outcome
+
+
+def _step(steps: Steps[T], got: Buffer | None) -> Wanted | T:
+    try:
+        return next(steps) if got is None else steps.send(got)
+    except StopIteration as stop:
+        result: T = stop.value
+        return result
+
+
+def read_sealed(shards: Mapping[int, Shard], pieces: Ints, call: Read) -> Steps[sealed.Served]:
+    forms = {stripe: shard.sealed for stripe, shard in shards.items()}
+    if call.want == "values":
+        task = sealed.values(forms, pieces, table_of(call.ranges, 2))
+    elif call.want == "digests" and call.verify:
+        served = yield from read_sealed(shards, pieces, Read("messages", b""))
+        served.parts = list(map(_digests_of, served.parts))
+        return served
+    else:
+        read = {"messages": sealed.messages, "digests": sealed.digests, "headers": sealed.headers}
+        task = read[call.want](forms, pieces)
+    try:
+        wants = next(task)
+        infos = {stripe: shard.info for stripe, shard in shards.items()}
+        while True:
+            wants = task.send((yield Wanted(wants, infos)))
+    except StopIteration as stop:
+        result: sealed.Served = stop.value
+        return result
+
+
+def fetch_sealed(shard: Shard, pieces: Ints) -> Steps[Reply[bytes]]:
+    """The first few sound fields, as a volume would give them: each with its byte index."""
+    info, pieces = shard.info, pieces[pieces[:, ROW].argsort()]
+    fields, most = expand(pieces), max(1, FETCH_BYTES * info.fields // max(1, info.bytes))
+    entries: list[tuple[int, ...]] = []
+    records: list[Buffer] = []
+    for start in range(0, int(pieces[:, COUNT].sum()), most):
+        some = picked(pieces, fields[3, start : start + most])
+        served = yield from read_sealed({info.stripe: shard}, some, Read("messages", b""))
+        for part in served.parts:
+            places = fields[1:3, fields[3].searchsorted(rows_of(part.spans))].T.tolist()
+            for place, message in zip(places, _messages_of(part), strict=True):
+                index = _index_of(message)
+                checks = table.checks(table.digest(message), index)
+                entries.append((*place, 0, len(message), len(index), kernel.seal(index), *checks))
+                records += [message, index]
+        if records:
+            break
+    return Reply(np.array(entries, "<i8").tobytes(), records)
+
+
+def _messages_of(part: sealed.Part) -> list[memoryview]:
+    whole = memoryview(part.buffers[0] if len(part.buffers) == 1 else b"".join(part.buffers))
+    lengths = np.frombuffer(part.lengths, "<i8")
+    ends = lengths.cumsum().tolist()
+    return [whole[end - size : end] for end, size in zip(ends, lengths.tolist(), strict=True)]
+
+
+def _digests_of(part: sealed.Part) -> sealed.Part:
+    return sealed.Part(part.spans, [b"".join(map(table.digest, _messages_of(part)))], b"")
+
+
+def _index_of(message: Buffer) -> bytes:
+    from cubelake.grib import describe  # ecCodes is slow to load, and most nodes never need it.
+
+    try:
+        return kernel.build_index(message, describe(message, {}).packing)
+    except BadGrib:  # An older release took it in. It is still kept, byte for byte.
+        return kernel.build_index(message, Packing("other", 0))

@@ -1,0 +1,130 @@
+"""Checks a node's shards, and makes good what they lack from the stripe's other shards."""
+
+import asyncio
+import contextlib
+from weakref import WeakValueDictionary
+
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.config import Settings
+from cubelake.errors import Conflict, Unavailable
+from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Ints
+from cubelake.node.calls import FetchHead, FillShard, InspectShard, ShardInfo, ShardReport
+from cubelake.node.disk import Disk
+from cubelake.node.shards import file
+from cubelake.node.shards.file import BLOCK, SUM_BYTES, Shard
+from cubelake.node.shards.gathering import CALL_WAIT, Got, Group, Peers
+from cubelake.node.shards.store import ShardStore, writing
+from cubelake.runtime import runtime
+
+
+class ShardRepairer:
+    def __init__(self, disk: Disk, store: ShardStore, peers: Peers, settings: Settings) -> None:
+        self._disk, self._store, self._peers, self._settings = disk, store, peers, settings
+        self._busy_until = 0.0  # so that the rate is the node's, however many run at once
+        self._filling: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
+
+    async def inspect(self, call: InspectShard) -> ShardReport:
+        if call.reread and (shard := await asyncio.to_thread(self._store.get, call.stripe)):
+            for batch in _all_blocks(shard.info):
+                await asyncio.to_thread(self._store.check, shard, batch)
+                await self._pace(_size(shard.info, batch))
+        return await asyncio.to_thread(self._store.report, call.stripe)
+
+    async def scrub(self, stripe: int, rate: float) -> None:
+        if found := await asyncio.to_thread(self._store.head, stripe):
+            shard = found[0]
+            for batch in _all_blocks(shard.info):
+                if not self._disk.holds(stripe):
+                    break
+                await asyncio.to_thread(self._store.check, shard, batch)
+                self._disk.counters["scrubbed_bytes"] += (size := _size(shard.info, batch))
+                await asyncio.sleep(size / rate)
+
+    async def finish(self, info: ShardInfo, head: Buffer, lost: set[int] | None = None) -> None:
+        """A draft becomes the shard once it is synced, and all of it has been read back."""
+        draft = await asyncio.to_thread(self._store.sync_draft, info, head)
+        for batch in _all_blocks(info):
+            damaged = await asyncio.to_thread(draft.damaged_among, batch)
+            if set(damaged.tolist()).difference(lost or ()):
+                raise Unavailable("a shard was damaged as it was written")
+        await asyncio.to_thread(self._store.install, draft, lost or set())
+
+    async def fill(self, call: FillShard) -> int:
+        async with self._filling.setdefault(call.stripe, asyncio.Lock()):
+            found = await asyncio.to_thread(self._store.head, call.stripe)
+            if found is None:
+                await self._make(call)
+            elif (found[0].info.index, found[0].info.mark) != (call.index, call.mark):
+                raise Conflict(f"the node has another shard of stripe {call.stripe}")
+            else:
+                await self._mend(call, found[0])
+            return len(self._disk.damage.get(call.stripe, ()))
+
+    async def _make(self, call: FillShard) -> None:
+        info, head = await self._fetch_head(call)
+        group, lost = Group(self._peers, call.holders, info, verify=True), set[int]()
+        body_at = len(file.header_of(info, head))
+        for batch in _all_blocks(info):
+            got = await group.get(info.index, _ranges(info, batch))
+            if not got.sound.all() and group.unreached:
+                raise Unavailable(f"too few shards of stripe {call.stripe} answer")
+            lost.update(batch[~got.sound].tolist())
+            await asyncio.to_thread(self._put, info, body_at, int(batch[0]), got)
+            await self._count(len(got.data))
+        await self.finish(info, head, lost)
+
+    def _put(self, info: ShardInfo, body_at: int, first: int, got: Got) -> None:
+        """A block that is lost gets a checksum that fails, so it never passes for sound."""
+        sums = np.frombuffer(file.checksums(info, first, got.data), f"<u{SUM_BYTES}")
+        self._store.put(info, body_at, first, got.data, np.where(got.sound, sums, ~sums).tobytes())
+
+    async def _mend(self, call: FillShard, shard: Shard) -> None:
+        info, damage = shard.info, self._disk.damage.get(call.stripe, set())
+        group = Group(self._peers, call.holders, info, verify=True)
+        for batch in file.in_batches(np.array(sorted(damage), np.int64)):
+            got = await group.get(info.index, _ranges(info, batch))
+            await asyncio.to_thread(self._overwrite, shard, batch, got)
+            damage.difference_update(batch[got.sound].tolist())
+            await self._count(len(got.data))
+        if not damage:
+            self._disk.damage.pop(call.stripe, None)
+
+    def _overwrite(self, shard: Shard, blocks: Ints, got: Got) -> None:
+        view = memoryview(got.data)
+        parts = [view[at * BLOCK :][:BLOCK] for at in np.flatnonzero(got.sound)]
+        with writing():
+            shard.mend(blocks[got.sound], b"".join(parts))
+
+    async def _fetch_head(self, call: FillShard) -> tuple[ShardInfo, bytes]:
+        for source in filter(None, call.holders.sources):
+            with contextlib.suppress(Unavailable):
+                peer = self._peers.to(source, bulk=True)
+                reply = await peer.call(FetchHead(call.stripe), timeout=CALL_WAIT)
+                if reply.value.mark == call.mark:
+                    return replace(reply.value, index=call.index), bytes(reply.body)
+        raise Unavailable(f"no node gives the head of stripe {call.stripe}")
+
+    async def _count(self, size: int) -> None:
+        self._disk.counters["repaired_bytes"] += size
+        await self._pace(size)
+
+    async def _pace(self, size: int) -> None:
+        """The time that the work itself took counts towards the wait."""
+        now, due = runtime().monotonic(), size / self._settings.repair_rate
+        self._busy_until = max(self._busy_until, now - due) + due
+        await asyncio.sleep(self._busy_until - now)
+
+
+def _all_blocks(info: ShardInfo) -> list[Ints]:
+    return file.in_batches(np.arange(file.count_blocks(info)))
+
+
+def _ranges(info: ShardInfo, blocks: Ints) -> Ints:
+    return np.insert(file.block_ranges(info, blocks), 0, info.stripe, axis=1)
+
+
+def _size(info: ShardInfo, blocks: Ints) -> int:
+    return int(file.block_ranges(info, blocks)[:, 1].sum())

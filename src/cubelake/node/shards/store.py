@@ -1,0 +1,173 @@
+"""The shards on a disk, and the drafts of those that are being written."""
+
+import contextlib
+import errno
+import io
+import logging
+import os
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import numpy as np
+
+from cubelake import sealed
+from cubelake.errors import Conflict, StorageFull, Unavailable
+from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Flags, Ints
+from cubelake.model.pieces import table_of
+from cubelake.node.calls import ReadShards, ShardInfo, ShardReport
+from cubelake.node.disk import Disk, shard_file
+from cubelake.node.files import sync_folder, write_at
+from cubelake.node.recent import announce
+from cubelake.node.shards import file
+from cubelake.node.shards.file import BLOCK, DamagedShard, Shard
+from cubelake.runtime import runtime
+from cubelake.transport import Reply
+
+log = logging.getLogger(__name__)
+SYNC_BYTES = 32 << 20  # of a draft, so that no one sync takes long
+
+
+@contextlib.contextmanager
+def writing() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        kind = StorageFull if error.errno in (errno.ENOSPC, errno.EDQUOT) else Unavailable
+        raise kind(f"the node cannot write: {error.strerror}") from error
+
+
+class ShardStore:
+    """Thread-safe. `disk.damage` has a shard's damaged blocks, or none if its header is damaged."""
+
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self._drafts = disk.root / "drafts"
+
+    def get(self, stripe: int) -> Shard | None:
+        return self.open_all([stripe]).get(stripe)
+
+    def open_all(self, numbers: Iterable[int]) -> dict[int, Shard]:
+        """Those of these that the disk has a usable shard of."""
+        found, closed = self._disk.open_shards(numbers)
+        announce([shard_file(self._disk.folder, stripe) for stripe in closed], file.FIRST_READ)
+        for stripe in closed:
+            version = self._disk.shard_changes
+            try:
+                found[stripe] = Shard(shard_file(self._disk.folder, stripe), stripe)
+            except (DamagedShard, sealed.BadHead, OSError):
+                self.report_unusable(stripe)
+            else:
+                self._disk.keep_shard_open(stripe, found[stripe], version)
+        return found
+
+    def report_unusable(self, stripe: int) -> None:
+        if self._disk.holds(stripe) and stripe not in self._disk.damage:
+            log.warning("the shard of stripe %d cannot be opened", stripe)
+            self._disk.damage.setdefault(stripe, set())
+        self._disk.close_shard(stripe)
+
+    def check(self, shard: Shard, blocks: Ints) -> Ints:
+        """Rereads these blocks, and returns the damaged ones, which repair then hears of."""
+        damaged, stripe = shard.damaged_among(blocks), shard.info.stripe
+        if new := set(damaged.tolist()) - self._disk.damage.get(stripe, set()):
+            log.warning("the shard of stripe %d has %d damaged blocks", stripe, len(new))
+            self._disk.counters["damaged_blocks"] += len(new)
+            if self._disk.holds(stripe):
+                self._disk.damage.setdefault(stripe, set()).update(new)
+        return damaged
+
+    def head(self, stripe: int) -> tuple[Shard, bytes] | None:
+        """Only of a shard that would outlast a restart."""
+        if shard := self.get(stripe):
+            try:
+                return shard, shard.head()
+            except (DamagedShard, OSError):
+                self.report_unusable(stripe)
+        return None
+
+    def report(self, stripe: int) -> ShardReport:
+        found = self.head(stripe)
+        damaged = len(self._disk.damage.get(stripe, ()))
+        return ShardReport(found[0].info if found else None, damaged)
+
+    def serve(self, call: ReadShards) -> Reply[bytes]:
+        rows = table_of(call.ranges, 3)
+        shards = self.open_all(set(rows[:, 0].tolist()))
+        sound, parts = [], []
+        for own in np.split(rows, np.flatnonzero(np.diff(rows[:, 0])) + 1):
+            flags, data = self._read(shards.get(int(own[0, 0])), own[:, 1:], call)
+            sound.append(flags)
+            parts.append(data)
+        self._disk.counters["shard_read_bytes"] += sum(map(len, parts))
+        return Reply(np.concatenate(sound).tobytes(), parts)
+
+    def put(self, info: ShardInfo, body_at: int, first: int, data: Buffer, sums: Buffer) -> None:
+        """Blocks of a draft, in any order."""
+        if len(data) > self._disk.spare():
+            raise StorageFull("the node's disk is full")
+        with self._draft(info) as fd:
+            file.write_blocks(fd, body_at, info, first, data, sums)
+            if (first * BLOCK + len(data)) % SYNC_BYTES < len(data) < info.length:
+                runtime().fdatasync(fd)
+                if info.length >= file.UNCACHED_FROM:
+                    os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def sync_draft(self, info: ShardInfo, head: Buffer) -> Shard:
+        with self._draft(info) as fd:
+            write_at(fd, file.header_of(info, head), 0)
+            runtime().fdatasync(fd)
+            try:
+                return Shard(self._draft_path(info), info.stripe)
+            except DamagedShard:
+                raise Unavailable("a shard was damaged as it was written") from None
+
+    def install(self, draft: Shard, damaged: set[int]) -> None:
+        """It replaces only a file that cannot be opened, or an equal one."""
+        info = draft.info
+        if (present := self.get(info.stripe)) and present.info != info:
+            raise Conflict(f"the node has another shard of stripe {info.stripe}")
+        with writing():
+            self._disk.attach_shard(info.stripe, self._draft_path(info), damaged)
+            sync_folder(self._disk.folder)
+        self._disk.counters["written_bytes"] += info.length
+        self.get(info.stripe)
+
+    def discard_drafts(self, stripe: int | None = None) -> None:
+        """Of one stripe, or of all."""
+        for path in sorted(self._drafts.glob(f"{stripe or '*'}.*")):
+            path.unlink(missing_ok=True)
+
+    def discard_idle_drafts(self, seen: set[tuple[Path, int]]) -> set[tuple[Path, int]]:
+        """Those that have not grown since an earlier call, whose result is `seen`."""
+        with contextlib.suppress(FileNotFoundError):
+            now = {(path, path.stat().st_blocks) for path in self._drafts.glob("*")}
+            for path, _ in sorted(now & seen):
+                path.unlink()
+            return now - seen
+        return seen
+
+    def _read(self, shard: Shard | None, ranges: Ints, call: ReadShards) -> tuple[Flags, Buffer]:
+        sound = np.full(len(ranges), bool(shard and shard.info.index == call.index))
+        if shard and sound.all():
+            blocks, whose = file.blocks_of(ranges) if call.verify else (ranges[:0, 0],) * 2
+            sound[whose[np.isin(blocks, self.check(shard, np.unique(blocks)))]] = False
+            with contextlib.suppress(OSError):
+                if sound.all():
+                    return sound, shard.read(ranges)
+                data = np.zeros(ranges[:, 1].sum(), np.uint8)
+                data[sound.repeat(ranges[:, 1])] = np.frombuffer(shard.read(ranges[sound]), "u1")
+                return sound, data.data
+            self.check(shard, np.unique(file.blocks_of(ranges)[0]))
+        return np.zeros(len(ranges), bool), bytes(int(ranges[:, 1].sum()))
+
+    @contextlib.contextmanager
+    def _draft(self, info: ShardInfo) -> Iterator[int]:
+        path = self._draft_path(info)
+        with writing():
+            self._drafts.mkdir(exist_ok=True)
+            with io.FileIO(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+") as own:
+                yield own.fileno()
+
+    def _draft_path(self, info: ShardInfo) -> Path:
+        return self._drafts / f"{info.stripe}.{info.index}"
