@@ -1,6 +1,7 @@
 """Imports point one way, in the order that docs/architecture.md gives."""
 
 import ast
+import graphlib
 import re
 from pathlib import Path
 
@@ -68,3 +69,20 @@ def test_the_catalog_is_read_only_through_its_view():
         if re.search(r"\.tables\.|catalog\.state\b(?! import)|\._state\b", path.read_text())
     ]
     assert reaching_in == []
+
+
+def test_no_modules_import_each_other_in_a_circle():
+    """Also inside a folder, inside functions, and for types alone."""
+    modules = {
+        ".".join(path.relative_to(SOURCE.parent).with_suffix("").parts).removesuffix(
+            ".__init__"
+        ): path
+        for path in SOURCE.rglob("*.py")
+    }
+    needs = {
+        module: {
+            name if name in modules else name.rpartition(".")[0] for name in imports_of(path)
+        }.difference([module])
+        for module, path in modules.items()
+    }
+    graphlib.TopologicalSorter(needs).prepare()

@@ -77,7 +77,8 @@ def _operate(rig: SimulatedRig, seed: int, seconds: float, kinds: Sequence[str])
     dice = random.Random(f"{seed}/plan")
     # With few kinds, one meets another often. With all, any can follow any.
     kinds = kinds or dice.sample(KINDS, dice.choice([6, 12, len(KINDS)]))
-    settings = SETTINGS | SHORT_TIMERS
+    # A slow repair is still under way when the next fault comes.
+    settings = SETTINGS | SHORT_TIMERS | {"repair_rate": dice.choice([200e6, 1e6, 150e3])}
     shape = {"catalog": "embedded", "nodes": dice.choice([4, 4, 5]), "settings": settings}
     records, target = rig.cluster.folder.with_name("record"), Target(str(rig.cluster.folder))
 
