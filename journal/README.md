@@ -52,3 +52,4 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [What a field means](what-a-field-means.md) | Times and periods are a pure function of the variable, and keys never move |
 | [Rereading](rereading.md) | An upgrade reads every stored header again, and moves fields between variables |
 | [What is due](what-is-due.md) | One judge, which goes by schedules, siblings and cadences that have lasted |
+| [The simulator](simulator.md) | Greenlets under a simulated machine, so that the real client, faults and judge run unchanged |

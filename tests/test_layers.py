@@ -77,7 +77,7 @@ def test_no_modules_import_each_other_in_a_circle():
         ".".join(path.relative_to(SOURCE.parent).with_suffix("").parts).removesuffix(
             ".__init__"
         ): path
-        for path in SOURCE.rglob("*.py")
+        for path in [*SOURCE.rglob("*.py"), *SOURCE.rglob("*.pyi")]
     }
     needs = {
         module: {

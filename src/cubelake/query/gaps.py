@@ -57,6 +57,8 @@ def with_gaps(verdict: Verdict, shares: list[Share], gaps: dict[str, list[Gap]])
         a, b = (twin.site_a, twin.series_a), (twin.site_b, twin.series_b)
         swap = (unread_at(a) & ~omitted_at(a))[twin.rows_a] & ~unread_at(b)[twin.rows_b]
         omitted_at(a)[twin.rows_a[swap]], omitted_at(b)[twin.rows_b[swap]] = True, False
+        neither = unread_at(a)[twin.rows_a] & unread_at(b)[twin.rows_b]  # Both sites are named.
+        omitted_at(a)[twin.rows_a[neither]] = omitted_at(b)[twin.rows_b[neither]] = False
     missing = []
     for (site, number), reasons in unread.items():
         for reason, rows in sorted(reasons.items()):  # A lost field is listed as that alone.

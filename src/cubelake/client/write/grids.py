@@ -1,8 +1,8 @@
 """Saves a grid file at a site, for the unstructured grids of some fields."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import Any, Protocol
 
 from cubelake import grib
 from cubelake.client.inputs.gridfiles import read_grid_file
@@ -11,14 +11,20 @@ from cubelake.geometry import needs_coordinates
 from cubelake.grib.grids import gridfields
 from cubelake.model.answer import Buffer
 
-if TYPE_CHECKING:
-    from cubelake.client.lake import Lake
-
 FOR_GOOD = "9999-01-01T00:00:00Z"
 
 
+class Archive(Protocol):
+    """What this needs of a `Lake`."""
+
+    @property
+    def keys(self) -> Callable[..., Any]: ...
+    @property
+    def ingest(self) -> Callable[..., Any]: ...
+
+
 def add_grid(
-    lake: "Lake", path: Path, sources: Iterable[Path | Buffer], site: str, replace: bool
+    lake: Archive, path: Path, sources: Iterable[Path | Buffer], site: str, replace: bool
 ) -> list[str]:
     """Returns the grids' names. Saves nothing unless the file fits them all."""
     fields: dict[str, list[bytes]] = {}
@@ -44,6 +50,6 @@ def add_grid(
     return list(fields)
 
 
-def _save(lake: "Lake", site: str, name: str, messages: list[bytes], version: int) -> None:
+def _save(lake: Archive, site: str, name: str, messages: list[bytes], version: int) -> None:
     marks = gridfields.MARK | {"step": str(version)}
     lake.ingest(messages, site, FOR_GOOD, gridfields.stream_of(name), marks)

@@ -3,27 +3,43 @@
 import itertools
 import socket
 import time
+from contextlib import AbstractContextManager
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any, Protocol
 
 import msgspec
 
-from cubelake.config import save_config
+from cubelake.config import LakeConfig, save_config
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.local.links.model import Conditions
 from cubelake.local.links.spec import Detour, LinkSpec
 from cubelake.local.ports import HOST, reserve_port
-
-if TYPE_CHECKING:
-    from cubelake.local.cluster import LocalCluster
+from cubelake.local.processes import ProcessTable
 
 PROXY_WAIT = 60.0
+
+
+class Cluster(Protocol):
+    """What links need of a `LocalCluster`."""
+
+    folder: Path
+    config_path: Path
+    processes: ProcessTable
+
+    @property
+    def config(self) -> LakeConfig: ...
+    def names(self, site: str | None = None, role: str | None = None) -> list[str]: ...
+    def pid(self, name: str) -> int | None: ...
+    def locked(self) -> AbstractContextManager[None]: ...
+    def reload(self) -> None: ...
+    def wait_acquainted(self, *names: str) -> None: ...
+    def failure(self, name: str, what: str) -> Unavailable: ...
 
 
 class Links:
     """Two sites talk directly until their link is first set or cut. Changes hold on return."""
 
-    def __init__(self, cluster: "LocalCluster") -> None:
+    def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
 
     def set(self, a: str, b: str, **conditions: Any) -> LinkSpec:

@@ -1,0 +1,87 @@
+# The simulator
+
+## The problem
+
+The release's races showed only with real processes. The promise check's seed fixed the faults but not how they interleaved, so a
+finding had to be explained from logs, and no rerun could show that the fix was the fix. Sealing was about to add many more such races.
+
+## Options
+
+| Option | For | Against |
+| --- | --- | --- |
+| Rewrite the servers as state machines (events in, instructions out), and drive those | Fastest, and cleanest to reason about | Tests the decisions and not the code around them. Past bugs were in that code too: an `await` between a check and a write, a missing sync |
+| One asyncio loop for all servers, with pools run inline | Small | No pause or kill of one process; no thread that stops between a write and its sync; needs an asynchronous client, so a second workload |
+| Real threads, passing one baton | No dependency | A killed thread cannot be abandoned cheaply, and a switch is a system call |
+| **Greenlets under a simulated machine** | Any code that blocks runs unchanged: the blocking client, the workload, the fault schedule, the sweep | Must replace parts of the standard library. Stack traces of hung threads are harder to get |
+
+Only the last was built. The reason was reuse: the first run used the promise check's workload, faults, census and judge as
+they were, and so did every fault that was added to the check afterwards. The decisions of upkeep were made pure functions
+as well, and have tests of their own.
+
+Each server has its own event loop, whose selector parks a greenlet. That makes a pause or a kill one flag.
+
+## Disks
+
+The first idea was a file system in memory. The kernel reads by descriptor from C, and SQLite has its own I/O, so that would
+have needed a second implementation of both. The files are real instead, on a tmpfs. A sync notes what the file or folder
+held when the call began. A power cut compares that with what is there, and keeps or drops each sector and each name. It
+needs no hook on writes, so it also judges code that is written later.
+
+A rename is decided by inode. Decided by name, a move between folders could vanish from both, which no journalling file
+system does.
+
+## What broke determinism, or would have
+
+| Source | Cure |
+| --- | --- |
+| Hashes of strings | The command starts itself again with `PYTHONHASHSEED=0` |
+| Sets of tasks, futures and connections, hashed by address | They are hashed by order of first use |
+| Finalizers, which close sockets when the collector runs | It runs only at fixed virtual times |
+| SQLite's random salts, which change the bytes that `flip-bytes` chooses among | Its generator is seeded |
+| Inode numbers and change times, by which a journal knows that it was copied | The runtime numbers them in order of first sight |
+| Caches warmed by an earlier seed | Each seed is a fork of one process |
+
+## The runtime, and a wrong guess
+
+The guess was that replacing the standard library would be enough, and a runtime object mere ceremony. Within half an hour,
+new server code used `threading.get_ident` as a key, `pthread_getcpuclockid` (which crashed the process when given a
+simulated thread), `flock` on a folder, and a file's inode and change time. Each broke the simulator in its own way. So
+servers now get all of that from `runtime()`, and ruff refuses the direct calls. The standard library is still replaced, for
+the client and for other people's code.
+
+The runtime travels in a context variable. Passing it to each constructor would have touched every signature for no gain in
+tests. One trap: a callback queued by one simulated process on another's loop carried the caller's context, and so its runtime.
+
+## Speed
+
+The guess was 30 CPU seconds a seed. It is flat: no function takes over 7%, which is ecCodes opening messages. Event loops
+take 46% and pool threads 28%. The simulator's own switching is about 10%. It is the servers' Python that costs, so it gets
+faster when they do.
+
+## What it found
+
+| Finding | Seen in | Fix |
+| --- | --- | --- |
+| A power cut left a volume's table without its data file, and nothing ever deleted it | 7 of the first 12 seeds | A table alone counts as a volume |
+| One flipped bit in the embedded catalog's schema stopped the site for good | 1 of 12 | A damaged file is put aside and rebuilt from the nodes |
+| Freeing space on a full disk raised a bare `ENOSPC` | 4 calls in 12 seeds | It is `Unavailable`, and is tried again |
+| A job that repeats at once spun when it failed | By a bug of the simulator's own | A pause after a failure |
+| A gateway that started on another lake's catalog had that lake's disk opened and written | 28 of 64 | A disk tells only its label until most disks or a trusted catalog vouch for it |
+| A disk that hung with no read under way held uploads for 16 s | 8 of 64 | Half the deadline for writes |
+| With a key at two sites and neither able to give it, the answer named only one | 2 of 64 | Both are named |
+| The judge took any unreachable key for a wholly silent site, and flagged right answers | 5 of 64 | It judges by the listed keys |
+
+## The four old bugs
+
+Seeds of 150 s, with each fix taken out in turn.
+
+| Bug | Faults | Seeds that showed it |
+| --- | --- | --- |
+| Rollback | Chosen by the seed | 6 of the 6 that finished |
+| Last-copy deletion | Chosen by the seed | 2 of 8 |
+| Overlapping repairs | Chosen by the seed | 2 of 16 |
+| Dropped repairs | Chosen by the seed, repair at 200 MB/s | 0 of 16 |
+| Dropped repairs | Four kinds, repair slowed in two seeds of three | 2 of 32 |
+
+At full speed a repair of these small disks ends within a second, before the next fault can cut the janitor off. So a seed now
+also draws the speed of repair.
