@@ -52,6 +52,24 @@ def test_ingest_states_the_expiry_replays_and_backfills(lake, run_cli, tmp_path)
     assert "_cli2: 1 step saved" in ingest(field(4, expver="cli2"))
 
 
+def test_ls_keeps_only_the_matching_simulation_of_a_stream(lake, run_cli):
+    lake.connect().ingest([field(1, expver=own) for own in ("cli8", "cli9")], stream="cli-both")
+    [found] = json.loads(run_cli("ls", lake, "expver=cli9", "--json").stdout)["simulations"]
+    assert found["keys"]["expver"] == "cli9"
+
+
+def test_a_schedule_and_a_join(lake, run_cli, tmp_path):
+    for expver, days in (("cli5", (1, 8)), ("cli6", (15,))):
+        path = write(tmp_path / "a.grib", *(field(day, expver=expver) for day in days))
+        run_cli("ingest", lake, path, "--site", "orca", "--schedule", "7d")
+    asked = "expver=cli5/cli6,date=19900101/to/19900120"
+    run_cli("download", lake, asked, "--join", "expver", "-o", tmp_path / "all.grib")
+    wanted = field(1, expver="cli5"), field(8, expver="cli5"), field(15, expver="cli6")
+    assert (tmp_path / "all.grib").read_bytes() == b"".join(wanted)
+    refused = run_cli("ingest", lake, path, "--site", "orca", "--schedule", "weekly", check=False)
+    assert "schedule" in refused.stderr and refused.returncode
+
+
 def test_ls_shows_streams_and_keys(lake, run_cli):
     table = run_cli("ls", lake, "expver=cli1").stdout
     assert all(text in table for text in ("orca", STREAM, "param=2t", "3 fields", "in 28 days"))

@@ -68,6 +68,34 @@ def test_each_month_is_judged_by_its_own_cadence(lake):
         lake.extract(request | {"time": "0000"}, feature=POINT, reduce="monthly-mean")
 
 
+def test_a_schedule_decides_what_is_due_from_the_first_step_on(lake):
+    case, schedule = {"case": "scheduled", "type": "an"}, {"every": timedelta(hours=12)}
+    day = case | {"date": "20020101", "time": "all"}
+    for when, lacking in zip(times("2002-01-01", 2, 12), ([("1200",)], []), strict=True):
+        with lake.step("orca", set=case, schedule=schedule) as step:
+            step.put(field(when))
+        assert missing(lake, day, "time") == lacking
+    assert len(lake.extract(day, feature=POINT, reduce="daily-mean")) == 1
+
+    case = {"case": "annual"}
+    years = [field(datetime(year, 1, 1)) for year in (2000, 2001, 2002)]
+    request = case | {"date": "20000101/to/20021231"}
+    lake.ingest(years, set=case)
+    assert missing(lake, request)
+    lake.ingest(years[:1], set=case, schedule="1y")
+    assert len(lake.extract(request, feature=POINT, reduce="yearly-mean")) == 3
+    lake.ingest(years[:1], set=case, schedule=[{"every": "6mo"}])
+    assert missing(lake, request, "date") == [("20000701/to/20020701/by/365",)]
+    with pytest.raises(cubelake.Incomplete):
+        lake.extract(request, feature=POINT, reduce="yearly-mean")
+
+    case = {"case": "stepped"}
+    run = [field(datetime(2000, 1, 1), step=hours) for hours in (0, 6, 12, 18, 24, 30)]
+    lake.ingest(run, set=case, schedule="step=0/to/42/by/6")
+    means = lake.extract(case | {"step": "all"}, True, feature=POINT, reduce="daily-mean")
+    assert means.series()[0].whole.tolist() == [True, False]
+
+
 def test_a_historical_run_and_its_scenario_make_one_series(lake):
     days, runs = times("2014-12-01", 62, 24), {"hist": "cmip6", "ssp3-7.0": "scenariomip"}
 
@@ -81,8 +109,8 @@ def test_a_historical_run_and_its_scenario_make_one_series(lake):
     lake.ingest(scenario, "lynx")
     asked = {"expver": "join", "experiment": "hist/ssp3-7.0", "date": "20141201/to/20150131"}
     joined = asked | {"join": "experiment"}
-    assert bytes(lake.download(joined)) == b"".join(history + scenario[3:])
-    result = lake.extract(joined, feature=POINT)
+    assert bytes(lake.download(asked, join="experiment")) == b"".join(history + scenario[3:])
+    result = lake.extract(asked, feature=POINT, join="experiment")
     [series] = result.series()
     assert np.array_equal(series.times, np.array(days, "M8[s]"))
     assert [key["experiment"] for key in series.keys()] == ["hist"] * 31 + ["ssp3-7.0"] * 31  # noqa: SIM118

@@ -161,6 +161,13 @@ class NoteRivals(Record):
     gone: bytes = b""
 
 
+class Declare(Record):
+    """A writer has said at which times, members and levels these variables are to be written."""
+
+    variables: list[int]
+    schedule: bytes
+
+
 class Relabelling(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     """From each of the steps `firsts` on, a variable's fields are those of another."""
 
@@ -237,6 +244,7 @@ AnyRecord = (
     | Withdraw
     | NoteWriter
     | NoteRivals
+    | Declare
     | Relabel
     | Abandon
     | Expire

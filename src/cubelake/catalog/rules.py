@@ -1,5 +1,6 @@
 """How each record changes the state. Deterministic: every gateway must come to the same result."""
 
+import functools
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from sys import intern
@@ -22,6 +23,7 @@ from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.pieces import table_of
 from cubelake.query import Cadence
+from cubelake.query.completeness.schedule import Schedule
 
 
 class HalfApplied(CubelakeError):
@@ -73,6 +75,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
             return _enrol(state, record)
         case r.Define():
             _define(state, record)
+        case r.Declare():
+            _declare(state, record)
         case r.Expire():
             _expire(state, record.now)
         case r.Forget():
@@ -132,6 +136,16 @@ def _define(state: State, record: r.Define) -> None:
             state.index_variable(variable)
         else:
             revising.redescribe(state, number, variable)
+
+
+def _declare(state: State, record: r.Declare) -> None:
+    schedule, variables = Schedule.unpack(record.schedule), state.tables.variables
+    declared = functools.cache(lambda cadence: Cadence.unpack(cadence).declaring(schedule).pack())
+    for number in record.variables:
+        variables[number] = replace(variables[number], cadence=declared(variables[number].cadence))
+        state.tables.reshaped[number // VARIABLES_A_PAGE] = state.index
+    for stream in {s.name: s for n in record.variables for s in state.streams_of[n][-1:]}.values():
+        state.note_change(stream)  # Other sites hear of a page only with a stream.
 
 
 def _open(state: State, record: r.Open) -> int:

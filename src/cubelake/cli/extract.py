@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 
 SERIES_SHOWN = 40
 as_of_option = click.option("--as-of", metavar="SNAPSHOT", help="Read the lake as it was then.")
+join_option = click.option("--join", metavar="KEY", help="Make one series of its listed values.")
 
 
 class Destination(click.Path):
@@ -52,6 +53,7 @@ class Destination(click.Path):
 @click.option("--cost", is_flag=True, help="Only say what the request would take.")
 @click.option("--plot", type=Destination(".png", ".svg", ".pdf"), help="Draw a series or a map.")
 @as_of_option
+@join_option
 @partial_option
 def extract(
     lake: str,
@@ -62,6 +64,7 @@ def extract(
     cost: bool,
     plot: Path | None,
     as_of: str | None,
+    join: str | None,
     partial: bool,
     site: str | None,
 ) -> None:
@@ -73,9 +76,15 @@ def extract(
     progress = sys.stderr.isatty()
     with open_lake(lake, site) as connected:
         if cost:
-            return _print_cost(connected.cost(request, feature=feature, reduce=reduce))
+            return _print_cost(connected.cost(request, feature=feature, reduce=reduce, join=join))
         result = connected.extract(
-            request, partial, feature=feature, reduce=reduce, progress=progress, as_of=as_of
+            request,
+            partial,
+            feature=feature,
+            reduce=reduce,
+            progress=progress,
+            as_of=as_of,
+            join=join,
         )
     click.echo(
         f"{counted(len(result), 'field')} in {result.seconds:.2f} s:"
@@ -144,14 +153,21 @@ def _print_summary(result: "Result") -> None:
 @click.argument("request", callback=request_text)
 @click.option("-o", "--output", type=Destination(), required=True, help="The GRIB file to write.")
 @as_of_option
+@join_option
 @partial_option
 def download(
-    lake: str, request: str, output: Path, as_of: str | None, partial: bool, site: str | None
+    lake: str,
+    request: str,
+    output: Path,
+    as_of: str | None,
+    join: str | None,
+    partial: bool,
+    site: str | None,
 ) -> None:
     """Fetch whole fields, byte for byte as they were ingested."""
     with open_lake(lake, site) as connected:
         got = connected.download(
-            request, output, partial, progress=sys.stderr.isatty(), as_of=as_of
+            request, output, partial, progress=sys.stderr.isatty(), as_of=as_of, join=join
         )
     assert not isinstance(got, bytes)
     warn_missing(got.missing)

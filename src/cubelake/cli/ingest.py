@@ -39,6 +39,9 @@ OUTCOMES = {"replayed": "already there", "expired": "EXPIRED", "pending": "await
 @click.option("--supersede", is_flag=True, help="Replace the run from the first step that differs.")
 @click.option("--part", type=click.IntRange(0), help="Which part of each step these files are.")
 @click.option("--of", type=click.IntRange(1), help="How many parts each step has.")
+@click.option(
+    "--schedule", metavar="WHEN", help="What the run is to write: 6h, or as step=0/to/48/by/6."
+)
 @json_option
 @access_options
 def ingest(
@@ -53,6 +56,7 @@ def ingest(
     supersede: bool,
     part: int | None,
     of: int | None,
+    schedule: str | None,
     as_json: bool,
 ) -> None:
     """Save GRIB files or folders at a site.
@@ -72,6 +76,7 @@ def ingest(
             supersede=supersede,
             part=part,
             of=of,
+            schedule=schedule,
             progress=sys.stderr.isatty(),
         )
     click.echo(msgspec.json.encode(receipt) if as_json else printable(describe_receipt(receipt)))

@@ -1,7 +1,9 @@
 """`ls`: what exists, where, and until when."""
 
+import functools
 import os
 import re
+from typing import TYPE_CHECKING
 
 import click
 import msgspec
@@ -13,6 +15,9 @@ from cubelake.cli.options import json_option, partial_option, request_text
 from cubelake.model.field import key_text
 from cubelake.model.simulations import Parameter, Simulation, Simulations
 from cubelake.query.window import time_text as valid_text
+
+if TYPE_CHECKING:
+    from cubelake.client.read.listing import Keys
 
 VALUES_SHOWN = 8
 NAME = re.compile(r"[\w.+-]+")
@@ -55,8 +60,11 @@ def ls(
         listed = connected.simulations(name=name)
         sites = connected.ls().sites if as_json else []
         if selector:
-            streams = _streams(listed) if name else connected.keys(selector, partial=True).streams
-            listed.simulations = [each for each in listed.simulations if _is_in(each, streams)]
+            streams = (
+                _streams(listed)
+                if name
+                else _keep_matching(listed, connected.keys(selector, partial=True))
+            )
             for each in sites:
                 if each.reachable:  # of the others, nobody can say what matches
                     each.streams = [s for s in each.streams if (each.site, s.name) in streams]
@@ -72,11 +80,18 @@ def _streams(listed: Simulations) -> set[tuple[str, str]]:
     return {(held.site, stream) for held in holdings for stream in held.streams}
 
 
-def _is_in(simulation: Simulation, streams: set[tuple[str, str]]) -> bool:
-    return any(
-        not held.reachable or any((held.site, stream) in streams for stream in held.streams)
-        for held in simulation.sites
-    )
+def _keep_matching(listed: Simulations, found: "Keys") -> set[tuple[str, str]]:
+    """Returns the matching streams. One of them may hold several simulations."""
+    values_of = functools.cache(found.values_of)
+
+    def matches(simulation: Simulation) -> bool:
+        streams = {(held.site, stream) for held in simulation.sites for stream in held.streams}
+        has_keys = tuple(simulation.keys.values()) in values_of(tuple(simulation.keys))
+        is_unknown = not all(held.reachable for held in simulation.sites)
+        return is_unknown or (has_keys and not streams.isdisjoint(found.streams))
+
+    listed.simulations = list(filter(matches, listed.simulations))
+    return found.streams
 
 
 def _print_listing(listed: Simulations) -> None:

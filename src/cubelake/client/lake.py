@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from cubelake.client.files import drafting
-from cubelake.client.inputs.requests import RequestLike, encode_query
+from cubelake.client.inputs.requests import RequestLike, encode_query, schedule_text
 from cubelake.client.net.connection import Endpoint, Timeouts
 from cubelake.client.net.exchange import Exchange
 from cubelake.client.net.gateways import Gateways, target
@@ -122,14 +122,16 @@ class Lake:
         progress: Progress | bool | None = None,
         most_values: int | None = None,
         as_of: str | None = None,
+        join: str | None = None,
     ) -> Result:
         """Cut a feature out of every field that the request names.
 
         An answer of more than `most_values` raises TooLarge before its values arrive.
         With the `snapshot` of an earlier result as `as_of`, the lake is read as it was then.
+        `join` names a key whose listed values make one series through time.
         """
         began = time.perf_counter()
-        query = encode_query(request, partial, feature, reduce, as_of)
+        query = encode_query(request, partial, feature, reduce, as_of, join)
         with reporting(progress, "extracting") as report:
             result = self._ask(
                 "/v1/extract",
@@ -154,9 +156,10 @@ class Lake:
         *,
         progress: Progress | bool | None = None,
         as_of: str | None = None,
+        join: str | None = None,
     ) -> Download | GribBytes:
         """The original messages in key order: written to `path`, or else returned as bytes."""
-        query = encode_query(request, partial, as_of=as_of)
+        query = encode_query(request, partial, as_of=as_of, join=join)
         with reporting(progress, "downloading") as report:
             if path is None:
                 return self._ask("/v1/download", query, lambda got: download_bytes(got, report))
@@ -166,9 +169,16 @@ class Lake:
                     "/v1/download", query, lambda got: download_file(got, file, draft, report)
                 )
 
-    def cost(self, request: RequestLike, *, feature: Any = None, reduce: Any = None) -> Cost:
+    def cost(
+        self,
+        request: RequestLike,
+        *,
+        feature: Any = None,
+        reduce: Any = None,
+        join: str | None = None,
+    ) -> Cost:
         """What an extraction would take, or without a feature a download. Nothing is read."""
-        query = msgspec.Raw(encode_query(request, True, feature, reduce))
+        query = msgspec.Raw(encode_query(request, True, feature, reduce, join=join))
         return self._gateways.json(Cost, "POST", "/v1/cost", query)
 
     def keys(
@@ -210,13 +220,14 @@ class Lake:
         supersede: bool = False,
         part: int | None = None,
         of: int | None = None,
+        schedule: Any = None,
         progress: Progress | bool | None = None,
     ) -> Receipt:
         """Save files, folders or bytes, or an iterable of them. Returns once all are saved.
 
         `grid` is a grid file, which is saved first, as by `add_grid`. With `supersede` the files
         replace their simulation from the first step that differs. With `part` and `of`, each step
-        waits for the other parts.
+        waits for the other parts. `schedule` says at which times these variables are written.
         """
         from cubelake.client.write.ingest import ingest
         from cubelake.client.write.sources import rereadable
@@ -225,7 +236,9 @@ class Lake:
             paths_or_bytes = rereadable(paths_or_bytes)
             self.add_grid(grid, paths_or_bytes, site, replace=replace_grid)
         site, overrides = self._gateways.site_named(site), _texts(set)
-        path = _ingest_target(site, "files", stream, expires, overrides, supersede, part, of)
+        path = _ingest_target(
+            site, "files", stream, expires, overrides, supersede, part, of, schedule
+        )
         with reporting(progress, "ingesting") as report:
             return ingest(self._gateways, site, path, paths_or_bytes, stream, overrides, report)
 
@@ -252,10 +265,13 @@ class Lake:
         of: int | None = None,
         *,
         supersede: bool = False,
+        schedule: Any = None,
     ) -> Step:
         """A step to `put` messages in. It commits on a clean exit from `with`, and only then."""
         site = self._gateways.site_named(site)
-        path = _ingest_target(site, "step", stream, expires, _texts(set), supersede, part, of)
+        path = _ingest_target(
+            site, "step", stream, expires, _texts(set), supersede, part, of, schedule
+        )
         if stream or part is not None:
             turn = zlib.crc32((stream or "").encode()) + (part or 0)
         else:  # only the gateway will know the stream's name
@@ -363,6 +379,7 @@ def _ingest_target(
     supersede: bool,
     part: int | None,
     of: int | None,
+    schedule: Any,
 ) -> str:
     if (part is None) != (of is None):
         raise BadRequest("part= and of= go together")
@@ -376,4 +393,5 @@ def _ingest_target(
         part=part,
         of=of,
         supersede="true" if supersede else None,
+        schedule=None if schedule is None else schedule_text(schedule),
     )

@@ -13,6 +13,7 @@ from cubelake.model.api import Query
 from cubelake.query import jsonable
 from cubelake.query.parse.native import plain_value
 from cubelake.query.parse.reduce import read_stages, regions_by
+from cubelake.query.parse.schedules import read_schedule
 
 RequestLike = Mapping[str, Any] | str | os.PathLike[str] | Query
 
@@ -23,6 +24,7 @@ def encode_query(
     feature: Any = None,
     reduce: Any = None,
     as_of: str | None = None,
+    join: str | None = None,
 ) -> bytes:
     """From a mapping, from MARS, JSON or YAML text, or from a Path to such text."""
     if isinstance(request, Query):  # Someone else's, so no file that it names is opened.
@@ -38,8 +40,9 @@ def encode_query(
     keys = jsonable(given)
     if reduce is not None and keys.setdefault("reduce", reduce) is not reduce:
         raise BadRequest("the request has a `reduce` already; give only one")
-    if as_of is not None and keys.setdefault("as_of", as_of) != as_of:
-        raise BadRequest("the request has another `as_of` already; give only one")
+    for name, value in (("as_of", as_of), ("join", join)):
+        if value is not None and keys.setdefault(name, value) != value:
+            raise BadRequest(f"the request has another `{name}` already; give only one")
     if feature is not None:
         # Its many vertices are left to the encoder.
         keys["feature"] = load_feature(feature, _columns_named(keys.get("reduce")))
@@ -47,6 +50,14 @@ def encode_query(
         return msgspec.json.encode(Query(keys, bool(partial)), enc_hook=plain_value)
     except (TypeError, ValueError, RecursionError) as error:
         raise BadRequest(f"the request cannot be sent as JSON: {error}") from error
+
+
+def schedule_text(schedule: Any) -> str:
+    """Checked here too, so that a slip is found before any file is sent."""
+    plain = plain_value(schedule)
+    text = plain if isinstance(plain, str) else msgspec.json.encode(plain).decode()
+    read_schedule(text)
+    return text
 
 
 def _columns_named(reduce: Any) -> list[str]:

@@ -24,7 +24,17 @@ class Keys(Iterator[dict[str, str]]):
         self.missing = ledger.end.missing
         self.snapshot = ledger.end.snapshot
         self.partial = bool(self.missing)
-        self._keys = (key for series in merge(ledger.pieces()) for key in series.keys())  # noqa: SIM118
+        self._series = merge(ledger.pieces())
+        self._keys = (key for series in self._series for key in series.keys())  # noqa: SIM118
+
+    def values_of(self, names: tuple[str, ...]) -> set[tuple[str | None, ...]]:
+        """The distinct combinations, without spelling every key. `step` is not among them."""
+        found = set()
+        for series in self._series:
+            bases = series.moments.base
+            for base in np.unique(bases).tolist() if "date" in names else bases[:1].tolist():
+                found.add(tuple(map(series.variable.key_at(base, 0).get, names)))
+        return found
 
     def __next__(self) -> dict[str, str]:
         return next(self._keys)

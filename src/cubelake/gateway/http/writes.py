@@ -37,6 +37,7 @@ class IngestQuery(AtSite):
     of: int | None = None
     set: list[str] = []
     supersede: bool = False
+    schedule: str | None = None
 
 
 @routes.post("/v1/ingest")
@@ -57,7 +58,7 @@ async def ingest(request: web.Request) -> web.Response:
         query.supersede,
     )
     chunks = _chunks(request, gateway.site.settings.abandon_after)
-    return reply(await gateway.ingest.save(chunks, terms))
+    return reply(await gateway.ingest.save(chunks, terms, query.schedule))
 
 
 @routes.post("/v1/expiry")

@@ -7,12 +7,14 @@ from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.balance import Intake
 from cubelake.gateway.writing.commit import Committer
+from cubelake.gateway.writing.declaring import declare
 from cubelake.gateway.writing.fields import Field, Terms, key_of
 from cubelake.gateway.writing.parts import Parts
 from cubelake.gateway.writing.upload import Upload
 from cubelake.gateway.writing.volumes import Volumes
 from cubelake.model.api import Receipt
 from cubelake.query import parse_expiry
+from cubelake.query.parse.schedules import read_schedule
 from cubelake.runtime import runtime
 
 LONGEST_NAME = 200
@@ -36,9 +38,13 @@ class Ingest:
     def lag(self) -> float:
         return max((runtime().monotonic() - upload.began for upload in self._uploads), default=0.0)
 
-    async def save(self, chunks: AsyncIterator[bytes], terms: Terms) -> Receipt:
+    async def save(
+        self, chunks: AsyncIterator[bytes], terms: Terms, schedule: str | None = None
+    ) -> Receipt:
         self._check(terms)
         site, receipt = self._site, None
+        if declared := [] if schedule is None else read_schedule(schedule):
+            await site.catalog.require_format(2, "A schedule")
         if terms.supersede or (terms.part is not None and not terms.running):
             await site.catalog.require_format(2, "`supersede`, or sending files in parts,")
         upload = Upload(site, self.volumes, terms, self._uploads)
@@ -55,6 +61,8 @@ class Ingest:
                 else:
                     receipt = await Parts(site, self._committer, fields, terms, expires).commit()
             assert receipt
+            if declared:
+                await declare(site, declared, sorted({one.variable for one in fields}))
             if terms.running:
                 receipt.lighter_gateway = self.intake.lighter(
                     receipt.bytes, self.intake.total - brought, self._intakes_elsewhere()

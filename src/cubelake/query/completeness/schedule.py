@@ -90,6 +90,13 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True):
     def __bool__(self) -> bool:
         return bool(self.declarations)
 
+    def pack(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    @classmethod
+    def unpack(cls, packed: bytes) -> "Schedule":
+        return msgspec.msgpack.decode(packed, type=cls)
+
     def then(self, later: "Schedule") -> "Schedule":
         kept = self.declarations
         for declaration in later.declarations:
