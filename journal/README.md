@@ -27,6 +27,10 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Missing keys](missing-keys.md) | An answer is compared with its request once for each distinct timeline |
 | [Geometry](geometry.md) | Areas are spans on parallels, found without the grid's coordinates |
 | [Reductions](reductions.md) | Exact sums, so the bits do not depend on where the fields lie |
+| [One aggregator](one-aggregator.md) | Nodes, sites and the client run one cascade over one plan, at the price of a round trip |
+| [Statistics that make sense](statistics-that-make-sense.md) | Running totals are known by their periods, and dates mean days only where runs cut them |
+| [Regions](regions.md) | Areas as runs of cells, and fractions from the outline alone |
+| [Block sums](block-sums.md) | Sums of packed integers, used only where they provably give the defined bits |
 | [Client results](client-results.md) | Frames decode straight into the answer's arrays |
 | [Fair sharing](fair-sharing.md) | Queues ordered by each analyst's cost so far, in place of rate limits |
 | [Format gate](format-gate.md) | One number, raised when every process reads it, and marks that stop the older release |

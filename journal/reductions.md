@@ -9,7 +9,7 @@ few lines that an analyst can run.
 
 ## How to add
 
-Weighted sums of rows of 1,001 cells, on one core (`benchmarks/reductions.py`):
+Weighted sums of rows of 1,001 cells, on one core:
 
 | Way | ns a value | Merges across nodes | Definition |
 | --- | --- | --- | --- |
@@ -28,26 +28,17 @@ differ from field to field, and a decimal scale rounds each value.
 The wrong guess was that NumPy would do, at 3 ns a value. In the nodes, an area mean of 88 million
 values took 1.78 s of CPU and 0.37 s, against 0.56 s and 0.09 s for a minimum and maximum. That was
 slower than sending every value. With the C routine it takes 0.54 s and 0.08 s. Rows that two rounds
-cannot hold still go through NumPy, and one test covers both paths. Sums over time remain in NumPy,
-at about twice the nodes' CPU of a maximum.
+cannot hold still go through NumPy, and one test covers both paths. Sums over time stayed in NumPy
+at first, at twice the nodes' CPU of a maximum. They now go through three running terms in C, each
+taking the rounding error of the one before: 1.2 to 1.7 ns a value, and 3.5 to 4 with squares.
 
 Weights come from sines, whose last bit may differ between processors. They are rounded to float32,
 which hides nearly every such difference. That was not tested on mixed hardware.
 
 ## Fields held twice
 
-Sites read before the entry gateway has compared their shares, so a partial may include fields that
-the verdict then omits as twins. The options, none of them timed:
-
-- Wait for the verdict before reading. Every request pays a second round trip.
-- Send each step's value and reduce at the entry. Nothing is saved on the links.
-- Subtract the twins afterwards. That cannot undo a minimum or maximum of omitted rivals.
-- Read at once, but keep the snapshot open. If the verdict omits part of a series, ask again with
-  the runs cut at those rows.
-
-The last was chosen: only requests with twins pay. A partial names the rows that it covers, so the
-client drops omitted runs as it drops omitted rows. It also checks that no run is half omitted,
-which can happen if a site is lost midway, and then asks again.
+At first sites read before the verdict, and read again with their runs cut if it omitted twins.
+Now they wait for it: see [one aggregator](one-aggregator.md).
 
 ## What makes a period whole
 
