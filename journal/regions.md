@@ -35,7 +35,7 @@ the listed cells on every kind of grid.
 
 It needs only a map on which cells are unit squares and areas are kept: longitude and the sine of
 latitude, HEALPix's own projection, or the grid's. Unstructured grids have no cell outlines here,
-so they take weights by centre only.
+so there a cell is the ground nearest to its centre, and its share is sampled.
 
 Only crossed cells get a fraction, and the rest go by their centres. An outline that runs exactly
 along a cell's edge may touch the neighbour by rounding, so shares below 1e-9 are dropped.

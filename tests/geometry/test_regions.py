@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 import shapely
 
-from cubelake.errors import BadRequest
 from cubelake.geometry import OffGrid, parse_feature
 from cubelake.geometry.parsing.geojson import read_regions
 from cubelake.geometry.regions.sampling import centres
@@ -63,11 +62,8 @@ def test_runs_hold_the_listed_cells(name, stage):
     grid, random = case(name), np.random.default_rng(1)
     around = random.integers(0, grid.spec.size, 6)
     shapes = [blob(random, grid.latitude[at], grid.longitude[at], 30) for at in around]
-    try:
-        assert_runs_are_the_listed_cells(grid.spec, regions(shapes), stage)
-        assert_runs_are_the_listed_cells(grid.spec, parse_feature(WORLD)[0], stage)
-    except BadRequest as error:
-        assert stage.fractions and "rotated" in grid.spec.kind and "not known" in str(error)
+    assert_runs_are_the_listed_cells(grid.spec, regions(shapes), stage)
+    assert_runs_are_the_listed_cells(grid.spec, parse_feature(WORLD)[0], stage)
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -125,6 +121,19 @@ def test_tiles_share_out_a_regional_grids_cells(name):
     found = select_regions(grid.spec, regions(tiles), None, FRACTION)
     assert found.areas == pytest.approx(list(map(true_area, tiles)), rel=1e-2)
     assert found.shares.tolist() == [1] * 4
+
+
+def test_fractions_of_cells_without_outlines():
+    like, shapes = case("gaussian"), [shapely.box(3, 40, 31, 57), shapely.box(11, 42, 11.2, 42.1)]
+    exact = list_regions(like.spec, regions(shapes), None, FRACTION)
+    spec = GridSpec("mesh", "unstructured_grid", like.spec.size)
+    coordinates = like.latitude, like.longitude, like.select(WORLD).weights()
+    found = list_regions(spec, regions(shapes), coordinates, FRACTION)
+    got, expected = np.zeros((2, 2, spec.size))
+    got[found.regions, found.cells.index] = found.weights
+    expected[exact.regions, exact.cells.index] = exact.weights
+    assert (np.abs(got - expected).max(axis=1) < 0.1 * expected.max(axis=1)).all()
+    assert got.sum(axis=1) == pytest.approx(expected.sum(axis=1), rel=0.01)
 
 
 def test_a_repeated_meridian_counts_once():

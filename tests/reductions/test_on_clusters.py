@@ -70,6 +70,7 @@ def requests(lake):
         ({"area": EVERY, "time": EVERY, "period": "month"}, 16),
         ({"area": "mean", "time": ["std", "p90", "p25", "trend", "max"], "period": "month"}, 5),
         ({"time": ["std", "trend"], "period": "all"}, 2),
+        ([{"time": "anomaly", "baseline": "20200101/to/20200131"}, "area-max/monthly-mean"], 1),
         ({"area": "max", "time": ["count", "fraction", "spell"], "above": 1, "period": "all"}, 3),
         (
             [

@@ -3,6 +3,7 @@
 import json
 import pickle
 from datetime import datetime, timedelta
+from urllib.request import Request, urlopen
 
 import numpy as np
 import pandas as pd
@@ -113,6 +114,16 @@ def test_regions_in_every_format(shared_cluster, lake, days, run_cli, tmp_path):
     [document] = json.loads(result.save(tmp_path / "a.json").read_text())["series"]
     assert document["regions"] == list(SHAPES) and np.shape(document["share"]) == (25, 3)
     assert not complaints(tmp_path / "a.nc")
+
+
+@pytest.mark.parametrize("kind", ["csv", "json", "netcdf", "covjson"])
+def test_regions_over_plain_http(shared_cluster, days, kind):
+    reduce = [{"area": "mean", "by": "name"}, {"time": "p90", "period": "month"}]
+    body = {"request": days | {"feature": BASINS, "reduce": reduce, "format": kind}}
+    headers = {"Authorization": f"Bearer {shared_cluster.token}"}
+    call = Request(f"{shared_cluster.url()}/v1/extract", json.dumps(body).encode(), headers)
+    with urlopen(call) as reply:
+        assert b"islands" in reply.read()
 
 
 def test_a_mask_from_another_sites_field(lake, days):

@@ -12,6 +12,7 @@ MAX_COMBINATIONS = 200_000  # of the keys other than time
 MAX_MOMENTS = 5_000_000  # of one series; a century of hours is 876,600
 MAX_STAGES = 8  # of a reduction
 MAX_STATISTICS = 64  # of all its stages, multiplied
+MAX_UNFINISHED = 2 << 30  # bytes of partial results that only the client can put together
 MAX_FIELDS = 1_000_000_000
 
 

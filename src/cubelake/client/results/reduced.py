@@ -1,6 +1,6 @@
 """Series of reduced values. The groups that span sites are finished here."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import accumulate
 
 import numpy as np
@@ -16,7 +16,7 @@ from cubelake.model.arrays import Floats, Ints
 from cubelake.model.reduction import MEMBER_KEYS, Branch, branches
 from cubelake.reductions import wire
 from cubelake.reductions.aggregator import COVER, VALUES
-from cubelake.reductions.cascade import Cascade, Partial
+from cubelake.reductions.cascade import Cascade, Ground, Partial
 from cubelake.reductions.planning import Flow, plan_reduction
 from cubelake.reductions.planning.tracks import Track
 
@@ -34,8 +34,8 @@ class _Rows:
 class _Results:
     """Those of one flow, as they arrive."""
 
-    def __init__(self, flow: Flow, width: int, budget: Budget) -> None:
-        program = flow.program
+    def __init__(self, flow: Flow, width: int, budget: Budget, ground: Ground | None) -> None:
+        program = replace(flow.program, ground=ground)
         count = len(branches((*program.earlier, *(step.stage for step in program.steps))))
         self._flow, self.cascade = flow, Cascade(program)
         self._firsts = [0, *accumulate(len(track.times) for track in flow.outputs)]
@@ -75,6 +75,7 @@ class ReducedAssembly:
         self._plan = plan_reduction(basis)
         self._reach = {g: (own, s.site) for s in basis.shares for g, own in s.reach.items()}
         self._results: dict[int, _Results] = {}
+        self._grounds: dict[str, Ground] = {}  # by grid, where an area is reduced here
         self._fields, self._all_fields = 0, sum(len(f.leaves) for f in self._plan.distributed)
 
     @property
@@ -90,7 +91,8 @@ class ReducedAssembly:
     def add(self, frame: Partials, body: Buffer) -> None:
         results = self._results_of(frame.flow)
         if frame.ground:
-            results.cascade.ground = wire.unpack_ground(frame.ground)
+            grid = self._plan.distributed[frame.flow].grid
+            results.cascade.ground = self._grounds[grid] = wire.unpack_ground(frame.ground)
         for partial in wire.decode(frame.heads, body):
             results.cascade.add(partial)
         results.settle()
@@ -98,11 +100,10 @@ class ReducedAssembly:
 
     def series(self, asked: Asked) -> list[Series]:
         rows: dict[Track, _Rows] = {}
-        for number in range(len(self._plan.distributed)):
-            rows |= self._results_of(number).by_track()
-        self._spread_out(rows)
+        for number, flow in enumerate(self._plan.distributed):
+            rows |= self._spread_out(flow, self._results_of(number).by_track())
         for flow in self._plan.local:
-            rows |= self._run(flow, [rows.pop(track) for track in flow.inputs])
+            rows |= self._spread_out(flow, self._run(flow, [rows.pop(t) for t in flow.inputs]))
         regions: dict[str, Region] = {}
         if area := self._basis.reduction.area:
             for grid, (reach, site) in self._reach.items():
@@ -119,7 +120,8 @@ class ReducedAssembly:
         if number not in self._results:
             flow = self._plan.distributed[number]
             reach = self._reach[flow.grid][0]
-            self._results[number] = _Results(flow, reach.regions or reach.columns, self._budget)
+            width = reach.regions if flow.over_area else reach.columns
+            self._results[number] = _Results(flow, width, self._budget, None)
         return self._results[number]
 
     def _order(self, grid: str) -> Ints:
@@ -129,14 +131,16 @@ class ReducedAssembly:
             return np.frombuffer(cells.order, "<i8")
         return np.arange(reach.regions or reach.columns)
 
-    def _spread_out(self, rows: dict[Track, _Rows]) -> None:
+    def _spread_out(self, flow: Flow, rows: dict[Track, _Rows]) -> dict[Track, _Rows]:
         """Gives the rows of all grids the same columns, and the same measure of cover."""
-        for track, own in rows.items():
-            if self._basis.points:
-                own.values = own.values.take(self._order(track.grid), axis=2)
-            if shares := self._reach[track.grid][0].shares:
+        shares = self._reach[flow.grid][0].shares
+        for own in rows.values():
+            if self._basis.points and flow.inputs[0].parts:
+                own.values = own.values.take(self._order(flow.grid), axis=2)
+            if shares and flow.over_area:
                 cover = np.ones(own.values.shape[1:]) if own.cover is None else own.cover
                 own.cover = cover * np.frombuffer(shares)
+        return rows
 
     def _run(self, flow: Flow, inputs: list[_Rows]) -> dict[Track, _Rows]:
         if flow.baseline:
@@ -152,7 +156,9 @@ class ReducedAssembly:
                     for o in inputs
                 ]
             )
-        results, step = _Results(flow, width, self._budget), 1 + CHUNK_VALUES // (count * width)
+        ground = self._grounds[flow.grid] if flow.over_area else None
+        results = _Results(flow, len(ground.areas) if ground else width, self._budget, ground)
+        step = 1 + CHUNK_VALUES // (count * width)
         for start in range(0, len(flow.leaves), step):
             leaves = flow.leaves[start : start + step]
             states = {VALUES: values[:, leaves].swapaxes(0, 1)[None]}

@@ -21,6 +21,7 @@ from cubelake.geometry import is_points
 from cubelake.model.answer import Basis, frame_head
 from cubelake.model.api import Cost
 from cubelake.model.reduction import Mask
+from cubelake.query.limits import MAX_UNFINISHED, check_limit
 from cubelake.reductions.planning import plan_reduction
 from cubelake.reductions.planning.dates import for_days_wanted
 from cubelake.reductions.planning.portions import work_of
@@ -128,5 +129,7 @@ def _plan_round(request: query.Request, basis: Basis, settled: bool) -> _Round:
     names = getattr(request.feature, "regions", None)
     missing = [*incomplete_results(plan), *uncovered_regions(plan, basis, names)]
     work = {share.site: work_of(plan, share) for share in basis.shares}
+    unfinished = sum(own.unfinished_bytes for own in work.values())
+    check_limit(unfinished, MAX_UNFINISHED, "bytes of partial results to bring together from sites")
     batches = {site: len(own.batches) for site, own in work.items()}
     return _Round(basis, missing, batches, {site: own.answer_bytes for site, own in work.items()})

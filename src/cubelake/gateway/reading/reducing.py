@@ -160,7 +160,7 @@ def _merge(cascade: Cascade, fetched: Fetched) -> None:
 def _frames(cascade: Cascade, program: Program, flow: int, fields: int) -> list[Buffer]:
     heads, body = wire.encode(cascade.drain())
     frame = Partials(flow, heads, fields)
-    left = program.steps[min((head.level for head in heads), default=len(program.steps)) :]
-    if program.ground and any(step.stage.over == "area" for step in left):
+    done = program.steps[: min((head.level for head in heads), default=len(program.steps))]
+    if program.ground and all(step.stage.over != "area" for step in done):
         frame.ground = wire.pack_ground(program.ground, (0, program.ground.columns))
     return [frame_head(frame, sum(map(len, body))), *body]

@@ -10,17 +10,20 @@ from typing import Any, NamedTuple
 import numpy as np
 import shapely
 
-from cubelake.errors import BadRequest
 from cubelake.geometry.areas import Box
 from cubelake.geometry.arrays import owners
 from cubelake.geometry.features import Polygons
 from cubelake.geometry.grids.base import Found, Grid
+from cubelake.geometry.grids.lattice import Lattice
 from cubelake.geometry.limits import MAX_CROSSINGS, check_limit
-from cubelake.geometry.regions.shapes import integers, part_regions
+from cubelake.geometry.regions.sampling import scatter
+from cubelake.geometry.regions.shapes import each_region, integers, part_regions
+from cubelake.geometry.selection import area_of
 from cubelake.model.arrays import Floats, Ints, aranges
 
 NOISE = 1e-9  # A share this close to 0 or 1 is left to the cell's centre.
 LONGEST_LEG = 0.05  # degrees. A leg is straight in degrees, and nearly so on the lattice
+POINTS_A_CELL, MOST_POINTS_ACROSS = 12, 1500  # across one, and across a region
 _POLYGON = shapely.GeometryType.POLYGON
 
 
@@ -32,12 +35,7 @@ class Crossed(NamedTuple):
     shares: Floats
 
 
-def crossed_cells(grid: Grid, name: str, feature: Polygons) -> Crossed:
-    if (lattice := grid.lattice()) is None:
-        raise BadRequest(
-            f"the outlines of the cells of grid {name} are not known, so they cannot be weighed"
-            ' by their fractions: give "weights": "centre"'
-        )
+def crossed_cells(grid: Grid, lattice: Lattice, feature: Polygons) -> Crossed:
     pieces, regions, sheets = _on_sheets(_valid_shapes(feature), lattice.sheets())
     leg = min(LONGEST_LEG, grid.spacing)
     check_limit(int(shapely.length(pieces).sum() / leg), 4 * MAX_CROSSINGS, "steps of outline")
@@ -58,6 +56,31 @@ def crossed_cells(grid: Grid, name: str, feature: Polygons) -> Crossed:
     _, first, same = np.unique(regions * grid.size + cells.index, True, True)
     shares = np.bincount(same, shares[kept]).astype(np.float64)
     return Crossed(regions[first], cells.take(first), np.where(shares > 1 - NOISE, 1.0, shares))
+
+
+def nearly_crossed_cells(grid: Grid, feature: Polygons) -> Crossed:
+    """Where cells have no known outlines, each is the ground that is nearest to its centre.
+
+    Its share is counted from points scattered over the region, to a few hundredths.
+    """
+    found = []
+    outlines = shapely.segmentize(shapely.boundary(_valid_shapes(feature)), grid.spacing / 4)
+    for number, shape in each_region(feature):
+        east, north = shapely.get_coordinates(outlines[number]).T
+        edge = grid.nearest(north, east)[0]
+        edge = edge.take(np.unique(edge.index, return_index=True)[1])
+        width = np.ptp(shape.coordinates, axis=0).max() / grid.spacing
+        across = int(np.clip(POINTS_A_CELL * width, 32, MOST_POINTS_ACROSS))
+        latitude, longitude, areas = scatter(area_of(shape), across)
+        cells, outside = grid.nearest(latitude, longitude)
+        at = edge.index.searchsorted(cells.index) % max(len(edge.index), 1)
+        met = np.isin(cells.index, edge.index) & (True if outside is None else ~outside)
+        inside = np.bincount(at[met], areas[met], len(edge.index))
+        edge = edge.take(inside > 0)
+        shares = np.minimum(inside[inside > 0] / grid.areas(edge), 1)
+        found.append(Crossed(np.full(len(shares), number), edge, shares))
+    regions, several, parts = zip(*found, strict=True)
+    return Crossed(np.concatenate(regions), Found.joined([*several]), np.concatenate(parts))
 
 
 def _valid_shapes(feature: Polygons) -> Any:

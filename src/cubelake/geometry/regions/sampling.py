@@ -8,7 +8,7 @@ from cubelake.geometry.features import Polygons
 from cubelake.geometry.grids.base import Grid
 from cubelake.geometry.regions.shapes import Shape, boxes, each_region, region_count
 from cubelake.geometry.selection import area_of, is_line
-from cubelake.geometry.sphere import to_degrees, to_vectors
+from cubelake.geometry.sphere import EARTH_RADIUS, to_degrees, to_vectors
 from cubelake.model.arrays import Flags, Floats, ramps
 
 FINE, COARSE, PROBES = 256, 32, 12  # points across a region
@@ -27,7 +27,7 @@ def shares_on_grid(grid: Grid, feature: Shape) -> Floats:
             return shares
         doubtful = np.flatnonzero(_reach_beyond(grid, low, high, PROBES))
     for number, shape in each_region(feature, doubtful):
-        latitude, longitude, areas = _scatter(area_of(shape), FINE if len(shares) < COARSE else 64)
+        latitude, longitude, areas = scatter(area_of(shape), FINE if len(shares) < COARSE else 64)
         outside = grid.nearest(latitude, longitude)[1] if len(areas) else None
         if outside is not None and outside.any():
             shares[number] = min(round(1 - areas[outside].sum() / areas.sum(), 3), 0.999)
@@ -39,8 +39,8 @@ def centres(feature: Shape) -> tuple[Floats, Floats]:
     middles = []
     for _, shape in each_region(feature):
         vectors, areas = to_vectors(*shape.coordinates.T[:2]), None
-        if not is_line(shape) and len((scatter := _scatter(area_of(shape), COARSE))[2]):
-            vectors, areas = to_vectors(*scatter[:2]), scatter[2]
+        if not is_line(shape) and len((points := scatter(area_of(shape), COARSE))[2]):
+            vectors, areas = to_vectors(*points[:2]), points[2]
         middles.append(np.average(vectors, axis=0, weights=areas))
     latitude, longitude = to_degrees(np.array(middles))
     return latitude.round(6) + 0.0, longitude.round(6) % 360
@@ -54,8 +54,8 @@ def _reach_beyond(grid: Grid, low: Floats, high: Floats, across: int) -> Flags:
     return np.any(outside.reshape(len(low), -1), axis=1)
 
 
-def _scatter(area: Area, across: int) -> tuple[Floats, Floats, Floats]:
-    """Points inside it, and how much of it each stands for."""
+def scatter(area: Area, across: int) -> tuple[Floats, Floats, Floats]:
+    """Points inside it, and the m² that each stands for."""
     south, north, west, east = area.bounds()
     south, north = max(south, -90), min(north, 90)
     parallels = south + (np.arange(across) + 0.5) * (north - south) / across
@@ -67,4 +67,5 @@ def _scatter(area: Area, across: int) -> tuple[Floats, Floats, Floats]:
     step = (stops - starts)[span] / counts[span]
     longitude = (starts - row * _APART)[span] + (ramps(counts) + 0.5) * step
     latitude = parallels[row[span]]
-    return latitude, longitude, step * np.cos(np.radians(latitude))
+    height = (north - south) / across * np.radians(EARTH_RADIUS) ** 2
+    return latitude, longitude, step * np.cos(np.radians(latitude)) * height

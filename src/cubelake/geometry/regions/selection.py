@@ -46,7 +46,7 @@ def select_regions(
         listed = _by_centre(grid, feature, weighed=weighs_cells(stage))
         runs = runs_of(listed.regions, listed.cells.index, listed.cells.index + 1, listed.weights)
     if stage.fractions:
-        crossed = _crossed(grid, spec.name, feature)
+        crossed = _crossed(grid, feature)
         index = crossed.cells.index
         edge = runs_of(crossed.regions, index, index + 1, crossed.weights)
         runs = np.concatenate([_without(runs, edge, grid.size), edge])
@@ -69,7 +69,7 @@ def list_regions(
     listed = _by_centre(grid, feature, weighed=weighs_cells(stage))
     if not stage.fractions:
         return listed
-    crossed = _crossed(grid, spec.name, feature)
+    crossed = _crossed(grid, feature)
     regions = np.concatenate([crossed.regions, listed.regions])
     cells = Found.joined([crossed.cells, listed.cells])
     _, first = np.unique(regions * grid.size + cells.index, return_index=True)
@@ -107,11 +107,14 @@ def _by_centre(grid: Grid, feature: Shape, *, weighed: bool) -> Listing:
     return Listing(owners(np.array([len(own.index) for own in several])), cells, weights)
 
 
-def _crossed(grid: Grid, name: str, feature: Shape) -> Listing:
-    from cubelake.geometry.regions.fractions import crossed_cells  # shapely is slow to import
+def _crossed(grid: Grid, feature: Shape) -> Listing:
+    from cubelake.geometry.regions import fractions  # shapely is slow to import
 
     assert isinstance(feature, Polygons)
-    regions, cells, shares = crossed_cells(grid, name, feature)
+    if lattice := grid.lattice():
+        regions, cells, shares = fractions.crossed_cells(grid, lattice, feature)
+    else:
+        regions, cells, shares = fractions.nearly_crossed_cells(grid, feature)
     return Listing(regions, cells, grid.weights(cells, shares) if len(shares) else shares)
 
 

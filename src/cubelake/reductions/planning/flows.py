@@ -44,6 +44,10 @@ class Flow:
     def grid(self) -> str:
         return self.inputs[0].grid
 
+    @property
+    def over_area(self) -> bool:
+        return any(step.stage.over == "area" for step in self.program.steps)
+
 
 @dataclass(frozen=True, slots=True)
 class Plan:
@@ -75,10 +79,8 @@ def plan_reduction(basis: Basis) -> Plan:
     phases: list[list[Flow]] = []
     for start, stop in zip([0, *cuts], [*cuts, len(reduction.stages)], strict=True):
         earlier, stages = reduction.stages[:start], reduction.stages[start:stop]
-        if phases and any(stage.over == "area" for stage in stages):
-            raise BadRequest("reduce: the area must come before an anomaly, or models' grids")
         across_grids = bool(phases) and stages[0].over == "model"
-        if across_grids and not (basis.points or reduction.area):
+        if across_grids and not (basis.points or any(stage.over == "area" for stage in earlier)):
             raise BadRequest("reduce: the models have different grids, so take an area first")
         lanes = _lanes(tracks, across_grids)
         phases.append([planner.flow(own, earlier, stages) for own in lanes])

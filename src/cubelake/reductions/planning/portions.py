@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.model.answer import Share
-from cubelake.model.arrays import Ints
+from cubelake.model.answer import Reach, Share
+from cubelake.model.arrays import Floats, Ints
 from cubelake.reductions.aggregator import Aggregator
 from cubelake.reductions.cascade import Columns
 from cubelake.reductions.planning.flows import Flow, Plan
@@ -31,24 +31,23 @@ class Portion(NamedTuple):
 class Work(NamedTuple):
     batches: list[list[Portion]]
     answer_bytes: int
+    unfinished_bytes: int  # of those, which wait in the client for other sites'
 
 
 def work_of(plan: Plan, share: Share) -> Work:
     batches: list[list[Portion]] = []
-    room, answer_bytes = 0.0, 0
+    room, answer_bytes, unfinished_bytes = 0.0, 0, 0
     for number, flow in enumerate(plan.distributed):
         inputs, rows = _held_at(flow, share.site)
         if not len(inputs):
             continue
-        reach, steps = share.reach[flow.grid], flow.program.steps
-        over_area = any(step.stage.over == "area" for step in steps)
+        reach, over_area = share.reach[flow.grid], flow.over_area
         band = _band(flow, reach.columns)
         edges = [*range(0, reach.columns, reach.columns if over_area else band), reach.columns]
-        width = reach.regions if over_area else edges[1]
-        sent, results = _bytes_sent(flow, inputs)
-        answer_bytes += int(sent.sum()) * (reach.regions if over_area else reach.columns)
-        seconds = reach.seconds * edges[1] / reach.columns
-        load = np.maximum(sent * width / BATCH_BYTES, seconds / BATCH_SECONDS)
+        sent, results, unfinished = _bytes_sent(flow, inputs, reach)
+        answer_bytes += int(sent.sum())
+        unfinished_bytes += unfinished
+        load = np.maximum(sent / BATCH_BYTES, reach.seconds / BATCH_SECONDS) * edges[1] / edges[-1]
         for start, stop in pairwise(_cuts(load, results)):
             for columns in pairwise(edges):
                 if room < (size := load[start:stop].sum()):
@@ -57,7 +56,7 @@ def work_of(plan: Plan, share: Share) -> Work:
                 room -= size
                 own = inputs[start:stop], rows[start:stop]
                 batches[-1].append(Portion(number, *own, columns, band))
-    return Work(batches, answer_bytes)
+    return Work(batches, answer_bytes, unfinished_bytes)
 
 
 def _held_at(flow: Flow, site: str) -> tuple[Ints, Ints]:
@@ -79,27 +78,31 @@ def _band(flow: Flow, columns: int) -> int:
     return band
 
 
-def _bytes_sent(flow: Flow, inputs: Ints) -> tuple[np.ndarray, Ints]:
-    """About what leaves the site for a column of each input, and the result that it is part of."""
+def _bytes_sent(flow: Flow, inputs: Ints, reach: Reach) -> tuple[Floats, Ints, int]:
+    """About what leaves the site for each input, the result that it is part of, and how many of
+    all those bytes are not results yet."""
     sent, results = np.zeros(len(inputs)), inputs
-    finished, places, branches = inputs, np.arange(len(inputs)), 1
+    finished, places, row_bytes = inputs, np.arange(len(inputs)), 8 * reach.columns
     for step in flow.program.steps:
         results = step.groups_of(results)
-        if step.stage.over != "area":
-            groups, first, held = np.unique(
-                step.groups_of(finished), return_index=True, return_counts=True
-            )
+        if step.stage.over == "area":
+            row_bytes = row_bytes // reach.columns * reach.regions
+        elif len(finished):
+            groups = step.groups_of(finished)
+            first = np.flatnonzero(np.diff(groups, prepend=-1))
+            groups, held = groups[first], np.diff(first, append=len(groups))
             whole = held == step.starts[groups + 1] - step.starts[groups]
             aggregator = Aggregator((step.stage,), False)
             numbers = held if aggregator.keeps_inputs else aggregator.usual_terms
-            sent[places[first]] += 8 * branches * numbers * ~whole
+            sent[places[first]] += row_bytes * numbers * ~whole
             finished, places = groups[whole], places[first[whole]]
-        branches *= len(step.stage.statistics)
-    sent[places] += 8 * branches
-    return sent, results
+        row_bytes *= len(step.stage.statistics)
+    unfinished = int(sent.sum())
+    sent[places] += row_bytes
+    return sent, results, unfinished
 
 
-def _cuts(load: np.ndarray, results: Ints) -> list[int]:
+def _cuts(load: Floats, results: Ints) -> list[int]:
     """Between results, after about a batch's load each time."""
     before = np.append(0, load.cumsum())
     between = np.flatnonzero(np.diff(results, prepend=-1, append=-1))
