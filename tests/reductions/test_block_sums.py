@@ -2,15 +2,18 @@
 
 import math
 from datetime import datetime, timedelta
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 import pytest
 
 import cubelake
+from cubelake import sealed
 from cubelake.geometry.regions.selection import in_columns
 from cubelake.grib.synthetic import climate_field
 from cubelake.kernel import blocks
+from cubelake.model.arrays import aranges
 from cubelake.model.job import PartialHead
 from cubelake.model.pieces import rows_of
 from cubelake.model.reduction import Stage
@@ -18,12 +21,15 @@ from cubelake.model.regions import runs_of
 from cubelake.node.calls import Read
 from cubelake.node.reducing import Reducing
 from cubelake.node.series.segment import Slot
+from cubelake.node.shards.summing import sealed_sums
 from cubelake.reductions import wire
 from cubelake.reductions.aggregator import VALUES
+from cubelake.reductions.blocks import fold_blocks, split_runs
 from cubelake.reductions.cascade import Ground, Program, Step
 from tests.kernel.fields import encode, with_holes
 from tests.lake import counter, eventually
 from tests.reductions.definition import DEFINED, check
+from tests.sealed.volumes import NUMBER, Site
 from tests.series.nodes import VOLUME, Bench, varied_fields
 
 CELLS = 5 * 4096 + 77
@@ -136,3 +142,26 @@ def test_a_continent_reads_only_its_outline(make_cluster):
     check(lake, request | {"param": "msl"}, "area-mean")
     with pytest.raises(cubelake.TooLarge):
         lake.extract({"param": "msl", "date": "all", "area": "90/0/-90/360"}, reduce="area-mean")
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_sealed_sums_have_the_defined_bits(tmp_path, fields, monkeypatch, seed):
+    monkeypatch.setattr(blocks, "FEWEST_CELLS", 4096)
+    site = Site(tmp_path, {(0, at): field for at, field in enumerate(fields)}, sealed.Code(3, 1))
+    shards = {NUMBER: SimpleNamespace(sealed=site.volumes[NUMBER], info=None)}
+    runs = random_runs(np.random.default_rng(seed))
+    split, piece = split_runs(runs), np.array([[NUMBER, 0, seed, 30, 2, 100]])
+    steps, got = sealed_sums(shards, piece, split), None
+    with pytest.raises(StopIteration) as stop:
+        while True:
+            got = site.fetch(steps.send(got)[0])
+    summed = stop.value.value
+    states = fold_blocks(split.inner, 4, summed)
+    assert 8 < len(summed.rows) < 30
+    for at, row in enumerate(summed.rows):
+        values = fields[seed + 2 * (row - 100)].values
+        for region in set(split.inner["region"]):
+            own = split.inner[split.inner["region"] == region]
+            cells = aranges(own["start"], own["stop"] - own["start"])
+            terms = values[cells] * own["weight"].repeat(own["stop"] - own["start"])
+            assert math.fsum([*states["weighted"][:, at, 0, region], *-np.nan_to_num(terms)]) == 0

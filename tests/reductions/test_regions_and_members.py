@@ -119,9 +119,11 @@ def test_regions_in_every_format(shared_cluster, lake, days, run_cli, tmp_path):
 @pytest.mark.parametrize("kind", ["csv", "json", "netcdf", "covjson"])
 def test_regions_over_plain_http(shared_cluster, days, kind):
     reduce = [{"area": "mean", "by": "name"}, {"time": "p90", "period": "month"}]
-    body = {"request": days | {"feature": BASINS, "reduce": reduce, "format": kind}}
+    body = {"request": days | {"feature": BASINS, "reduce": reduce}}
     headers = {"Authorization": f"Bearer {shared_cluster.token}"}
-    call = Request(f"{shared_cluster.url()}/v1/extract", json.dumps(body).encode(), headers)
+    call = Request(
+        f"{shared_cluster.url()}/v1/extract?format={kind}", json.dumps(body).encode(), headers
+    )
     with urlopen(call) as reply:
         assert b"islands" in reply.read()
 

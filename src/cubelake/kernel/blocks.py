@@ -72,7 +72,7 @@ def units_of(scalings: NDArray[np.void]) -> Floats:
     return np.ldexp(1.0, scalings["binary_scale"].clip(-500, 500))
 
 
-def are_exact(scalings: NDArray[np.void], greatest: Ints) -> Flags:
+def are_exact(scalings: NDArray[np.void], greatest: Ints, constant: Flags) -> Flags:
     """Whether a field's sums give the very bits that adding each value times its weight does.
 
     They do if no value and no such product is rounded. So there must be no decimal scale, and
@@ -84,6 +84,6 @@ def are_exact(scalings: NDArray[np.void], greatest: Ints) -> Flags:
     lowest = np.where(digits, np.ldexp(digits & -digits, exponent - 53), np.inf)
     lowest = np.where(greatest, np.minimum(lowest, unit), lowest)
     top = np.maximum(np.abs(reference), np.abs(reference + greatest * unit))
-    plain = scalings["constant"] | (scalings["decimal_scale"] == 0)
+    plain = constant | (scalings["decimal_scale"] == 0)
     tame = (np.abs(scalings["binary_scale"]) < 500) & (np.abs(exponent) < 500)
     return plain & tame & (greatest < 2**32 // SMALL) & (top < lowest * 2.0**_VALUE_BITS)

@@ -10,13 +10,25 @@ import numpy as np
 from cubelake import kernel
 from cubelake.kernel.segments import RUN_STEPS
 from cubelake.model.arrays import Ints, aranges
-from cubelake.model.pieces import COUNT, POSITION, ROW, expand, picked, rows_of, spans_of, table_of
+from cubelake.model.pieces import (
+    COUNT,
+    POSITION,
+    ROW,
+    VOLUME,
+    expand,
+    picked,
+    rows_of,
+    spans_of,
+    table_of,
+)
 from cubelake.model.regions import in_cells, ranges_between
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.disk import Disk
 from cubelake.node.reading import Reading
 from cubelake.node.series.summing import Summing
 from cubelake.node.shards.reading import Steps, run_alone
+from cubelake.node.shards.store import ShardStore
+from cubelake.node.shards.summing import sealed_sums
 from cubelake.reductions import wire
 from cubelake.reductions.aggregator import VALUES, States
 from cubelake.reductions.area import within
@@ -69,10 +81,18 @@ class Reducing:
         if not len(split.inner):
             return (yield from self._feed_edges(cascade, split, pieces, rows, {}))
         summing, served, lacking = Summing(self._disk, split), [rows[:0]], [rows[:0]]
-        most = max(1, CHUNK_VALUES // (split.small.size + split.large.size + len(split.inner)))
+        widest = max(split.small.size + split.large.size + len(split.inner), regions)
+        most, store = max(1, CHUNK_VALUES // widest), ShardStore(self._disk)
         for chunk in _chunks(pieces, rows, most):
-            for own, *sums in summing.run(chunk):
-                states = fold_blocks(split.inner, regions, *sums)
+            found = list(summing.run(chunk))
+            if self._call.holders and (shards := store.open_all(set(chunk[:, VOLUME].tolist()))):
+                found.append((yield from sealed_sums(shards, chunk, split)))
+                self._disk.counters["summed_fields"] += len(found[-1].rows)
+            for summed in found:
+                self._answer.read_bytes += summed.read_bytes
+                if not len(own := summed.rows):
+                    continue
+                states = fold_blocks(split.inner, regions, summed)
                 lacking.append((yield from self._feed_edges(cascade, split, pieces, own, states)))
                 served.append(own)
         self._answer.read_bytes += summing.read_bytes
@@ -99,9 +119,10 @@ class Reducing:
     ) -> Steps[Ints]:
         cells, lacking = _count(ranges), [rows[:0]]
         # The series copy is read in runs of steps, so a chunk is cut by cells before rows.
-        band = min(cells, CHUNK_VALUES // min(len(rows) or 1, RUN_STEPS))
+        most = max(1, CHUNK_VALUES // len(cascade.ground.areas)) if cascade.ground else len(rows)
+        band = min(cells, CHUNK_VALUES // max(1, min(len(rows), most, RUN_STEPS)))
         buffer = np.empty(min(CHUNK_VALUES, len(rows) * band))
-        for chunk in _chunks(pieces, rows, CHUNK_VALUES // band):
+        for chunk in _chunks(pieces, rows, min(most, CHUNK_VALUES // band)):
             for start, stop in pairwise([*range(0, cells, band), cells]):
                 part = ranges_between(ranges, start, stop).tobytes()
                 call = msgspec.structs.replace(self._call, pieces=chunk.tobytes(), ranges=part)

@@ -44,6 +44,17 @@ class Split(NamedTuple):
         return int(np.diff(self.edge_ranges).sum()) + self.small.size + 2 * self.large.size
 
 
+class Summed(NamedTuple):
+    """The inner runs of some fields that have exact sums."""
+
+    rows: Ints
+    integers: Floats  # [row, run]
+    missing: Floats
+    units: Floats
+    references: Floats
+    read_bytes: int = 0
+
+
 def may_use_blocks(reduction: Reduction, cells: int) -> bool:
     first = reduction.stages[0]
     return cells >= FEWEST_CELLS and first.over == "area" and {*first.statistics} <= {"mean", "sum"}
@@ -67,10 +78,8 @@ def split_runs(runs: Runs) -> Split:
     return Split(edge_ranges, edges, inner, small, _blocks(first[None], end[None]))
 
 
-def fold_blocks(
-    inner: Runs, regions: int, integers: Floats, missing: Floats, units: Floats, references: Floats
-) -> States:
-    """From the sums and the missing cells of each [row, run], and each row's scaling."""
+def fold_blocks(inner: Runs, regions: int, summed: Summed) -> States:
+    _, integers, missing, units, references, _ = summed
     alike = (np.diff(inner["region"]) == 0) & (np.diff(inner["weight"]) == 0)
     firsts = np.flatnonzero(np.append(True, ~alike))
     present = np.add.reduceat(inner["stop"] - inner["start"] - missing, firsts, axis=1)

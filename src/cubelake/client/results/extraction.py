@@ -62,6 +62,11 @@ class Extraction:
         """The points' names in the order asked, if they have any."""
         return getattr(self.feature, "names", None)
 
+    @property
+    def regions(self) -> list[str] | None:
+        """The polygons' names, if each has a result of its own."""
+        return next((each.region.names for each in self._series if each.region), None)
+
     def __len__(self) -> int:
         """The number of fields."""
         return sum(map(len, self._series))

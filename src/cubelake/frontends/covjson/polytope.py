@@ -29,7 +29,7 @@ def collection(result: Result) -> Json:
         message = str(incomplete(result.missing)).rpartition("\n")[0]
         raise Incomplete(f"nothing at all can be delivered: {message}", missing=result.missing)
     writer = _Coverages(result)
-    match getattr(result.feature, "kind", None):
+    match "position" if result.regions else getattr(result.feature, "kind", None):
         case "timeseries" | "position":
             kind, coverages = "PointSeries", writer.point_series()
         case "verticalprofile":
@@ -63,7 +63,7 @@ def _parameter(name: str, series: Series) -> Json:
 
 class _Coverages:
     def __init__(self, result: Result) -> None:
-        at_points = result.feature is not None and is_points(result.feature)
+        at_points = result.regions or (result.feature is not None and is_points(result.feature))
         self.layout = layout = PointLayout(result) if at_points else AreaLayout(result)
         self._result = result
         self._names = list(layout.variables)
@@ -71,7 +71,7 @@ class _Coverages:
         self._keys = layout.keys | (partial_mark(result) if result.partial else {})
 
     def point_series(self) -> Iterator[Json]:
-        layout, stations = self.layout, self._result.stations
+        layout, stations = self.layout, self._result.stations or self._result.regions
         monthly = all("month" in own[0].variable.axes for own in layout.variables.values())
         times = [encoded({"values": layout.valid[run]}) for run in layout.runs()]
         for layer in layout.layers:

@@ -42,7 +42,7 @@ def collection(result: Result, crop: Crop) -> Json:
     levels = {layer.level for layer in layout.layers} - {""}
     if crop.lines:
         kind, coverages = "Trajectory", writer.trajectories(crop)
-    elif result.feature is None or not is_points(result.feature):
+    elif not (result.regions or (result.feature is not None and is_points(result.feature))):
         kind = "MultiPoint" if layout.time.size == 1 else "MultiPointSeries"
         coverages = writer.areas()
     elif _is_profile(result, layout):
@@ -78,7 +78,7 @@ def _is_profile(result: Result, layout: Layout) -> bool:
 class _Coverages:
     def __init__(self, result: Result) -> None:
         self.layout = Layout(result)
-        self._stations = result.stations
+        self._stations = result.stations or result.regions
 
     def point_series(self) -> Iterator[Json]:
         layout = self.layout

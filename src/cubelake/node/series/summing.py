@@ -1,7 +1,6 @@
 """Reads the block sums of the series copy."""
 
 from collections.abc import Iterator
-from typing import NamedTuple
 
 import numpy as np
 
@@ -11,17 +10,7 @@ from cubelake.model.arrays import Floats, Ints
 from cubelake.node.disk import Disk
 from cubelake.node.series.reading import divide
 from cubelake.node.series.segment import SEGMENT_STEPS, Segment
-from cubelake.reductions.blocks import Blocks, Split
-
-
-class Summed(NamedTuple):
-    """Of the fields that have exact sums."""
-
-    rows: Ints
-    integers: Floats  # [row, inner run]
-    missing: Floats
-    units: Floats
-    references: Floats
+from cubelake.reductions.blocks import Blocks, Split, Summed
 
 
 class Summing:
@@ -54,7 +43,9 @@ class Summing:
         planes, small, large = blocks.planes_of(segment.cells), self._split.small, self._split.large
         greatest, gaps = self._integers(segment, steps, np.array([[0, 2]]) + planes.summary).T
         scalings = segment.steps["scaling"][steps].view(blocks.SCALING)
-        kept = usable[blocks.are_exact(scalings, greatest.astype(np.int64))[usable]]
+        kept = usable[
+            blocks.are_exact(scalings, greatest.astype(np.int64), scalings["constant"])[usable]
+        ]
 
         def totals(plane: int, some: Blocks) -> Floats:
             if not (len(some.ranges) and len(kept)):

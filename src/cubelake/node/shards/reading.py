@@ -58,6 +58,10 @@ def read_sealed(shards: Mapping[int, Shard], pieces: Ints, call: Read) -> Steps[
     else:
         read = {"messages": sealed.messages, "digests": sealed.digests, "headers": sealed.headers}
         task = read[call.want](forms, pieces)
+    return (yield from fetching(task, shards))
+
+
+def fetching(task: sealed.Task[sealed.Served], shards: Mapping[int, Shard]) -> Steps[sealed.Served]:
     try:
         wants = next(task)
         infos = {stripe: shard.info for stripe, shard in shards.items()}
