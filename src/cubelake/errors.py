@@ -82,7 +82,7 @@ class Unauthorized(CubelakeError):
 
 
 class Forbidden(CubelakeError):
-    """The token's role or site does not allow this."""
+    """The token's role, site or projects do not allow this."""
 
     status, code = 403, "forbidden"
 
@@ -139,3 +139,9 @@ class StorageFull(CubelakeError):
     """Too few nodes have room for the copies."""
 
     status, code = 507, "storage_full"
+
+
+class OverQuota(StorageFull):
+    """The project has used up what it may keep at the site."""
+
+    code = "over_quota"

@@ -6,7 +6,8 @@ from types import SimpleNamespace
 from cubelake.catalog.state import State
 from cubelake.catalog.view import View
 from cubelake.config import Settings
-from cubelake.gateway.subscriptions import AwaitEvents, Subscriptions
+from cubelake.gateway.following.calls import AwaitEvents
+from cubelake.gateway.following.logs import Logs
 
 
 def test_a_subscriber_that_comes_during_the_idle_pause_ends_it():
@@ -22,9 +23,7 @@ def test_a_subscriber_that_comes_during_the_idle_pause_ends_it():
         site = SimpleNamespace(
             name="orca", catalog=catalog, view=View(state), settings=settings, handlers={}
         )
-        following = asyncio.create_task(
-            Subscriptions(site, SimpleNamespace(current=sync)).follow_catalog()
-        )
+        following = asyncio.create_task(Logs(site, SimpleNamespace(current=sync)).follow_catalog())
         await synced.wait()
         call = AwaitEvents("run", 0, None, 3600)
         waiting = asyncio.create_task(site.handlers[AwaitEvents](call, memoryview(b"")))

@@ -40,7 +40,7 @@ def test_backfills_and_added_variables_are_listed_announced_and_extended_as_one(
     lake.ingest(run.steps([0, 1], ["2t"]), expires="1h")
     lake.ingest(run.steps([3], ["msl"]), expires="2h")
     lake.ingest(run.steps([4], ["2t"]), site="lynx", expires="1h")
-    assert changes(lake, name) == [2, 3, 0, 1, 3]
+    assert changes(lake, name) == [2, 3, 0, 1, 3, 4]
     assert lake.ingest(run.steps([3], ["2t"]), expires="1m").steps[0].expires > time.time() + 7000
 
     def listed():

@@ -17,7 +17,11 @@ def has_room(tables: Tables, record: MoveCursor) -> bool:
         shared = tables.cursors.get(record.stream, {})
         return record.name in shared or len(shared) < MOST_CURSORS
     own = tables.own_cursors.get(record.subject, {})
-    return (record.stream, record.name) in own or len(own) < MOST_CURSORS
+    if (record.stream, record.name) in own or len(own) < MOST_CURSORS:
+        return True
+    # A selector's cursor, whose name has a second line, counts once for all its simulations.
+    counted = {("" if "\n" in name else stream, name) for stream, name in own}
+    return ("", record.name) in counted or len(counted) < MOST_CURSORS
 
 
 def move(tables: Tables, record: MoveCursor) -> bool:

@@ -62,7 +62,10 @@ def forget(state: State, names: list[str]) -> None:
         state.put_simulation(
             simulation.name, replace(simulation, streams=kept) if any(kept) else None
         )
-        used = {stream.name: 0} | ({} if any(kept) else {simulation.name: simulation.last})
+        secret = simulation.project and not simulation.published
+        used = {stream.name: 0} | (
+            {} if any(kept) or secret else {simulation.name: simulation.last}
+        )
         traces += [(name_hash(name), last) for name, last in used.items()]
         tables.unread.pop(stream.name, None)
     tables.forgotten += np.array(traces, TRACE).tobytes()

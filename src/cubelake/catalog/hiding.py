@@ -11,7 +11,7 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog import simulations
+from cubelake.catalog import simulations, stamps
 from cubelake.catalog.records import Restart, Selection, Withdraw
 from cubelake.catalog.state import State
 from cubelake.catalog.stream import Hiding, Stream, ranges_of, sequences_in
@@ -49,12 +49,18 @@ def apply_restart(state: State, restart: Restart) -> bool:
     """News of it may come late. What was saved here since a later restart then stays."""
     if is_known(state, restart):
         return False
-    known = [one for one in state.restarts_of[restart.name] if one.restart.run == restart.run]
+    known = [
+        one
+        for one in state.restarts_of[restart.name]
+        if (one.restart.run, one.restart.project) == (restart.run, restart.project)
+    ]
     rank = restart.issued, restart.site
     later = [one.entry for one in known if (one.restart.issued, one.restart.site) > rank]
     selections = []
     axes: tuple[str, ...] = ("date", "time")
     for stream in state.by_default_name.get(restart.name, ()):
+        if state.tables.simulations[stream.source].project != restart.project:
+            continue
         steps = stream.steps_between(restart.start, end_of(restart.run))
         steps = steps[steps <= stream.last_at(min(later) - 1)] if later else steps
         if len(steps):
@@ -71,7 +77,12 @@ def apply_restart(state: State, restart: Restart) -> bool:
 
 def apply_withdrawal(state: State, record: Withdraw) -> None:
     streams = state.tables.streams
-    _hide(state, [s for s in record.selections if s.stream in streams], "withdrawn", record.reason)
+    selections = [one for one in record.selections if one.stream in streams]
+    sources = (state.tables.simulations[streams[one.stream].source] for one in selections)
+    before = {simulation.name: simulation.last for simulation in sources}
+    _hide(state, selections, "withdrawn", record.reason)
+    for name, last in before.items():
+        stamps.stamp(state, name, last, record.at)
 
 
 def cadences(variables: Iterable[int], streams: Iterable[Stream]) -> dict[int, bytes]:

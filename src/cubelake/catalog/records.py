@@ -4,6 +4,8 @@ A record is proposed against some state and applied to a later one, so each carr
 its preconditions. One whose preconditions fail changes nothing, on every gateway alike.
 """
 
+from typing import NamedTuple
+
 import msgspec
 
 from cubelake.model.field import GridSpec, Variable
@@ -120,6 +122,26 @@ class Restart(Record):
     site: str
     issued: float  # later than any other of the simulation that its site had heard of
     entry: int = 0  # in its own site's log, once it has been applied there
+    project: str = ""  # It leaves alone what another has under the same keys.
+
+
+class Owner(NamedTuple):
+    project: str  # empty for data that is open to all
+    published: bool = False
+
+
+OPEN = Owner("")
+
+
+class Ownership(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """Whose the steps of a commit are."""
+
+    streams: dict[str, Owner] = {}  # all but the open ones
+    by_keys: dict[str, str] = {}  # the project of each default name
+    charges: dict[str, int] = {}  # new bytes by project
+
+    def of_stream(self, name: str) -> Owner:
+        return self.streams.get(name, OPEN)
 
 
 class Commit(Record):
@@ -130,6 +152,8 @@ class Commit(Record):
     also_completes: list[tuple[str, float]] = []
     restarts: list[Restart] = []
     restarts_seen: int | None = None  # how many the site knew of, as the proposer saw it
+    at: float = 0.0  # the site's time
+    ownership: Ownership | None = None
 
 
 class Selection(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
@@ -143,6 +167,16 @@ class Selection(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
 class Withdraw(Record):
     selections: list[Selection]
     reason: str
+    at: float = 0.0
+
+
+class Publish(Record):
+    simulations: list[str]
+
+
+class SetQuota(Record):
+    project: str
+    bytes: int | None  # of GRIB that has not expired. None for no limit
 
 
 class NoteWriter(Record):
@@ -242,6 +276,8 @@ AnyRecord = (
     | Commit
     | Restart
     | Withdraw
+    | Publish
+    | SetQuota
     | NoteWriter
     | NoteRivals
     | Declare

@@ -8,7 +8,16 @@ from sys import intern
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog import cursors, elsewhere, hiding, revising, simulations
+from cubelake.catalog import (
+    cursors,
+    elsewhere,
+    filling,
+    hiding,
+    projects,
+    revising,
+    simulations,
+    stamps,
+)
 from cubelake.catalog import records as r
 from cubelake.catalog.entries import decode_entry
 from cubelake.catalog.eras import ERAS_KEPT, Era
@@ -53,6 +62,10 @@ def apply(state: State, record: r.AnyRecord) -> int:
             return hiding.apply_restart(state, record)
         case r.Withdraw():
             hiding.apply_withdrawal(state, record)
+        case r.Publish():
+            projects.publish(state, record.simulations)
+        case r.SetQuota():
+            projects.set_quota(tables, record.project, record.bytes)
         case r.NoteWriter():
             elsewhere.note_writer(tables, record)
         case r.NoteRivals():
@@ -241,6 +254,9 @@ def _commit(state: State, record: r.Commit) -> bool:
         return False
     if not all(_may_append(state, append, record.restarts) for append in record.appends):
         return False
+    ownership = record.ownership or r.Ownership()
+    if not projects.allows(state, ownership, [append.stream for append in record.appends]):
+        return False
     completed = [record.completes, *record.also_completes] if record.completes else []
     if any(step not in tables.staged or tables.staged[step].begun != at for step, at in completed):
         return False
@@ -252,7 +268,13 @@ def _commit(state: State, record: r.Commit) -> bool:
         _append(state, append)
     _fill_volumes(state, record)
     if tables.format >= 2:
-        _log_steps(state, record.appends)
+        _log_steps(state, record.appends, record.at)
+        for append in record.appends:
+            simulation = tables.streams[append.stream].simulation
+            projects.give(state, simulation, ownership.of_stream(append.stream))
+    if record.at and record.appends:
+        size = sum(record.sizes.values())
+        filling.note_intake(tables, record.at, record.appends[0].expires[0], size)
     for step, _ in completed:
         revising.finish_staged(tables, step, [append.stream for append in record.appends])
     for lengthen in record.lengthen:
@@ -260,7 +282,7 @@ def _commit(state: State, record: r.Commit) -> bool:
     return True
 
 
-def _log_steps(state: State, appends: list[r.Append]) -> None:
+def _log_steps(state: State, appends: list[r.Append], at: float) -> None:
     steps: defaultdict[str, list[tuple[Moment, Stream, int]]] = defaultdict(list)
     for append in appends:
         stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
@@ -269,7 +291,9 @@ def _log_steps(state: State, appends: list[r.Append]) -> None:
         steps[stream.simulation] += [(moment, stream, sequence) for sequence, moment in numbered]
         simulations.share_expiry(state, stream, np.arange(append.after + 1, stream.last + 1))
     for name, own in steps.items():
+        before = state.tables.simulations[name].last
         simulations.log_saved(state, name, own)
+        stamps.stamp(state, name, before, at)
 
 
 def _may_append(state: State, append: r.Append, restarts: list[r.Restart]) -> bool:

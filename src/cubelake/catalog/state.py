@@ -67,9 +67,12 @@ class State:
         for restarted in tables.restarts:
             self.restarts_of[restarted.restart.name].append(restarted)
         self.by_project: dict[str, set[str]] = {}
-        self.scoped: dict[frozenset[str], VariableIndex] = {}  # by the projects that are left out
+        self.unpublished: dict[str, set[str]] = {}  # by project
+        self.projects_changed = 0
+        self.scoped: dict[frozenset[str], frozenset[int]] = {}  # see projects.variables_behind
         for simulation in tables.simulations.values():
-            self.put_simulation(simulation.name, simulation)
+            if simulation.project:
+                self._index_project(simulation.name, None, simulation)
 
         self.open_volumes: set[int] = set()
         self.opened_by: defaultdict[Writer, set[int]] = defaultdict(set)
@@ -141,17 +144,24 @@ class State:
 
     def put_simulation(self, name: str, simulation: Simulation | None) -> None:
         """None forgets it."""
-        before, project = self.tables.simulations.get(name), simulation and simulation.project
-        if before and before.project != project and name in self.by_project.get(before.project, ()):
-            self.by_project[before.project].remove(name)
-            self.scoped = {}
-        if project and name not in self.by_project.setdefault(project, set()):
-            self.by_project[project].add(name)
-            self.scoped = {}
+        before = self.tables.simulations.get(name)
+        was, now = (one and (one.project, one.published) for one in (before, simulation))
+        if was != now and any(one and one.project for one in (before, simulation)):
+            self._index_project(name, before, simulation)
         if simulation:
             self.tables.simulations[name] = simulation
         else:
             del self.tables.simulations[name]
+
+    def _index_project(self, name: str, before: Simulation | None, now: Simulation | None) -> None:
+        self.scoped, self.projects_changed = {}, self.index
+        for index in self.by_project, self.unpublished:
+            if before and before.project in index:
+                index[before.project].discard(name)
+                if not index[before.project]:
+                    del index[before.project]
+            if now and now.project and (index is self.by_project or not now.published):
+                index.setdefault(now.project, set()).add(name)
 
     def note_change(self, stream: Stream) -> None:
         stream.changed = self.index

@@ -56,7 +56,9 @@ class Simulation(
     last: int = 0  # the number of its last change
     head: Moment | None = None  # its latest step that is not hidden
     log: bytes = b""
-    project: str = ""  # whose members alone may see it; empty if it is open
+    project: str = ""  # whose members alone may change it; empty if it is open
+    published: bool = False  # Until then, only they may see it.
+    stamps: bytes = b""  # see stamps.py
 
 
 class Restarted(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -84,6 +86,9 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     restarts: list[Restarted] = []  # of every site
     writers: dict[tuple[str, str], None] = {}  # the latest default names and sites of NoteWriter
     rivals: dict[tuple[str, str], bytes] = {}  # packed moments, by default name and site
+    quotas: dict[str, int] = {}  # bytes of GRIB, by project
+    intake: dict[tuple[int, int], int] = {}  # see filling.py
+    intake_since: float = 0.0
     forgotten: bytes = b""  # what is left of other streams: see forgetting.py
     volumes: dict[int, Volume] = {}
     next_volume: int = 1

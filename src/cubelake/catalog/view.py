@@ -1,20 +1,23 @@
 """The one way to read the catalog. Its tables and indexes are known only inside this folder."""
 
 import copy
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog import changes, cursors, forgetting, hiding, simulations
+from cubelake.catalog import changes, cursors, filling, forgetting, hiding, simulations
+from cubelake.catalog import projects as owning
 from cubelake.catalog.changes import Change
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.records import MoveCursor, NoteRivals, Restart
+from cubelake.catalog.records import MoveCursor, NoteRivals, Owner, Restart
+from cubelake.catalog.stamps import Stamps
 from cubelake.catalog.state import Saved, State, Streams
 from cubelake.catalog.storage_view import StorageView
 from cubelake.catalog.stream import Stream
 from cubelake.catalog.tables import VARIABLES_A_PAGE, Known, Restarted, Simulation
+from cubelake.model.arrays import Ints
 from cubelake.model.field import GridSpec, Identity, Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.query import Request
@@ -32,9 +35,10 @@ class View(StorageView):
     def __init__(self, state: State) -> None:
         super().__init__(state)
         self.as_of: int | None = None  # the last entry that counts, for `match` and `locate`
-        self._projects: Set[str] | None = None
+        self._projects: Collection[str] | None = None
+        self.whole = self  # that it was narrowed from
 
-    def narrowed(self, projects: Set[str] | None = None, as_of: int | None = None) -> "View":
+    def narrowed(self, projects: Collection[str] | None = None, as_of: int | None = None) -> "View":
         """For a reader of only these projects and of open data, or as of an earlier entry."""
         view = copy.copy(self)
         view._projects, view.as_of = projects, as_of
@@ -77,16 +81,17 @@ class View(StorageView):
         """The variables that its keys select, whatever its times."""
         knowns, streams = self._tables.variables, self._state.streams_of
         found = [Match(n, knowns[n], streams[n]) for n in self._state.searchable.match(request)]
-        return found if self.as_of is None and not self._closed() else self._narrow(found)
+        return found if self.as_of is None and not self.closed else self._narrow(found)
 
     def all_about(self, variables: list[int]) -> tuple[int, list[Known], list[Streams]]:
         """Equal for as long as `match` and `alternatives` give what they gave."""
         knowns, streams = self._tables.variables.__getitem__, self._state.streams_of.__getitem__
-        edition = self._state.searchable.edition
+        edition = self._state.searchable.edition + self._state.projects_changed
         return edition, list(map(knowns, variables)), list(map(streams, variables))
 
     def alternatives(self, request: Request) -> dict[str, list[str]]:
-        return self._state.searchable.alternatives(request)
+        hidden = owning.variables_behind(self._state, self.closed) if self.closed else frozenset()
+        return self._state.searchable.alternatives(request, hidden)
 
     def locate(self, variable: int, moment: Moment) -> Saved | None:
         saved = self._state.locate(variable, moment, self.as_of)
@@ -97,7 +102,7 @@ class View(StorageView):
     def may_see(self, simulation: str) -> bool:
         if self._projects is None or not (known := self._tables.simulations.get(simulation)):
             return True
-        return not known.project or known.project in self._projects
+        return not known.project or known.published or known.project in self._projects
 
     def simulation(self, name: str) -> Simulation | None:
         """The name of a side stream, which format 1 showed, gives that stream alone."""
@@ -134,6 +139,12 @@ class View(StorageView):
         simulation = self.simulation(name) or Simulation(name, last=self.last_change(name))
         return changes.read(self._tables, simulation, after, limit)
 
+    def stamps(self, name: str) -> Stamps:
+        return Stamps(simulation.stamps if (simulation := self.simulation(name)) else b"")
+
+    def standing(self, name: str, after: int) -> tuple[dict[str, Ints], Moments]:
+        return changes.standing(self._tables, self.simulation(name) or Simulation(name), after)
+
     def last_readable(
         self, variables: Iterable[int], first: Moment, last: tuple[float, float]
     ) -> dict[int, Moment]:
@@ -149,6 +160,50 @@ class View(StorageView):
                     found |= {number: max(moment, found.get(number, moment)) for number in alike}
         return found
 
+    # Projects. But for `closed`, these are the same for every reader.
+
+    @property
+    def closed(self) -> frozenset[str]:
+        """The projects with simulations that this reader may not see."""
+        if self._projects is None:
+            return frozenset()
+        return frozenset(self._state.unpublished).difference(self._projects)
+
+    @property
+    def has_projects(self) -> bool:
+        return bool(self._state.by_project)
+
+    @property
+    def quotas(self) -> Mapping[str, int]:
+        return self._tables.quotas
+
+    def count_by_project(self) -> dict[str, int]:
+        """Of simulations."""
+        return {project: len(names) for project, names in self._state.by_project.items()}
+
+    def owner_by_name(self, stream: str) -> Owner | None:
+        return owning.owner_by_name(self._tables, stream)
+
+    def project_by_keys(self, default_name: str) -> str | None:
+        return owning.project_by_keys(self._state, default_name)
+
+    def use_of(self, project: str) -> int:
+        return owning.use(self._state, project)
+
+    def has_quota_for(self, project: str, more: int) -> bool:
+        return owning.has_room(self._state, project, more)
+
+    # Filling up
+
+    def live_bytes(self) -> int:
+        return sum(self._tables.streams[name].live_bytes for name in self._state.live_streams)
+
+    def intake(self, now: float) -> float:
+        return sum(filling.rates(self._tables, now).values())
+
+    def full_at(self, now: float, room: float) -> float | None:
+        return filling.full_at(self._state, now, room)
+
     # Other sites
 
     @property
@@ -156,8 +211,9 @@ class View(StorageView):
         """Of every site, in the order in which this one applied them."""
         return self._tables.restarts
 
-    def restarts_of(self, default_name: str) -> list[Restarted]:
-        known = self._state.restarts_of.get(default_name, ())
+    def restarts_of(self, default_name: str, project: str | None = None) -> list[Restarted]:
+        known = self._state.restarts_of.get(default_name, [])
+        known = known if project is None else [r for r in known if r.restart.project == project]
         return [one for one in known if self.as_of is None or one.entry <= self.as_of]
 
     def knows_of(self, restart: Restart) -> bool:
@@ -185,19 +241,21 @@ class View(StorageView):
 
     def count_streams(self) -> int:
         """As users see them."""
-        return len(self._tables.simulations or self._tables.streams)
+        hidden = sum(len(self._state.unpublished[project]) for project in self.closed)
+        return len(self._tables.simulations or self._tables.streams) - hidden
 
     def count_live_steps(self) -> int:
-        streams = self._tables.streams
-        return sum(len(streams[name].expiries) // 8 for name in self._state.live_streams)
+        streams = map(self._tables.streams.__getitem__, self._state.live_streams)
+        shown = (s for s in streams if self.may_see(s.source)) if self.closed else streams
+        return sum(len(stream.expiries) // 8 for stream in shown)
 
     # Cursors
 
     def cursor(self, subject: str, stream: str, name: str) -> int:
         return cursors.position(self._tables, subject, stream, name)
 
-    def has_cursor(self, subject: str, stream: str, name: str) -> bool:
-        return (stream, name) in self._tables.own_cursors.get(subject, {})
+    def streams_with_cursor(self, subject: str, name: str) -> list[str]:
+        return [s for s, own in self._tables.own_cursors.get(subject, {}) if own == name]
 
     def has_room_for(self, cursor: MoveCursor) -> bool:
         return cursors.has_room(self._tables, cursor)
@@ -214,22 +272,20 @@ class View(StorageView):
         return self._tables.reshaped
 
     def page(self, number: int) -> dict[int, Known]:
-        """Those of its variables that have had a field."""
+        """Those of its variables that have had a field, and none that the reader may not see."""
         first = number * VARIABLES_A_PAGE
         knowns = enumerate(self._tables.variables[first : first + VARIABLES_A_PAGE], first)
-        return {n: known for n, known in knowns if known.latest}
+        page = {n: known for n, known in knowns if known.latest}
+        if not self.closed:
+            return page
+        groups = {id(self._state.streams_of[n]): self._state.streams_of[n] for n in page}
+        shown = {key for key, own in groups.items() if all(self.may_see(s.source) for s in own)}
+        return {n: known for n, known in page.items() if id(self._state.streams_of[n]) in shown}
 
     @property
     def forgotten(self) -> bytes:
         """See forgetting.py. It only grows."""
         return self._tables.forgotten
-
-    def _closed(self) -> frozenset[str]:
-        """The projects that this reader is kept out of."""
-        if self._projects is None:
-            return frozenset()
-        held = (project for project, names in self._state.by_project.items() if names)
-        return frozenset(held).difference(self._projects)
 
     def _narrow(self, matches: list[Match]) -> list[Match]:
         """As if what the reader may not see, and what came later, had never been saved."""
@@ -238,7 +294,8 @@ class View(StorageView):
             groups.setdefault(id(match.streams), []).append(match)
         narrowed = []
         for group in groups.values():
-            streams = tuple(s for s in group[0].streams if self.may_see(s.source))
+            if not (streams := tuple(s for s in group[0].streams if self.may_see(s.source))):
+                continue
             if self.as_of is not None:
                 streams = tuple(then for s in streams if (then := s.as_of(self.as_of)).last)
             elif len(streams) == len(group[0].streams):

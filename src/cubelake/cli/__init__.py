@@ -21,6 +21,8 @@ COMMANDS = {
     "subscribe": "subscribe:subscribe",
     "extend": "ingest:extend",
     "withdraw": "ingest:withdraw",
+    "publish": "projects:publish",
+    "quota": "projects:quota",
     "drain": "drain:drain",
     "settle": "settle:settle",
     "cleanup": "cleanup:cleanup",

@@ -53,11 +53,14 @@ def token() -> None:
 @click.option("--role", type=click.Choice(["read", "write", "admin"]), default="read")
 @click.option("--site", help="The one site that the bearer may change. A writer needs it.")
 @click.option("--lifetime", default="30d", show_default=True)
+@click.option("--project", "projects", multiple=True, help="Make the bearer a member. Repeatable.")
 @access_options
-def issue(lake: str, subject: str, role: str, site: str | None, lifetime: str) -> None:
+def issue(
+    lake: str, subject: str, role: str, site: str | None, lifetime: str, projects: tuple[str, ...]
+) -> None:
     """Print a token for SUBJECT. Its id and expiry go to standard error."""
     with open_lake(lake) as admin:
-        issued = admin.issue_token(subject, role, site=site, lifetime=lifetime)
+        issued = admin.issue_token(subject, role, site=site, lifetime=lifetime, projects=projects)
     expires = datetime.fromtimestamp(issued["expires"], UTC)
     click.echo(f"Token {issued['id']} expires on {expires:%Y-%m-%d at %H:%M} UTC.", err=True)
     click.echo(issued["token"])

@@ -37,6 +37,7 @@ OUTCOMES = {"replayed": "already there", "expired": "EXPIRED", "pending": "await
 )
 @click.option("--replace-grid", is_flag=True, help="Use it in place of the one that the site has.")
 @click.option("--supersede", is_flag=True, help="Replace the run from the first step that differs.")
+@click.option("--project", help="Only its members see the simulation, until it is published.")
 @click.option("--part", type=click.IntRange(0), help="Which part of each step these files are.")
 @click.option("--of", type=click.IntRange(1), help="How many parts each step has.")
 @click.option(
@@ -54,6 +55,7 @@ def ingest(
     grid: str | None,
     replace_grid: bool,
     supersede: bool,
+    project: str | None,
     part: int | None,
     of: int | None,
     schedule: str | None,
@@ -74,6 +76,7 @@ def ingest(
             grid=grid,
             replace_grid=replace_grid,
             supersede=supersede,
+            project=project,
             part=part,
             of=of,
             schedule=schedule,

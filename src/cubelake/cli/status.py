@@ -136,6 +136,14 @@ def _summary(seen: SiteStatus) -> list[str]:
         *([f"members: {', '.join(members)}"] if members else []),
         f"space:   {size_text(used)} used, {size_text(free)} free:"
         f" room for {size_text(free // seen.copies)} of GRIB, {seen.copies} times over",
+        f"full:    {time_text(seen.full_at) if seen.full_at else 'not within 30 years'},"
+        f" at {size_text(round(seen.intake * 86400))} of GRIB a day, expiry counted",
+        *(
+            f"project: {one.project} keeps {size_text(one.bytes)}"
+            + ("" if one.quota is None else f" of {size_text(one.quota)}")
+            + f" in {counted(one.simulations, 'simulation')}"
+            for one in seen.projects
+        ),
         f"copies:  {seen.missing_copies:,} missing,"
         f" {counted(seen.repairs_waiting - seen.repairs_sweeping, 'volume')} waiting for repair"
         + (f", {seen.repairs_sweeping:,} for a routine check" if seen.repairs_sweeping else ""),

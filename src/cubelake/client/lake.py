@@ -5,7 +5,7 @@ import os
 import random
 import time
 import zlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from datetime import UTC, date, datetime, timedelta
 from pathlib import Path
 from typing import Any, TypeVar
@@ -23,14 +23,26 @@ from cubelake.client.read.download import Download, GribBytes, download_bytes, d
 from cubelake.client.read.listing import Keys
 from cubelake.client.result import Result
 from cubelake.client.results.regions import Asked
-from cubelake.client.subscription import Subscription
+from cubelake.client.subscription import Followed, Subscription
 from cubelake.client.write.affinity import Affinity
 from cubelake.client.write.step import Step
 from cubelake.config import load_config
 from cubelake.errors import BadRequest, Unauthorized
-from cubelake.model.api import Cost, Extended, Extension, Listing, Receipt, Withdrawal, Withdrawn
+from cubelake.model.api import (
+    Cost,
+    Extended,
+    Extension,
+    Listing,
+    Publication,
+    Published,
+    Receipt,
+    Withdrawal,
+    Withdrawn,
+)
 from cubelake.model.simulations import Simulations
+from cubelake.model.status import ProjectUse
 from cubelake.query import jsonable
+from cubelake.query.events import split_selector
 
 T = TypeVar("T")
 Expiry = str | date | timedelta
@@ -218,6 +230,7 @@ class Lake:
         grid: PathLike | None = None,
         replace_grid: bool = False,
         supersede: bool = False,
+        project: str | None = None,
         part: int | None = None,
         of: int | None = None,
         schedule: Any = None,
@@ -228,6 +241,7 @@ class Lake:
         `grid` is a grid file, which is saved first, as by `add_grid`. With `supersede` the files
         replace their simulation from the first step that differs. With `part` and `of`, each step
         waits for the other parts. `schedule` says at which times these variables are written.
+        Only the members of a `project` see it, until it is published.
         """
         from cubelake.client.write.ingest import ingest
         from cubelake.client.write.sources import rereadable
@@ -237,7 +251,7 @@ class Lake:
             self.add_grid(grid, paths_or_bytes, site, replace=replace_grid)
         site, overrides = self._gateways.site_named(site), _texts(set)
         path = _ingest_target(
-            site, "files", stream, expires, overrides, supersede, part, of, schedule
+            site, "files", stream, expires, overrides, supersede, project, part, of, schedule
         )
         with reporting(progress, "ingesting") as report:
             return ingest(self._gateways, site, path, paths_or_bytes, stream, overrides, report)
@@ -266,11 +280,12 @@ class Lake:
         *,
         supersede: bool = False,
         schedule: Any = None,
+        project: str | None = None,
     ) -> Step:
         """A step to `put` messages in. It commits on a clean exit from `with`, and only then."""
         site = self._gateways.site_named(site)
         path = _ingest_target(
-            site, "step", stream, expires, _texts(set), supersede, part, of, schedule
+            site, "step", stream, expires, _texts(set), supersede, project, part, of, schedule
         )
         if stream or part is not None:
             turn = zlib.crc32((stream or "").encode()) + (part or 0)
@@ -301,6 +316,16 @@ class Lake:
         withdrawal = Withdrawal(jsonable(selector), reason)
         return self._gateways.json(Withdrawn, "POST", "/v1/withdrawals", withdrawal, self.site)
 
+    def publish(self, simulation: str | Mapping[str, Any]) -> Published:
+        """Let every reader see a project's simulation, by its name or a selector, for good."""
+        order = Publication(self._as_name(simulation) or jsonable(simulation))
+        return self._gateways.json(Published, "POST", "/v1/publications", order, self.site)
+
+    def set_quota(self, project: str, bytes: int | None, site: str | None = None) -> ProjectUse:
+        """Limit the GRIB that a project keeps at a site, as an admin. None removes the limit."""
+        order, site = {"project": project, "bytes": bytes}, self._gateways.site_named(site)
+        return self._gateways.json(ProjectUse, "PUT", "/v1/admin/quotas", order, site)
+
     def drain(self, node: str, site: str | None = None, drain: bool = True) -> dict[str, Any]:
         """Have a node's copies moved elsewhere. `drain=False` puts it back in service."""
         return self.call(
@@ -308,10 +333,23 @@ class Lake:
         )
 
     def issue_token(
-        self, subject: str, role: str, site: str | None = None, lifetime: str = "30d"
+        self,
+        subject: str,
+        role: str,
+        site: str | None = None,
+        lifetime: str = "30d",
+        *,
+        projects: Sequence[str] = (),
     ) -> dict[str, Any]:
         """A new token, as an admin. A `site` limits what it may change to that site."""
-        order = {"subject": subject, "role": role, "site": site, "lifetime": lifetime}
+        order: dict[str, Any] = {
+            "subject": subject,
+            "role": role,
+            "site": site,
+            "lifetime": lifetime,
+        }
+        if projects:
+            order["projects"] = [projects] if isinstance(projects, str) else list(projects)
         return self.call("POST", "/v1/admin/tokens", order, self.site)
 
     def revoke(self, id: str | None = None, subject: str | None = None) -> dict[str, Any]:
@@ -321,18 +359,40 @@ class Lake:
 
     def subscribe(
         self,
-        stream: str,
+        stream: str | Mapping[str, Any],
         site: str | None = None,
-        after: int | None = None,
+        after: int | str | None = None,
         cursor: str | None = None,
         timeout: float | None = None,
+        *,
+        feature: Any = None,
+        reduce: Any = None,
     ) -> Subscription:
-        """Each step after the sequence `after` (0 by default), or after the named cursor."""
+        """Each change of a simulation, given by its name or a selector, wherever it is.
+
+        It starts at the beginning, after an event's position or sequence, or at the named cursor.
+        With a feature, each event has its `result`.
+        """
         if cursor is not None and after:
             raise BadRequest("start from after= or from cursor=, not both")
+        after = int(after) if isinstance(after, str) and after.isdecimal() else after
         start = None if cursor is not None else after or 0
-        site = self._gateways.site_named(site)
-        return Subscription(self._gateways, site, stream, start, cursor, timeout)
+        name = self._as_name(stream)
+        query = encode_query({} if name else stream, False, feature, reduce)
+        keys, extraction = split_selector(msgspec.json.decode(query)["request"])
+        selector = None if name else msgspec.json.encode(keys).decode()
+        followed = Followed(name, selector, site and self._gateways.site_named(site), extraction)
+        extract = functools.partial(self.extract, partial=True)
+        return Subscription(self._gateways, followed, start, cursor, timeout, extract)
+
+    def _as_name(self, given: str | Mapping[str, Any]) -> str | None:
+        """None for a selector. Text with = is one, unless a simulation has it as its name."""
+        if not isinstance(given, str):
+            return None
+        if "=" not in given and not given.startswith("{"):
+            return given
+        names = (stream.name for site in self.ls().sites for stream in site.streams)
+        return given if given in names else None
 
     def _ask(self, path: str, query: bytes, read: Callable[[Exchange], T]) -> T:
         def attempt(endpoint: Endpoint) -> T:
@@ -377,6 +437,7 @@ def _ingest_target(
     expires: Expiry | None,
     overrides: Mapping[str, str],
     supersede: bool,
+    project: str | None,
     part: int | None,
     of: int | None,
     schedule: Any,
@@ -392,6 +453,7 @@ def _ingest_target(
         set=[f"{key}={value}" for key, value in overrides.items()],
         part=part,
         of=of,
+        project=project,
         supersede="true" if supersede else None,
         schedule=None if schedule is None else schedule_text(schedule),
     )

@@ -5,12 +5,14 @@ from aiohttp import web
 from cubelake.frontends.conversion.converter import CONVERTER, Converter
 from cubelake.frontends.edr import routes as edr
 from cubelake.frontends.edr.collections import Collections
+from cubelake.frontends.events import extract_as_json
 from cubelake.frontends.formats import answer_in_format
 from cubelake.frontends.openapi import routes as openapi
 from cubelake.frontends.polytope import routes as polytope
 from cubelake.frontends.polytope.jobs import Jobs
 from cubelake.frontends.web import routes as page
 from cubelake.gateway.http.common import GATEWAY
+from cubelake.gateway.http.events import EXTRACT
 
 
 def attach_frontends(app: web.Application) -> None:
@@ -18,6 +20,7 @@ def attach_frontends(app: web.Application) -> None:
     app[CONVERTER] = converter = Converter(gateway.site)
     app[polytope.JOBS] = Jobs(gateway.site, converter)
     app[edr.COLLECTIONS] = Collections(gateway)
+    app[EXTRACT] = extract_as_json
     app.middlewares.extend([answer_in_format, edr.refuse_as_ogc])
     for module in (polytope, edr, openapi, page):
         app.add_routes(module.routes)

@@ -12,6 +12,7 @@ from cubelake.frontends.conversion.converter import CONVERTER
 from cubelake.frontends.conversion.orders import MEDIA, Format, Order, Product
 from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, identify, read_bytes
 from cubelake.gateway.http.reads import body_turn
+from cubelake.security.tokens import Projects
 
 CHUNK = 1 << 20
 MOST_HEADER_BYTES = 4000
@@ -21,6 +22,11 @@ def caller(request: web.Request) -> tuple[str, str]:
     """The subject and token. Any role may read."""
     token = _token_in(request.headers.get("Authorization", ""))
     return identify(request, token).subject, token or ""
+
+
+def projects_of(request: web.Request) -> Projects:
+    """Those that the caller may see."""
+    return identify(request, _token_in(request.headers.get("Authorization", ""))).sees
 
 
 def _token_in(header: str) -> str | None:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from cubelake.gateway.access import Access
 from cubelake.gateway.federation import Federation
+from cubelake.gateway.following.logs import Logs
 from cubelake.gateway.freshness import Freshness
 from cubelake.gateway.listing.directory import Directory
 from cubelake.gateway.reading.admission import Admission
@@ -15,7 +16,6 @@ from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.simulations.reconciling import Reconciler
 from cubelake.gateway.site import Site
 from cubelake.gateway.status import Reporter
-from cubelake.gateway.subscriptions import Subscriptions
 from cubelake.gateway.upkeep.enrolment import enrol_disks
 from cubelake.gateway.upkeep.forgetting import forget_spent_streams
 from cubelake.gateway.upkeep.janitor import Janitor
@@ -27,6 +27,7 @@ from cubelake.model.formats import NEWEST_FORMAT
 from cubelake.model.status import SiteStatus
 from cubelake.process import until_tick
 from cubelake.runtime import runtime
+from cubelake.security.tokens import Identity
 
 PROBE_PAUSE = 0.25
 
@@ -42,10 +43,10 @@ class Gateway:
         self.admission = Admission()
         self.comparer = Comparer(site, freshness)
         self.amender = Amender(site)
-        self.ingest = Ingest(site, self.comparer)
+        self.ingest = Ingest(site, self.comparer, self.federation)
         self._reconciler = Reconciler(site, self.comparer)
         self._shares = Shares(site, freshness)
-        self._subscriptions = Subscriptions(site, freshness)
+        self._logs = Logs(site, freshness)
         self._janitor = Janitor(site)
         self._reporter = Reporter(site)
         self.metrics = site.metrics
@@ -56,7 +57,7 @@ class Gateway:
         site.reload()
         site.catalog.start(site.background)
         site.background.repeat(site.catalog.sync, site.settings.site_deadline / 2)
-        site.background.repeat(self._subscriptions.follow_catalog, 0)
+        site.background.repeat(self._logs.follow_catalog, 0)
         site.background.repeat(self.federation.keep_fresh, 0)
         site.background.repeat(self._probe_loop, 0)
         site.background.repeat(lambda: enrol_disks(site), 0)
@@ -77,8 +78,8 @@ class Gateway:
         self.site.background.cancel()
         await self.site.store.close()
 
-    async def status(self) -> SiteStatus:
-        return await self._reporter.status(self._janitor, self.ingest.lag())
+    async def status(self, reader: Identity) -> SiteStatus:
+        return await self._reporter.status(self._janitor, self.ingest.lag(), reader)
 
     async def _probe_loop(self) -> None:
         pause = until_tick(PROBE_PAUSE)

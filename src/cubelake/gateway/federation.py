@@ -14,6 +14,7 @@ import numpy as np
 from cubelake.catalog.extents import Extent, extents_of, is_uniform, pack_members, unpack_members
 from cubelake.catalog.forgetting import forgotten_names, name_hash
 from cubelake.catalog.listing import Shape, describe_shape, list_streams
+from cubelake.catalog.records import Owner
 from cubelake.catalog.roster import Roster
 from cubelake.catalog.stream import Stream
 from cubelake.catalog.tables import VARIABLES_A_PAGE
@@ -28,6 +29,7 @@ from cubelake.model.api import Listing, Sighting, SiteListing, StreamListing
 from cubelake.process import Pacer, until_tick
 from cubelake.query import Request, VariableIndex
 from cubelake.runtime import runtime
+from cubelake.security.tokens import Projects, is_member
 from cubelake.transport import Call
 
 REFRESH_PAUSE = 2.0
@@ -70,6 +72,7 @@ class Summary(msgspec.Struct):
     # Of simulations with side streams: each stream's simulation, and each simulation as one.
     owners: dict[str, str] = {}
     wholes: list[StreamListing] = []
+    projects: dict[str, Owner] = {}  # by stream, of those that have one
 
 
 class Summarize(Call[Summary]):
@@ -78,6 +81,7 @@ class Summarize(Call[Summary]):
     generation: int
     index: int
     forgotten: int = 0  # bytes of traces
+    with_projects: bool = False  # whether the caller keeps them from outsiders
 
 
 @dataclass
@@ -86,26 +90,29 @@ class Heard:
     index: int = 0
     forgotten: int = 0
     when: float | None = None
+    unfinished: bool = False  # it stopped part of the way to the site's head
     streams: dict[str, StreamListing] = field(default_factory=dict)
     members: dict[str, bytes] = field(default_factory=dict)
     sightings: dict[int, bytes] = field(default_factory=dict)
     extents: dict[str, list[Extent]] = field(default_factory=dict)
     owners: dict[str, str] = field(default_factory=dict)
     wholes: dict[str, StreamListing] = field(default_factory=dict)
-    searchable: asyncio.Future[tuple[VariableIndex, list[Sighting]]] | None = None
+    projects: dict[str, Owner] = field(default_factory=dict)
+    searchable: asyncio.Future[tuple[VariableIndex, dict[int, Sighting]]] | None = None
 
     def take(self, call: Summarize, summary: Summary) -> None:
         if summary.generation not in (self.generation, call.generation):
             # It starts from the beginning, and a rescued catalog may lack what the last one had.
             self.generation, self.index, self.searchable = summary.generation, 0, None
             self.streams, self.members, self.sightings, self.extents = {}, {}, {}, {}
-            self.forgotten, self.owners, self.wholes = 0, {}, {}
+            self.forgotten, self.owners, self.wholes, self.projects = 0, {}, {}, {}
         if summary.generation == self.generation and summary.index >= self.index:
-            self.index = summary.index
+            self.index, self.unfinished = summary.index, summary.more
             start = call.forgotten if call.generation == summary.generation else 0
             self._forget(summary.forgotten[self.forgotten - start :])
             self.streams |= {stream.name: stream for stream in summary.streams}
             self.owners |= summary.owners
+            self.projects |= summary.projects
             self.wholes |= {whole.name: whole for whole in summary.wholes}
             self.members |= summary.members
             self.extents |= {s.name: summary.extents.get(s.name, []) for s in summary.streams}
@@ -120,10 +127,17 @@ class Heard:
             for name in [name for name in self.streams if name_hash(name) in gone]:
                 del self.streams[name], self.members[name], self.extents[name]
                 self.owners.pop(name, None)
+                self.projects.pop(name, None)
             self.wholes = {name: self.wholes[name] for name in self.owners.values()}
 
-    def as_users_see(self) -> list[StreamListing]:
-        names = sorted({self.owners.get(name, name) for name in self.streams})
+    def hidden_from(self, projects: Projects) -> set[str]:
+        """Names of streams."""
+        closed = ((name, owner) for name, owner in self.projects.items() if not owner.published)
+        return {name for name, owner in closed if not is_member(projects, owner.project)}
+
+    def as_users_see(self, projects: Projects) -> list[StreamListing]:
+        shown = self.streams.keys() - self.hidden_from(projects)
+        names = sorted({self.owners.get(name, name) for name in shown})
         return [self.wholes.get(name) or self.streams[name] for name in names]
 
 
@@ -135,7 +149,7 @@ class Federation:
         self._described: View | None = None
         self._shapes: weakref.WeakKeyDictionary[Roster, Shaped]
         self._shapes = weakref.WeakKeyDictionary()
-        self._pages: dict[int, tuple[int, bytes]] = {}
+        self._pages: dict[tuple[int, frozenset[str]], tuple[int, bytes]] = {}
         site.handlers[Summarize] = self._summarize
 
     async def keep_fresh(self) -> None:
@@ -153,22 +167,48 @@ class Federation:
         else:
             await self._refresh(name)
 
-    async def listing(self) -> Listing:
+    async def listing(self, projects: Projects) -> Listing:
         names, sites = list(self._site.config.sites), []
         for name, fresh in zip(
             names, await asyncio.gather(*map(self._refresh, names)), strict=True
         ):
             heard = self._heard[name]
-            sites.append(SiteListing(name, fresh, heard.when, heard.as_users_see()))
+            sites.append(SiteListing(name, fresh, heard.when, heard.as_users_see(projects)))
         return Listing(sites)
 
-    async def sightings(self, name: str, request: Request) -> list[Sighting]:
+    async def sightings(self, name: str, request: Request, projects: Projects) -> list[Sighting]:
         heard = self._heard.setdefault(name, Heard())
         if heard.searchable is None:  # Built only when a site is lost, as it is large.
             work = asyncio.to_thread(_search_index, list(heard.sightings.values()))
             heard.searchable = asyncio.ensure_future(work)
         index, sightings = await asyncio.shield(heard.searchable)
-        return [sightings[number] for number in index.match(request)]
+        rosters = {heard.members[stream] for stream in heard.hidden_from(projects)}
+        hidden = {number for members in rosters for number in unpack_members(members).tolist()}
+        # A variable can come in an earlier reply than the stream that would hide it.
+        known = (
+            {n for own in set(heard.members.values()) for n in unpack_members(own).tolist()}
+            if heard.unfinished
+            else sightings
+        )
+        return [sightings[n] for n in index.match(request) if n in known and n not in hidden]
+
+    def hidden(self, name: str, projects: Projects) -> set[str]:
+        return self._heard[name].hidden_from(projects)
+
+    def holds(self, name: str, stream: str, projects: Projects) -> bool:
+        """As last heard, and as far as this reader may know."""
+        heard = self._heard.get(name) or Heard()
+        return stream in heard.streams and stream not in heard.hidden_from(projects)
+
+    def owner_of(self, stream: str) -> Owner | None:
+        """If another site was heard to have it in a project."""
+        others = (heard for name, heard in self._heard.items() if name != self._site.name)
+        return next(filter(None, (heard.projects.get(stream) for heard in others)), None)
+
+    def last_heard(self, name: str) -> float:
+        """A time by which all that the site had saved is in its summary."""
+        heard = self._heard.get(name)
+        return heard.when - 2 * self._site.settings.heartbeat if heard and heard.when else 0.0
 
     def live_streams(self, name: str) -> list[StreamSummary]:
         """As last heard."""
@@ -195,7 +235,7 @@ class Federation:
         heard, more = self._heard.setdefault(name, Heard()), True
         with contextlib.suppress(Unavailable):
             while more:
-                call = Summarize(heard.generation, heard.index, heard.forgotten)
+                call = Summarize(heard.generation, heard.index, heard.forgotten, True)
                 summary = await ask_site(self._site, name, call, expected=3.0)
                 heard.take(call, summary)
                 more = summary.more
@@ -208,6 +248,7 @@ class Federation:
             self._described = view
             self._shapes.clear()
             self._pages.clear()
+        view = view if call.with_projects else view.narrowed(())
         since = call.index if call.generation == view.generation else -1
         streams = [(stream.changed, stream) for stream in view.streams_changed_since(since)]
         pages = [(index, page) for page, index in view.page_changes.items() if index > since]
@@ -217,7 +258,9 @@ class Federation:
         summary.forgotten = view.forgotten[call.forgotten if since >= 0 else 0 :]
         pacer = Pacer()
         for index, stream in streams:
-            if index <= summary.index:
+            if index <= summary.index and view.may_see(stream.source):
+                if (owner := view.owner_by_name(stream.name)) and owner.project:
+                    summary.projects[stream.name] = owner
                 shape, summary.members[stream.name], by_run, same_axes = self._shape(view, stream)
                 listed = list_streams(stream.name, view.last_change(stream.name), [stream], shape)
                 summary.streams.append(listed)
@@ -254,12 +297,12 @@ class Federation:
         return self._shapes[stream.roster]
 
     def _page(self, view: View, page: int) -> bytes:
-        index = view.page_changes[page]
-        if page not in self._pages or self._pages[page][0] != index:
+        index, key = view.page_changes[page], (page, view.closed)
+        if key not in self._pages or self._pages[key][0] != index:
             knowns = view.page(page).items()
             sightings = {n: Sighting(one.variable, one.cadence) for n, one in knowns}
-            self._pages[page] = index, zlib.compress(msgspec.msgpack.encode(sightings), 1)
-        return self._pages[page][1]
+            self._pages[key] = index, zlib.compress(msgspec.msgpack.encode(sightings), 1)
+        return self._pages[key][1]
 
 
 def unpack_sightings(packed: PackedSightings) -> list[Sighting]:
@@ -267,12 +310,12 @@ def unpack_sightings(packed: PackedSightings) -> list[Sighting]:
     return [near[number] for number in unpack_members(packed.members).tolist() if number in near]
 
 
-def _search_index(pages: list[bytes]) -> tuple[VariableIndex, list[Sighting]]:
+def _search_index(pages: list[bytes]) -> tuple[VariableIndex, dict[int, Sighting]]:
     index = VariableIndex()
-    sightings = [
-        Sighting(sighting.variable.with_shared_texts(), sighting.cadence)
+    sightings = {
+        number: Sighting(sighting.variable.with_shared_texts(), sighting.cadence)
         for page in pages
-        for sighting in _decode_page(zlib.decompress(page)).values()
-    ]
-    index.add_all({number: sighting.variable for number, sighting in enumerate(sightings)})
+        for number, sighting in _decode_page(zlib.decompress(page)).items()
+    }
+    index.add_all({number: sighting.variable for number, sighting in sightings.items()})
     return index, sightings

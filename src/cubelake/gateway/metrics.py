@@ -79,6 +79,11 @@ class SiteCollector:
         yield from self._site()
         yield from self._nodes()
         yield from self._peers()
+        projects = self._status.projects
+        use = {(one.project,): one.bytes for one in projects}
+        yield _gauge("project_bytes", "GRIB that has not expired", ["project"], use)
+        quotas = {(one.project,): one.quota for one in projects if one.quota is not None}
+        yield _gauge("project_quota_bytes", "The most that it may keep", ["project"], quotas)
 
     def _site(self) -> Iterator[Metric]:
         status, catalog = self._status, self._status.catalog
@@ -98,6 +103,8 @@ class SiteCollector:
             ("ingest_lag_seconds", "The age of the oldest upload here", status.ingest_lag),
             ("last_step_age_seconds", "Since the site last committed", status.since_last_step),
             ("certificate_end_seconds", "When this gateway's expires", status.certificate_end),
+            ("intake_bytes_per_second", "GRIB saved, over the last week", status.intake),
+            ("full_at_seconds", "When the site will be full at that rate", status.full_at),
         ):
             if value is not None:
                 yield GaugeMetricFamily(f"cubelake_{name}", meaning, value=value)

@@ -1,11 +1,13 @@
 """The JSON bodies of the HTTP API. Times are seconds since 1970, UTC."""
 
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 
 from cubelake.errors import Missing
 from cubelake.model.field import Variable
+
+EventKind = Literal["step", "backfill", "withdrawn"]
 
 
 class Query(msgspec.Struct, forbid_unknown_fields=True):
@@ -87,22 +89,55 @@ class Withdrawn(msgspec.Struct):
     sites: list[str]
 
 
+class Publication(msgspec.Struct, forbid_unknown_fields=True):
+    """Let every reader see a project's simulation, given by its name or a selector."""
+
+    simulation: str | dict[str, Any]
+
+
+class Published(msgspec.Struct):
+    simulations: list[str]
+    sites: list[str]
+
+
 class Event(msgspec.Struct):
     sequence: int
     key: dict[str, str]  # a selector for the step's fields
     stream: str
     site: str
     expired: bool = False  # or otherwise no longer in answers
+    kind: EventKind = "step"
+    reason: str | None = None  # of a withdrawal
+    position: str | None = None  # to resume from, as `after`
+    result: Any = None  # with a feature: as an extraction in the format `json`
 
 
 class Events(msgspec.Struct):
-    after: int  # where this batch starts: the sequence given, or the named cursor's
+    after: int  # the sequence that this batch starts after
     events: list[Event]
-    history: str | None = None  # to send back with the next `after`, so that a restore is noticed
+    position: str | None = None  # where it ends: the next call's `after`
+    notice: str | None = None  # that nothing matches yet
+    one_log: bool = False  # whether a sequence says as much as a position
+    start: str | None = None  # the named cursor's position, if this batch starts there
+
+
+class CursorMove(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
+    """Move a subject's named cursor forward, to an event's `position` or `sequence`.
+
+    With `since`, a position that it has reached, only the sites that have moved on are needed.
+    """
+
+    name: str
+    stream: str | None = None
+    selector: dict[str, Any] | str | None = None
+    site: str | None = None
+    sequence: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    position: str | None = None
+    since: str | None = None
 
 
 class Cursor(msgspec.Struct, forbid_unknown_fields=True):
-    """A named position that a site keeps for a token's subject. It only moves forward."""
+    """The part of a named cursor that is in one site's log."""
 
     site: str
     stream: str

@@ -74,6 +74,15 @@ class FailingJob(msgspec.Struct):
     error: str
 
 
+class ProjectUse(msgspec.Struct):
+    """At one site."""
+
+    project: str
+    bytes: int  # of GRIB that has not expired
+    quota: int | None
+    simulations: int
+
+
 class SiteStatus(msgspec.Struct):
     site: str
     gateway: str
@@ -95,3 +104,6 @@ class SiteStatus(msgspec.Struct):
     unsealed_bytes: int = 0  # of GRIB, in volumes that are still copies
     unsealed_share: float = 0.0
     code: tuple[int, int] | None = None  # the data and parity shards of a stripe sealed now
+    projects: list[ProjectUse] = []  # the caller's, or for an admin of the site all
+    intake: float = 0.0  # bytes of GRIB a second, over the last week
+    full_at: float | None = None  # if that goes on, expiry counted. None if not within 30 years

@@ -2,8 +2,10 @@
 
 import hmac
 import math
+import re
 import secrets
 import time
+from collections.abc import Sequence
 from typing import Literal, get_args
 
 import jwt
@@ -15,9 +17,12 @@ Role = Literal["read", "write", "admin"]
 ROLES: tuple[Role, ...] = get_args(Role)  # each may do all that the earlier ones may
 ALGORITHM = "HS256"
 LONGEST_SUBJECT = 200
+MOST_PROJECTS = 50  # of a token, which has to fit in a header
+Projects = tuple[str, ...] | None  # whose simulations a caller may see. None for all
+_PROJECT = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 
 
-class Identity(msgspec.Struct, frozen=True):
+class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
     """What a valid token says. Safe to log: the token cannot be made from it."""
 
     subject: str = msgspec.field(name="sub")
@@ -26,6 +31,25 @@ class Identity(msgspec.Struct, frozen=True):
     id: str = msgspec.field(name="jti")
     expires: float = msgspec.field(name="exp")
     issued: float = msgspec.field(name="iat", default=0.0)
+    projects: tuple[str, ...] = ()
+
+    @property
+    def sees(self) -> Projects:
+        """An admin of every site could issue itself any token."""
+        return None if self.role == "admin" and self.site is None else self.projects
+
+
+def is_member(projects: Projects, project: str) -> bool:
+    """Everyone is, of no project."""
+    return not project or projects is None or project in projects
+
+
+def check_project(name: str) -> str:
+    if not _PROJECT.fullmatch(name):
+        raise BadRequest(
+            f"a project's name is 1 to 64 letters, digits and . _ -, which {name[:80]!r} is not"
+        )
+    return name
 
 
 def new_secret() -> bytes:
@@ -40,6 +64,7 @@ def issue(
     site: str | None = None,
     lifetime: float,
     now: float | None = None,
+    projects: Sequence[str] = (),
 ) -> str:
     """A token that every site accepts for `lifetime` seconds."""
     if role not in ROLES:
@@ -50,8 +75,10 @@ def issue(
         raise BadRequest("a write token needs the site that it may write to")
     if not 0 < lifetime < math.inf:
         raise BadRequest("a token's lifetime must be positive and finite")
+    if len(own := (*sorted(set(map(check_project, projects))),)) > MOST_PROJECTS:
+        raise BadRequest(f"a token has at most {MOST_PROJECTS} projects")
     now = time.time() if now is None else now
-    identity = Identity(subject, role, site, secrets.token_hex(8), now + lifetime, now)
+    identity = Identity(subject, role, site, secrets.token_hex(8), now + lifetime, now, own)
     return jwt.encode(msgspec.to_builtins(identity), _signing_key(secret), ALGORITHM)
 
 

@@ -62,15 +62,14 @@ def read_a_stale_catalog():
 
 def repeat_an_event():
     """A subscriber that resumes hears its last step again. The Python client hides this."""
-    from cubelake.gateway.subscriptions import Subscriptions
+    from cubelake.gateway.following.follower import Follower
 
-    events = Subscriptions._events
+    poll = Follower.poll
 
-    async def from_one_earlier(subscriptions, call, body):
-        call.after = max(0, call.after - 1)
-        return await events(subscriptions, call, body)
+    async def from_one_earlier(follower, after, *rest):
+        return await poll(follower, max(0, after - 1) if isinstance(after, int) else after, *rest)
 
-    Subscriptions._events = from_one_earlier
+    Follower.poll = from_one_earlier
 
 
 def keep_quiet_about_lost_sites():

@@ -5,14 +5,16 @@ OWSLib cannot send MARS keys, so a collection's id stands for all but those that
 
 import functools
 import re
-import time
 from dataclasses import dataclass, field
+
+from cachetools import TTLCache
 
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.listing.directory import Survey
 from cubelake.gateway.listing.parts import Group, Part
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.security.tokens import Projects
 
 FREE_KEYS = ("param", "levelist", "number", *SOFT_KEYS)
 USUAL = (("domain", "g"), ("type", "fc"))  # left out of ids
@@ -52,20 +54,18 @@ class Listed:
 class Collections:
     def __init__(self, gateway: Gateway) -> None:
         self._gateway = gateway
-        self._known: dict[str, Collection] = {}
-        self._read_at = -REUSE_FOR
+        self._known: TTLCache[Projects, dict[str, Collection]] = TTLCache(64, REUSE_FOR)
 
-    async def list(self) -> Listed:
-        survey = await self._gateway.directory.survey()
-        self._known = await self._gateway.site.compute(_gather, survey)
-        self._read_at = time.monotonic()
-        return Listed(survey, self._known)
+    async def list(self, projects: Projects) -> Listed:
+        survey = await self._gateway.directory.survey(projects)
+        self._known[projects] = known = await self._gateway.site.compute(_gather, survey)
+        return Listed(survey, known)
 
-    async def for_query(self, id: str, partial: bool) -> Collection:
+    async def for_query(self, id: str, partial: bool, projects: Projects) -> Collection:
         """A query uses only its keys, which never change. The judge says what it holds."""
-        if id in self._known and time.monotonic() < self._read_at + REUSE_FOR:
-            return self._known[id]
-        listed = await self.list()
+        if known := self._known.get(projects, {}).get(id):
+            return known
+        listed = await self.list(projects)
         if partial and listed.survey.silent and id not in listed.collections:
             # No field has this key, so the answer is empty, and marked with the silent sites.
             return Collection(id, {"collection": id}, (), levels={"unknown"})

@@ -5,7 +5,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from cubelake.errors import BadRequest, CubelakeError, NotFound, Unauthorized
-from cubelake.frontends.delivery import caller, convert_and_send
+from cubelake.frontends.delivery import caller, convert_and_send, projects_of
 from cubelake.frontends.edr import definition, documents
 from cubelake.frontends.edr.collections import Collection, Collections, Listed
 from cubelake.frontends.edr.queries import (
@@ -104,7 +104,7 @@ async def collections(request: web.Request) -> web.Response:
         found = list(filter(is_within, listed.collections.values()))
         return documents.listing(_root(request), found, listed.survey)
 
-    listed = await request.app[COLLECTIONS].list()
+    listed = await request.app[COLLECTIONS].list(projects_of(request))
     return _marked(await request.app[GATEWAY].site.compute(describe, listed), listed)
 
 
@@ -112,7 +112,7 @@ async def collections(request: web.Request) -> web.Response:
 async def collection(request: web.Request) -> web.Response:
     caller(request)
     _options(request)
-    listed = await request.app[COLLECTIONS].list()
+    listed = await request.app[COLLECTIONS].list(projects_of(request))
     found = listed.find(request.match_info["id"])
     return _marked(documents.describe(_root(request), found, listed.survey), listed)
 
@@ -122,9 +122,10 @@ async def query(request: web.Request) -> web.StreamResponse:
     subject, token = caller(request)
     kind, given = request.match_info["kind"], read_parameters(request.query.items())
     partial = given.get("partial", "").lower() == "true"
-    within = await request.app[COLLECTIONS].for_query(request.match_info["id"], partial)
+    projects = projects_of(request)
+    within = await request.app[COLLECTIONS].for_query(request.match_info["id"], partial, projects)
     names = dict.fromkeys(filter(None, given.pop("join", "").split(",")))
-    others = [await request.app[COLLECTIONS].for_query(name, False) for name in names]
+    others = [await request.app[COLLECTIONS].for_query(name, False, projects) for name in names]
     within = joined(within, others) if others else within
     order = await request.app[GATEWAY].site.compute(read_order, kind, given, within, token)
     return await convert_and_send(request, subject, order)

@@ -6,13 +6,13 @@ from typing import Any, TypedDict
 from cubelake.frontends.conversion.orders import MEDIA
 from cubelake.frontends.formats import FORMATS
 from cubelake.gateway.http.events import CursorQuery, EventsQuery
-from cubelake.gateway.http.operations import DrainOrder, Revocation, TokenOrder
+from cubelake.gateway.http.operations import DrainOrder, QuotaOrder, Revocation, TokenOrder
 from cubelake.gateway.http.simulations import SimulationsQuery
 from cubelake.gateway.http.writes import AtSite, IngestQuery
 from cubelake.model import api
 from cubelake.model.answer import CONTENT_TYPE
 from cubelake.model.simulations import Simulations
-from cubelake.model.status import SiteStatus
+from cubelake.model.status import ProjectUse, SiteStatus
 
 GRIB = "application/octet-stream"
 
@@ -87,10 +87,13 @@ OPERATIONS = [
     Operation("streams", "GET", "/v1/streams", "read",
               "List each site's streams", api.Listing),
     Operation("events", "GET", "/v1/events", "read",
-              "Wait for a stream's next steps", api.Events,
+              "Wait for a simulation's next events", api.Events,
               query=EventsQuery, media=("text/event-stream",)),
+    Operation("eventsByBody", "POST", "/v1/events", "read",
+              "The same, for a selector or a position that is too long for a URL", api.Events,
+              EventsQuery, media=("text/event-stream",), example={"selector": {"model": "icon"}}),
     Operation("saveCursor", "PUT", "/v1/cursors", "read",
-              "Move a named subscriber's position forward", api.Cursor, api.Cursor),
+              "Move a named subscriber's position forward", api.CursorMove, api.CursorMove),
     Operation("forgetCursor", "DELETE", "/v1/cursors", "read",
               "Delete a named subscriber's position", dict[str, Any], query=CursorQuery),
     Operation("sites", "GET", "/v1/sites", "read",
@@ -110,6 +113,10 @@ OPERATIONS = [
     Operation("withdraw", "POST", "/v1/withdrawals", "write",
               "Take steps out of answers", api.Withdrawn, api.Withdrawal,
               example={"selector": {"expver": "0002", "date": "20300107"}, "reason": "a slip"}),
+    Operation("publish", "POST", "/v1/publications", "write",
+              "Let every reader see a project's simulation", api.Published, api.Publication),
+    Operation("setQuota", "PUT", "/v1/admin/quotas", "admin",
+              "Limit what a project keeps at this site", ProjectUse, QuotaOrder),
     Operation("issueToken", "POST", "/v1/admin/tokens", "admin",
               "Issue a token", IssuedToken, TokenOrder, example={"subject": "ana"}),
     Operation("revoke", "POST", "/v1/admin/revocations", "admin",

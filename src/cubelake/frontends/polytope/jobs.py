@@ -12,6 +12,7 @@ from cubelake.errors import CubelakeError, NotFound, Overloaded, Unavailable
 from cubelake.frontends.conversion.converter import Converter
 from cubelake.frontends.conversion.orders import Order, Product
 from cubelake.gateway.site import Site
+from cubelake.security.tokens import Projects
 
 log = logging.getLogger(__name__)
 MOST_JOBS, MOST_JOBS_EACH = 100_000, 1000  # remembered; the oldest finished ones make way
@@ -23,6 +24,7 @@ class Job:
     subject: str
     token: str
     collection: str
+    projects: Projects
     id: str = field(default_factory=lambda: str(uuid.uuid4()))
     key: str = field(default_factory=lambda: secrets.token_urlsafe(24))  # lets its bearer fetch
     submitted: float = field(default_factory=time.time)
@@ -30,6 +32,10 @@ class Job:
     outcome: Product | CubelakeError | None = None
     settled: asyncio.Event = field(default_factory=asyncio.Event)
     task: asyncio.Task[None] | None = None
+
+    def is_for(self, projects: Projects) -> bool:
+        """Another token of the same subject may have fewer projects."""
+        return projects is None or (self.projects is not None and {*self.projects} <= {*projects})
 
 
 class Jobs:
@@ -39,25 +45,25 @@ class Jobs:
         self._by_subject: dict[str, dict[str, Job]] = {}
         converter.evict = self._evict
 
-    def submit(self, subject: str, collection: str, order: Order) -> Job:
+    def submit(self, subject: str, collection: str, order: Order, projects: Projects) -> Job:
         admission = contextlib.ExitStack()
         admission.enter_context(self._converter.admitting(subject, order))
         own = self._by_subject.get(subject, {})
         for jobs, most in ((own, MOST_JOBS_EACH), (self._by_id, MOST_JOBS)):
             if len(jobs) >= most:
                 self.forget(next(job for job in jobs.values() if job.outcome))
-        job = Job(subject, order.token, collection)
+        job = Job(subject, order.token, collection, projects)
         self._by_id[job.id] = self._by_subject.setdefault(subject, {})[job.id] = job
         job.task = self._site.background.spawn(self._run(job, order, admission))
         job.task.add_done_callback(lambda _: admission.close())  # It may never have begun.
         return job
 
-    def of(self, subject: str) -> list[Job]:
-        return list(self._by_subject.get(subject, {}).values())
+    def of(self, subject: str, projects: Projects = None) -> list[Job]:
+        return [job for job in self._by_subject.get(subject, {}).values() if job.is_for(projects)]
 
-    def find(self, id: str, subject: str | None = None) -> Job:
+    def find(self, id: str, subject: str | None = None, projects: Projects = None) -> Job:
         job = self._by_id.get(id)
-        if job is None or subject not in (None, job.subject):
+        if job is None or subject not in (None, job.subject) or not job.is_for(projects):
             raise NotFound(
                 "no such request: it was revoked, its result is no longer kept, "
                 "or another gateway took it"

@@ -12,7 +12,7 @@ from aiohttp.typedefs import Handler
 
 from cubelake.errors import BadRequest, CubelakeError, Incomplete, NotFound
 from cubelake.frontends.conversion.orders import MEDIA, Product
-from cubelake.frontends.delivery import caller, read_order, send
+from cubelake.frontends.delivery import caller, projects_of, read_order, send
 from cubelake.frontends.polytope.jobs import Job, Jobs
 from cubelake.gateway.http.common import GATEWAY, note_failure, reply
 
@@ -68,7 +68,9 @@ async def submit(request: web.Request) -> web.Response:
     if len(collection := request.match_info["name"]) > 200:
         raise BadRequest("a collection's name has at most 200 characters")
     order = await read_order(request, subject, token, "polytope")
-    return _pending(request, request.app[JOBS].submit(subject, collection, order))
+    return _pending(
+        request, request.app[JOBS].submit(subject, collection, order, projects_of(request))
+    )
 
 
 @routes.get("/api/v1/requests")
@@ -76,15 +78,15 @@ async def submit(request: web.Request) -> web.Response:
 @_refusing_visibly
 async def poll_or_list(request: web.Request) -> web.Response:
     jobs, name = request.app[JOBS], request.match_info.get("name", "")
-    subject, _ = caller(request)
+    subject, projects = caller(request)[0], projects_of(request)
     if not _ID.fullmatch(name):
-        listed = [job for job in jobs.of(subject) if name in ("", job.collection)]
+        listed = [job for job in jobs.of(subject, projects) if name in ("", job.collection)]
         return reply({"message": list(map(_describe, listed))})
     # The client's pauses between polls grow, so a held poll gets the answer to it sooner.
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(POLL_HOLD):
-            await jobs.find(name, subject).settled.wait()
-    job = jobs.find(name, subject)
+            await jobs.find(name, subject, projects).settled.wait()
+    job = jobs.find(name, subject, projects)
     if job.outcome is None:
         return _pending(request, job)
     if isinstance(job.outcome, CubelakeError):
@@ -97,8 +99,8 @@ async def poll_or_list(request: web.Request) -> web.Response:
 @_refusing_visibly
 async def revoke(request: web.Request) -> web.Response:
     jobs, name = request.app[JOBS], request.match_info["name"]
-    subject, _ = caller(request)
-    chosen = jobs.of(subject) if name == "all" else [jobs.find(name, subject)]
+    subject, projects = caller(request)[0], projects_of(request)
+    chosen = jobs.of(subject, projects) if name == "all" else [jobs.find(name, subject, projects)]
     for job in chosen:
         jobs.forget(job)
     return reply({"message": f"revoked {len(chosen)} request{'s' * (len(chosen) != 1)}"})

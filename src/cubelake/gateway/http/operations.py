@@ -6,10 +6,11 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
-from cubelake.catalog.records import Drain
+from cubelake.catalog.records import Drain, SetQuota
 from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
 from cubelake.gateway.access import revocation_name
 from cubelake.gateway.http.common import GATEWAY, authorize, note, read_body, reply
+from cubelake.gateway.status import project_use
 from cubelake.model.api import Sites
 from cubelake.query import parse_expiry
 from cubelake.security import tokens
@@ -23,11 +24,19 @@ class DrainOrder(msgspec.Struct, forbid_unknown_fields=True):
     drain: bool = True
 
 
+class QuotaOrder(msgspec.Struct, forbid_unknown_fields=True):
+    """The most GRIB that a project may keep at this site. Null removes the limit."""
+
+    project: str
+    bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)] | None
+
+
 class TokenOrder(msgspec.Struct, forbid_unknown_fields=True):
     subject: str
     role: str = "read"
     site: str | None = None
     lifetime: str = "30d"
+    projects: list[str] = []
 
 
 class Revocation(msgspec.Struct, forbid_unknown_fields=True):
@@ -53,15 +62,13 @@ async def sites(request: web.Request) -> web.Response:
 
 @routes.get("/v1/status")
 async def status(request: web.Request) -> web.Response:
-    authorize(request, "read")
-    return reply(await request.app[GATEWAY].status())
+    return reply(await request.app[GATEWAY].status(authorize(request, "read")))
 
 
 @routes.get("/metrics")
 async def metrics(request: web.Request) -> web.Response:
-    authorize(request, "read")
-    gateway = request.app[GATEWAY]
-    text = gateway.metrics.render(await gateway.status())
+    reader, gateway = authorize(request, "read"), request.app[GATEWAY]
+    text = gateway.metrics.render(await gateway.status(reader))
     return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
 
@@ -88,6 +95,16 @@ async def drain(request: web.Request) -> web.Response:
     return reply(order)
 
 
+@routes.put("/v1/admin/quotas")
+async def set_quota(request: web.Request) -> web.Response:
+    authorize(request, "admin")
+    site, order = request.app[GATEWAY].site, await read_body(request, QuotaOrder)
+    await site.catalog.require_format(2, "a quota")
+    note(project=tokens.check_project(order.project), quota=order.bytes)
+    await site.catalog.propose(SetQuota(order.project, order.bytes))
+    return reply(project_use(site.view, order.project))
+
+
 @routes.post("/v1/admin/tokens")
 async def issue_token(request: web.Request) -> web.Response:
     admin = authorize(request, "admin")
@@ -96,14 +113,23 @@ async def issue_token(request: web.Request) -> web.Response:
         site.check_site(order.site)
     if admin.site is not None and order.role != "read" and order.site != admin.site:
         raise Forbidden(f"{admin.subject!r} may give rights over {admin.site!r} only")
+    if foreign := [name for name in order.projects if not tokens.is_member(admin.sees, name)]:
+        raise Forbidden(f"{admin.subject!r} is not a member of {foreign[0][:80]!r}")
     confined = admin.site or order.site  # so that a site's admin can revoke what it issues
     now = await request.app[GATEWAY].access.time_of_issue(order.subject, confined)
     lifetime, secret = parse_expiry(order.lifetime, now) - now, site.credentials.secret
     token = tokens.issue(
-        secret, order.subject, order.role, site=confined, lifetime=lifetime, now=now
+        secret,
+        order.subject,
+        order.role,
+        site=confined,
+        lifetime=lifetime,
+        now=now,
+        projects=order.projects,
     )
     identity = tokens.verify(secret, token, 0.0)
     note(issued=identity.id, to=identity.subject, role=identity.role, site=identity.site)
+    note(projects=identity.projects)
     return reply({"token": token, "id": identity.id, "expires": identity.expires})
 
 

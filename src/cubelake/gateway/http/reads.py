@@ -24,6 +24,7 @@ from cubelake.gateway.reading.reduced_answer import ReducedAnswer
 from cubelake.model.answer import CONTENT_TYPE, Failure, frame_head
 from cubelake.model.api import Query
 from cubelake.query import parse_request
+from cubelake.security.tokens import Identity
 
 routes = web.RouteTableDef()
 PARSE_INLINE_BYTES = 8192
@@ -50,8 +51,8 @@ async def keys(request: web.Request) -> web.StreamResponse:
 
 @routes.get("/v1/streams")
 async def streams(request: web.Request) -> web.Response:
-    authorize(request, "read")
-    return reply(await request.app[GATEWAY].federation.listing())
+    projects = authorize(request, "read").sees
+    return reply(await request.app[GATEWAY].federation.listing(projects))
 
 
 @routes.post("/v1/cost")
@@ -68,24 +69,24 @@ def body_turn(request: web.Request, analyst: str) -> contextlib.AbstractAsyncCon
 
 async def _open_answer(request: web.Request, want: Want) -> Answer:
     """A request waits unread, so that a crowd of them costs little."""
-    analyst, gateway = authorize(request, "read").subject, request.app[GATEWAY]
-    async with gateway.admission.opening(analyst):
-        order = await _read_order(request, analyst, want)
+    reader, gateway = authorize(request, "read"), request.app[GATEWAY]
+    async with gateway.admission.opening(reader.subject):
+        order = await _read_order(request, reader, want)
         kind = ReducedAnswer if order.request.reduce and want != "keys" else Answer
         answer = kind(gateway.site, gateway.judge, gateway.admission, order)
         await answer.open()
         return answer
 
 
-async def _read_order(request: web.Request, analyst: str, want: Want) -> Order:
-    async with body_turn(request, analyst):
+async def _read_order(request: web.Request, reader: Identity, want: Want) -> Order:
+    async with body_turn(request, reader.subject):
         query = await read_body(request, Query, MOST_JSON_BYTES)
         short = request.content.total_bytes < PARSE_INLINE_BYTES
         if short and not SLOW_TO_PARSE.search(str(query.request)):
             parsed = parse_request(query.request)
         else:
             parsed = await request.app[GATEWAY].site.compute(parse_request, query.request)
-    return Order(parsed, want, analyst, query.partial or want == "cost")
+    return Order(parsed, want, reader.subject, query.partial or want == "cost", reader.sees)
 
 
 async def _answer(request: web.Request, want: Want) -> web.StreamResponse:

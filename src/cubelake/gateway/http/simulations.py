@@ -18,9 +18,9 @@ class SimulationsQuery(msgspec.Struct, forbid_unknown_fields=True):
 
 @routes.get("/v1/simulations")
 async def simulations(request: web.Request) -> web.Response:
-    authorize(request, "read")
+    projects = authorize(request, "read").sees
     asked, gateway = read_query(request, SimulationsQuery), request.app[GATEWAY]
-    survey = await gateway.directory.survey()
+    survey = await gateway.directory.survey(projects)
     if asked.name is not None:
         return reply(await gateway.site.compute(survey.one, asked.name))
     return reply(await gateway.site.compute(survey.listing, asked.search, asked.limit))

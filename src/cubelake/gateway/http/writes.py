@@ -9,11 +9,11 @@ import msgspec
 from aiohttp import web
 
 from cubelake.errors import BadRequest, Unavailable
-from cubelake.gateway.http.common import GATEWAY, authorize, read_body, read_query, reply
+from cubelake.gateway.http.common import GATEWAY, authorize, note, read_body, read_query, reply
 from cubelake.gateway.simulations.calls import Steps
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.fields import Terms
-from cubelake.model.api import Extension, Withdrawal
+from cubelake.model.api import Extension, Publication, Withdrawal
 from cubelake.query import parse_request
 from cubelake.security import tokens
 
@@ -38,11 +38,12 @@ class IngestQuery(AtSite):
     set: list[str] = []
     supersede: bool = False
     schedule: str | None = None
+    project: str | None = None
 
 
 @routes.post("/v1/ingest")
 async def ingest(request: web.Request) -> web.Response:
-    authorize(request, "write")
+    writer = authorize(request, "write")
     gateway, query = request.app[GATEWAY], read_query(request, IngestQuery)
     query.check(gateway.site)
     if malformed := [pair for pair in query.set if "=" not in pair]:
@@ -56,6 +57,8 @@ async def ingest(request: web.Request) -> web.Response:
         query.part,
         query.of,
         query.supersede,
+        query.project,
+        writer.sees,
     )
     chunks = _chunks(request, gateway.site.settings.abandon_after)
     return reply(await gateway.ingest.save(chunks, terms, query.schedule))
@@ -63,16 +66,17 @@ async def ingest(request: web.Request) -> web.Response:
 
 @routes.post("/v1/expiry")
 async def extend(request: web.Request) -> web.Response:
-    permit = functools.partial(tokens.require, authorize(request, "write"), "write")
+    writer = authorize(request, "write")
+    permit = functools.partial(tokens.require, writer, "write")
     gateway, site = request.app[GATEWAY], read_query(request, AtSite).site
     extension = await read_body(request, Extension)
     by_sequence = extension.first != 1 or extension.last is not None
     if isinstance(extension.stream, str):
-        steps = Steps(extension.stream, None, extension.first, extension.last)
+        steps = Steps(extension.stream, None, extension.first, extension.last, writer.sees)
     elif by_sequence:
         raise BadRequest("`first` and `last` go with a name. In a selector, give dates")
     else:
-        steps = _selected(extension.stream)
+        steps = _selected(extension.stream, writer)
     site = site or (gateway.site.name if by_sequence else None)  # Each site counts its own.
     expires = gateway.ingest.expiry(extension.expires)
     return reply(await gateway.amender.extend(steps, expires, permit, site))
@@ -80,17 +84,30 @@ async def extend(request: web.Request) -> web.Response:
 
 @routes.post("/v1/withdrawals")
 async def withdraw(request: web.Request) -> web.Response:
-    permit = functools.partial(tokens.require, authorize(request, "write"), "write")
+    writer = authorize(request, "write")
+    permit = functools.partial(tokens.require, writer, "write")
     order = await read_body(request, Withdrawal)
     amender = request.app[GATEWAY].amender
-    return reply(await amender.withdraw(_selected(order.selector), order.reason, permit))
+    return reply(await amender.withdraw(_selected(order.selector, writer), order.reason, permit))
 
 
-def _selected(selector: dict[str, Any] | str) -> Steps:
+@routes.post("/v1/publications")
+async def publish(request: web.Request) -> web.Response:
+    writer = authorize(request, "write")
+    asked = (await read_body(request, Publication)).simulation
+    steps = (
+        Steps(asked, projects=writer.sees) if isinstance(asked, str) else _selected(asked, writer)
+    )
+    done = await request.app[GATEWAY].amender.publish(steps)
+    note(published=done.simulations)
+    return reply(done)
+
+
+def _selected(selector: dict[str, Any] | str, writer: tokens.Identity) -> Steps:
     request = parse_request(selector)
     if request.feature or request.reduce or not (request.keys or request.streams):
         raise BadRequest("a selector gives a simulation's keys or `source`, and no feature")
-    return Steps(request=request)
+    return Steps(request=request, projects=writer.sees)
 
 
 async def _chunks(request: web.Request, patience: float) -> AsyncIterator[bytes]:

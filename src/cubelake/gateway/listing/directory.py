@@ -9,6 +9,7 @@ from cubelake.gateway.listing.search import matches
 from cubelake.gateway.listing.summaries import grouped, summarize
 from cubelake.gateway.site import Site
 from cubelake.model.simulations import Simulations, SiteState
+from cubelake.security.tokens import Projects
 
 
 @dataclass(frozen=True)
@@ -58,13 +59,16 @@ class Directory:
         self._site, self._federation = site, federation
         self._divided: dict[tuple[str, str], tuple[StreamSummary, list[Part]]] = {}
 
-    async def survey(self) -> Survey:
-        listing = await self._federation.listing()
+    async def survey(self, projects: Projects) -> Survey:
+        listing = await self._federation.listing(projects)
         sites = [SiteState(each.site, each.reachable, each.heard) for each in listing.sites]
         streams = {each.site: self._federation.live_streams(each.site) for each in sites}
-        return Survey(sites, await self._site.compute(self._gather, streams))
+        hidden = {site: self._federation.hidden(site, projects) for site in streams}
+        return Survey(sites, await self._site.compute(self._gather, streams, hidden))
 
-    def _gather(self, streams: dict[str, list[StreamSummary]]) -> dict[str, list[Part]]:
+    def _gather(
+        self, streams: dict[str, list[StreamSummary]], hidden: dict[str, set[str]]
+    ) -> dict[str, list[Part]]:
         """Only streams that have changed are divided again."""
         before, divided = self._divided, {}
         for site, summaries in streams.items():
@@ -74,5 +78,10 @@ class Directory:
                     known = summary, parts_of(site, summary)
                 divided[site, summary.listing.name] = known
         self._divided = divided
-        parts = (part for _, own in divided.values() for part in own)
+        parts = (
+            part
+            for (site, name), (_, own) in divided.items()
+            if name not in hidden[site]
+            for part in own
+        )
         return dict(sorted(grouped(parts, lambda part: part.simulation).items()))

@@ -210,6 +210,7 @@ class Answer:
             [name for name in self._names if name not in feeds],
             {name: list(feed.gaps) for name, feed in feeds.items()},
             {name: feed.opened.history for name, feed in feeds.items()},
+            self._order.projects,
         )
 
     async def _settle(self) -> None:

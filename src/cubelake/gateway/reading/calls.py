@@ -12,6 +12,7 @@ from cubelake.model.field import Variable
 from cubelake.query import Request
 from cubelake.query.completeness.reasons import Gone
 from cubelake.query.gaps import Gap
+from cubelake.security.tokens import Projects
 from cubelake.transport import Call
 
 Want = Literal["values", "messages", "keys", "cost"]
@@ -48,6 +49,7 @@ class OpenShare(Call[Opened]):
     analyst: str
     request_id: str
     tolerated: list[str] = []  # reasons for a gap. Any other makes the call fail
+    projects: Projects = ()  # A gateway that knows nothing of projects gets only open data.
 
     def needs_format(self) -> int:
         request = self.request

@@ -26,6 +26,7 @@ from cubelake.process import request_id
 from cubelake.query import Request
 from cubelake.query.gaps import Gap
 from cubelake.runtime import runtime
+from cubelake.security.tokens import Projects
 from cubelake.transport import Reply
 
 STALL = 0.5  # a client that takes nothing for this long loses what was read ahead for it
@@ -51,6 +52,7 @@ class Order:
     want: Want
     analyst: str
     partial: bool = False
+    projects: Projects = ()
 
     @property
     def may_be_large(self) -> bool:
@@ -172,7 +174,13 @@ class Feed:
     async def _open(self, tolerated: list[str]) -> None:
         order = self._order
         call = OpenShare(
-            self._ticket, order.request, order.want, order.analyst, request_id.get(), tolerated
+            self._ticket,
+            order.request,
+            order.want,
+            order.analyst,
+            request_id.get(),
+            tolerated,
+            order.projects,
         )
         self._opened = await self._door.call(call)
         self.gaps += self.opened.gaps

@@ -19,6 +19,7 @@ from cubelake.model.delivery import deliveries
 from cubelake.model.reduction import UNCOVERED
 from cubelake.query.completeness.reasons import with_reasons
 from cubelake.query.gaps import Gap, with_gaps
+from cubelake.security.tokens import Projects
 
 SERIES_JUDGED_ON_THE_LOOP = 500  # more could hold up other requests for over 10 ms
 KEPT_BYTES = 16 << 20
@@ -32,6 +33,7 @@ class Evidence:
     silent: list[str]  # sites
     gaps: dict[str, list[Gap]]  # by site
     histories: dict[str, History] = field(default_factory=dict)  # by site
+    projects: Projects = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -90,7 +92,8 @@ class Judge:
             return WHOLE
         request = evidence.request
         sighted = {
-            name: await self._federation.sightings(name, request) for name in evidence.silent
+            name: await self._federation.sightings(name, request, evidence.projects)
+            for name in evidence.silent
         }
         count = sum(len(share.series) for share in evidence.shares) + sum(
             map(len, sighted.values())

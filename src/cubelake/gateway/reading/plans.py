@@ -60,10 +60,10 @@ class Plans:
         """The catalog must be pinned. The caller may set the Share's members, but no more."""
         if view.as_of is not None:
             return await Planner(view, self._site, request, self._most_fields).plan_in_turns()
-        if view is not self._view:
-            self._view = view
+        if view.whole is not self._view:
+            self._view = view.whole
             self._kept.clear()
-        key = selection_key(request)
+        key = selection_key(request) + " ".join(sorted(view.closed)).encode()
         kept = self._kept.get(key)
         if not (kept and kept.sources.are_unchanged(view)):
             planner = Planner(view, self._site, request, self._most_fields)
@@ -74,7 +74,7 @@ class Plans:
             kept = _Kept(
                 plan, sources, size + SERIES_BYTES * (len(plan.share.series) + len(sources))
             )
-            if view is self._view and kept.size < KEPT_BYTES // 4:
+            if view.whole is self._view and kept.size < KEPT_BYTES // 4:
                 self._kept[key] = kept
         return Plan(
             msgspec.structs.replace(kept.plan.share, cells={}, off_grid={}, reach={}),

@@ -74,6 +74,7 @@ class Shares:
         with contextlib.ExitStack() as pin:
             pin.enter_context(site.catalog.pinned())
             view = await self._view((call.request.as_of or {}).get(site.name))
+            view = view.narrowed(call.projects, view.as_of)
             mark = view.mark()
             plan = await self._plans.plan(view, call.request)
             history = history_of(view, mark, plan.share, plan.past)

@@ -3,14 +3,22 @@
 import asyncio
 from collections.abc import Callable
 
-from cubelake.catalog.records import Commit, Lengthen, Selection, Withdraw
+from cubelake.catalog.records import Commit, Lengthen, Publish, Selection, Withdraw
 from cubelake.catalog.stream import ranges_of
-from cubelake.errors import BadRequest, Conflict, Incomplete, Missing, NotFound, Unavailable
+from cubelake.errors import (
+    BadRequest,
+    Conflict,
+    Forbidden,
+    Incomplete,
+    Missing,
+    NotFound,
+    Unavailable,
+)
 from cubelake.gateway.doors import ask_site
 from cubelake.gateway.simulations.calls import Amend, Found, Steps
-from cubelake.gateway.simulations.selecting import count, select
+from cubelake.gateway.simulations.selecting import count, is_foreign, is_whole, select
 from cubelake.gateway.site import Site
-from cubelake.model.api import Extended, Withdrawn
+from cubelake.model.api import Extended, Published, Withdrawn
 from cubelake.query.spelling import canonical_key, shorten
 from cubelake.query.window import time_text
 
@@ -76,11 +84,28 @@ class Amender:
         sources = sorted({name for one in done.values() for name in one.sources})
         return Withdrawn(sum(one.withdrawn for one in done.values()), sources, list(done))
 
+    async def publish(self, steps: Steps) -> Published:
+        """A writer of the project may do so from any site. Doing it twice is safe."""
+        found, silent = await self._look(steps, None)
+        if silent:
+            raise Unavailable(f"nothing was published, since {', '.join(silent)} cannot be asked")
+        if not found:
+            raise NotFound(f"the lake has no {_described(steps)}")
+        _check_one_is_meant(steps, {n: k for one in found.values() for n, k in one.keys.items()})
+        if not all(one.whole for one in found.values()):
+            raise BadRequest("a simulation is published whole, and the selector names only a part")
+        done, failed = await self._ask(list(found), Amend(steps, publish=True))
+        if failed:
+            raise Unavailable(f"{', '.join(failed)} did not confirm the publication: send it again")
+        return Published(sorted({name for one in done.values() for name in one.sources}), [*done])
+
     async def _look(self, steps: Steps, only: str | None) -> tuple[dict[str, Found], list[str]]:
         """What the sites that hold any of it have, and which did not answer."""
         asked = [only] if only else (steps.request and steps.request.sites)
         names = [*map(self._site.check_site, asked or self._site.config.sites)]
         found, silent = await self._ask(names, Amend(steps))
+        if any(one.foreign for one in found.values()):
+            raise Forbidden("only the writers of its project may change a simulation")
         return {name: one for name, one in found.items() if one.sources}, silent
 
     async def _ask(self, names: list[str], call: Amend) -> tuple[dict[str, Found], list[str]]:
@@ -97,7 +122,12 @@ class Amender:
         catalog = self._site.catalog
         if call.withdrawal_reason:
             await catalog.require_format(2, "withdrawing")
-        chosen = select(await catalog.sync(), call.steps)
+        view = (await catalog.sync()).narrowed(call.steps.projects)
+        chosen = select(view, call.steps)
+        if is_foreign(view, chosen, call.steps.projects):
+            return Found(foreign=True)
+        if call.publish and view.has_projects:
+            await catalog.propose(Publish(sorted({one.stream.source for one in chosen})))
         if call.expires:
             lengthen = [
                 Lengthen(one.stream.name, first, last, call.expires)
@@ -112,8 +142,12 @@ class Amender:
                 if len(one.readable)
             ]
             if selections:
-                await catalog.propose(Withdraw(selections, call.withdrawal_reason))
-        return count(catalog.view, chosen)
+                await catalog.propose(
+                    Withdraw(selections, call.withdrawal_reason, self._site.nodes.now())
+                )
+        found = count(catalog.view, chosen)
+        found.whole = is_whole(catalog.view, chosen)
+        return found
 
 
 def _described(steps: Steps) -> str:
@@ -130,7 +164,7 @@ def _names_times(steps: Steps) -> bool:
 
 
 def _check_one_is_meant(steps: Steps, simulations: dict[str, dict[str, str]]) -> None:
-    """Several may be withdrawn at once only by giving every key in which they differ."""
+    """Several may be changed at once only by giving every key in which they differ."""
     if len(simulations) < 2 or not steps.request or steps.request.streams:
         return
     names = sorted({name for keys in simulations.values() for name in keys})

@@ -8,6 +8,7 @@ from cubelake.catalog.records import NoteRivals, Restart
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment
 from cubelake.query import Request
+from cubelake.security.tokens import Projects
 from cubelake.transport import Call
 
 
@@ -16,6 +17,7 @@ class Run(NamedTuple):
 
     name: str
     base: int | None  # of an operational forecast, each of whose runs is a simulation
+    project: str = ""  # What another has under the same keys is no part of it.
 
 
 class Span(NamedTuple):
@@ -30,6 +32,17 @@ class Held(NamedTuple):
     anything: bool  # that is live, under the name
     in_span: bool
     head: Moment | None  # the latest step that is not hidden
+
+
+class Holder(NamedTuple):
+    project: str
+    published: list[str]  # names
+
+
+class FindOwners(Call[dict[str, Holder]]):
+    """Of those default names that the site has."""
+
+    names: list[str]
 
 
 class Surveyed(msgspec.Struct):
@@ -76,6 +89,7 @@ class Steps(msgspec.Struct):
     request: Request | None = None
     first: int = 1  # sequences, with a name
     last: int | None = None
+    projects: Projects = ()  # that the caller is a member of
 
 
 class Found(msgspec.Struct):
@@ -87,11 +101,14 @@ class Found(msgspec.Struct):
     first_expiry: float | None = None
     sources: list[str] = []
     keys: dict[str, dict[str, str]] = {}  # of each simulation, by its default name
+    foreign: bool = False  # whether any is of a project that the caller is not in
+    whole: bool = True  # whether all that the simulations have is meant
 
 
 class Amend(Call[Found]):
-    """With neither change, it only looks."""
+    """With no change, it only looks."""
 
     steps: Steps
     expires: float | None = None
     withdrawal_reason: str | None = None
+    publish: bool = False

@@ -20,7 +20,9 @@ from cubelake.gateway.reading.fanout import read_digests
 from cubelake.gateway.simulations.calls import (
     Compare,
     Compared,
+    FindOwners,
     Held,
+    Holder,
     ListRestarts,
     Run,
     Span,
@@ -58,7 +60,7 @@ def restarts_of(view: View, runs: Iterable[Run]) -> list[Restart]:
     known = (
         one.restart for name in sorted({r.name for r in runs}) for one in view.restarts_of(name)
     )
-    return [restart for restart in known if Run(restart.name, restart.run) in runs]
+    return [restart for restart in known if Run(restart.name, restart.run, restart.project) in runs]
 
 
 class Comparer:
@@ -69,6 +71,7 @@ class Comparer:
         site.handlers |= {
             Survey: self._survey,
             Compare: self._compare,
+            FindOwners: self._find_owners,
             Tell: self._take_news,
             ListRestarts: self._list_restarts,
         }
@@ -86,6 +89,18 @@ class Comparer:
         if keys and self.others:
             await self._freshness.current()
             await asyncio.gather(*[self._look_at(name, keys, ahead, found) for name in self.others])
+        return found
+
+    async def owners_elsewhere(self, names: list[str]) -> dict[str, list[Holder]]:
+        """By default name, from the sites that can be asked."""
+        found: dict[str, list[Holder]] = {}
+
+        async def ask(site: str) -> None:
+            with contextlib.suppress(Unavailable):
+                for name, holder in (await self.ask(site, FindOwners(names))).items():
+                    found.setdefault(name, []).append(holder)
+
+        await asyncio.gather(*map(ask, self.others if names else ()))
         return found
 
     async def survey(self, name: str, spans: list[Span]) -> list[Held]:
@@ -168,6 +183,15 @@ class Comparer:
         await self._site.catalog.require_format(2, "comparing with other sites")
         return view
 
+    async def _find_owners(self, call: FindOwners, body: memoryview) -> dict[str, Holder]:
+        view, found = await self._current(), {}
+        for name in call.names:
+            if (project := view.project_by_keys(name)) is not None:
+                streams = view.streams_by_default_name(name) if project else []
+                shown = {s.source for s in streams if view.narrowed(()).may_see(s.source)}
+                found[name] = Holder(project, sorted(shown))
+        return found
+
     async def _survey(self, call: Survey, body: memoryview) -> Surveyed:
         view, names = await self._current(), sorted({span.run.name for span in call.spans})
         unheard = [name for name in names if not view.is_written_at(name, call.caller)]
@@ -175,6 +199,9 @@ class Comparer:
         await self.adopt(call.restarts)
         view, held = self._site.view, []
         for run, first, last in call.spans:
+            if view.project_by_keys(run.name) != run.project:
+                held.append(Held(False, False, None))
+                continue
             live = [stream for stream in view.streams_by_default_name(run.name) if stream.expiries]
             near = (stream for stream in live if stream.begins <= last and first <= stream.ends)
             in_span = any(len(s.readable(None, s.steps_between(first, last))) for s in near)
@@ -184,6 +211,8 @@ class Comparer:
     async def _compare(self, call: Compare, body: memoryview) -> Compared:
         with self._site.catalog.pinned():
             view = await self._current()
+            if view.project_by_keys(call.span.run.name) != call.span.run.project:
+                return Compared({}, [None] * len(call.variables))
             numbers = [view.numbers.get(variable.identity) for variable in call.variables]
             known = [number for number in numbers if number is not None]
             latest = view.last_readable(known, call.span.first, end_of(call.span.run.base))

@@ -47,6 +47,9 @@ class Reconciler:
                 if name in self._others():
                     await self._recheck(default_name, name, Moments.unpack(packed))
 
+    def _run(self, default_name: str) -> Run:
+        return Run(default_name, None, self._site.view.project_by_keys(default_name) or "")
+
     def _others(self) -> list[str]:
         on_duty = self._site.catalog.ready and self._site.gateways.leads()
         return self._comparer.others if on_duty else []
@@ -63,7 +66,7 @@ class Reconciler:
         reached, streams = view.index, view.streams_changed_since(since)
         for at in range(0, len(streams), SPANS_A_CALL):
             fresh = [
-                (stream, steps, Span(Run(default_name, None), *_ends(stream, steps)))
+                (stream, steps, Span(self._run(default_name), *_ends(stream, steps)))
                 for stream in streams[at : at + SPANS_A_CALL]
                 if len(steps := _saved_since(stream, since))
                 for default_name in stream.default_names
@@ -78,7 +81,7 @@ class Reconciler:
 
     async def _recheck(self, default_name: str, name: str, noted: Moments) -> None:
         moments = noted.pairs()
-        span, still = Span(Run(default_name, None), moments[0], moments[-1]), set[Moment]()
+        span, still = Span(self._run(default_name), moments[0], moments[-1]), set[Moment]()
         for stream in self._site.view.streams_by_default_name(default_name):
             steps = stream.steps_between(span.first, span.last)
             if len(steps := steps[np.isin(stream.moments(steps).sortable(), noted.sortable())]):

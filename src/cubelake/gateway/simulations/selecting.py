@@ -15,6 +15,7 @@ from cubelake.gateway.simulations.calls import Found, Steps
 from cubelake.grib.naming.streams import run_name, simulation_keys, simulation_name
 from cubelake.model.arrays import Ints
 from cubelake.query import Request, Timing
+from cubelake.security.tokens import Projects, is_member
 
 
 class Chosen(NamedTuple):
@@ -68,6 +69,22 @@ def count(view: View, chosen: list[Chosen]) -> Found:
         sources=sorted({one.stream.source for one in chosen}),
         keys={simulation_name(variable): simulation_keys(variable) for variable in variables},
     )
+
+
+def is_foreign(view: View, chosen: list[Chosen], projects: Projects) -> bool:
+    owners = (view.owner_by_name(one.stream.name) for one in chosen)
+    return not all(is_member(projects, owner.project) for owner in owners if owner)
+
+
+def is_whole(view: View, chosen: list[Chosen]) -> bool:
+    """Whether they hold every readable field of their simulations."""
+    covered: defaultdict[str, set[int]] = defaultdict(set)
+    for one in chosen:
+        if len(one.readable) == len(one.stream.readable(one.sample, _every_step(one.stream))):
+            covered[one.stream.name].update(one.variables or one.stream.roster.variables.tolist())
+    simulations = filter(None, map(view.simulation, sorted({one.stream.source for one in chosen})))
+    streams = (stream for simulation in simulations for stream in view.streams_in(simulation))
+    return all(len(covered[s.name]) == len(s.roster.variables) or not s.expiries for s in streams)
 
 
 def _every_step(stream: Stream) -> Ints:

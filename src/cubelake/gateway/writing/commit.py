@@ -19,6 +19,7 @@ from cubelake.gateway.writing.fields import (
     key_of,
     sort_out,
 )
+from cubelake.gateway.writing.owners import Owners
 from cubelake.gateway.writing.restarts import check_continues, restart_for
 from cubelake.gateway.writing.restoring import restore
 from cubelake.gateway.writing.steps import Step, appends_for, lengthenings, number_steps, receipts
@@ -35,6 +36,7 @@ class Committer:
         self,
         fields: list[Field],
         terms: Terms,
+        owners: Owners,
         expires: float,
         completes: Sequence[tuple[str, float]] = (),
     ) -> Receipt | None:
@@ -42,10 +44,12 @@ class Committer:
         site, restored = self._site, set[Step]()
         alone = not (terms.supersede or self._comparer.others or site.view.restarts)
         runs = {} if alone else by_run(site.view, fields)
+        runs = {r._replace(project=owners.by_keys.get(r.name, "")): own for r, own in runs.items()}
         keys = {run: [one.key for one in own] for run, own in runs.items()}
         for _ in range(ATTEMPTS):
             elsewhere = await self._comparer.look_elsewhere(keys, ahead=terms.supersede)
             seen, restarts_seen = site.view.index, len(site.view.restarts)
+            owners.check(site.view)
             sorting = await sort_out(site, fields, terms)
             restarts = await self._settle_rivalry(runs, sorting, terms, elsewhere)
             replacing = self._replace(sorting, restarts)
@@ -65,6 +69,7 @@ class Committer:
             if not completes and not sizes.keys() <= view.open_volumes:
                 raise Unavailable("the upload's volume was closed; send the step again")
             replayed = Counter((saved.stream.name, saved.sequence) for _, saved in sorting.replayed)
+            charges = owners.charge(view, site.name, sorting.new)
             record = Commit(
                 appends_for(steps, expires),
                 lengthenings(view, replayed, expires),
@@ -73,6 +78,8 @@ class Committer:
                 list(completes[1:]),
                 restarts,
                 restarts_seen if site.catalog.format >= 2 else None,
+                site.nodes.now() if site.catalog.format >= 2 else 0.0,
+                owners.for_commit({name: own[0] for (name, _), own in steps.items()}, charges),
             )
             if not (steps or record.lengthen or completes):
                 if len((await site.catalog.sync()).restarts) != restarts_seen:
@@ -113,7 +120,9 @@ class Committer:
             if terms.supersede:
                 now = site.nodes.now()
                 restarts.append(restart_for(view, run, keys, alike, elsewhere, site.name, now))
-            elif view.restarts_of(run.name) and (news := [key for key in keys if key not in alike]):
+            elif view.restarts_of(run.name, run.project) and (
+                news := [key for key in keys if key not in alike]
+            ):
                 check_continues(view, run, min(news, key=lambda key: key[1]), elsewhere)
         return [restart for restart in restarts if restart]
 

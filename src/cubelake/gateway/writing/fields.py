@@ -13,6 +13,7 @@ from cubelake.grib.naming.streams import is_operational_forecast, simulation_nam
 from cubelake.model.field import GRID_FILE_KEY, key_text
 from cubelake.model.moments import Moment
 from cubelake.model.pieces import Address
+from cubelake.security.tokens import Projects
 
 WAY_ON = "To replace the run from there on, pass `supersede`"
 
@@ -28,6 +29,8 @@ class Terms:
     part: int | None = None
     of: int | None = None
     supersede: bool = False
+    project: str | None = None
+    projects: Projects = ()  # that the writer is a member of
 
 
 @dataclass(frozen=True, slots=True)

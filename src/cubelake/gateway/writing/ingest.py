@@ -2,13 +2,15 @@
 
 from collections.abc import AsyncIterator
 
-from cubelake.errors import BadRequest
+from cubelake.errors import BadRequest, Forbidden
+from cubelake.gateway.federation import Federation
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.balance import Intake
 from cubelake.gateway.writing.commit import Committer
 from cubelake.gateway.writing.declaring import declare
 from cubelake.gateway.writing.fields import Field, Terms, key_of
+from cubelake.gateway.writing.owners import find_owners
 from cubelake.gateway.writing.parts import Parts
 from cubelake.gateway.writing.upload import Upload
 from cubelake.gateway.writing.volumes import Volumes
@@ -16,6 +18,7 @@ from cubelake.model.api import Receipt
 from cubelake.query import parse_expiry
 from cubelake.query.parse.schedules import read_schedule
 from cubelake.runtime import runtime
+from cubelake.security.tokens import check_project, is_member
 
 LONGEST_NAME = 200
 MOST_PARTS = 10_000
@@ -28,7 +31,8 @@ def check_name(kind: str, name: str) -> str:
 
 
 class Ingest:
-    def __init__(self, site: Site, comparer: Comparer) -> None:
+    def __init__(self, site: Site, comparer: Comparer, federation: Federation) -> None:
+        self._comparer, self._federation = comparer, federation
         self._committer = Committer(site, comparer)
         self.volumes = Volumes(site)
         self.intake = Intake()
@@ -47,6 +51,8 @@ class Ingest:
             await site.catalog.require_format(2, "A schedule")
         if terms.supersede or (terms.part is not None and not terms.running):
             await site.catalog.require_format(2, "`supersede`, or sending files in parts,")
+        if terms.project is not None:
+            await site.catalog.require_format(2, "a project")
         upload = Upload(site, self.volumes, terms, self._uploads)
         self._uploads.add(upload)
         brought = self.intake.total
@@ -54,12 +60,14 @@ class Ingest:
             fields = await upload.receive(self._counted(chunks))
             if terms.running:
                 self._check_one_step(fields)
+            owners = await find_owners(site, self._comparer, self._federation, fields, terms)
             with site.catalog.pinned():
                 expires = self.expiry(terms.expires)
                 if terms.part is None:
-                    receipt = await self._committer.commit(fields, terms, expires)
+                    receipt = await self._committer.commit(fields, terms, owners, expires)
                 else:
-                    receipt = await Parts(site, self._committer, fields, terms, expires).commit()
+                    parts = Parts(site, self._committer, fields, terms, owners, expires)
+                    receipt = await parts.commit()
             assert receipt
             if declared:
                 await declare(site, declared, sorted({one.variable for one in fields}))
@@ -90,6 +98,10 @@ class Ingest:
 
     def _check(self, terms: Terms) -> None:
         self.expiry(terms.expires)
+        if terms.project is not None and not is_member(
+            terms.projects, check_project(terms.project)
+        ):
+            raise Forbidden(f"this token is not a member of the project {terms.project}")
         if terms.stream is not None:
             check_name("stream", terms.stream)
         if terms.part is None and terms.of is None:

@@ -12,6 +12,7 @@ from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.commit import ATTEMPTS, Committer
 from cubelake.gateway.writing.fields import Field, Terms, sort_out
+from cubelake.gateway.writing.owners import Owners
 from cubelake.gateway.writing.steps import is_there
 from cubelake.model.api import Receipt, StepReceipt
 from cubelake.model.moments import time_key
@@ -19,24 +20,36 @@ from cubelake.model.pieces import table_of
 from cubelake.node.table import digest
 
 
+def project_staged_for(step: str) -> str:
+    return step.partition("\n")[2]
+
+
 class Parts:
     """One writer's part of each step in an upload."""
 
     def __init__(
-        self, site: Site, committer: Committer, fields: list[Field], terms: Terms, expires: float
+        self,
+        site: Site,
+        committer: Committer,
+        fields: list[Field],
+        terms: Terms,
+        owners: Owners,
+        expires: float,
     ) -> None:
         self._site, self._committer, self._terms, self._expires = site, committer, terms, expires
-        self._fields = fields
+        self._fields, self._owners = fields, owners
         self._waiting: defaultdict[str, list[Field]] = defaultdict(list)  # by step, until settled
         for one in sorted(fields, key=lambda one: one.moment):
-            self._waiting[f"{one.stream} {one.moment[0]} {one.moment[1]}"].append(one)
+            step, project = f"{one.stream} {one.moment[0]} {one.moment[1]}", owners.project_of(one)
+            self._waiting[f"{step}\n{project}" if project else step].append(one)
         self._own = {step: self._stage(step, own) for step, own in self._waiting.items()}
         self._staged_once: set[str] = set()
         self._receipt = Receipt(site.name, fields=len(fields), bytes=sum(f.size for f in fields))
 
     async def commit(self) -> Receipt:
         await self._site.catalog.sync()
-        await sort_out(self._site, self._fields, self._terms)
+        sorting = await sort_out(self._site, self._fields, self._terms)
+        self._owners.charge(self._site.view, self._site.name, sorting.new)
         for _ in range(ATTEMPTS):
             await self._settle_those_there()
             await self._stage_or_complete()
@@ -67,7 +80,9 @@ class Parts:
             await self._abandon([(s, view.staged[s].begun) for s in there if s in view.staged])
             fields = [one for step in there for one in self._waiting[step]]
             terms = replace(self._terms, supersede=False)
-            self._settle(there, await self._committer.commit(fields, terms, self._expires))
+            self._settle(
+                there, await self._committer.commit(fields, terms, self._owners, self._expires)
+            )
 
     async def _stage_or_complete(self) -> None:
         site, staged = self._site, self._site.view.staged
@@ -106,7 +121,9 @@ class Parts:
         completes = [(step, staged.begun) for step, staged in steps.items()]
         try:
             expires = max(self._expires, *asked)
-            return await self._committer.commit(fields, self._terms, expires, completes)
+            return await self._committer.commit(
+                fields, self._terms, self._owners, expires, completes
+            )
         except Conflict:  # These parts can never make a step, so make way for others.
             await self._abandon(completes)
             raise

@@ -45,12 +45,13 @@ def restart_for(
     if not starts:
         return None
     issued = max([now, *(math.nextafter(restart.issued, math.inf) for restart in known)])
-    return Restart(*run, None if "" in members else tuple(members), min(starts), site, issued)
+    among = None if "" in members else tuple(members)
+    return Restart(run.name, run.base, among, min(starts), site, issued, project=run.project)
 
 
 def check_continues(view: View, run: Run, first: Key, elsewhere: Elsewhere) -> None:
     """The job that a restart replaced may still be writing. It would leap over the new run."""
-    known = [one for one in view.restarts_of(run.name) if one.restart.run == run.base]
+    known = [one for one in view.restarts_of(run.name, run.project) if one.restart.run == run.base]
     variable = view.variable(first[0])
     for one in known:
         restart, members = one.restart, one.restart.members

@@ -2,7 +2,7 @@
 
 from bisect import bisect
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Set
 from itertools import islice
 from typing import TypeVar
 
@@ -109,26 +109,31 @@ class VariableIndex:
             clause += [self._without_levels.get(t, set()) for t in request.surface_level_types()]
         return clause
 
-    def alternatives(self, request: Request) -> dict[str, list[str]]:
+    def alternatives(
+        self, request: Request, hidden: Set[int] = frozenset()
+    ) -> dict[str, list[str]]:
         """Stored values, likeliest first, of each key that has a value which nothing here has.
 
-        A key that nothing here has gets an empty list.
+        A key that nothing here has gets an empty list. It is as if `hidden` were not here.
         """
         found: dict[str, list[str]] = {}
         for name, asked in request.keys.items():
-            stored = self._postings.get(name)
-            if stored is None:
+            if not (stored := self._shown(name, hidden)):
                 found[name] = []
-                found[KEY_NAMES] = sorted(self._postings)
+                found[KEY_NAMES] = sorted(key for key in self._postings if self._shown(key, hidden))
                 continue
             listed = asked.spelled_as_in(stored)
             if unmet := [value for value in listed if value not in stored]:
                 values = [value for value in listed if value in stored]
                 if len(stored) > _MOST_ALTERNATIVES:
                     for value in unmet[:_MOST_NEAR_MISSES]:
-                        values += self._neighbours(name, value)
+                        values += filter(stored.__contains__, self._neighbours(name, value))
                 found[name] = list(dict.fromkeys([*values, *islice(stored, _MOST_ALTERNATIVES)]))
         return found
+
+    def _shown(self, name: str, hidden: Set[int]) -> dict[str, set[int]]:
+        stored = self._postings.get(name, {})
+        return {v: ids for v, ids in stored.items() if not ids <= hidden} if hidden else stored
 
     def _neighbours(self, name: str, value: str) -> list[str]:
         """The stored values that start or end most like `value`. One slip spares one of its ends.

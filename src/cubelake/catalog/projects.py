@@ -1,0 +1,87 @@
+"""Whose each simulation is, and how much a project may keep at this site."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.catalog import simulations
+from cubelake.catalog.records import Owner, Ownership
+from cubelake.catalog.state import State
+from cubelake.catalog.tables import VARIABLES_A_PAGE, Tables
+
+SCOPES_KEPT = 256
+
+
+def owner_by_name(tables: Tables, stream: str) -> Owner | None:
+    """Of the simulation that steps saved under that name would join."""
+    known = tables.streams.get(stream)
+    name = known.source if known else simulations.owner_of(tables, stream)
+    simulation = tables.simulations.get(name)
+    return Owner(simulation.project, simulation.published) if simulation else None
+
+
+def project_by_keys(state: State, default_name: str) -> str | None:
+    """All that a site has under one default name is of one project. None if it has nothing."""
+    streams = state.by_default_name.get(default_name)
+    return state.tables.simulations[streams[0].source].project if streams else None
+
+
+def use(state: State, project: str) -> int:
+    """Bytes of GRIB that have not expired. Withdrawn and superseded fields take room till then."""
+    own = (state.tables.simulations[name] for name in state.by_project.get(project, ()))
+    return sum(s.live_bytes for one in own for s in simulations.streams_of(state.tables, one))
+
+
+def has_room(state: State, project: str, more: int) -> bool:
+    quota = state.tables.quotas.get(project)
+    return quota is None or not more or use(state, project) + more <= quota
+
+
+def allows(state: State, ownership: Ownership, streams: list[str]) -> bool:
+    """Whether what the proposer saw still holds."""
+    for stream in streams:
+        owner = owner_by_name(state.tables, stream)
+        if owner and owner.project != ownership.of_stream(stream).project:
+            return False
+    claims, charges = ownership.by_keys.items(), ownership.charges.items()
+    return all(project_by_keys(state, name) in (None, own) for name, own in claims) and all(
+        has_room(state, project, more) for project, more in charges
+    )
+
+
+def give(state: State, name: str, owner: Owner) -> None:
+    """For a simulation that has just begun."""
+    simulation = state.tables.simulations[name]
+    if owner.project and not simulation.project:
+        given = replace(simulation, project=owner.project, published=owner.published)
+        state.put_simulation(name, given)
+
+
+def publish(state: State, names: list[str]) -> None:
+    tables = state.tables
+    for simulation in filter(None, map(tables.simulations.get, names)):
+        state.put_simulation(simulation.name, replace(simulation, published=True))
+        for stream in simulations.streams_of(tables, simulation):
+            state.note_change(stream)
+            pages = np.unique(stream.roster.variables // VARIABLES_A_PAGE).tolist()
+            tables.reshaped |= dict.fromkeys(pages, state.index)
+
+
+def set_quota(tables: Tables, project: str, most: int | None) -> None:
+    tables.quotas.pop(project, None)
+    if most is not None:
+        tables.quotas[project] = most
+
+
+def variables_behind(state: State, closed: frozenset[str]) -> frozenset[int]:
+    """Those that only unpublished simulations of these projects have."""
+    if closed not in state.scoped:
+        if len(state.scoped) >= SCOPES_KEPT:
+            state.scoped = {}
+        names = {name for project in closed for name in state.unpublished[project]}
+        own = (state.tables.simulations[name] for name in names)
+        rosters = {s.roster for one in own for s in simulations.streams_of(state.tables, one)}
+        numbers = {number for roster in rosters for number in roster.variables.tolist()}
+        groups = {id(state.streams_of[n]): state.streams_of[n] for n in numbers}
+        hidden = {key for key, group in groups.items() if all(s.source in names for s in group)}
+        state.scoped[closed] = frozenset(n for n in numbers if id(state.streams_of[n]) in hidden)
+    return state.scoped[closed]

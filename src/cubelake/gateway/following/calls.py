@@ -1,0 +1,109 @@
+"""What a subscriber's gateway asks of each site."""
+
+import msgspec
+import xxhash
+
+from cubelake.model.api import Cursor, EventKind, Events
+from cubelake.model.moments import Moment
+from cubelake.query import Request
+from cubelake.security.tokens import Projects
+from cubelake.transport import Call
+
+
+class Followed(msgspec.Struct):
+    """A name, or a selector."""
+
+    name: str | None = None
+    request: Request | None = None
+
+    def cursor_name(self, name: str) -> str:
+        """Two selectors over one simulation do not share a cursor."""
+        if self.request is None:
+            return name
+        selecting = msgspec.msgpack.encode(self.request, order="sorted")
+        return f"{name}\n{xxhash.xxh3_64_hexdigest(selecting)}"
+
+
+class Entry(msgspec.Struct, array_like=True):
+    """A change in one site's log of a simulation."""
+
+    number: int
+    kind: EventKind  # as far as that site can tell
+    key: dict[str, str]
+    moment: Moment | None  # None if it expired so long ago that it is forgotten
+    expired: bool = False
+    hidden: bool = False  # by now withdrawn or superseded
+    reason: str | None = None
+    selected: bool = True
+    restart: float = 0.0  # when the last restart before it was issued
+    saved_at: float | None = None  # known for the latest ones
+    follows: bool = False  # the site has the step that is due just before it
+    stream: str = ""
+    partial: bool = False  # a withdrawal of only some variables
+
+
+class Source(msgspec.Struct):
+    """What one site has saved under one name."""
+
+    name: str
+    simulation: str  # sources with the same one are merged
+    after: int  # the number that `entries` start after
+    last: int
+    entries: list[Entry] = []
+    default_names: list[str] = []
+    sealed: bool = False
+    restart: float = 0.0  # the last that the site has applied
+    began: float | None = None
+    # Only if asked for in full. Moments are packed.
+    standing: dict[str, bytes] = {}  # by stream: moments up to `after` and not withdrawn by then
+    withdrawing: bytes = b""  # the moments of withdrawals after it
+    variables: dict[str, bytes] = {}  # by stream: a hash of each
+
+
+class Looked(msgspec.Struct):
+    sources: list[Source]
+    mark: str
+    index: int  # of the catalog
+    alternatives: dict[str, list[str]] = {}  # to a selector that matches nothing
+
+
+class Look(Call[Looked]):
+    followed: Followed
+    projects: Projects
+    numbers: dict[str, int]  # by source: the last change that was heard
+    mark: str  # that came with those numbers
+    limit: int  # of all entries
+    in_full: bool = False
+    cursor: tuple[str, str] | None = None  # a subject and a name, to start from as well
+
+
+class AwaitChange(Call[None]):
+    """Returns once a Look might give more than the one at this index did."""
+
+    followed: Followed
+    projects: Projects
+    index: int
+    lasts: dict[str, int]
+    wait: float
+
+
+class AwaitEvents(Call[Events]):
+    """One site's events, as format 1 has them. Only of open data."""
+
+    stream: str
+    after: int
+    cursor: str | None
+    wait: float
+    subject: str = ""
+
+
+class SaveCursor(Call[Cursor]):
+    cursor: Cursor
+    subject: str = ""
+    projects: Projects = ()
+
+
+class ForgetCursor(Call[None]):
+    name: str  # as from `Followed.cursor_name`
+    subject: str
+    stream: str | None  # None for all

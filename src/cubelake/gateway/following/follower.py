@@ -1,0 +1,325 @@
+"""One subscriber at its entry gateway: asks every site, merges their logs, and waits for more."""
+
+import asyncio
+import contextlib
+import itertools
+from collections import defaultdict
+from typing import TypeVar
+
+from cubelake.catalog.listing import sealed_notice
+from cubelake.errors import BadRequest, Conflict, NotFound, Unavailable
+from cubelake.flow.tasks import abandon, all_of
+from cubelake.gateway.doors import ask_site
+from cubelake.gateway.federation import Federation
+from cubelake.gateway.following.calls import (
+    AwaitChange,
+    AwaitEvents,
+    Followed,
+    ForgetCursor,
+    Look,
+    Looked,
+    SaveCursor,
+)
+from cubelake.gateway.following.logs import EVENTS_A_CALL, past_the_head
+from cubelake.gateway.following.merging import Doubt, Log, count_copies, merge
+from cubelake.gateway.following.position import Position
+from cubelake.gateway.site import Site
+from cubelake.model.api import Cursor, Event, Events
+from cubelake.query.match.index import KEY_NAMES
+from cubelake.runtime import runtime
+from cubelake.security.tokens import Identity
+from cubelake.transport import Call
+
+R = TypeVar("R")
+RETRY_PAUSE = 0.25  # while something is held back
+SILENT_WAIT = 2.0  # Then the client tries another gateway, which may be beyond the cut.
+NUMBERS_A_REPLY = 20_000  # Every event has a position, with a number for each source.
+UNHEARD_RESTART = "a site has yet to hear of a restart: try again"
+GONE_KEPT = 64  # sources in a position that their site no longer has
+
+
+class Follower:
+    """For one call. `home` is the site that the subscriber named, if any."""
+
+    def __init__(
+        self,
+        site: Site,
+        federation: Federation,
+        followed: Followed,
+        reader: Identity,
+        home: str | None,
+    ) -> None:
+        self._site, self._federation, self._followed = site, federation, followed
+        self._reader, self._home = reader, home and site.check_site(home)
+        asked = followed.request and followed.request.sites
+        names = dict.fromkeys(map(site.check_site, asked or site.config.sites))
+        self._names = sorted(names, key=lambda name: name != home)
+        self._looks: dict[str, Looked] = {}
+        self._settled: dict[tuple[str, str], int] = {}
+        self._awaited: list[str] = []  # the silent sites that hold events back
+        self._doubt = Doubt()
+        self._in_full = False
+
+    async def poll(
+        self, after: int | Position, cursor: str | None, wait: float, most: int = EVENTS_A_CALL
+    ) -> Events:
+        """Raises Unavailable rather than say that there is nothing new, if that is not known."""
+        if (name := self._followed.name) and isinstance(after, int) and (at := self._at_format_1()):
+            call = AwaitEvents(name, after, cursor, wait, self._reader.subject)
+            return await ask_site(self._site, at, call, wait + 1)
+        began, kept = runtime().monotonic(), None
+        position = after if isinstance(after, Position) else await self._find(after)
+        while True:
+            is_new = not position.marks
+            simulations = await self._look(position, cursor, most)
+            if is_new and cursor:
+                heard = sum(n for numbers in position.numbers.values() for n in numbers.values())
+                position.sequence = heard - sum(map(count_copies, simulations))
+            start, kept = position.sequence, position.text() if is_new and cursor else kept
+            events, moved = self._tell(simulations, position, most)
+            logs = [log for own in simulations for log in own]
+            unread = [log for log in logs if log.read < log.source.last]
+            if not events and (moved or any(log.settled <= log.read for log in unread)):
+                continue
+            left = (
+                began + (min(wait, SILENT_WAIT) if self._awaited else wait) - runtime().monotonic()
+            )
+            if not events:
+                self._refuse_if_ended(logs, unread)
+                # That nothing matches is said at once, or soon to one who may not look for it.
+                if not (logs or self._awaited or isinstance(after, Position)):
+                    left -= wait - (0 if self._followed.request else min(wait, SILENT_WAIT))
+                if left > 0:
+                    held = bool(unread or self._awaited)
+                    await self._wait(min(left, RETRY_PAUSE) if held else left)
+                    continue
+                self._refuse_if_held(unread)
+            notice = None if logs else self._notice()
+            alone = self._followed.name and sum(map(len, position.numbers.values())) <= 1
+            return Events(start, events, position.text(), notice, bool(alone), kept)
+
+    async def save_cursor(self, name: str, to: int | Position, since: Position | None) -> int:
+        """Each site keeps the part in its own logs. Returns the sequence that it has reached."""
+        stream = self._followed.name
+        if stream and isinstance(to, int) and (at := self._at_format_1()):
+            return await self._save(Cursor(at, stream, name, to))
+        try:
+            position = to if isinstance(to, Position) else await self._find(to)
+        except Conflict as error:
+            raise BadRequest(f"there is no step {to}: {error}") from None
+        if to == 0 and not await self._look(Position(), None, 1):
+            raise NotFound(self._notice())
+        name, before = self._followed.cursor_name(name), since.numbers if since else {}
+        moves = [
+            Cursor(self._site.check_site(site), source, name, number)
+            for site, numbers in position.numbers.items()
+            for source, number in numbers.items()
+            if number > before.get(site, {}).get(source, 0)
+        ]
+        reached = await all_of([self._save(move) for move in moves]) if moves else []
+        return max([position.sequence, *reached])
+
+    async def forget_cursor(self, name: str) -> None:
+        followed = self._followed
+        call = ForgetCursor(followed.cursor_name(name), self._reader.subject, followed.name)
+
+        async def forget(site: str) -> None:
+            try:
+                await ask_site(self._site, site, call, 1.0)
+            except Unavailable:
+                if not self._home or site == self._home or await self._may_hold(site):
+                    raise
+
+        await all_of([forget(site) for site in self._names if not self._is_older(site)])
+
+    async def _save(self, cursor: Cursor) -> int:
+        call = SaveCursor(cursor, self._reader.subject, self._reader.sees)
+        return (await ask_site(self._site, cursor.site, call, 1.0)).sequence
+
+    async def _find(self, sequence: int) -> Position:
+        """Where a subscriber stands that has heard so many events."""
+        position = Position()
+        while position.sequence < sequence:
+            simulations = await self._look(position, None, 1 if not self._looks else EVENTS_A_CALL)
+            logs = [log for own in simulations for log in own]
+            if self._awaited and not (logs and all(self._doubt.began_here(k.source) for k in logs)):
+                raise self._unavailable()
+            if all(log.read >= log.source.last for log in logs):
+                raise past_the_head(sequence, self._described(), position.sequence)
+            if len(logs) == 1:
+                (log,) = logs
+                if sequence > log.source.last:
+                    raise past_the_head(sequence, self._described(), log.source.last)
+                return Position(sequence, {log.site: {log.source.name: sequence}})
+            if len(simulations) > 1:
+                raise BadRequest(
+                    f"{self._described()} has several simulations, so a sequence does not say what"
+                    " was heard of each: resume with the `position` of an event"
+                )
+            for log in logs:
+                log.settled = log.source.last
+            for _ in merge(logs, position, Doubt(), as_saved=True):
+                if position.sequence == sequence:
+                    break
+            if all(log.read == log.source.after for log in logs):
+                raise Unavailable(UNHEARD_RESTART)
+        return position
+
+    async def _look(self, position: Position, cursor: str | None, most: int) -> list[list[Log]]:
+        """The logs of each simulation, from the position on."""
+        named = (self._reader.subject, self._followed.cursor_name(cursor)) if cursor else None
+
+        async def look(site: str) -> Looked | None:
+            numbers, mark = position.numbers.get(site, {}), position.marks.get(site)
+            call = Look(self._followed, self._reader.sees, numbers, mark or "", most, self._in_full)
+            call.cursor = named if mark is None else None
+            return await self._ask(site, call, 0.0)
+
+        self._settled = {
+            (site, source.name): source.last
+            for site, looked in self._looks.items()
+            for source in looked.sources
+        }
+        replies = await all_of([look(site) for site in self._names])
+        self._looks = {site: got for site, got in zip(self._names, replies, strict=True) if got}
+        await self._weigh_silence(position)
+        simulations = self._group(position)
+        several = [own for own in simulations if len(own) > 1 or self._awaited]
+        wanted = any(log.entries or named for own in several for log in own)
+        if self._followed.request:  # A backfill may be the latest step that the selector has.
+            entries = (e for own in simulations for log in own for e in log.entries)
+            wanted = wanted or any(e.kind == "backfill" and e.selected for e in entries)
+        if wanted and not self._in_full:
+            self._in_full = True
+            return await self._look(position, cursor, most)
+        for site, looked in self._looks.items():
+            numbers = position.numbers.pop(site, {})
+            if len(numbers) > len(looked.sources) + GONE_KEPT:
+                numbers = {}
+            if numbers := numbers | {s.name: s.after for s in looked.sources if s.after}:
+                position.numbers[site] = numbers
+            position.marks.setdefault(site, looked.mark if numbers else "")
+        return simulations
+
+    def _group(self, position: Position) -> list[list[Log]]:
+        at_home = self._looks[self._home].sources if self._home in self._looks else []
+        defaults = {name for source in at_home for name in source.default_names}
+        simulations: defaultdict[str, list[Log]] = defaultdict(list)
+        for site, looked in self._looks.items():
+            if self._followed.name and at_home and site != self._home:
+                # A namesake with other keys is no part of the run that was asked for.
+                looked.sources = [s for s in looked.sources if defaults & set(s.default_names)]
+            for source in looked.sources:
+                settled = self._settled.get((site, source.name), source.after)
+                settled = source.last if len(self._names) == 1 else settled
+                simulations[source.simulation].append(Log(site, source, looked.mark, settled))
+        return sorted(simulations.values(), key=lambda own: min(k.source.began or 0 for k in own))
+
+    async def _weigh_silence(self, position: Position) -> None:
+        silent = [site for site in self._names if site not in self._looks]
+        holders = [
+            site
+            for site in silent
+            if site == self._home or site in position.numbers or await self._may_hold(site)
+        ]
+        unknown = [] if self._home else [site for site in silent if not self._is_older(site)]
+        self._awaited = sorted({*holders, *unknown})
+        heard = min((self._federation.last_heard(site) for site in unknown), default=0.0)
+        self._doubt = Doubt(bool(self._awaited), bool(holders), heard)
+
+    async def _may_hold(self, site: str) -> bool:
+        followed, projects = self._followed, self._reader.sees
+        sources = (source for looked in self._looks.values() for source in looked.sources)
+        defaults = {name for source in sources for name in source.default_names}
+        if any(self._site.view.is_written_at(name, site) for name in defaults):
+            return True
+        if followed.request:
+            return bool(await self._federation.sightings(site, followed.request, projects))
+        return self._federation.holds(site, followed.name or "", projects)
+
+    def _tell(
+        self, simulations: list[list[Log]], position: Position, most: int
+    ) -> tuple[list[Event], bool]:
+        """The events, and whether the position moved at all."""
+        most = min(most, max(1, NUMBERS_A_REPLY // max(sum(map(len, simulations)), 1)))
+        events, moved = list[Event](), False
+        merged = (merge(logs, position, self._doubt) for logs in simulations)
+        for event in itertools.chain.from_iterable(merged):
+            moved = True
+            if event:
+                event.position = position.text()
+                events.append(event)
+                if len(events) == most:
+                    break
+        return events, moved
+
+    async def _wait(self, seconds: float) -> None:
+        """Until any site that answered has news, or fails."""
+        calls = {
+            site: AwaitChange(
+                self._followed,
+                self._reader.sees,
+                looked.index,
+                {source.name: source.last for source in looked.sources},
+                seconds,
+            )
+            for site, looked in self._looks.items()
+        }
+        waits = [asyncio.create_task(self._ask(s, call, seconds)) for s, call in calls.items()]
+        pause = seconds if len(calls) == len(self._names) else min(seconds, SILENT_WAIT)
+        waits.append(asyncio.create_task(asyncio.sleep(pause)))
+        try:
+            await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            abandon(waits)
+
+    async def _ask(self, site: str, call: Call[R], wait: float) -> R | None:
+        """None if the site is silent."""
+        with contextlib.suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(wait + self._site.settings.site_deadline):
+                if not self._is_older(site):
+                    return await ask_site(self._site, site, call, wait + 0.2)
+        return None
+
+    def _is_older(self, site: str) -> bool:
+        links = self._site.gateways.partners(site)
+        return site != self._site.name and bool(links) and all(k.reads_format < 2 for k in links)
+
+    def _at_format_1(self) -> str | None:
+        """The one site to follow as format 1 did, where a site that matters knows no other way."""
+        site, name = self._site, self._followed.name or ""
+        holders = [s for s in self._names if self._federation.holds(s, name, self._reader.sees)]
+        at = self._home or (holders[0] if holders and site.name not in holders else site.name)
+        return at if self._is_older(at) or (at == site.name and site.catalog.format < 2) else None
+
+    def _refuse_if_ended(self, logs: list[Log], unread: list[Log]) -> None:
+        if self._home in self._awaited:
+            raise self._unavailable()
+        if self._followed.name and logs and not unread and all(k.source.sealed for k in logs):
+            raise Conflict(sealed_notice(logs[0].source.name, logs[0].source.last))
+
+    def _refuse_if_held(self, unread: list[Log]) -> None:
+        if self._awaited:
+            raise self._unavailable()
+        if unread:
+            raise Unavailable(UNHEARD_RESTART)
+
+    def _unavailable(self) -> Unavailable:
+        way_on = "" if self._doubt.holder else ". To go on without, name the run's `site`"
+        sites = ", ".join(self._awaited)
+        return Unavailable(f"{sites} cannot be reached, and may hold the next step{way_on}")
+
+    def _described(self) -> str:
+        return f"{self._followed.name[:200]!r}" if self._followed.name else "the selector"
+
+    def _notice(self) -> str:
+        if not (request := self._followed.request):
+            return f"no site has a simulation named {self._described()} yet"
+        offers = [looked.alternatives for looked in self._looks.values()]
+        hints = []
+        for key in request.keys:
+            if key != KEY_NAMES and all(key in offer for offer in offers):
+                stored = list(dict.fromkeys(value for offer in offers for value in offer[key]))
+                hints.append(f"{key} is {'/'.join(stored[:8])}" if stored else f"no key is {key}")
+        held = f". In what is stored, {'; '.join(hints)}" if hints else ""
+        return f"no site has a simulation that fits the selector yet{held}"

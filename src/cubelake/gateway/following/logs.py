@@ -1,0 +1,159 @@
+"""This site's side of subscriptions: its logs of changes, and its subscribers' cursors."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+from cubelake.catalog import cursors
+from cubelake.catalog.eras import Mark
+from cubelake.catalog.listing import sealed_notice
+from cubelake.catalog.records import DropCursor, MoveCursor
+from cubelake.catalog.view import View
+from cubelake.errors import BadRequest, Conflict, NotFound, TooLarge
+from cubelake.gateway.following.calls import (
+    AwaitChange,
+    AwaitEvents,
+    ForgetCursor,
+    Look,
+    Looked,
+    SaveCursor,
+)
+from cubelake.gateway.following.sources import SourceReader, names_of
+from cubelake.gateway.freshness import Freshness
+from cubelake.gateway.site import Site
+from cubelake.model.api import Cursor, Event, Events
+from cubelake.process import until_tick
+from cubelake.runtime import runtime
+
+EVENTS_A_CALL = 1000
+LOOK_EVERY = 0.05  # for steps that another gateway commits
+
+
+def past_the_head(after: int, name: str, last: int) -> Conflict:
+    return Conflict(
+        f"step {after} is past the head of {name}, which has {last} steps. Either the position is"
+        " of another simulation, or a site was restored from an older copy"
+    )
+
+
+class Logs:
+    def __init__(self, site: Site, freshness: Freshness) -> None:
+        self._site, self._freshness = site, freshness
+        self._waiting = 0
+        self._awaited = asyncio.Event()
+        site.handlers |= {
+            Look: self._look,
+            AwaitChange: self._await_change,
+            AwaitEvents: self._events_of_format_1,
+            SaveCursor: self._save_cursor,
+            ForgetCursor: self._forget_cursor,
+        }
+
+    async def follow_catalog(self) -> None:
+        """Keeps this gateway's catalog near the head, and nearer while subscribers wait."""
+        await self._freshness.current()
+        began = runtime().monotonic()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(until_tick(self._site.settings.heartbeat)):
+                await self._awaited.wait()
+            await asyncio.sleep(max(0.0, began + LOOK_EVERY - runtime().monotonic()))
+
+    async def _look(self, call: Look, body: memoryview) -> Looked:
+        site = self._site
+        view = (await self._freshness.current()).narrowed(call.projects)
+        names = names_of(view, call.followed)
+        for name, number in call.numbers.items():
+            if number > (last := view.last_change(name)) and (last or name == call.followed.name):
+                raise past_the_head(number, f"{name!r} at {site.name}", last)
+        if call.mark and not view.has_passed(Mark.parse(call.mark)):
+            raise Conflict(
+                f"{site.name} was restored from an older copy since this position was given, so it"
+                " may now name other steps: subscribe again from an earlier one"
+            )
+        afters = {name: call.numbers.get(name, 0) for name in names}
+        if call.cursor:
+            subject, cursor = call.cursor
+            afters = {n: max(at, view.cursor(subject, n, cursor)) for n, at in afters.items()}
+        reader = SourceReader(view, call.followed, in_full=call.in_full)
+        unread = sum(at < view.last_change(name) for name, at in afters.items())
+        limit = max(1, min(call.limit, EVENTS_A_CALL) // max(unread, 1))
+        changed = [stream.changed for name in names for stream in reader.streams(name)]
+        return Looked(
+            [reader.read(name, after, limit) for name, after in afters.items()],
+            str(view.mark(max(changed))) if changed and site.catalog.format >= 2 else "",
+            view.index,
+            view.alternatives(call.followed.request) if call.followed.request and not names else {},
+        )
+
+    async def _await_change(self, call: AwaitChange, body: memoryview) -> None:
+        seen, unrelated = call.index, set[tuple[str, int]]()
+
+        def has_news(view: View) -> bool:
+            nonlocal seen
+            view = view.narrowed(call.projects)
+            streams, seen = view.streams_changed_since(seen), max(seen, view.index)
+            if any(view.last_change(s.source) != call.lasts.get(s.source, 0) for s in streams):
+                # Matching a selector is the dear part, and only new variables change its outcome.
+                shapes = {(s.name, len(s.roster.variables)) for s in streams}
+                known = any(s.source in call.lasts for s in streams)
+                if known or not shapes <= unrelated:
+                    names = names_of(view, call.followed)
+                    unrelated.update(shapes)
+                    return any(view.last_change(n) > call.lasts.get(n, 0) for n in names)
+            return False
+
+        await self._wait_until(has_news, call.wait)
+
+    async def _wait_until(self, condition: Callable[[View], bool], wait: float) -> None:
+        self._waiting += 1
+        self._awaited.set()
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(wait):
+                    while not condition(self._site.view):
+                        await self._site.catalog.changed.wait()
+        finally:
+            self._waiting -= 1
+            if not self._waiting:
+                self._awaited.clear()
+
+    async def _events_of_format_1(self, call: AwaitEvents, body: memoryview) -> Events:
+        site, name, after = self._site, call.stream, call.after
+        view = (await site.catalog.sync()).narrowed(())
+        if call.cursor is not None and view.last_change(name):
+            after = max(after, view.cursor(call.subject, name, call.cursor))
+        if view.is_sealed(name) and after >= view.last_change(name):
+            raise Conflict(sealed_notice(name, view.last_change(name)))
+        if after > view.last_change(name):
+            raise past_the_head(after, f"{name!r} at {site.name}", view.last_change(name))
+        await self._wait_until(lambda now: now.narrowed(()).last_change(name) > after, call.wait)
+        events = [
+            Event(c.number, c.key, name, site.name, c.expired or c.hidden, c.kind, c.reason)
+            for c in site.view.narrowed(()).changes(name, after, EVENTS_A_CALL)
+        ]
+        return Events(after, events)
+
+    async def _save_cursor(self, call: SaveCursor, body: memoryview) -> Cursor:
+        cursor, catalog = call.cursor, self._site.catalog
+        view = (await catalog.sync()).narrowed(call.projects)
+        if not (last := view.last_change(cursor.stream)):
+            raise NotFound(f"{self._site.name} has no stream named {cursor.stream[:300]!r}")
+        if not 0 <= cursor.sequence <= last:
+            raise BadRequest(f"the stream {cursor.stream!r} has no step {cursor.sequence}")
+        subject = call.subject if catalog.format >= 2 else ""
+        move = MoveCursor(cursor.stream, cursor.name, cursor.sequence, subject)
+        if not (view.has_room_for(move) and await catalog.propose(move)):
+            raise TooLarge(
+                f"a site keeps {cursors.MOST_CURSORS:,} cursors for each subject:"
+                " use an earlier name again, or delete one with DELETE /v1/cursors"
+            )
+        cursor.sequence = catalog.view.cursor(subject, move.stream, move.name)
+        return cursor
+
+    async def _forget_cursor(self, call: ForgetCursor, body: memoryview) -> None:
+        catalog = self._site.catalog
+        streams = (await catalog.sync()).streams_with_cursor(call.subject, call.name)
+        chosen = [stream for stream in streams if call.stream in (None, stream)]
+        await asyncio.gather(
+            *[catalog.propose(DropCursor(stream, call.name, call.subject)) for stream in chosen]
+        )

@@ -1,0 +1,58 @@
+"""Where a subscriber stands in the logs of all sites. It holds this as text."""
+
+import base64
+import binascii
+import zlib
+from typing import Annotated, NamedTuple
+
+import msgspec
+
+from cubelake.errors import BadRequest
+from cubelake.model.moments import Moment
+
+Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
+HEADS_KEPT = 16  # Without its head, a simulation only waits longer for a silent site.
+PLAIN, COMPRESSED = "p", "z"
+MOST_PLAIN_BYTES, MOST_BYTES = 300, 8 << 20
+
+
+class Head(NamedTuple):
+    """A simulation's latest step that was told."""
+
+    moment: Moment
+    spacing: Moment | None  # of its steps
+    restart: float
+
+
+class Position(msgspec.Struct, array_like=True):
+    sequence: Count = 0
+    numbers: dict[str, dict[str, Count]] = {}  # by site and source: the last change heard
+    marks: dict[str, str] = {}  # by site, once it has answered. It shows a restore
+    heads: dict[str, Head] = {}  # by simulation, the latest last
+
+    def set_head(self, simulation: str, head: Head | None) -> None:
+        self.heads.pop(simulation, None)
+        if head:
+            self.heads[simulation] = head
+        if len(self.heads) > HEADS_KEPT:
+            del self.heads[next(iter(self.heads))]
+
+    def text(self) -> str:
+        form, packed = PLAIN, msgspec.msgpack.encode(self)
+        if len(packed) > MOST_PLAIN_BYTES:
+            form, packed = COMPRESSED, zlib.compress(packed)
+        checked = packed + zlib.crc32(packed).to_bytes(4, "big")
+        return form + base64.urlsafe_b64encode(checked).decode().rstrip("=")
+
+    @classmethod
+    def parse(cls, text: str) -> "Position":
+        try:
+            checked = base64.urlsafe_b64decode(text[1:] + "==")
+            packed = checked[:-4]
+            if zlib.crc32(packed).to_bytes(4, "big") == checked[-4:]:
+                if text[0] == COMPRESSED:
+                    packed = zlib.decompressobj().decompress(packed, MOST_BYTES)
+                return msgspec.msgpack.decode(packed, type=cls)
+        except (ValueError, binascii.Error, zlib.error, msgspec.MsgspecError):
+            pass
+        raise BadRequest(f"{text[:40]!r} is neither a sequence nor the whole position of an event")

@@ -1,0 +1,176 @@
+"""What this site has of a name or a selector, read from its logs of changes. No I/O."""
+
+import math
+import weakref
+
+import msgspec
+import numpy as np
+import xxhash
+
+from cubelake.catalog.changes import Change
+from cubelake.catalog.records import OPEN
+from cubelake.catalog.roster import Roster
+from cubelake.catalog.stream import Stream
+from cubelake.catalog.view import View
+from cubelake.gateway.following.calls import Entry, Followed, Source
+from cubelake.model.moments import DAY, TIME_AXES, Moment
+from cubelake.query import Timing
+
+SPACING_CHECKED = 16  # entries of a source, unless in full: it only spares a round trip
+MONTHS = [(days * DAY, 0) for days in (28, 29, 30, 31)]
+_hashes: weakref.WeakKeyDictionary[Roster, bytes] = weakref.WeakKeyDictionary()
+
+
+def names_of(view: View, followed: Followed) -> list[str]:
+    if followed.request:
+        return view.select(followed.request)
+    return [followed.name] if followed.name and view.last_change(followed.name) else []
+
+
+class SourceReader:
+    def __init__(self, view: View, followed: Followed, *, in_full: bool) -> None:
+        self._view, self._request, self._in_full = view, followed.request, in_full
+        matches = view.match(followed.request) if followed.request else []
+        self._selected = {match.number for match in matches}
+        self._keys: dict[str, str] = {}
+        if request := followed.request:
+            keys = request.selector(request.parts[0]).items()
+            self._keys = {name: text for name, text in keys if name not in (*TIME_AXES, "valid")}
+
+    def streams(self, name: str) -> list[Stream]:
+        simulation = self._view.simulation(name)
+        return self._view.streams_in(simulation) if simulation else []
+
+    def read(self, name: str, after: int, limit: int) -> Source:
+        view, streams = self._view, self.streams(name)
+        defaults = sorted({default for stream in streams for default in stream.default_names})
+        project = (view.owner_by_name(name) or OPEN).project
+        restarts = sorted(
+            (one.restart.issued, one.entry)
+            for default in defaults
+            for one in view.restarts_of(default, project)
+            if any(_reaches(stream, one.restart.run) for stream in streams)
+        )
+        is_run = any(name.startswith(default + "_") for default in defaults)
+        simulation = "+".join(defaults) if self._request and defaults and not is_run else name
+        source = Source(
+            name,
+            f"{simulation} of {project}" if project else simulation,
+            after,
+            view.last_change(name),
+            default_names=defaults,
+            sealed=view.is_sealed(name),
+            restart=restarts[-1][0] if restarts else 0.0 if defaults else math.inf,
+        )
+        stamps = view.stamps(name)
+        source.began = stamps.first
+        changes = view.changes(name, after, limit) if after < source.last else []
+        chosen = self._selected_among(changes)
+        times = stamps.between(after, after + len(changes))
+        for place, change in enumerate(changes):
+            entry = Entry(
+                change.number,
+                change.kind,
+                self._keys | change.key,
+                change.moment,
+                change.expired,
+                change.hidden,
+                change.reason,
+                selected=change.number in chosen,
+                restart=max((at for at, index in restarts if change.came_with(index)), default=0.0),
+                saved_at=times.get(change.number),
+                stream=change.stream.name if change.stream else "",
+                partial=change.variables is not None,
+            )
+            if change.kind == "step" and (self._in_full or place < SPACING_CHECKED):
+                entry.follows = _follows(change, streams, is_run)
+            source.entries.append(entry)
+        if self._in_full:
+            self._add_past(source, streams)
+        return source
+
+    def _add_past(self, source: Source, streams: list[Stream]) -> None:
+        standing, withdrawing = self._view.standing(source.name, source.after)
+        source.withdrawing = withdrawing.pack()
+        for stream in streams:
+            source.variables[stream.name] = self._variable_hashes(stream)
+            if len(steps := standing.get(stream.name, np.zeros(0, np.int64))):
+                steps = self._selected_steps(stream, steps, None)
+                source.standing[stream.name] = stream.moments(steps).pack()
+
+    def _variable_hashes(self, stream: Stream) -> bytes:
+        if stream.roster not in _hashes:
+            variables = map(self._view.variable, stream.roster.variables.tolist())
+            names = (msgspec.msgpack.encode(one.identity) for one in variables)
+            _hashes[stream.roster] = b"".join(map(xxhash.xxh3_64_digest, names))
+        hashes = np.frombuffer(_hashes[stream.roster], "<u8")
+        if self._request:
+            hashes = hashes[np.isin(stream.roster.variables, list(self._selected))]
+        return hashes.tobytes()
+
+    def _selected_among(self, changes: list[Change]) -> set[int]:
+        if not self._request:
+            return {change.number for change in changes}
+        alike: dict[tuple[str, frozenset[int] | None], list[Change]] = {}
+        for change in changes:
+            name = change.stream.name if change.stream else ""
+            alike.setdefault((name, change.variables), []).append(change)
+        chosen = set()
+        for (_, variables), own in alike.items():
+            if (stream := own[0].stream) is None:
+                continue
+            # One change withdraws a step from all the streams that hold parts of it.
+            for holder in self.streams(stream.source):
+                places = {c.number: _place_in(holder, c) for c in own}
+                steps = np.unique([place for place in places.values() if place]).astype(np.int64)
+                selected = set(self._selected_steps(holder, steps, variables).tolist())
+                chosen |= {number for number, place in places.items() if place in selected}
+        return chosen
+
+    def _selected_steps(
+        self, stream: Stream, steps: np.ndarray, among: frozenset[int] | None
+    ) -> np.ndarray:
+        if not (request := self._request) or not len(steps):
+            return steps
+        numbers = self._selected if among is None else self._selected & among
+        expired, found = steps[~stream.are_live(steps)], [steps[:0]]
+        for alike in stream.alike(sorted(numbers)):
+            # Which variables an expired step had is no longer known.
+            own = np.union1d(stream.steps_of(alike[0], steps), expired)
+            timings: dict[Timing, None] = {
+                request.timing(self._view.variable(number)): None for number in alike
+            }
+            for timing in timings if len(own) else ():
+                mask = request.mask(timing, stream.moments(own))
+                found.append(own if mask is None else own[mask])
+        return np.unique(np.concatenate(found))
+
+
+def _place_in(stream: Stream, change: Change) -> int | None:
+    if stream is change.stream:
+        return change.sequence
+    return stream.find(change.moment) if change.kind == "withdrawn" and change.moment else None
+
+
+def _reaches(stream: Stream, run: int | None) -> bool:
+    return run is None or stream.begins[0] <= run <= stream.ends[0]
+
+
+def _follows(change: Change, streams: list[Stream], is_run: bool) -> bool:
+    """Whether the site has a step just before it, by a spacing that other steps bear out."""
+    stream, at, moment = change.stream, change.sequence, change.moment
+    if not (stream and moment):
+        return False
+    if is_run and moment[1] == 0:
+        return True
+    pairs = [(stream, at - 2), (stream, at), *((s, s.last - 1) for s in streams if s is not stream)]
+    spacings = [_spacing(own, first) for own, first in pairs if 1 <= first < own.last]
+    if set(spacings) & set(MONTHS):
+        spacings += MONTHS
+    befores = {(moment[0] - base, moment[1] - lead) for base, lead in spacings}
+    return any(own.find(before) for before in befores for own in streams)
+
+
+def _spacing(stream: Stream, first: int) -> Moment:
+    (base, lead), (next_base, next_lead) = stream.moment(first), stream.moment(first + 1)
+    return next_base - base, next_lead - lead

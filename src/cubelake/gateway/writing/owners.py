@@ -1,0 +1,110 @@
+"""Which project an upload's simulations belong to, and whether its writer may add to them."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from cubelake.catalog.records import OPEN, Owner, Ownership
+from cubelake.catalog.view import View
+from cubelake.errors import Conflict, Forbidden, OverQuota, Unavailable
+from cubelake.gateway.federation import Federation
+from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.site import Site
+from cubelake.gateway.writing.fields import Field, Terms, by_run
+from cubelake.security.tokens import is_member
+
+# The same for any bytes, dates and project, so that it tells an outsider no more than it must.
+NOT_YOURS = "this token may not write under that name or those keys: choose others"
+
+
+@dataclass(frozen=True)
+class Owners:
+    by_name: dict[str, Owner] = field(default_factory=dict)  # of each stream asked for
+    by_keys: dict[str, str] = field(default_factory=dict)  # the project of each default name
+
+    def project_of(self, one: Field) -> str:
+        return self.by_name.get(one.stream, OPEN).project
+
+    def check(self, view: View) -> None:
+        """Another writer may have begun the simulation meanwhile."""
+        named = ((view.owner_by_name(name), own.project) for name, own in self.by_name.items())
+        if any(now and now.project != project for now, project in named) or any(
+            view.project_by_keys(name) not in (None, own) for name, own in self.by_keys.items()
+        ):
+            raise Unavailable("another writer has just begun that simulation; send it again")
+
+    def charge(self, view: View, site: str, new: list[Field]) -> dict[str, int]:
+        """The bytes that each project gains. Raises OverQuota."""
+        charges: Counter[str] = Counter()
+        for one in new if any(self.by_keys.values()) else ():
+            charges[self.project_of(one)] += one.size
+        for project, more in charges.items():
+            if not view.has_quota_for(project, more):
+                raise OverQuota(
+                    f"{project} keeps {view.use_of(project):,} bytes at {site}, and {more:,} more"
+                    f" would pass its quota of {view.quotas[project]:,}. They were not saved: wait"
+                    " for steps to expire, or ask the site's admin for more"
+                )
+        return dict(charges)
+
+    def for_commit(self, streams: dict[str, Field], charges: dict[str, int]) -> Ownership | None:
+        """`streams`: a field of each stream that is appended to."""
+        owned = {name: self.by_name.get(one.stream, OPEN) for name, one in streams.items()}
+        owned = {name: owner for name, owner in owned.items() if owner.project}
+        return Ownership(owned, self.by_keys, charges) if self.by_keys else None
+
+
+async def find_owners(
+    site: Site, comparer: Comparer, federation: Federation, fields: list[Field], terms: Terms
+) -> Owners:
+    """What this site has decides. A simulation that is new here is whose it is elsewhere."""
+    view = site.view
+    if view.format < 2:
+        heard_of = (federation.owner_of(name) for name in {one.stream for one in fields})
+        if theirs := {owner.project for owner in heard_of if owner}:
+            _choose(theirs, terms, "this upload")
+            await site.catalog.require_format(2, "saving a project's simulation")
+        return Owners()
+    if not (terms.project or view.has_projects or comparer.others):
+        return Owners()
+    samples = list({(one.stream, one.variable): one for one in fields}.values())
+    runs = by_run(view, samples)
+    defaults: defaultdict[str, set[str]] = defaultdict(set)  # by stream. A grid file has none.
+    for run, own in runs.items():
+        for stream in {one.stream for one in own}:
+            defaults[stream].add(run.name)
+    names = sorted({one.stream for one in samples})
+    new = [name for name in names if not view.owner_by_name(name)]
+    if new:
+        view = await site.catalog.sync()
+    asked = sorted({default for name in new for default in defaults[name]})
+    held = await comparer.owners_elsewhere(asked)
+    owners = Owners()
+    for name in names:
+        own_keys = sorted(defaults[name])
+        named = view.owner_by_name(name)
+        here = {named and named.project, *map(view.project_by_keys, own_keys)} - {None}
+        here |= {owners.by_keys[default] for default in own_keys if default in owners.by_keys}
+        there = [one for default in own_keys for one in held.get(default, ())]
+        heard = federation.owner_of(name)
+        elsewhere = {one.project for one in there} | ({heard.project} if heard else set())
+        projects = here or (elsewhere - {""}) or elsewhere
+        project = _choose({one or "" for one in projects}, terms, name)
+        shown = any(one.project == project and name in one.published for one in there)
+        shown = shown or heard == Owner(project, True)
+        owners.by_name[name] = named or Owner(project, shown)
+        owners.by_keys.update(dict.fromkeys(own_keys, project))
+    return owners
+
+
+def _choose(projects: set[str], terms: Terms, name: str) -> str:
+    """`projects` are those that have the name or the keys already; "" for open data."""
+    if not all(is_member(terms.projects, project) for project in projects):
+        raise Forbidden(NOT_YOURS)
+    wanted = projects | ({terms.project} if terms.project else set())
+    if len(wanted) > 1:
+        whose = " and ".join(f"of {one}" if one else "open to all" for one in sorted(projects))
+        raise Conflict(
+            f"the name or the keys of {name!r} are already {whose}. A simulation has one project"
+            " for good: use another name and `expver`"
+        )
+    return next(iter(wanted), "")

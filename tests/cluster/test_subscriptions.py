@@ -1,0 +1,135 @@
+"""A subscriber follows a simulation, whatever sites and streams hold it."""
+
+import json
+import threading
+import urllib.request
+from datetime import datetime
+from urllib.parse import urlencode
+
+import pytest
+
+import cubelake
+from tests.lake import BOX, Simulation, eventually, when
+
+MEAN = {"area": "mean"}
+
+
+def short(events):
+    return [(e.kind, (datetime.fromisoformat(e.key["date"]) - when(0)).days) for e in events]
+
+
+def heard(lake, what, **options):
+    return short(lake.subscribe(what, **{"timeout": 0} | options))
+
+
+def steps(days, kind="step"):
+    return [(kind, day) for day in days]
+
+
+def server_sent(cluster, count, last_id=None, **query):
+    headers = {"Authorization": f"Bearer {cluster.token}", "Accept": "text/event-stream"}
+    headers |= {"Last-Event-ID": last_id} if last_id else {}
+    url = f"{cluster.url('kestrel')}/v1/events?{urlencode(query)}"
+    with urllib.request.urlopen(urllib.request.Request(url, headers=headers)) as stream:
+        lines = (line.decode().strip().partition(": ")[2] for line in stream if b": " in line)
+        return [(next(lines), json.loads(next(lines))) for _ in range(count)]
+
+
+def test_a_run_that_moves_is_heard_once_and_in_order_from_any_start(shared_cluster):
+    run, kestrel, lynx = Simulation("f001"), *map(shared_cluster.connect, ("kestrel", "lynx"))
+    name = kestrel.ingest(run.steps([0, 1, 4]), site="orca").steps[0].stream
+    kestrel.ingest(run.steps([2, 3]), site="orca")
+    live = kestrel.subscribe({"expver": "f001"}, cursor="files", timeout=30)
+    before = [next(live) for _ in range(5)]
+    before[-1].ack()
+    threading.Timer(0.3, kestrel.ingest, [run.steps([4, 5, 6]), "lynx"]).start()
+    moved = [next(live), next(live)]
+    kestrel.ingest(run.steps([7]), site="orca")
+    kestrel.ingest(run.steps([-1]), site="lynx")
+    expected = steps([0, 1, 4]) + steps([2, 3], "backfill") + steps([5, 6, 7])
+    expected.append(("backfill", -1))
+    events = [*before, *moved, next(live), next(live)]
+    assert short(events) == expected
+    assert [event.sequence for event in events] == list(range(1, 10))
+    assert heard(lynx, name) == expected
+    for count, event in enumerate(events, 1):
+        assert heard(lynx, {"expver": "f001"}, after=event.position) == expected[count:]
+        assert heard(lynx, name, after=count) == expected[count:]
+        assert heard(kestrel, name, site="lynx", after=count) == expected[count:]
+    assert heard(lynx, {"expver": "f001"}, cursor="files") == expected[5:]
+    events[6].ack()
+    assert next(lynx.subscribe({"expver": "f001"}, cursor="files")).sequence == 8
+    sent = server_sent(shared_cluster, 7, stream=name)
+    assert server_sent(shared_cluster, 1, sent[-1][0], stream=name)[0][1]["sequence"] == 8
+
+
+def test_steps_are_withdrawn_before_those_that_replace_them(shared_cluster):
+    run, again, lake = Simulation("f002"), Simulation("f002", seed=1), shared_cluster.connect()
+    name = lake.ingest(run.steps(range(3)), site="orca").steps[0].stream
+    lake.ingest(run.steps([3]), site="kestrel")
+    live = lake.subscribe(name, timeout=30)
+    events = [next(live) for _ in range(4)]
+    lake.ingest(again.steps([1, 2]), site="lynx", supersede=True)
+    events += [next(live) for _ in range(5)]
+    lake.withdraw({"expver": "f002", "date": "19900103"}, "wrong forcing")
+    lake.ingest(run.steps([2]), site="kestrel")
+    events += [next(live) for _ in range(2)]
+    expected = steps(range(4)) + steps([1, 2, 3], "withdrawn") + steps([1, 2])
+    expected += [("withdrawn", 2), ("step", 2)]
+    assert short(events) == heard(lake, name) == expected
+    assert events[-2].reason == "wrong forcing"
+
+
+def test_a_selector_narrows_the_events_and_each_carries_its_result(shared_cluster, run_cli):
+    run, lake = Simulation("f003"), shared_cluster.connect()
+    lake.ingest(run.steps(range(4), ["2t"]), site="orca")
+    lake.ingest(run.steps([1, 2], ["msl"]), site="orca")
+    assert heard(lake, {"expver": "f003", "param": "msl"}) == steps([1, 2])
+    selector = {"expver": "f003", "param": "2t", "date": "19900102/to/19900103"}
+    events = list(lake.subscribe(selector, timeout=0, feature=BOX, reduce=MEAN))
+    assert short(events) == steps([1, 2])
+    whole = lake.extract(selector, feature=BOX, reduce=MEAN).series()[0].values.tolist()
+    assert [event.result.series()[0].values.tolist()[0] for event in events] == whole
+    text = json.dumps(selector | {"feature": BOX, "reduce": MEAN})
+    printed = run_cli("subscribe", shared_cluster, text, "--count", 2).stdout.splitlines()
+    sent = [event for _, event in server_sent(shared_cluster, 2, selector=text)]
+    posted = lake.call("POST", "/v1/events", {"selector": json.loads(text)})["events"]
+    for told in map(json.loads, printed), sent, posted:
+        assert [event["result"]["series"][0]["values"][0] for event in told] == whole
+    with pytest.raises(cubelake.BadRequest, match="cannot take a period"):
+        lake.subscribe(selector, feature=BOX, reduce="monthly-mean")
+
+
+def test_what_matches_nothing_says_so_and_is_still_waited_for(shared_cluster):
+    lake = shared_cluster.connect()
+    lake.ingest(Simulation("f004").steps([0]))
+    with pytest.warns(match="model is icon"), pytest.raises(cubelake.NotFound):
+        heard(lake, {"model": "ikon"})
+    with pytest.warns(match="no site has a simulation named 'f005'"):
+        assert heard(lake, "f005") == []
+    threading.Timer(0.3, lake.ingest, [Simulation("f005").steps([0]), "lynx"]).start()
+    with pytest.warns(match="fits the selector"):
+        position = next(lake.subscribe({"expver": "f005"}, timeout=30)).position
+    with pytest.raises(cubelake.BadRequest, match="whole position"):
+        heard(lake, {"expver": "f005"}, after=position[:-3])
+
+
+def test_a_silent_site_holds_back_only_what_it_could_precede(make_cluster):
+    cluster, run = make_cluster(sites=("orca", "lynx")), Simulation()
+    lake = cluster.connect("lynx")
+    name = lake.ingest(run.steps(range(3)), site="orca").steps[0].stream
+    position = list(lake.subscribe(name, timeout=0))[-1].position
+    lake.ingest(run.steps([5]), site="orca")
+    (gateway,) = cluster.names("orca", "gateway")
+    cluster.kill(gateway)
+    lake.ingest(run.steps([3, 4, 6, 7]))
+    events = lake.subscribe(name, after=position, timeout=0.5)
+    assert short([next(events), next(events)]) == steps([3, 4])
+    for waiting in events, lake.subscribe(name, timeout=0), lake.subscribe(name, None, 2, None, 0):
+        with pytest.raises(cubelake.Unavailable):
+            next(waiting)
+    lake.ingest(Simulation("0002").steps([0]), stream="local")
+    assert heard(lake, "local", site="lynx") == steps([0])
+    cluster.start(gateway)
+    eventually(lambda: all(link["up"] for link in lake.status()["links"]))
+    assert short(events) == steps([5, 6, 7])
