@@ -15,7 +15,7 @@ import eccodes
 import numpy as np
 import xxhash
 
-from cubelake import grib, kernel, sealed
+from cubelake import buffers, grib, kernel, sealed
 from cubelake.grib.synthetic import climate_field
 
 PARAMS = ("2t", "avg_tprate", "msl", "10u", "10v", "2d", "tcc", "skt")
@@ -228,6 +228,7 @@ def main():
     parser.add_argument("--packing", default="grid_ccsds")
     parser.add_argument("--folder", help="on the disk to measure")
     options = parser.parse_args()
+    buffers.keep_freed_memory()  # as a node does
     options.steps = options.steps or (340 if options.what == "small" else 64)
     options.nside = options.nside or (2048 if options.what == "large" else 64)
     {"size": size, "small": small, "large": large}[options.what](options)

@@ -7,7 +7,7 @@ except ImportError:  # A client does without it: see `portable`.
 
 from cubelake.kernel.extraction import DAMAGED, OK, OPAQUE, Extraction, StoredFields, extract
 from cubelake.kernel.index import build_index, seal
-from cubelake.kernel.tiles import decode_tile, float_tile
+from cubelake.kernel.tiles import compact_tile, decode_tile, float_tile
 
 __all__ = [
     "DAMAGED",
@@ -16,6 +16,7 @@ __all__ = [
     "Extraction",
     "StoredFields",
     "build_index",
+    "compact_tile",
     "decode_tile",
     "extract",
     "float_tile",

@@ -19,6 +19,8 @@ _ROW = struct.Struct("<BBhh")  # flags, width, binary scale, decimal scale
 _WIDE_REFERENCE, _BASE, _MASK, _HOLES, _CONSTANT, _ALL_FLAGS = 1, 2, 4, 8, 16, 31
 _STRIP_CELLS, _STRIPS_PADDING = 16, 64
 _MASKED, _ALL_MISSING = 3, 255  # a record's form, and the first byte of one without values
+_BLOCK = struct.Struct("<Bbhd")  # width, decimal scale, binary scale, reference
+_BLOCK_ROWS, _WIDEST_OFFSET, _PLAIN, _HAS_MISSING, _SERIES_PADDING = 128, 52, 64, 128, 8
 _DAMAGED = "it is damaged"
 
 
@@ -96,6 +98,32 @@ def _strips(data: bytes, rows: int, cells: int) -> tuple[Floats, int]:
     return _scaled(integers.reshape(rows, -1)[:, taken], factors), at + _STRIPS_PADDING
 
 
+def _series(data: bytes, rows: int, cells: int) -> tuple[Floats, int]:
+    at, places, factors = HEADER.size, [], list[tuple[float, ...]]()
+    counts = [min(_BLOCK_ROWS, rows - first) for first in range(0, rows, _BLOCK_ROWS)]
+    for count in counts * cells:
+        if data[at] == _PLAIN:
+            width, absent, own, at = _PLAIN, -1, (1.0, 0.0, 1.0), at + 1
+        else:
+            flagged, decimal_scale, binary_scale, reference = _BLOCK.unpack_from(data, at)
+            has_missing, width = divmod(flagged, _HAS_MISSING)
+            if width > _WIDEST_OFFSET:
+                raise ValueError(_DAMAGED)
+            binary, decimal = _factors(binary_scale, decimal_scale)
+            absent, own, at = (has_missing << width) - 1, (binary, reference, decimal), at + 12
+        places.append((at, width, absent, count))
+        factors.append(own)
+        at += -(-count * width // 8)
+    start, widths, absents, lengths = np.array(places, np.int64).reshape(-1, 4).T[:, :, None]
+    used = np.arange(_BLOCK_ROWS) < lengths
+    bit = 8 * start + np.arange(_BLOCK_ROWS) * used * widths
+    word = _words(data, ">i8")[bit >> 3]
+    offsets = word >> (64 - (bit & 7) - widths) & (1 << widths) - 1
+    values = _scaled(np.where(offsets == absents, np.nan, offsets), factors)
+    values = np.where(widths == _PLAIN, _words(data, "<i8")[bit >> 3].view(np.float64), values)
+    return values[used].reshape(cells, rows).T, at + _SERIES_PADDING
+
+
 def _record_starts(data: bytes, cells: Ints, parts: list[tuple[int, Ints, Ints]]) -> Ints:
     """[row, strip]. Every strip of every part is walked at once."""
     lengths, at, ends = map(np.array, zip(*parts, strict=True))
@@ -170,4 +198,5 @@ _READERS: dict[int, Callable[[bytes, int, int], tuple[Floats, int]]] = {
     1: _floats,
     2: _packed,
     3: _strips,
+    4: _series,
 }

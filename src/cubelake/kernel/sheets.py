@@ -70,15 +70,23 @@ class Chunks(NamedTuple):
     run_ends: NDArray[np.uint32]  # [piece, run], from the start of each chunk
 
 
+def new_workspace() -> object:
+    """Memory for `write_fields`, one call at a time."""
+    return _native.new_workspace()
+
+
 def write_fields(
-    slab: Slab, fields: StoredFields, headers: Records, cursors: Records, sums: NDArray[np.uint32]
+    slab: Slab,
+    fields: StoredFields,
+    headers: Records,
+    cursors: Records,
+    sums: NDArray[np.uint32],
+    workspace: object,
 ) -> Chunks | NDArray[np.uint8]:
     """Moves the cursors on, and fills `sums` unless it is empty. Statuses if any is damaged."""
     status, own = np.empty(len(headers), np.uint8), slab._arguments()
-    share = slab.pieces * int(slab.sheet["piece_cells"]) / int(slab.sheet["cells"])
-    expected = int(1.25 * min(share, 1) * headers["message_length"].sum())
     data = _native.write_fields(
-        *fields, status, headers, cursors, sums, expected, *own, buffers.take
+        *fields, status, headers, cursors, sums, workspace, *own, buffers.take
     )
     return status if data is None else Chunks(data[:-SLACK], own[-1])
 
@@ -136,12 +144,9 @@ def restore(
     patches: Ints,
     destinations: Records,
     cells: tuple[int, int],
-    ahead: int,
 ) -> Outcome:
     """Writes the messages' own bits for whole pieces of cells, to each row's destination."""
-    return _outcome(
-        *_native.restore(volumes, _packed(pieces), patches, destinations, *cells, ahead)
-    )
+    return _outcome(*_native.restore(volumes, _packed(pieces), patches, destinations, *cells))
 
 
 def _packed(table: Ints) -> Ints:

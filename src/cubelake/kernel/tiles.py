@@ -7,7 +7,10 @@ from cubelake.errors import CubelakeError
 from cubelake.kernel import _native, portable
 from cubelake.model.answer import Buffer
 
-_FLOAT = 1
+_FLOAT, _SERIES = 1, 4
+RELEASE_ENCODING = 3  # the newest that every client reads
+NEWEST_ENCODING = _SERIES
+_FEWEST_SERIES_ROWS = 8
 
 
 def float_tile(values: NDArray[np.float64]) -> bytes:
@@ -15,6 +18,15 @@ def float_tile(values: NDArray[np.float64]) -> bytes:
     rows, cells = values.shape
     header = portable.HEADER.pack(_FLOAT, rows, cells)
     return b"".join((header, np.ascontiguousarray(values, "<f8").data))
+
+
+def compact_tile(tile: Buffer, newest: int) -> Buffer:
+    """The same values in as few bytes as a reader of encodings up to `newest` can take."""
+    encoding, rows, cells = portable.HEADER.unpack_from(tile)
+    is_whole = len(tile) == portable.HEADER.size + 8 * rows * cells
+    if newest < _SERIES or encoding != _FLOAT or rows < _FEWEST_SERIES_ROWS or not is_whole:
+        return tile
+    return min(tile, _native.series_tile(tile), key=len)
 
 
 def decode_tile(tile: Buffer, out: NDArray[np.float64], spans: ArrayLike) -> None:

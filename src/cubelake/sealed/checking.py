@@ -78,7 +78,7 @@ class SheetCheck:
     def _restore(self, to: Records, cells: tuple[int, int]) -> None:
         served = Served()
         task = until_served(
-            lambda left, patches: sheets.restore(self._volumes, left, patches, to, cells, 0),
+            lambda left, patches: sheets.restore(self._volumes, left, patches, to, cells),
             self._pieces,
             served,
         )

@@ -17,8 +17,6 @@ from cubelake.sealed.notes import DIGEST_BYTES, Frame, Note, decode_frames, note
 from cubelake.sealed.volume import Sealed
 
 NOTE_BYTES = 16 << 20  # read at a time
-# Whole fields are mostly asked for in order, and the next ones' records follow in each chunk.
-READ_AHEAD = 8 << 10
 ALL_CELLS = (0, 1 << 32)
 
 Volumes = Mapping[int, Sealed]
@@ -102,7 +100,7 @@ def _restore(
     if places:
         own, to = Served(), np.array(places, DESTINATION)
         yield from until_served(
-            lambda left, patches: sheets.restore(volumes, left, patches, to, ALL_CELLS, READ_AHEAD),
+            lambda left, patches: sheets.restore(volumes, left, patches, to, ALL_CELLS),
             pieces_at(addresses),
             own,
         )

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from cubelake.kernel.sheets import read_ranges
+from cubelake.kernel.sheets import new_workspace, read_ranges
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Ints, aranges
 from cubelake.runtime import runtime
@@ -13,6 +13,7 @@ from cubelake.runtime import runtime
 class Scratch:
     def __init__(self, fd: int, go_on: Callable[[], object]) -> None:
         self.fd, self.go_on, self._end = fd, go_on, 0
+        self.workspace = new_workspace()
 
     def append(self, data: Buffer) -> int:
         """Returns where it starts."""

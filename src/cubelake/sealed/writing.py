@@ -15,7 +15,7 @@ from cubelake.sealed.head import pieces_in, runs_in
 from cubelake.sealed.planning import PLANE_PIECE
 from cubelake.sealed.scratch import Scratch
 
-SLAB_BYTES = 12 << 20  # of the messages, rearranged at a time
+SLAB_BYTES = 24 << 20  # of the messages, rearranged at a time
 SLAB_VALUES = 1 << 26
 
 
@@ -74,7 +74,8 @@ def write_sheet(
         scratch.go_on()
         count = -(-(edges[at + 1] - start) // blocks.SMALL)
         small = np.empty((2 * bool(planes), rows, count), np.uint32)
-        made = sheets.write_fields(own.next_slab(width // piece), fields, headers, cursors, small)
+        slab = own.next_slab(width // piece)
+        made = sheets.write_fields(slab, fields, headers, cursors, small, scratch.workspace)
         if not isinstance(made, Chunks):
             raise Unsealable(own.sheet["first_row"] + np.flatnonzero(made == DAMAGED))
         own.add(made)

@@ -143,7 +143,25 @@ static PyObject *py_run_sums(PyObject *module, PyObject *args) {
     return PyBool_FromLong(exact);
 }
 
+static PyObject *py_series_tile(PyObject *module, PyObject *args) {
+    Py_buffer floats;
+    TileHeader header;
+    uint8_t *room;
+    if (!PyArg_ParseTuple(args, "y*", &floats)) return NULL;
+    memcpy(&header, floats.buf, sizeof header);
+    PyObject *tile = new_bytes(series_capacity(&header), &room);
+    if (tile) {
+        PyThreadState *state = release_gil_if(floats.len > QUICK_CHECKSUM);
+        size_t length = write_series(floats.buf, room);
+        regain_gil(state);
+        _PyBytes_Resize(&tile, length);
+    }
+    PyBuffer_Release(&floats);
+    return tile;
+}
+
 static PyMethodDef methods[] = {
+    {"series_tile", py_series_tile, METH_VARARGS, NULL},
     {"build_index", py_build_index, METH_VARARGS, NULL},
     {"seal", py_seal, METH_VARARGS, NULL},
     {"extract", py_extract, METH_VARARGS, NULL},

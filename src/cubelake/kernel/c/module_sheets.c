@@ -34,24 +34,43 @@ static PyObject *chunks_of(Slab *slab, PyObject *take) {
     return chunks;
 }
 
+static void release_workspace(PyObject *capsule) {
+    Growing *records = PyCapsule_GetPointer(capsule, "workspace");
+    free(records->at);
+    free(records);
+}
+
+/* Memory that serves slab after slab, since fresh pages cost more than filling them. */
+static PyObject *py_new_workspace(PyObject *module, PyObject *args) {
+    Growing *records = calloc(1, sizeof *records);
+    return records ? PyCapsule_New(records, "workspace", release_workspace) : PyErr_NoMemory();
+}
+
+static int workspace_in(PyObject *capsule, Growing **records) {
+    if ((*records = PyCapsule_GetPointer(capsule, "workspace"))) (*records)->length = 0;
+    return *records != NULL;
+}
+
 static PyObject *py_write_fields(PyObject *module, PyObject *args) {
     HeldBatch held;
     Py_buffer headers, cursors, sums, sheet, run_ends;
-    Py_ssize_t first, pieces, expected;
+    Py_ssize_t first, pieces;
+    Growing *records;
     unsigned seed;
     PyObject *take;
-    if (!PyArg_ParseTuple(args, BATCH_FORMAT "y*w*w*ny*Innw*O", BATCH_BUFFERS(held), &headers,
-                          &cursors, &sums, &expected, &sheet, &seed, &first, &pieces, &run_ends, &take))
+    if (!PyArg_ParseTuple(args, BATCH_FORMAT "y*w*w*O&y*Innw*O", BATCH_BUFFERS(held), &headers,
+                          &cursors, &sums, workspace_in, &records, &sheet, &seed, &first, &pieces, &run_ends, &take))
         return NULL;
     Batch batch = batch_of(&held);
-    Slab slab = {sheet.buf, seed, first, pieces, run_ends.buf, sums.len ? sums.buf : NULL};
+    Slab slab = {sheet.buf, seed, first, pieces, run_ends.buf, sums.len ? sums.buf : NULL, *records};
     bool made;
     Py_BEGIN_ALLOW_THREADS
-    made = room_in(&slab.records, expected) && slab_of_fields(&slab, &batch, headers.buf, cursors.buf);
+    made = slab_of_fields(&slab, &batch, headers.buf, cursors.buf);
     Py_END_ALLOW_THREADS
     PyObject *chunks = !made                                                  ? PyErr_NoMemory()
                        : memchr(batch.statuses, STATUS_DAMAGED, batch.fields) ? Py_NewRef(Py_None)
                                                                               : chunks_of(&slab, take);
+    *records = slab.records;
     slab_free(&slab);
     release_batch(&held);
     RELEASE(&headers, &cursors, &sums, &sheet, &run_ends);
@@ -72,6 +91,7 @@ static PyObject *py_write_integers(PyObject *module, PyObject *args) {
     made = slab_of_integers(&slab, integers.buf, cells);
     Py_END_ALLOW_THREADS
     PyObject *chunks = made ? chunks_of(&slab, take) : PyErr_NoMemory();
+    free(slab.records.at);
     slab_free(&slab);
     RELEASE(&integers, &sheet, &run_ends);
     return chunks;
@@ -217,12 +237,12 @@ static PyObject *py_sealed_tile(PyObject *module, PyObject *args) {
 static PyObject *py_restore(PyObject *module, PyObject *args) {
     PyObject *volumes;
     Py_buffer pieces, patches, destinations;
-    long long start, stop, ahead;
-    if (!PyArg_ParseTuple(args, "O!y*y*w*LLL", &PyDict_Type, &volumes, &pieces, &patches,
-                          &destinations, &start, &stop, &ahead))
+    long long start, stop;
+    if (!PyArg_ParseTuple(args, "O!y*y*w*LL", &PyDict_Type, &volumes, &pieces, &patches,
+                          &destinations, &start, &stop))
         return NULL;
     Restoring restoring = {
-        {patches.buf, patches.len / sizeof(Fetched), 0, ahead}, {start, stop}, destinations.buf};
+        {patches.buf, patches.len / sizeof(Fetched)}, {start, stop}, destinations.buf};
     PyObject *kept = find_parts(&restoring.reading, volumes, &pieces), *outcome = NULL;
     if (kept) {
         Py_BEGIN_ALLOW_THREADS
@@ -250,6 +270,7 @@ static PyObject *py_read_ranges(PyObject *module, PyObject *args) {
 
 PyMethodDef sheet_methods[] = {
     {"read_headers", py_read_headers, METH_VARARGS, NULL},
+    {"new_workspace", py_new_workspace, METH_NOARGS, NULL},
     {"write_fields", py_write_fields, METH_VARARGS, NULL},
     {"write_plane", py_write_integers, METH_VARARGS, NULL},
     {"open_volume", py_open_volume, METH_VARARGS, NULL},

@@ -1,14 +1,18 @@
-#define _POSIX_C_SOURCE 200809L
+#define _GNU_SOURCE
 #define _FILE_OFFSET_BITS 64
 #include "sheet_read.h"
 
 #include <fcntl.h>
+#include <sys/uio.h>
 
 #include "pieces.h"
 
 #define LONGEST_EXTENT (128 << 10) /* of several chunks; stays in the processor's cache */
 #define WORTH_A_TABLE (96 << 10)   /* bytes that looking up a few runs must save */
 #define HARMLESS_GAP (8 << 10)     /* which a cold disk reads faster than it skips */
+/* So many ranges are most likely a whole field's, and the next fields' records follow each. */
+#define MANY_RANGES 2048
+#define READ_AHEAD (8 << 10)
 
 /* One read: whole chunks that adjoin, or some runs of one. */
 typedef struct {
@@ -122,10 +126,21 @@ static void announce(Announcer *announcer, int64_t start, int64_t length) {
     announcer->stop = MAX(announcer->stop, start + length);
 }
 
+/* False unless the page cache has all of it. Until then, announcing would only cost time. */
+static bool read_cached(int fd, int64_t offset, size_t length, void *to) {
+#ifdef RWF_NOWAIT
+    return preadv2(fd, &(struct iovec){to, length}, 1, offset, RWF_NOWAIT) == (ssize_t)length;
+#else
+    return false;
+#endif
+}
+
 bool read_ranges(int fd, const int64_t *ranges, size_t count, uint8_t *out) {
+    for (; count > 1 && read_cached(fd, ranges[0], ranges[1], out); ranges += 2, count--)
+        out += ranges[1];
     Announcer announcer = {fd};
     for (size_t i = 0; count > 1 && i < count; i++)
-        announce(&announcer, ranges[2 * i], ranges[2 * i + 1]);
+        announce(&announcer, ranges[2 * i], ranges[2 * i + 1] + (count > MANY_RANGES) * READ_AHEAD);
     flush(&announcer);
     for (size_t i = 0; i < count; out += ranges[2 * i++ + 1])
         if (!read_fully(fd, ranges[2 * i], ranges[2 * i + 1], out)) return false;
@@ -144,26 +159,47 @@ static void want(Reading *reading, Job *job, Extent extent, bool damaged) {
     job->waiting = true;
 }
 
-/* Announces it if it is in the local file, and wants it if it has not come from elsewhere. */
-static void prepare(Reading *reading, Job *job, Extent extent, int64_t ahead, Announcer *announcer) {
-    const SealedVolume *held = job->held;
-    if (!extent.length || find_patch(reading, job, extent)) return;
-    if (held->start <= extent.start && extent.start + extent.length <= held->stop)
-        announce(announcer, extent.start - held->start + held->offset, extent.length + ahead);
-    else
+static bool is_local(const SealedVolume *held, Extent extent) {
+    return held->start <= extent.start && extent.start + extent.length <= held->stop;
+}
+
+static int64_t offset_of(const SealedVolume *held, Extent extent) {
+    return extent.start - held->start + held->offset;
+}
+
+/* Wants it unless it is in the local file, or has come from elsewhere. */
+static void require(Reading *reading, Job *job, Extent extent) {
+    if (extent.length && !is_local(job->held, extent) && !find_patch(reading, job, extent))
         want(reading, job, extent, false);
 }
 
-/* Of one that was prepared. It is wanted again if the disk fails. */
-static bool load(Reading *reading, Job *job, Extent extent, void *to) {
-    const SealedVolume *held = job->held;
+/* All that this job and the later ones will read of their own files. */
+static void announce_rest(Reading *reading, const Job *job, size_t first) {
+    const Extent *extents = reading->extents.at;
+    for (; job < (Job *)reading->jobs.at + COUNT_OF(reading->jobs, Job); job++) {
+        Announcer announcer = {job->held->fd};
+        int64_t ahead = (job->stop_extent - job->first_extent > MANY_RANGES) * READ_AHEAD;
+        for (size_t i = MAX(first, job->first_extent); !job->waiting && i < job->stop_extent; i++)
+            if (is_local(job->held, extents[i]))
+                announce(&announcer, offset_of(job->held, extents[i]), extents[i].length + ahead);
+        flush(&announcer);
+    }
+    reading->announced = true;
+}
+
+/* Of one that was required. `number` is its place among the extents, or SIZE_MAX for a table.
+ * It is wanted again if the disk fails. */
+static bool load(Reading *reading, Job *job, Extent extent, size_t number, void *to) {
     const Fetched *patch = find_patch(reading, job, extent);
+    int64_t offset = offset_of(job->held, extent);
     reading->read_bytes += extent.length;
-    if (patch)
-        memcpy(to, (const void *)(intptr_t)patch->detail, extent.length);
-    else if (!read_fully(held->fd, extent.start - held->start + held->offset, extent.length, to))
-        return want(reading, job, extent, true), false;
-    return true;
+    if (patch) return memcpy(to, (const void *)(intptr_t)patch->detail, extent.length);
+    if (number != SIZE_MAX && !reading->announced) {
+        if (read_cached(job->held->fd, offset, extent.length, to)) return true;
+        announce_rest(reading, job, number);
+    }
+    if (read_fully(job->held->fd, offset, extent.length, to)) return true;
+    return want(reading, job, extent, true), false;
 }
 
 static Extent chunk_of(const Job *job, size_t piece) {
@@ -191,8 +227,12 @@ static void plan_runs(Reading *reading, Job *job, const size_t *pieces, size_t c
     Announcer announcer = {job->held->fd};
     for (size_t i = 0; i < count; i++) {
         if (i && pieces[i] / band == pieces[i - 1] / band) continue;
-        prepare(reading, job, table_of(job, pieces[i], job->first_run), 0, &announcer);
-        prepare(reading, job, table_of(job, pieces[i], job->stop_run), 0, &announcer);
+        for (size_t end = 0; end < 2; end++) {
+            Extent table = table_of(job, pieces[i], end ? job->stop_run : job->first_run);
+            require(reading, job, table);
+            if (table.length && is_local(job->held, table))
+                announce(&announcer, offset_of(job->held, table), table.length);
+        }
     }
     flush(&announcer);
     uint32_t *starts = room_in(&reading->bytes, 2 * band * sizeof *starts);
@@ -201,7 +241,8 @@ static void plan_runs(Reading *reading, Job *job, const size_t *pieces, size_t c
     for (size_t i = 0; i < count;) {
         Extent one = table_of(job, pieces[i], job->first_run);
         Extent other = table_of(job, pieces[i], job->stop_run);
-        bool sound = load(reading, job, one, starts) & load(reading, job, other, starts + band);
+        bool sound = load(reading, job, one, SIZE_MAX, starts) &
+                     load(reading, job, other, SIZE_MAX, starts + band);
         for (; i < count && pieces[i] < one.first_piece + one.pieces; i++) {
             if (!sound) continue;
             Extent extent = chunk_of(job, pieces[i]);
@@ -243,11 +284,8 @@ static void plan(Reading *reading, Job *job, const Taker *taker) {
     (job->by_table ? plan_runs : plan_chunks)(reading, job, reading->pieces.at, count);
     job->stop_extent = COUNT_OF(reading->extents, Extent);
     if (job->waiting) return;
-    Announcer announcer = {job->held->fd};
     for (size_t i = job->first_extent; i < job->stop_extent; i++)
-        prepare(reading, job, ((Extent *)reading->extents.at)[i], job->by_table * reading->ahead,
-                &announcer);
-    flush(&announcer);
+        require(reading, job, ((Extent *)reading->extents.at)[i]);
 }
 
 INLINE bool find_records(const uint8_t *at, const uint8_t *end, size_t rows, Bytes *records) {
@@ -305,7 +343,7 @@ static void execute(Reading *reading, Job *job, const Taker *taker) {
             reading->out_of_memory = job->waiting = true;
             break;
         }
-        if (!load(reading, job, extent, bytes)) continue;
+        if (!load(reading, job, extent, i, bytes)) continue;
         Bytes chunk = {bytes, 0};
         for (size_t piece = extent.first_piece; piece < extent.first_piece + extent.pieces; piece++) {
             chunk.at += chunk.length;

@@ -59,16 +59,15 @@ typedef struct {
     void (*close)(Reading *reading, const Job *job, bool served);
 } Taker;
 
-/* Starts zeroed but for the first four, and ends with reading_free(). */
+/* Starts zeroed but for the first three, and ends with reading_free(). */
 struct Reading {
     const Fetched *patches; /* ascending */
     size_t patch_count;
     int64_t plane;
-    int64_t ahead; /* further bytes of a chunk that a cold disk should bring in with a few rows */
 
     Growing parts, jobs, wanted, extents, pieces, bytes;
     uint64_t read_bytes;
-    bool out_of_memory;
+    bool announced, out_of_memory;
     uint16_t rows[MOST_ROWS]; /* of the sheet, for each of the job's fields */
     Decoder *decoder;
 };

@@ -1,6 +1,11 @@
+#define _POSIX_C_SOURCE 200809L
+#define _FILE_OFFSET_BITS 64
 #include "sheet_write.h"
 
+#include <fcntl.h>
+
 #define RECORD_START 32 /* more than a record has beside its mask and its values */
+#define SMALL_SOURCE (120 << 10)
 
 typedef enum { MADE, NO_ROOM, BAD_SOURCE } Made;
 
@@ -207,10 +212,28 @@ VECTORISED static Made add_row(Slab *slab, Source *source, size_t row, Cursor *c
     return MADE;
 }
 
+/* A slab takes a little of every message, which no disk would see coming. */
+static void announce(const Slab *slab, const Batch *batch, const IndexHeader *headers,
+                     const Cursor *cursors) {
+#ifdef POSIX_FADV_WILLNEED
+    double share = MIN(1, 1.25 * slab->pieces * slab->sheet->piece_cells / slab->sheet->cells);
+    for (size_t row = 0; row < batch->fields; row++) {
+        uint64_t length = headers[row].data_length, done = cursors[row].bits / 8;
+        /* Small ones are read whole at first, as are their indexes. */
+        bool small = length < SMALL_SOURCE;
+        if (!small || !slab->first_piece)
+            posix_fadvise(batch->fds[row], batch->offsets[row] + headers[row].data_offset + done,
+                          small ? length + batch->index_lengths[row] : share * length + 1,
+                          POSIX_FADV_WILLNEED);
+    }
+#endif
+}
+
 bool slab_of_fields(Slab *slab, Batch *batch, const IndexHeader *headers, Cursor *cursors) {
     Source *source = malloc(sizeof *source);
     slab->row_starts = malloc(batch->fields * sizeof *slab->row_starts);
     Made made = source && slab->row_starts ? MADE : NO_ROOM;
+    announce(slab, batch, headers, cursors);
     for (size_t row = 0; made != NO_ROOM && row < batch->fields; row++) {
         slab->row_starts[row] = slab->records.length;
         source->layout.header = headers[row];
@@ -269,7 +292,6 @@ VECTORISED void write_chunks(Slab *slab, uint8_t *out) {
 }
 
 void slab_free(Slab *slab) {
-    free(slab->records.at);
     free(slab->row_starts);
     free(slab->source.at);
     free(slab->mask.at);

@@ -19,7 +19,7 @@ typedef struct {
     uint32_t *run_ends; /* [piece][run], counted from the start of each chunk */
     uint32_t *sums;     /* NULL, or [sum or missing][row][small block] */
 
-    Growing records;   /* row by row, each after its length */
+    Growing records;   /* row by row, each after its length. It may be lent from the last slab. */
     size_t *row_starts;
     Growing source, mask;
 } Slab;
@@ -36,4 +36,5 @@ size_t slab_length(const Slab *slab);
 /* Lays the records out as chunks. `out` needs SLACK. */
 void write_chunks(Slab *slab, uint8_t *out);
 
+/* All but the records. */
 void slab_free(Slab *slab);
