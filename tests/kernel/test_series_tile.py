@@ -10,13 +10,13 @@ from cubelake import grib, kernel
 from cubelake.errors import CubelakeError
 from cubelake.grib.synthetic import climate_field
 from cubelake.kernel import portable
-from cubelake.kernel.tiles import NEWEST_ENCODING, RELEASE_ENCODING
+from cubelake.model.tiles import FIRST_TILES, NEWEST_TILES
 from tests.kernel.fields import decode_by_both, encode
 
 
 def round_trip(values):
     """Returns the bytes a value."""
-    tile = kernel.compact_tile(kernel.float_tile(values), NEWEST_ENCODING)
+    tile = kernel.compact_tile(kernel.float_tile(values), NEWEST_TILES)
     out = np.zeros((len(values) + 3, values.shape[1]))
     decode_by_both(tile, out, [[8, len(values) - 5], [0, 0], [0, 5]])
     assert np.concatenate([out[8:], out[:5]]).tobytes() == values.tobytes()
@@ -56,14 +56,14 @@ def test_any_floats_keep_their_bits(seed):
 
 def test_a_client_of_the_first_release_gets_floats():
     tile = kernel.float_tile(np.ones((99, 1)))
-    assert kernel.compact_tile(tile, RELEASE_ENCODING) is tile
-    assert len(kernel.compact_tile(tile, NEWEST_ENCODING)) < 40
+    assert kernel.compact_tile(tile, FIRST_TILES) is tile
+    assert len(kernel.compact_tile(tile, NEWEST_TILES)) < 40
 
 
 def test_a_damaged_tile_stays_within_its_rows():
     rng = np.random.default_rng(1)
     values = np.column_stack([rng.integers(0, 999, 300) / 8, rng.random(300) * 1e-9, np.zeros(300)])
-    sound = kernel.compact_tile(kernel.float_tile(values), NEWEST_ENCODING)
+    sound = kernel.compact_tile(kernel.float_tile(values), NEWEST_TILES)
     for trial in range(1500):
         tile = bytearray(sound[: rng.integers(len(sound))] if trial % 5 == 0 else sound)
         for at in rng.integers(max(1, min(len(tile), 30 if trial % 2 else 9999)), size=2):

@@ -8,8 +8,6 @@ from cubelake.kernel import _native, portable
 from cubelake.model.answer import Buffer
 
 _FLOAT, _SERIES = 1, 4
-RELEASE_ENCODING = 3  # the newest that every client reads
-NEWEST_ENCODING = _SERIES
 _FEWEST_SERIES_ROWS = 8
 
 

@@ -10,6 +10,7 @@ import msgspec
 from cubelake.client.net.connection import NETWORK_ERRORS, Endpoint
 from cubelake.errors import CubelakeError, Overloaded, Problem, Unauthorized, Unavailable
 from cubelake.model.answer import Buffer
+from cubelake.model.tiles import NEWEST_TILES, TILES_HEADER
 
 T = TypeVar("T")
 JOIN_BELOW = 1 << 18  # copying a chunk this small is cheaper than two more system calls
@@ -38,7 +39,7 @@ class Exchange:
             raise self._lost(error) from error
         http = self._connection.http
         http.putrequest(method, endpoint.prefix + target)
-        for name, value in headers.items():
+        for name, value in {**headers, TILES_HEADER: str(NEWEST_TILES)}.items():
             http.putheader(name, value)
         if body is None:
             http.putheader("Transfer-Encoding", "chunked")

@@ -23,6 +23,7 @@ from cubelake.gateway.reading.feed import Order
 from cubelake.gateway.reading.reduced_answer import ReducedAnswer
 from cubelake.model.answer import CONTENT_TYPE, Failure, frame_head
 from cubelake.model.api import Query
+from cubelake.model.tiles import FIRST_TILES, NEWEST_TILES, TILES_HEADER
 from cubelake.query import parse_request
 from cubelake.security.tokens import Identity
 
@@ -86,7 +87,15 @@ async def _read_order(request: web.Request, reader: Identity, want: Want) -> Ord
             parsed = parse_request(query.request)
         else:
             parsed = await request.app[GATEWAY].site.compute(parse_request, query.request)
-    return Order(parsed, want, reader.subject, query.partial or want == "cost", reader.sees)
+    partial = query.partial or want == "cost"
+    return Order(parsed, want, reader.subject, partial, reader.sees, _newest_tiles(request))
+
+
+def _newest_tiles(request: web.Request) -> int:
+    try:
+        return min(max(int(request.headers[TILES_HEADER]), FIRST_TILES), NEWEST_TILES)
+    except (KeyError, ValueError):
+        return FIRST_TILES
 
 
 async def _answer(request: web.Request, want: Want) -> web.StreamResponse:

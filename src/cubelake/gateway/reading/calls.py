@@ -9,6 +9,7 @@ from cubelake.errors import Missing
 from cubelake.model.answer import Basis, Share
 from cubelake.model.api import SiteCost
 from cubelake.model.field import Variable
+from cubelake.model.tiles import FIRST_TILES
 from cubelake.query import Request
 from cubelake.query.completeness.reasons import Gone
 from cubelake.query.gaps import Gap
@@ -50,6 +51,7 @@ class OpenShare(Call[Opened]):
     request_id: str
     tolerated: list[str] = []  # reasons for a gap. Any other makes the call fail
     projects: Projects = ()  # A gateway that knows nothing of projects gets only open data.
+    newest_tiles: int = FIRST_TILES  # The encoding. An older gateway sends an older one.
 
     def needs_format(self) -> int:
         request = self.request

@@ -22,6 +22,7 @@ from cubelake.gateway.reading.calls import (
 from cubelake.gateway.reading.window import FIRST_WINDOW, WIDEST_WINDOW, Window
 from cubelake.gateway.site import Site
 from cubelake.model.answer import Buffer, Share, frame_head
+from cubelake.model.tiles import FIRST_TILES
 from cubelake.process import request_id
 from cubelake.query import Request
 from cubelake.query.gaps import Gap
@@ -53,6 +54,7 @@ class Order:
     analyst: str
     partial: bool = False
     projects: Projects = ()
+    newest_tiles: int = FIRST_TILES
 
     @property
     def may_be_large(self) -> bool:
@@ -181,6 +183,7 @@ class Feed:
             request_id.get(),
             tolerated,
             order.projects,
+            order.newest_tiles,
         )
         self._opened = await self._door.call(call)
         self.gaps += self.opened.gaps

@@ -30,7 +30,8 @@ from cubelake.gateway.reading.plan import Plan
 from cubelake.gateway.reading.plans import Plans
 from cubelake.gateway.reading.reducing import Reducer
 from cubelake.gateway.site import Site
-from cubelake.model.answer import Messages, Values, frame_head
+from cubelake.kernel import compact_tile
+from cubelake.model.answer import Buffer, Messages, Values, frame_head
 from cubelake.model.moments import Moments
 from cubelake.model.pieces import cut
 from cubelake.process import request_id
@@ -159,7 +160,10 @@ class Shares:
             for tile in reply.value.tiles:
                 place = (self._site.name, part.grid, tile.spans)
                 frame = Messages(*place, tile.lengths) if tile.lengths else Values(*place)
-                batch.frames += [frame_head(frame, tile.length), reply.body[at : at + tile.length]]
+                body: Buffer = reply.body[at : at + tile.length]
+                if not tile.lengths:
+                    body = compact_tile(body, snapshot.call.newest_tiles)
+                batch.frames += [frame_head(frame, len(body)), body]
                 at += tile.length
 
     async def _digests(self, call: Digests, body: memoryview) -> list[bytes | None]:

@@ -1,0 +1,5 @@
+"""How a client tells the gateways which encodings of tiles it reads."""
+
+TILES_HEADER = "Cubelake-Tiles"  # its newest
+FIRST_TILES = 3  # Every client reads those up to this.
+NEWEST_TILES = 4
