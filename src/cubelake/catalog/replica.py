@@ -118,6 +118,13 @@ class Replica:
             raise Unavailable(f"the site's catalog is not available: {self.trouble}") from None
         return self.view
 
+    def is_current(self) -> bool:
+        """True only if a glance at the store shows that `sync` has nothing to do."""
+        state, page = self.state, self._store.glance() if self.ready else None
+        settled = Page(state.generation, state.index, state.index, self.checkpointed)
+        sound = state.generation != self._refuted and self._witnesses.highest() <= state.index
+        return sound and page == settled
+
     def note_current(self, when: float) -> None:
         self._current_at = max(self._current_at, when)
 

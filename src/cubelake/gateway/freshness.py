@@ -47,9 +47,12 @@ class Freshness:
     async def current(self) -> View:
         """The view, with every change that was acknowledged before this call."""
         site, catalog = self._site, self._site.catalog
-        # The embedded store is a file on this machine, and quicker to read than a sibling.
-        if site.config.sites[site.name].members and self._can_vouch():
-            return await first_of([self._from_siblings, catalog.sync], STORE_AFTER)
+        if site.config.sites[site.name].members:
+            if self._can_vouch():
+                return await first_of([self._from_siblings, catalog.sync], STORE_AFTER)
+        elif catalog.is_current():  # The embedded store is quicker to read than a sibling.
+            catalog.note_current(runtime().monotonic())
+            return catalog.view
         return await catalog.sync()
 
     def _can_vouch(self) -> bool:

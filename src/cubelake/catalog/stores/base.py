@@ -51,6 +51,10 @@ class Checkpoint:
 class LogStore(ABC):
     guards_against_rollback: bool  # whether it takes more than one machine to set it back
 
+    def glance(self) -> Page | None:
+        """Its counts without entries, if it can tell them without waiting."""
+        return None
+
     @abstractmethod
     async def read(self, after: int) -> Page: ...
 

@@ -55,12 +55,15 @@ class SqliteStore(LogStore):
         self._reader = _Worker(path, "BEGIN", patience)
         self._glance = _Handle(path)  # on the event loop: reads one row and never waits
 
-    async def read(self, after: int) -> Page:
+    def glance(self) -> Page | None:
         try:
-            if (db := self._glance.current()) and (page := _state(db)).head <= after:
-                return page
+            return _state(db) if (db := self._glance.current()) else None
         except (sqlite3.Error, OSError, *ODD_VALUES):
-            pass  # the reader's thread can afford to wait, and to report what is wrong
+            return None  # the reader's thread can afford to wait, and to report what is wrong
+
+    async def read(self, after: int) -> Page:
+        if (page := self.glance()) and page.head <= after:
+            return page
 
         def work(db: sqlite3.Connection) -> Page:
             self._glance.reopen_if_needed()

@@ -110,20 +110,17 @@ class Admission:
     read_ahead: Quota = field(default_factory=lambda: Quota(READ_AHEAD, READ_AHEAD_EACH))
     windows: dict[str, Window] = field(default_factory=lambda: defaultdict(Window))  # by site
     large_bodies: FairQueue = field(default_factory=lambda: FairQueue(LARGE_BODIES, 1))
-    _requests: Quota = field(default_factory=lambda: Quota(WAITING, WAITING_EACH))
-    _opening: FairQueue = field(default_factory=lambda: FairQueue(OPENING, OPENING_EACH))
+    _requests: FairQueue = field(default_factory=lambda: FairQueue(WAITING, OPENING_EACH))
+    _opening: FairQueue = field(default_factory=lambda: FairQueue(OPENING))
 
     @contextlib.asynccontextmanager
     async def opening(self, analyst: str) -> AsyncIterator[None]:
         """From reading a request's body until its sites have answered."""
-        if not self._requests.take(analyst):
+        if self._requests.present >= WAITING or self._requests.present_of(analyst) >= WAITING_EACH:
             raise Overloaded("too many requests are waiting", retry_after=1.0)
-        try:
-            async with self._opening.turn(analyst) as turn:
-                lapse = asyncio.get_running_loop().call_later(LONGEST_TURN, turn.end)
-                try:
-                    yield
-                finally:
-                    lapse.cancel()
-        finally:
-            self._requests.give_back(analyst)
+        async with self._requests.turn(analyst), self._opening.turn(analyst) as turn:
+            lapse = asyncio.get_running_loop().call_later(LONGEST_TURN, turn.end)
+            try:
+                yield
+            finally:
+                lapse.cancel()
