@@ -137,7 +137,8 @@ class Reducing:
                     inputs, which = self._inputs_of(own)
                     states = {VALUES: values[which][None, :, None]}
                     cascade.feed(inputs, (first + start, first + stop), states)
-            cascade.settle()
+            if cascade.unsettled > CHUNK_VALUES // 8:
+                cascade.settle()
         return np.unique(np.concatenate(lacking))
 
     def _inputs_of(self, rows: Ints) -> tuple[Ints, Ints | slice]:

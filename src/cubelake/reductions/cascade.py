@@ -90,6 +90,7 @@ class Cascade:
             for level in range(len(program.steps))
         ]
         self._waiting: list[list[Partial]] = [[] for _ in range(len(program.steps) + 1)]
+        self.unsettled = 0  # numbers that have come since the last `settle`
         self._entries: dict[Columns, Entries] = {}
 
     def feed(self, inputs: Ints, columns: Columns, rows: States, level: int = 0) -> None:
@@ -105,6 +106,7 @@ class Cascade:
 
     def add(self, partial: Partial) -> None:
         self._waiting[partial.level].append(partial)
+        self.unsettled += sum(own.size for own in partial.states.values())
 
     def settle(self) -> None:
         """Merges what can be, and passes each whole group's result to the next step."""
@@ -113,6 +115,7 @@ class Cascade:
                 waiting, self._waiting[level] = self._waiting[level], []
                 for alike in _by_columns(waiting):
                     self._settle(level, alike)
+        self.unsettled = 0
 
     def take_results(self) -> list[Partial]:
         results, self._waiting[-1] = self._waiting[-1], []

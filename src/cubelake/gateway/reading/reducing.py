@@ -31,9 +31,10 @@ from cubelake.reductions.cascade import Cascade, Ground, Program
 from cubelake.reductions.planning import plan_reduction
 from cubelake.reductions.planning.portions import Portion, work_of
 
-SLICE_SECONDS = 0.1  # of work for each three nodes, after which other analysts get their turn
+SLICE_SECONDS = 0.1  # of work, after which other analysts get their turn
 SHORTEST_SLICE = 0.01
-SLICES_AT_ONCE = 6  # of one batch
+SLICES_AT_ONCE = 6  # of one batch, which mostly lies on one node
+MOST_UNSETTLED = 1 << 20  # numbers
 _decode_heads = msgspec.msgpack.Decoder(list[PartialHead]).decode
 
 
@@ -44,11 +45,20 @@ class _Flow:
     ranges: Ints  # of the cells that are read
     columns: int
 
+    def seconds(self, way: GridRead, part: Portion) -> float:
+        return way.seconds * len(part.rows) * (part.columns[1] - part.columns[0]) / self.columns
+
 
 @dataclass(frozen=True, slots=True)
 class _Work:
     flows: dict[int, _Flow]
     batches: list[list[Portion]]
+
+
+def reducing_turns(site: Site) -> FairQueue:
+    """Apart from those of plain reads, which must not wait behind statistics."""
+    each = max(SLICES_AT_ONCE, len(site.config.sites[site.name].nodes))
+    return FairQueue(each + each // 2, each)
 
 
 class Reducer:
@@ -66,8 +76,7 @@ class Reducer:
         if self._planned is None or self._planned[0] != brief:
             self._planned = brief, self._site.compute(self._work, brief)
         work, batch = await asyncio.shield(self._planned[1]), Batch()
-        at_once = asyncio.Semaphore(SLICES_AT_ONCE)
-        portions = work.batches[number]
+        portions, at_once = work.batches[number], asyncio.Semaphore(SLICES_AT_ONCE)
         await all_of([self._reduce(work.flows[p.flow], p, at_once, batch) for p in portions])
         return batch
 
@@ -92,42 +101,39 @@ class Reducer:
     async def _reduce(
         self, flow: _Flow, portion: Portion, at_once: asyncio.Semaphore, batch: Batch
     ) -> None:
-        site, cascade, merging = self._site, Cascade(flow.program), asyncio.Lock()
-        read, site_nodes = self._reads[flow.grid], max(3, len(site.config.sites[site.name].nodes))
-        share = (portion.columns[1] - portion.columns[0]) / flow.columns
+        merger, read = _Merger(self._site, flow.program), self._reads[flow.grid]
         # Even a short request is spread over a node's threads.
-        most = read.expected.seconds * share * len(portion.rows) / site.settings.threads * 1.01
-        most = min(max(most, SHORTEST_SLICE), SLICE_SECONDS * site_nodes / 3)
+        most = flow.seconds(read.expected, portion) / self._site.settings.threads * 1.01
+        most = min(max(most, SHORTEST_SLICE), SLICE_SECONDS)
 
         async def reduce_all(part: Portion, way: GridRead) -> None:
-            a_value = way.seconds / flow.columns
-            await all_of([reduce_slice(own, way) for own in _slices(part, a_value, most)])
+            slices = _slices(part, way.seconds / flow.columns, most)
+            await all_of([reduce_slice(own, way) for own in slices])
 
         async def reduce_slice(part: Portion, way: GridRead) -> None:
-            share = (part.columns[1] - part.columns[0]) / flow.columns
+            seconds = flow.seconds(way, part)
             async with at_once:
-                async with self._turns.turn(
-                    self._call.analyst, way.seconds * share * len(part.rows)
-                ):
+                async with self._turns.turn(self._call.analyst, seconds):
                     call, pieces = self._read_of(flow, part, by_blocks=way is read.by_blocks)
-                    fetched = await Fanout(site, call, way.seconds * share, bulk=True).read(pieces)
-                batch.note(fetched, flow.grid, self._call, site.name)
-                async with merging:
-                    await site.compute(_merge, cascade, fetched)
-            # Fields without block sums are read cell by cell, in slices of their own.
-            if spans := b"".join(
-                t.spans for reply in fetched.replies for t in reply.value.tiles[1:]
-            ):
-                left = np.isin(part.rows, rows_of(spans))
-                self._unsummed += int(left.sum()) * (part.columns[1] - part.columns[0])
-                check_work(self._unsummed, site)
-                await reduce_all(
-                    part._replace(inputs=part.inputs[left], rows=part.rows[left]), read
-                )
+                    fanout = Fanout(self._site, call, seconds / len(part.rows), bulk=True)
+                    fetched = await fanout.read(pieces)
+                batch.note(fetched, flow.grid, self._call, self._site.name)
+                await merger.add(fetched)
+            if left := self._without_sums(part, fetched):
+                await reduce_all(left, read)
 
         await reduce_all(portion, read.expected)
-        fields = len(portion.rows) * (portion.columns[0] == 0)
-        batch.frames += await site.compute(_frames, cascade, flow.program, portion.flow, fields)
+        batch.frames += await self._site.compute(merger.frames, portion)
+
+    def _without_sums(self, part: Portion, fetched: Fetched) -> Portion | None:
+        """The fields that nodes handed back, to be read cell by cell."""
+        spans = b"".join(tile.spans for reply in fetched.replies for tile in reply.value.tiles[1:])
+        if not spans:
+            return None
+        left = np.isin(part.rows, rows_of(spans))
+        self._unsummed += int(left.sum()) * (part.columns[1] - part.columns[0])
+        check_work(self._unsummed, self._site)
+        return part._replace(inputs=part.inputs[left], rows=part.rows[left])
 
     def _read_of(self, flow: _Flow, part: Portion, *, by_blocks: bool) -> tuple[Read, Ints]:
         job = wire.job_for(flow.program, part.rows, part.inputs, part.columns)
@@ -150,17 +156,26 @@ def _slices(portion: Portion, a_value: float, most: float) -> Iterator[Portion]:
             yield portion._replace(inputs=inputs, rows=rows, columns=columns)
 
 
-def _merge(cascade: Cascade, fetched: Fetched) -> None:
-    for reply in fetched.replies:
-        for partial in wire.decode(_decode_heads(reply.value.tiles[0].spans), reply.body):
-            cascade.add(partial)
-    cascade.settle()
+class _Merger:
+    """Takes the nodes' replies for one portion, on one thread at a time."""
 
+    def __init__(self, site: Site, program: Program) -> None:
+        self._site, self._program, self._cascade = site, program, Cascade(program)
+        self._merging = asyncio.Lock()
 
-def _frames(cascade: Cascade, program: Program, flow: int, fields: int) -> list[Buffer]:
-    heads, body = wire.encode(cascade.drain())
-    frame = Partials(flow, heads, fields)
-    done = program.steps[: min((head.level for head in heads), default=len(program.steps))]
-    if program.ground and all(step.stage.over != "area" for step in done):
-        frame.ground = wire.pack_ground(program.ground, (0, program.ground.columns))
-    return [frame_head(frame, sum(map(len, body))), *body]
+    async def add(self, fetched: Fetched) -> None:
+        async with self._merging:
+            for reply in fetched.replies:
+                for partial in wire.decode(_decode_heads(reply.value.tiles[0].spans), reply.body):
+                    self._cascade.add(partial)
+            if self._cascade.unsettled > MOST_UNSETTLED:
+                await self._site.compute(self._cascade.settle)
+
+    def frames(self, portion: Portion) -> list[Buffer]:
+        heads, body = wire.encode(self._cascade.drain())
+        frame = Partials(portion.flow, heads, len(portion.rows) * (portion.columns[0] == 0))
+        steps, ground = self._program.steps, self._program.ground
+        done = steps[: min((head.level for head in heads), default=len(steps))]
+        if ground and all(step.stage.over != "area" for step in done):
+            frame.ground = wire.pack_ground(ground, (0, ground.columns))
+        return [frame_head(frame, sum(map(len, body))), *body]

@@ -28,7 +28,7 @@ from cubelake.gateway.reading.fanout import Fanout, read_digests
 from cubelake.gateway.reading.history import history_of
 from cubelake.gateway.reading.plan import Plan
 from cubelake.gateway.reading.plans import Plans
-from cubelake.gateway.reading.reducing import Reducer
+from cubelake.gateway.reading.reducing import Reducer, reducing_turns
 from cubelake.gateway.site import Site
 from cubelake.kernel import compact_tile
 from cubelake.model.answer import Buffer, Messages, Values, frame_head
@@ -61,6 +61,7 @@ class Shares:
         self._opened = asyncio.Event()
         self._small_turns = FairQueue(SMALL_TURNS)
         self._batch_turns = FairQueue(BATCH_TURNS)
+        self._reducing_turns = reducing_turns(site)
         site.handlers |= {
             OpenShare: self._open,
             HoldShare: self._hold,
@@ -84,7 +85,10 @@ class Shares:
             count = len(batches.slices)
             if call.request.reduce and batches.reads:
                 # What to read is known only once the entry gateway has judged all shares.
-                snapshot.reducer, count = Reducer(site, plan, call, batches, self._batch_turns), 1
+                snapshot.reducer, count = (
+                    Reducer(site, plan, call, batches, self._reducing_turns),
+                    1,
+                )
             if call.want == "cost" or not count:
                 return Reply(Opened(plan.share, cost, 0, 0, batches.gaps, history))
             if len(batches.slices) == 1:

@@ -10,14 +10,13 @@ _MONTHS = {"month": 1, "season": 3, "year": 12}
 
 def start_of(seconds: Ints, unit: str, later: int = 0) -> Ints:
     """The start of the period that holds each time, or of the one so many periods `later`."""
-    days = seconds // DAY
-    if unit == "day":
-        return (days + later) * DAY
-    first = np.flatnonzero(np.diff(days, prepend=days[:1] - 1))  # Calendars are slow.
-    months, length = months_of(seconds[first]), _MONTHS[unit]
-    months += later * length - (months + (unit == "season")) % length  # Winter is from December.
-    starts = months.view("M8[M]").astype("M8[s]").view(np.int64)
-    return starts.repeat(np.diff(first, append=len(days)))
+    if unit == "day" or not len(seconds):
+        return (seconds // DAY + later) * DAY
+    length, (first, last) = _MONTHS[unit], months_of(np.array([seconds.min(), seconds.max()]))
+    first -= (first + (unit == "season")) % length  # Winter is from December.
+    months = np.arange(first, last + 1 + later * length, length)
+    starts = months.view("M8[M]").astype("M8[s]").view(np.int64)  # Calendars are slow.
+    return starts[starts.searchsorted(seconds, "right") + (later - 1)]
 
 
 def months_of(seconds: Ints) -> Ints:
