@@ -38,8 +38,7 @@ from cubelake.process import request_id
 from cubelake.transport import Reply
 
 HOLD_WAIT = 15.0
-SMALL_TURNS = 24
-BATCH_TURNS = 8
+BATCH_TURNS = 4  # More only make points wait behind basins
 
 
 @dataclass
@@ -59,7 +58,6 @@ class Shares:
         self._plans = Plans(site.name, site.settings.most_fields)
         self._batcher = Batcher(site)
         self._opened = asyncio.Event()
-        self._small_turns = FairQueue(SMALL_TURNS)
         self._batch_turns = FairQueue(BATCH_TURNS)
         self._reducing_turns = reducing_turns(site)
         site.handlers |= {
@@ -92,8 +90,7 @@ class Shares:
             if call.want == "cost" or not count:
                 return Reply(Opened(plan.share, cost, 0, 0, batches.gaps, history))
             if len(batches.slices) == 1:
-                async with self._small_turns.turn(call.analyst, cost.node_seconds):
-                    batch = await self._read(snapshot, 0)
+                batch = await self._read(snapshot, 0)
                 gaps = batches.gaps + batch.gaps
                 return Reply(
                     Opened(plan.share, cost, 0, batch.read_bytes, gaps, history), batch.frames
