@@ -75,22 +75,23 @@ def on_disk(head, length, code):
 
 
 def varied(message, steps):
-    """The field turned further round at each step, with a gain and an offset that drift."""
+    """The field moved further along at each step, and with another gain."""
     handle, rng = eccodes.codes_new_from_message(message), np.random.default_rng(0)
     eccodes.codes_set(handle, "missingValue", 1e30)
     values = eccodes.codes_get_values(handle)
     present = values != 1e30
-    known, varied = values[present], []
+    known, made = values[present], []
     for step in range(steps):
         values[present] = np.roll(known, 37 * step) * (1 + 0.01 * rng.random() * bool(step))
         eccodes.codes_set_values(handle, values)
-        varied.append(eccodes.codes_get_message(handle))
+        made.append(eccodes.codes_get_message(handle))
     eccodes.codes_release(handle)
-    return varied
+    return made
 
 
-def synthetic(param, step, nside):
-    return climate_field("icon", param, datetime(2020, 1, 1) + timedelta(step), nside=nside)
+def synthetic(param, step, nside, bits=None):
+    when = datetime(2020, 1, 1) + timedelta(step)
+    return climate_field("icon", param, when, nside=nside, bits=bits)
 
 
 def columns_of(options):
@@ -102,7 +103,10 @@ def columns_of(options):
                     yield name, varied(eccodes.codes_get_message(handle), options.steps)
                 eccodes.codes_release(handle)
     for param in () if options.files else PARAMS:
-        yield param, [synthetic(param, step, options.nside) for step in range(options.steps)]
+        yield (
+            param,
+            [synthetic(param, step, options.nside, options.bits) for step in range(options.steps)],
+        )
 
 
 def size(options):
@@ -148,7 +152,7 @@ def small(options):
     for number, param in enumerate(PARAMS):
         fields = Fields(options.folder)
         for step in range(options.steps):
-            fields.add((0, step), synthetic(param, step, options.nside))
+            fields.add((0, step), synthetic(param, step, options.nside, options.bits))
         head, body, cost = fields.seal()
         files.append(body)
         print(f"{param}: {body.tell() / fields.bytes:.3f} of the messages, {cost:.1f} CPU s/GB")
@@ -175,7 +179,7 @@ def small(options):
 
 def large(options):
     fields, rng = Fields(options.folder), np.random.default_rng(0)
-    distinct = [synthetic("2t", step, options.nside) for step in range(3)]
+    distinct = [synthetic("2t", step, options.nside, options.bits) for step in range(3)]
     indexes = [kernel.build_index(own, grib.describe(own).packing) for own in distinct]
     for step in range(options.steps):  # No record depends on another step, so they may repeat.
         fields.add((0, step), distinct[step % 3], indexes[step % 3])
@@ -225,9 +229,10 @@ def main():
     parser.add_argument("files", nargs="*")
     parser.add_argument("--steps", type=int)
     parser.add_argument("--nside", type=int)
+    parser.add_argument("--bits", type=int, help="of the synthetic fields; 9 is like real ones")
     parser.add_argument("--packing", default="grid_ccsds")
     parser.add_argument("--folder", help="on the disk to measure")
-    options = parser.parse_args()
+    options = parser.parse_intermixed_args()
     buffers.keep_freed_memory()  # as a node does
     options.steps = options.steps or (340 if options.what == "small" else 64)
     options.nside = options.nside or (2048 if options.what == "large" else 64)

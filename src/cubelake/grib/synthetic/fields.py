@@ -50,12 +50,14 @@ def climate_field(
     nside: int = 64,
     seed: int = 0,
     keys: Mapping[str, str | int] = {},
+    bits: int | None = None,
 ) -> bytes:
     """One 16-bit CCSDS message on nested HEALPix. Equal arguments give equal bytes.
 
     `keys` replaces MARS keys, such as `experiment`, `realization`, `levelist` (hPa, for `t`)
     or `stream` ("clmn" for monthly means). Means cover the day, or month, from `when`.
-    At nside 2048 it has 22 bits, which makes it about 100 MB.
+    At nside 2048 it has 22 bits, which makes it about 100 MB. With `bits=9` a value takes
+    2 to 5 bits of the message, as in real forecasts, and not 11.
     """
     model, name = model.lower(), _short_name(param)
     if model not in MODELS:
@@ -80,7 +82,7 @@ def climate_field(
     values = weather.values(model, name, when, nside, level, repr((seed, labels)))
     with _packing:
         packer = _packer(nside)
-        packer.set("bitsPerValue", 22 if nside == MAX_NSIDE else 16)
+        packer.set("bitsPerValue", bits or (22 if nside == MAX_NSIDE else 16))
         library().codes_set_values(packer.raw, values)
         packed = only_field(library().codes_get_message(packer.raw))
     return join_grib2(*field[1:6], packed.representation, packed.bitmap, packed.data)

@@ -51,6 +51,12 @@ WIDE INLINE bool add_sixteen_steps(__m512i samples, __m512i largest, __m512i *la
     return true;
 }
 
+/* 16 bytes, in which the first bit of the stream is the lowest. */
+WIDE INLINE __m128i reversed_bits(const uint8_t *data) {
+    return _mm_gf2p8affine_epi64_epi8(_mm_loadu_si128((const __m128i *)data),
+                                      _mm_set1_epi64x(0x8040201008040201), 0);
+}
+
 /* Where the parts of a split block lie. */
 typedef struct {
     uint64_t first, second; /* the unary codes end at their set bits, from the lowest on */
@@ -65,8 +71,7 @@ WIDE INLINE bool find_split(const uint8_t *data, uint64_t bit, unsigned option_b
     split->low_bits = (bits_from(data, bit) >> (64 - option_bits)) - 1;
     if (split->low_bits >= options) return false;
     uint64_t start = bit + option_bits;
-    __m128i reversed = _mm_gf2p8affine_epi64_epi8(_mm_loadu_si128((const __m128i *)(data + start / 8)),
-                                                  _mm_set1_epi64x(0x8040201008040201), 0);
+    __m128i reversed = reversed_bits(data + start / 8);
     split->first = (uint64_t)reversed[0] >> start % 8, split->second = reversed[1];
     split->first_bits = 64 - start % 8, split->in_first = __builtin_popcountll(split->first);
     uint64_t in_first = _pdep_u64(1u << 31, split->first);

@@ -5,8 +5,8 @@
 /* after_zeros[n][b] is the checksum of byte b followed by n zero bytes. */
 static uint32_t after_zeros[8][256];
 
-/* What carries 16 bytes over the 64 that follow: powers of x, modulo the polynomial. */
-static uint64_t carriers[2];
+/* What carries 16 bytes over the 64, or 128, that follow: powers of x, modulo the polynomial. */
+static uint64_t carriers[2][2];
 
 static uint32_t power_of_x(unsigned exponent) {
     uint32_t power = 0x80000000u;
@@ -15,7 +15,8 @@ static uint32_t power_of_x(unsigned exponent) {
 }
 
 void crc32c_init(void) {
-    carriers[0] = power_of_x(512 + 31), carriers[1] = power_of_x(512 - 33);
+    for (unsigned i = 0, bits = 512; i < 2; i++, bits *= 2)
+        carriers[i][0] = power_of_x(bits + 31), carriers[i][1] = power_of_x(bits - 33);
     for (uint32_t byte = 0; byte < 256; byte++) {
         uint32_t crc = byte;
         for (int zeros = 0; zeros < 8; zeros++) {
@@ -51,13 +52,23 @@ static uint32_t with_instructions(uint64_t crc, const uint8_t *data, size_t leng
 
 #define WORTH_FOLDING 256
 
-/* Folds all whole vectors into one that has the same checksum. */
+WIDE INLINE __m512i fold(__m512i folded, const uint64_t *carrier, __m512i next) {
+    __m512i by = _mm512_broadcast_i32x4(_mm_loadu_si128((const __m128i *)carrier));
+    return _mm512_ternarylogic_epi64(_mm512_clmulepi64_epi128(folded, by, 0x00),
+                                     _mm512_clmulepi64_epi128(folded, by, 0x11), next, 0x96);
+}
+
+/* Folds all whole vectors, in two chains, into one that has the same checksum. */
 WIDE static uint32_t by_folding(uint32_t crc, const uint8_t *data, size_t length) {
-    __m512i carrier = _mm512_broadcast_i32x4(_mm_loadu_si128((const __m128i *)carriers));
     __m512i folded = _mm512_loadu_si512(data) ^ _mm512_zextsi128_si512(_mm_cvtsi32_si128(crc));
-    for (data += 64, length -= 64; length >= 64; data += 64, length -= 64)
-        folded = _mm512_clmulepi64_epi128(folded, carrier, 0x00) ^
-                 _mm512_clmulepi64_epi128(folded, carrier, 0x11) ^ _mm512_loadu_si512(data);
+    __m512i other = _mm512_loadu_si512(data + 64);
+    for (data += 128, length -= 128; length >= 128; data += 128, length -= 128) {
+        folded = fold(folded, carriers[1], _mm512_loadu_si512(data));
+        other = fold(other, carriers[1], _mm512_loadu_si512(data + 64));
+    }
+    folded = fold(folded, carriers[0], other);
+    if (length >= 64)
+        folded = fold(folded, carriers[0], _mm512_loadu_si512(data)), data += 64, length -= 64;
     uint8_t bytes[64];
     _mm512_storeu_si512(bytes, folded);
     return with_instructions(with_instructions(0, bytes, 64), data, length);

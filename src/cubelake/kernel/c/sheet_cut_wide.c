@@ -28,11 +28,9 @@ typedef struct {
     __m512i samples[BATCH_ROWS]; /* by row */
     __m512i values[WIDE_BLOCK];  /* by cell */
     uint16_t last[BATCH_ROWS];
-    uint8_t ends[BATCH_ROWS][192] __attribute__((aligned(64))); /* of unary codes, from byte 64 on */
-    const uint8_t *data[BATCH_ROWS], *lows[BATCH_ROWS];
+    uint8_t ends[BATCH_ROWS][128] __attribute__((aligned(64))); /* of unary codes, from byte 32 on */
+    const uint8_t *data[BATCH_ROWS];
     uint32_t bit[BATCH_ROWS], limit[BATCH_ROWS];
-    uint32_t unpacker[BATCH_ROWS]; /* 8 * low bits + phase */
-    uint16_t low_bits[BATCH_ROWS];
     uint8_t zero_blocks[BATCH_ROWS];
     uint32_t in_runs; /* a bit for each row that is owed zero blocks */
 } Rows;
@@ -58,36 +56,40 @@ WIDE static bool take_unusual(Rows *rows, unsigned row, const CcsdsOptions *opti
 WIDE INLINE bool take_samples(Rows *rows, uint32_t all, const CcsdsOptions *options, unsigned block) {
     const unsigned option_bits = options->option_bits, splits = block ? split_options(options) : 0;
     const __m512i numbers = _mm512_add_epi8(byte_numbers(), _mm512_set1_epi8(1));
+    const __m512i later = _mm512_add_epi8(numbers, _mm512_set1_epi8(64)), none = _mm512_set1_epi8(-1);
     uint32_t coded = all & ~rows->in_runs, unusual = 0;
     EACH_ROW(row, rows->in_runs) {
         rows->samples[row] = _mm512_setzero_si512();
         rows->in_runs ^= (uint32_t)!--rows->zero_blocks[row] << row;
     }
+    /* Each block is taken for a split one, and the ends of its unary codes are listed. */
     EACH_ROW(row, coded) {
-        Split split;
-        if (__builtin_expect(!find_split(rows->data[row], rows->bit[row], option_bits, splits, &split) ||
-                             split.stop > rows->limit[row], 0)) {
+        unsigned start = rows->bit[row] + option_bits;
+        __m128i reversed = reversed_bits(rows->data[row] + start / 8);
+        uint64_t first = reversed[0] & -1ull << start % 8;
+        uint8_t *ends = rows->ends[row] + 32;
+        ends[-1] = start % 8;
+        _mm256_storeu_si256((__m256i *)ends, _mm512_castsi512_si256(_mm512_mask_compress_epi8(
+                                                 numbers, first, numbers)));
+        _mm256_storeu_si256((__m256i *)(ends + __builtin_popcountll(first)), _mm512_castsi512_si256(
+                                _mm512_mask_compress_epi8(none, reversed[1], later)));
+    }
+    EACH_ROW(row, coded) {
+        const uint8_t *ends = rows->ends[row] + 32, *data = rows->data[row];
+        unsigned bit = rows->bit[row], low_bits = (bits_from(data, bit) >> (64 - option_bits)) - 1;
+        unsigned lows = ((bit + option_bits) & ~7u) + ends[31], stop = lows + WIDE_BLOCK * low_bits;
+        if (__builtin_expect(low_bits >= splits || ends[31] > 128 || stop > rows->limit[row], 0)) {
             unusual |= 1u << row;
             continue;
         }
-        __m512i later = _mm512_add_epi8(numbers, _mm512_set1_epi8(split.first_bits));
-        uint8_t *ends = rows->ends[row] + 64;
-        _mm256_storeu_si256((__m256i *)ends, _mm512_castsi512_si256(_mm512_mask_compress_epi8(
-                                                 numbers, split.first, numbers)));
-        _mm256_storeu_si256((__m256i *)(ends + split.in_first), _mm512_castsi512_si256(
-                                _mm512_mask_compress_epi8(later, split.second, later)));
-        rows->bit[row] = split.stop, rows->lows[row] = rows->data[row] + split.lows / 8;
-        rows->low_bits[row] = split.low_bits, rows->unpacker[row] = 8 * split.low_bits + split.lows % 8;
-    }
-    EACH_ROW(row, coded & ~unusual) {
-        const uint8_t *ends = rows->ends[row] + 64;
+        rows->bit[row] = stop;
         __m256i before = _mm256_loadu_si256((const __m256i *)(ends - 1));
         __m256i highs = _mm256_add_epi8(_mm256_loadu_si256((const __m256i *)ends), ~before);
-        const __m512i *unpacker = (const __m512i *)low_unpackers + 2 * rows->unpacker[row];
-        __m512i words = _mm512_permutexvar_epi8(unpacker[0], _mm512_loadu_si512(rows->lows[row]));
+        const __m512i *unpacker = (const __m512i *)&low_unpackers[low_bits][lows % 8];
+        __m512i words = _mm512_permutexvar_epi8(unpacker[0], _mm512_loadu_si512(data + lows / 8));
         rows->samples[row] = _mm512_shldv_epi16(_mm512_cvtepu8_epi16(highs),
                                                 _mm512_multishift_epi64_epi8(unpacker[1], words),
-                                                _mm512_set1_epi16(rows->low_bits[row]));
+                                                _mm512_set1_epi16(low_bits));
     }
     EACH_ROW(row, unusual) if (!take_unusual(rows, row, options, block)) return false;
     return true;
@@ -215,7 +217,6 @@ WIDE bool cut_batch_of_rows(PieceCut *cut, size_t first, size_t count) {
         rows.data[row] = record.at, rows.limit[row] = 8 * record.length, rows.bit[row] = state.bit;
         rows.zero_blocks[row] = state.zero_blocks, rows.last[row] = state.last_value;
         in_runs |= (uint32_t)(state.zero_blocks > 0) << row;
-        rows.ends[row][63] = 0;
     }
     for (size_t row = count; row < BATCH_ROWS; row++)
         rows.samples[row] = _mm512_setzero_si512(), rows.last[row] = 0;
