@@ -57,3 +57,5 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Rereading](rereading.md) | An upgrade reads every stored header again, and moves fields between variables |
 | [What is due](what-is-due.md) | One judge, which goes by schedules, siblings and cadences that have lasted |
 | [The simulator](simulator.md) | Greenlets under a simulated machine, so that the real client, faults and judge run unchanged |
+| [Following](following.md) | A subscriber holds a number for each site's log, and its gateway merges them |
+| [Projects](projects.md) | The holding site narrows its view, so that a hidden run is as if never saved |

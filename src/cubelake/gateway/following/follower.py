@@ -70,14 +70,17 @@ class Follower:
         began, kept = runtime().monotonic(), None
         position = after if isinstance(after, Position) else await self._find(after)
         while True:
-            is_new = not position.marks
+            met = len(position.marks)
             simulations = await self._look(position, cursor, most)
-            if is_new and cursor:
+            logs = [log for own in simulations for log in own]
+            if cursor and len(position.marks) > met:  # A site has given its part of the cursor.
+                if position.numbers and not met:
+                    self._insist_on_all(logs)
                 heard = sum(n for numbers in position.numbers.values() for n in numbers.values())
                 position.sequence = heard - sum(map(count_copies, simulations))
-            start, kept = position.sequence, position.text() if is_new and cursor else kept
+                kept = kept if met else position.text()
+            start = position.sequence
             events, moved = self._tell(simulations, position, most)
-            logs = [log for own in simulations for log in own]
             unread = [log for log in logs if log.read < log.source.last]
             if not events and (moved or any(log.settled <= log.read for log in unread)):
                 continue
@@ -142,8 +145,7 @@ class Follower:
         while position.sequence < sequence:
             simulations = await self._look(position, None, 1 if not self._looks else EVENTS_A_CALL)
             logs = [log for own in simulations for log in own]
-            if self._awaited and not (logs and all(self._doubt.began_here(k.source) for k in logs)):
-                raise self._unavailable()
+            self._insist_on_all(logs)
             if all(log.read >= log.source.last for log in logs):
                 raise past_the_head(sequence, self._described(), position.sequence)
             if len(logs) == 1:
@@ -291,6 +293,11 @@ class Follower:
         holders = [s for s in self._names if self._federation.holds(s, name, self._reader.sees)]
         at = self._home or (holders[0] if holders and site.name not in holders else site.name)
         return at if self._is_older(at) or (at == site.name and site.catalog.format < 2) else None
+
+    def _insist_on_all(self, logs: list[Log]) -> None:
+        """Events cannot be counted while a silent site may have had some of them."""
+        if self._awaited and not (logs and all(self._doubt.began_here(k.source) for k in logs)):
+            raise self._unavailable()
 
     def _refuse_if_ended(self, logs: list[Log], unread: list[Log]) -> None:
         if self._home in self._awaited:
