@@ -175,7 +175,7 @@ def test_an_incomplete_answer_is_refused_with_its_keys_unless_it_opts_in(connect
     [
         ({"model": None}, "ambiguous"),
         ({"modle": "icon"}, "modle"),
-        ({"grid": "1/1"}, "interpolated"),
+        ({"rotation": "-40/10"}, "stored grid"),
         ({"area": "50/0/40/10"}, "boundingbox"),
         ({"feature": SERIES, "format": "netcdf"}, "covjson"),
         ({"partial": "perhaps"}, "true or false"),

@@ -161,7 +161,7 @@ def test_a_period_is_a_step_with_a_timespan():
         ({"param": object()}, "type object"),
         ("level=1, levelist=2", "levelist is given twice"),
         ('{"date": 0, "date": -1}', "date is given twice"),
-        ("grid=1/1", "grid=1/1.*never interpolated"),
+        ("rotation=-40/10", "rotation=-40/10.*stored grid"),
         ("area=1/2/3", "north/west/south/east"),
         ("retrieve, param=2t\nretrieve, param=tp", "second request"),
         ("param=2t,\ndate", "line 2"),

@@ -25,7 +25,7 @@ class Result(Extraction):
     @naming_extras("tables")
     def to_pandas(self) -> "pandas.DataFrame":
         """A row for each value."""
-        from cubelake.client.export.table import to_frame
+        from cubelake.client.export.arrow import to_frame
 
         return to_frame(self)
 

@@ -5,6 +5,7 @@ from cubelake.errors import TooLarge
 MAX_POINTS = 100_000  # stations, circle centres or a trajectory's points
 MAX_VERTICES = 1_000_000
 MAX_CELLS = 20_000_000
+MAX_TARGETS = 4_000_000  # points of a grid that is interpolated to
 MAX_CROSSINGS = 2_000_000  # of an outline with a grid's rows
 MAX_SCATTERED_SPANS = 100_000_000  # where each cell lies on a parallel of its own
 MAX_PLACED_CELLS = 30_000_000  # of a grid whose coordinates must all be held to cut an area

@@ -10,6 +10,7 @@ from cubelake.geometry.arrays import to_ranges
 from cubelake.geometry.features import Circles, Feature, Points, Polygons, Trajectory
 from cubelake.geometry.grids.base import Found, Grid
 from cubelake.geometry.grids.cache import Coordinates, GridCache
+from cubelake.geometry.grids.unstructured import UnstructuredGrid
 from cubelake.geometry.sphere import separation
 from cubelake.geometry.trajectory import sample_path
 from cubelake.model.answer import Cells
@@ -17,6 +18,7 @@ from cubelake.model.arrays import Floats, Ints
 from cubelake.model.field import GridSpec
 
 grids = GridCache()
+MOST_OUTLINED = 1_000_000  # cells of an unstructured grid whose neighbours are sent along
 
 
 class OffGrid(BadRequest):
@@ -47,6 +49,17 @@ class Selection:
             None if self.order is None else self.order.tobytes(),
         )
 
+    def described(self, spec: GridSpec) -> Cells:
+        """With what a client needs to tell an area's rows, corners and cell areas."""
+        cells = self.cells()
+        if self.order is None:
+            cells.grid = spec
+            if isinstance(self.grid, UnstructuredGrid):
+                cells.areas = self.weights().tobytes() if self.grid.has_areas else None
+                if cells.count <= MOST_OUTLINED:
+                    cells.rim = np.stack(self.grid.rim(self.index)[1:]).tobytes()
+        return cells
+
 
 def select(grid: GridSpec, feature: Feature, coordinates: Coordinates | None = None) -> Selection:
     """The cells of `grid` that `feature` takes. Thread-safe.
@@ -57,7 +70,7 @@ def select(grid: GridSpec, feature: Feature, coordinates: Coordinates | None = N
     placed = grids.get(grid, coordinates)
     order = None
     if isinstance(feature, Points):
-        cells, order = _distinct(_stations(placed, grid.name, feature))
+        cells, order = _distinct(stations_on(placed, grid.name, feature))
     else:
         cells = cells_under(placed, feature)
     if not len(cells.index):
@@ -97,7 +110,7 @@ def area_of(feature: Polygons | Circles | Trajectory) -> Area:
     return Corridor(starts[:, :2], ends[:, :2], half, feature.inflate == "round")
 
 
-def _stations(grid: Grid, name: str, feature: Points) -> Found:
+def stations_on(grid: Grid, name: str, feature: Points) -> Found:
     points = feature.coordinates
     cells, outside = grid.nearest(points[:, 0], points[:, 1])
     if outside is None or not outside.any():

@@ -32,6 +32,20 @@ class Cells(msgspec.Struct, array_like=True):
     latitude: bytes  # float64 for each column
     longitude: bytes
     order: bytes | None = None  # int64 columns in the order asked, duplicates kept
+    grid: GridSpec | None = None  # for an area, and in a listing of keys
+    areas: bytes | None = None  # on an unstructured grid, float64 m² for each column
+    rim: bytes | None = None  # there, float64 latitudes and then longitudes of the cells around
+    blend: "Blend | None" = None
+
+
+class Blend(msgspec.Struct, array_like=True):
+    """How a client interpolates the columns to the places that were asked for."""
+
+    method: str
+    places: Cells  # their `index` is on the grid asked for, or -1
+    nearest: bytes  # int32 column for each place; -1 if it is off the grid
+    corners: bytes  # int32 [place, corner] columns; none for the method `nearest`
+    weights: bytes  # float64, alike
 
 
 class Series(msgspec.Struct, array_like=True, omit_defaults=True):

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import msgspec
 
 from cubelake.geometry import Feature
+from cubelake.geometry.targets import Interpolation
 from cubelake.model.arrays import Flags
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import Variable
@@ -39,10 +40,11 @@ class Request(msgspec.Struct, omit_defaults=True):
     sites: list[str] | None = None
     streams: list[str] | None = None
     reduce: Reduction | None = None
-    format: str | None = None
+    format: str | None = None  # `headers` downloads messages without their values
     valid: Window | None = None
     exact: bool = False  # a field with a further key does not match
     join: tuple[str, ...] = ()  # a key whose values make one series, and keys that change with it
+    interpolation: Interpolation | None = None
     as_of: dict[str, str] | None = None  # a mark for each site
 
     @property

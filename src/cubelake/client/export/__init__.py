@@ -33,9 +33,9 @@ def _writer(suffix: str) -> Callable[[Extraction, Path, Progress | None], None]:
         case ".zarr":
             from cubelake.client.export.dataset import write_zarr as write
         case ".csv":
-            from cubelake.client.export.table import write_csv as write
+            from cubelake.client.export.csv import write_csv as write
         case ".parquet":
-            from cubelake.client.export.table import write_parquet as write
+            from cubelake.client.export.arrow import write_parquet as write
         case _:
             from cubelake.client.export.document import write_document as write
     return write

@@ -64,35 +64,45 @@ class TimeAxes:
 
 
 class CellAxis:
-    """The cells of every grid, one grid after another."""
+    """The cells of every grid, one grid after another, unless all have the same places."""
 
-    def __init__(self, series: list[Series]) -> None:
+    def __init__(self, series: list[Series], shared: bool) -> None:
+        self.shared = shared
         self.grids: dict[str, Series] = {}
         for each in series:
             self.grids.setdefault(each.key["gridspec"], each)
-        self.counts = [len(each.latitude) for each in self.grids.values()]
+        self.parts = list(self.grids.values())[: 1 if shared else None]
+        self.counts = [len(each.latitude) for each in self.parts]
         self.size = sum(self.counts)
 
     def grid_of(self, series: Series) -> int:
         return list(self.grids).index(series.key["gridspec"])
 
     def columns(self, series: Series) -> slice:
-        grid = self.grid_of(series)
-        return slice(sum(self.counts[:grid]), sum(self.counts[: grid + 1]))
+        part = 0 if self.shared else self.grid_of(series)
+        return slice(sum(self.counts[:part]), sum(self.counts[: part + 1]))
 
     def joined(self, name: str) -> NDArray:
-        return np.concatenate([getattr(each, name) for each in self.grids.values()])
+        return np.concatenate([getattr(each, name) for each in self.parts])
 
 
 class Cube:
     def __init__(
-        self, series: list[Series], runs_apart: bool = False, by_valid_time: bool = False
+        self,
+        series: list[Series],
+        runs_apart: bool = False,
+        by_valid_time: bool = False,
+        shared: bool = False,
     ) -> None:
         """With `runs_apart`, the time axes always hold every step of every run.
 
         With `by_valid_time`, runs that share no time follow each other along one axis.
+        With `shared`, every grid's columns are the same points, regions or interpolated cells.
         """
-        self.time, self.cells = TimeAxes(series, runs_apart, by_valid_time), CellAxis(series)
+        self.time, self.cells = (
+            TimeAxes(series, runs_apart, by_valid_time),
+            CellAxis(series, shared),
+        )
         self.variables = by_quantity(series)
         self.key_axes = self._key_axes()
 
@@ -106,6 +116,9 @@ class Cube:
             if not any(self.overlap(own, *told, key) for own in self.variables):
                 told.append(key)
         names -= set(told)
+        regridded = self.cells.shared and any("gridspec" in varying_keys(v) for v in self.variables)
+        if regridded and any(self.overlap(own, *told, "gridspec") for own in self.variables):
+            names.add("gridspec")
         for each in (each for own in self.variables for each in own if "hdate" in each.key):
             if len(np.unique(self.time.positions(each))) < len(each):
                 raise BadRequest(
@@ -122,7 +135,16 @@ class Cube:
                     {each.key.get(name, ABSENT) for each in self.having(name)}, key=natural
                 )
                 axes.append(KeyAxis(name, {label: at for at, label in enumerate(labels)}, {}))
+        if regridded and "gridspec" not in names:
+            any(self._follows("gridspec", axis) for axis in axes)
         return sorted(axes, key=lambda axis: axis.name == "levelist")
+
+    def is_by_grid(self, variable: list[Series]) -> bool:
+        """Whether a field's grid is told neither by its variable nor by a key's axis."""
+        if not self.cells.shared:
+            return len(self.cells.grids) > 1
+        told = any("gridspec" in (axis.name, *axis.followers) for axis in self.key_axes)
+        return not told and "gridspec" in varying_keys(variable)
 
     def having(self, name: str) -> list[Series]:
         """The series of every variable that has this key."""

@@ -1,8 +1,9 @@
 """A Result as a CF-labelled xarray Dataset, and as Zarr."""
 
+import functools
 import math
 import warnings
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +15,7 @@ from cubelake.client.export import cf
 from cubelake.client.export.cube import Cube, KeyAxis
 from cubelake.client.export.labels import Tally, cell_methods, partial_mark, provenance, shared_keys
 from cubelake.client.export.periods import period_bounds
+from cubelake.client.export.places import Coordinates, Places, places_of
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.memory import Budget
@@ -31,66 +33,84 @@ NOT_A_TIME = np.datetime64("NaT", "s")
 TIME_ENCODING = {"units": "seconds since 1970-01-01", "dtype": "int64"}
 A_TIME = {"units_metadata": "leap_seconds: none"}
 
-Coordinates = dict[str, tuple[Any, ...]]
+Filler = Callable[[Cube, list[KeyAxis], list[Series]], Any]  # gives a variable's values
 
 
 def to_dataset(
     result: Extraction, budget: Budget | None = None, tally: Tally | None = None
 ) -> xr.Dataset:
-    series = result.series()
-    attributes = _about_the_file(series) | shared_keys(series) | partial_mark(result)
-    attributes |= provenance(result)
-    if not series:
-        return xr.Dataset(attrs=attributes)
-    cube = Cube(series, by_valid_time=result.by_valid_time)
-    across = "point" if result.feature is not None and is_points(result.feature) else "cell"
-    if regions := series[0].region and series[0].region.names:
-        across = "region"
-    coordinates = _key_coordinates(cube) | _time_coordinates(cube)
-    coordinates |= _cell_coordinates(cube, across, result.stations)
+    if not result.series():
+        return xr.Dataset(attrs=_about_the_file(result))
+    cube = cube_of(result)
+    places = places_of(result, cube.cells)
     budget, tally = budget or Budget(result.memory_limit), tally or Tally(result, None)
+    fill = functools.partial(_values, places=places, budget=budget, tally=tally)
+    return labelled(result, cube, places, fill)
+
+
+def cube_of(result: Extraction) -> Cube:
+    series = result.series()
+    at_points = result.feature is not None and is_points(result.feature)
+    shared = at_points or bool(series[0].region or series[0].interpolation)
+    return Cube(series, by_valid_time=result.by_valid_time, shared=shared)
+
+
+def labelled(result: Extraction, cube: Cube, places: Places, fill: Filler) -> xr.Dataset:
+    coordinates = _key_coordinates(cube) | _time_coordinates(cube) | places.coordinates
     variables: Coordinates = {}
     for own in cube.variables:
         name = own[0].name.replace("/", "_")
-        if name in variables or name in coordinates or name in (across, "grid", "bounds"):
+        if name in (*variables, *coordinates, *places.sizes, "grid", "bounds", "corner"):
             name = f"{name}_{own[0].key['param']}"
         axes = cube.axes_of(own)
         dimensions = (*(axis.name for axis in axes), *cube.time.dimensions)
-        labels = _attributes(own)
-        if (present := _presence(cube, axes, own)) is not None:
-            by_grid = ("grid",) * (present.ndim - len(dimensions))
-            meaning = {"long_name": f"whether the answer holds this field of {name}"}
-            coordinates[f"{name}_present"] = ((*dimensions, *by_grid), present, meaning)
-        if own[0].whole is not None:
-            for part, meaning_of in PERIOD_FACTS.items():
-                facts = _by_field(cube, axes, own, [getattr(each, part) for each in own])
-                by_grid = ("grid",) * (facts.ndim - len(dimensions))
-                coordinates[f"{name}_{part}"] = (
-                    (*dimensions, *by_grid),
-                    facts,
-                    {"long_name": meaning_of},
-                )
-        if regions or any(each.share is not None and (each.share < 1).any() for each in own):
-            meaning = {"long_name": f"share of the area that had values of {name}", "units": "1"}
-            shares = _by_value(cube, axes, own, [each.share for each in own])
-            coordinates[f"{name}_share"] = ((*dimensions, across), shares, meaning)
-        if own[0].on_path is not None:
-            meaning = {"long_name": "whether the path sweeps the cell at this level and step"}
-            swept = _by_value(cube, axes, own, [each.on_path for each in own])
-            coordinates[f"{name}_on_path"] = ((*dimensions, across), swept, meaning)
+        labels = _attributes(own) | places.attributes
+        for part, fact in _facts(cube, axes, own, places, name):
+            further, values, about = fact
+            coordinates[f"{name}_{part}"] = ((*dimensions, *further), values, about)
         if (bounds := _bounds(cube, axes, own)) is not None:
             along = dimensions[len(dimensions) + 1 - bounds.ndim :]
             coordinates[f"{name}_bounds"] = ((*along, "bounds"), bounds)
             labels["time_bounds"] = f"{name}_bounds"
-        variables[name] = ((*dimensions, across), _values(cube, axes, own, budget, tally), labels)
-    dataset = _with_shared_bounds(xr.Dataset(variables, coordinates, attributes))
-    if series[0].region is None:
-        return dataset
-    dataset = dataset.drop_vars("cell_index")
-    if regions:
-        names = np.array(regions * len(cube.cells.grids), object)
-        return dataset.assign_coords(region=("region", names, {"long_name": "region"}))
-    return dataset.squeeze(across) if cube.cells.size == 1 else dataset
+        variables[name] = ((*dimensions, *places.sizes), fill(cube, axes, own), labels)
+    if any(isinstance(own[0], tuple) and "grid" in own[0] for own in coordinates.values()):
+        coordinates["grid"] = (
+            "grid",
+            np.array(list(cube.cells.grids), object),
+            {"long_name": "grid"},
+        )
+    dataset = _with_shared_bounds(xr.Dataset(variables, coordinates, _about_the_file(result)))
+    return (
+        dataset.squeeze("cell") if result.series()[0].region and "cell" in places.sizes else dataset
+    )
+
+
+def _facts(
+    cube: Cube, axes: list[KeyAxis], variable: list[Series], places: Places, name: str
+) -> Iterator[tuple[str, tuple[tuple[str, ...], NDArray, dict[str, str]]]]:
+    """What is known of each field or value, with the dimensions that follow time."""
+    by_grid, across = ("grid",) * cube.is_by_grid(variable), tuple(places.sizes)
+    # It tells a field that is not in the answer from one whose cells are missing.
+    present = _by_field(cube, axes, variable, [np.ones(1, bool)] * len(variable), bool(by_grid))
+    if not present.all():
+        yield (
+            "present",
+            (by_grid, present, {"long_name": f"whether the answer holds this field of {name}"}),
+        )
+    if variable[0].whole is not None:
+        by_grid *= not cube.cells.shared
+        for part, meaning in PERIOD_FACTS.items():
+            facts = [getattr(each, part) for each in variable]
+            placed = _by_field(cube, axes, variable, facts, bool(by_grid))
+            yield part, (by_grid, placed, {"long_name": meaning})
+    shares = [each.share for each in variable]
+    if "region" in across or any(own is not None and (own < 1).any() for own in shares):
+        about = {"long_name": f"share of the area that had values of {name}", "units": "1"}
+        yield "share", (across, _by_value(cube, axes, variable, shares), about)
+    if variable[0].on_path is not None:
+        about = {"long_name": "whether the path sweeps the cell at this level and step"}
+        swept = _by_value(cube, axes, variable, [each.on_path for each in variable])
+        yield "on_path", (across, swept, about)
 
 
 def write_zarr(result: Extraction, path: Path, progress: Progress | None) -> None:
@@ -123,46 +143,49 @@ def for_saving(result: Extraction, progress: Progress | None) -> xr.Dataset:
 
 
 def _values(
-    cube: Cube, axes: list[KeyAxis], variable: list[Series], budget: Budget, tally: Tally
+    cube: Cube,
+    axes: list[KeyAxis],
+    variable: list[Series],
+    places: Places,
+    budget: Budget,
+    tally: Tally,
 ) -> Floats:
     outer = [len(axis.labels) for axis in axes]
     rows = math.prod(outer) * cube.time.size
     held = sum(len(each) * len(each.latitude) for each in variable)
-    if rows * cube.cells.size > MOST_PADDING + SPARSEST * held:
+    if rows * places.size > MOST_PADDING + SPARSEST * held:
         raise TooLarge(
             f"as a cube, the {held:,} values of {variable[0].name} would take "
-            f"{rows * cube.cells.size:,} places; ask for fewer kinds of field, or use a table"
+            f"{rows * places.size:,} places; ask for fewer kinds of field, or use a table"
         )
-    dense = budget.matrix(rows, cube.cells.size)
-    if held < dense.size:
+    dense = budget.matrix(rows, places.size)
+    if held < dense.size or places.spots is not None:
         dense.fill(np.nan)
-    flat = dense.reshape(*outer, cube.time.size, cube.cells.size)
+    flat = dense.reshape(*outer, cube.time.size, places.size)
     for each in variable:
-        plane, positions = flat[_slot(axes, each)], cube.time.positions(each)
+        plane, positions = flat[slot(axes, each)], cube.time.positions(each)
         for some, block in tally.blocks(each):
-            plane[positions[some], cube.cells.columns(each)] = block
-    return dense.reshape(*outer, *cube.time.shape, cube.cells.size)
+            if places.spots is None:
+                plane[positions[some], cube.cells.columns(each)] = block
+            else:
+                plane[positions[some, None], places.spots] = block
+    return dense.reshape(*outer, *cube.time.shape, *places.sizes.values())
 
 
-def _slot(axes: list[KeyAxis], series: Series) -> tuple[int, ...]:
+def slot(axes: list[KeyAxis], series: Series) -> tuple[int, ...]:
     return tuple(axis.position(series) for axis in axes)
 
 
-def _presence(cube: Cube, axes: list[KeyAxis], variable: list[Series]) -> NDArray[np.bool_] | None:
-    """Tells a field that is not in the answer from one whose cells are missing. None if all are."""
-    present = _by_field(cube, axes, variable, [np.ones(1, bool)] * len(variable))
-    return None if present.all() else present
-
-
 def _by_field(
-    cube: Cube, axes: list[KeyAxis], variable: list[Series], facts: list[NDArray]
+    cube: Cube, axes: list[KeyAxis], variable: list[Series], facts: list[NDArray], by_grid: bool
 ) -> NDArray:
-    """Lays out a fact about each field of each series. The last axis is the grid, if several."""
-    outer, grids = [len(axis.labels) for axis in axes], len(cube.cells.grids)
-    placed = np.zeros((*outer, cube.time.size, grids), facts[0].dtype)
+    """Lays out a fact about each field of each series. The last axis may be the grid."""
+    outer, grids = [len(axis.labels) for axis in axes], [len(cube.cells.grids)] * by_grid
+    placed = np.zeros((*outer, cube.time.size, math.prod(grids)), facts[0].dtype)
     for each, own in zip(variable, facts, strict=True):
-        placed[_slot(axes, each)][cube.time.positions(each), cube.cells.grid_of(each)] = own
-    return placed.reshape(*outer, *cube.time.shape, *([grids] if grids > 1 else []))
+        grid = cube.cells.grid_of(each) if by_grid else 0
+        placed[slot(axes, each)][cube.time.positions(each), grid] = own
+    return placed.reshape(*outer, *cube.time.shape, *grids)
 
 
 def _by_value(cube: Cube, axes: list[KeyAxis], variable: list[Series], facts: list[Any]) -> NDArray:
@@ -170,7 +193,7 @@ def _by_value(cube: Cube, axes: list[KeyAxis], variable: list[Series], facts: li
     outer = [len(axis.labels) for axis in axes]
     placed = np.zeros((*outer, cube.time.size, cube.cells.size), facts[0].dtype)
     for each, own in zip(variable, facts, strict=True):
-        placed[_slot(axes, each)][cube.time.positions(each), cube.cells.columns(each)] = own
+        placed[slot(axes, each)][cube.time.positions(each), cube.cells.columns(each)] = own
     return placed.reshape(*outer, *cube.time.shape, cube.cells.size)
 
 
@@ -183,7 +206,7 @@ def _bounds(cube: Cube, axes: list[KeyAxis], variable: list[Series]) -> NDArray 
     full = np.full((*outer, cube.time.size, 2), NOT_A_TIME)
     shared = np.full((cube.time.size, 2), NOT_A_TIME)
     for each, own in periods:
-        full[_slot(axes, each)][cube.time.positions(each)] = own
+        full[slot(axes, each)][cube.time.positions(each)] = own
         shared[cube.time.positions(each)] = own
     if ((full == shared) | np.isnat(full)).all():
         return shared.reshape(*cube.time.shape, 2)
@@ -219,10 +242,12 @@ def _with_own_times(dataset: xr.Dataset) -> xr.Dataset:
     return dataset
 
 
-def _about_the_file(series: list[Series]) -> dict[str, str]:
+def _about_the_file(result: Extraction) -> dict[str, str]:
+    series = result.series()
     names = dict.fromkeys(each.variable.long_name or each.name for each in series)
     title = ", ".join(names) or "No fields"
-    return {"Conventions": cf.CONVENTIONS, "title": title, "history": "Extracted by cubelake"}
+    about = {"Conventions": cf.CONVENTIONS, "title": title, "history": "Extracted by cubelake"}
+    return about | shared_keys(series) | partial_mark(result) | provenance(result)
 
 
 def _attributes(variable: list[Series]) -> dict[str, str]:
@@ -231,6 +256,7 @@ def _attributes(variable: list[Series]) -> dict[str, str]:
         "long_name": about.long_name or variable[0].name,
         **cf.quantity_attributes(about.units, about.standard_name),
         "cell_methods": cell_methods(variable[0]),
+        "interpolation": variable[0].interpolation or "",
     }
     return shared_keys(variable) | {name: text for name, text in labels.items() if text}
 
@@ -269,25 +295,4 @@ def _time_coordinates(cube: Cube) -> Coordinates:
             values = seconds.astype(dtype)
             placed = (along, values) if len(np.unique(values)) > 1 else ((), values[0])
             coordinates[name] = (*placed, {"standard_name": standard_name} | more)
-    return coordinates
-
-
-def _cell_coordinates(cube: Cube, across: str, stations: list[str] | None) -> Coordinates:
-    cells = cube.cells
-    coordinates: Coordinates = {
-        name: (across, cells.joined(name), {"standard_name": name, "units": units})
-        for name, units in (("latitude", "degrees_north"), ("longitude", "degrees_east"))
-    }
-    place = {"long_name": "the cell's place in the whole field"}
-    coordinates["cell_index"] = (across, cells.joined("index"), place)
-    if stations:
-        coordinates["station"] = (
-            across,
-            np.array(stations * len(cells.grids), object),
-            {"long_name": "station"},
-        )
-    if len(cells.grids) > 1:
-        grids = np.array(list(cells.grids), object)
-        coordinates["grid"] = ("grid", grids, {"long_name": "grid"})
-        coordinates["gridspec"] = (across, grids.repeat(cells.counts), {"long_name": "cell's grid"})
     return coordinates

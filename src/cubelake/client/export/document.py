@@ -44,6 +44,8 @@ def _labels(series: Series) -> dict[str, Any]:
         labels["periods"] = encoded(bounds)
     if methods := cell_methods(series):
         labels["cell_methods"] = methods
+    if series.interpolation:
+        labels["interpolation"] = series.interpolation
     if series.steps is not None and series.whole is not None:
         labels |= {"steps": series.steps, "whole": series.whole}
     if series.region and series.region.names:

@@ -16,6 +16,7 @@ import numpy as np
 import xarray as xr
 
 from cubelake.client.export.dataset import A_TIME, TIME_ENCODING, chunk_shape, for_saving
+from cubelake.client.export.places import HORIZONTAL
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.model.arrays import Ints
@@ -23,11 +24,11 @@ from cubelake.model.moments import duration_text
 
 BLOCK_VALUES = 1 << 21
 CHUNK_VALUES = 1 << 16
-HORIZONTAL = ("point", "cell", "region")
 RUNS_AND_STEPS = ("reference_time", "step")
 VALID = "valid_time"  # CDO's time axis, where the Dataset's has two dimensions
 HIDDEN = {"cdi": "ignore"}  # CDI is the library that CDO reads with
-_FOR_CF = ("latitude", "longitude", "station", "time", *RUNS_AND_STEPS)
+_PLACE = ("latitude", "longitude")
+_FOR_CF = (*_PLACE, "station", "time", *RUNS_AND_STEPS)
 
 
 class _Stored(NamedTuple):
@@ -108,7 +109,7 @@ def _stored(dataset: xr.Dataset, name: str) -> Iterator[_Stored]:
         while own in taken:
             own += "_"
         taken.add(own)
-        located = [each for each in ("latitude", "longitude") if each in part.coords]
+        located = [each for each in _PLACE if each in part.coords and each not in part.dims]
         labels = whole.attrs | keys | {"part_of": name, "coordinates": " ".join(located)}
         rows = None
         if by_valid_time:
@@ -133,12 +134,13 @@ def _label(value: object) -> str:
 def _write_coordinates(dataset: xr.Dataset, path: Path) -> None:
     frame = dataset.drop_vars(list(dataset.data_vars)).copy()
     time = VALID if VALID in frame.dims else "time"
-    for_cdo = ("latitude", "longitude", time, f"{time}_bounds")
+    for_cdo = [*_PLACE, time]
+    for_cdo += ["crs", "cell_area", *(f"{name}_bounds" for name in for_cdo)]
     bounds = {v.attrs.get("bounds") for v in frame.variables.values() if v.ndim == 1}
     for name, variable in frame.variables.items():
         if variable.dtype.kind == "O":
             variable.encoding["dtype"] = "S1"  # compliance-checker fails on a string coordinate
-        if variable.ndim > 1:
+        if variable.ndim > 1 and name not in _PLACE:
             variable.attrs.pop("bounds", None)  # CF would take them for a polygon's corners
         if variable.dtype.kind == "f":
             variable.encoding["_FillValue"] = None

@@ -1,14 +1,10 @@
-"""A Result as a long table, a row for each value: pandas, CSV and Parquet."""
+"""A Result as a long table, a row for each value. `csv` and `arrow` write it."""
 
-from collections.abc import Callable, Iterator
-from pathlib import Path
-from typing import TYPE_CHECKING
+from collections.abc import Iterator
+from typing import Literal, NamedTuple
 
-import msgspec
 import numpy as np
-import pyarrow as pa
-import pyarrow.csv
-import pyarrow.parquet
+from numpy.typing import NDArray
 
 from cubelake.client.export.labels import (
     ABSENT,
@@ -23,74 +19,68 @@ from cubelake.client.export.labels import (
 from cubelake.client.export.periods import period_bounds
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
-from cubelake.client.results.series import Series, natural
+from cubelake.client.results.series import Series
 
-if TYPE_CHECKING:
-    import pandas
-
-TEXT = pa.dictionary(pa.int32(), pa.string())
-TIME = pa.timestamp("s")
-ROW_GROUP = 1 << 18
-ALWAYS_IN_CSV = ("model", "experiment", "levelist", "number")  # It has no place for attributes.
+Kind = Literal["text", "time", "float", "count", "flag"]
 
 
-class _Table:
-    def __init__(
-        self, result: Extraction, spell: Callable[[str], str] = str, always: tuple[str, ...] = ()
-    ) -> None:
-        self._result, self._spell = result, spell
+class Block(NamedTuple):
+    """Some times of one series. Its rows go by time, and then by place."""
+
+    same: dict[str, str]
+    by_time: dict[str, NDArray]
+    by_place: dict[str, NDArray]
+    by_value: dict[str, NDArray]  # [time, place]
+    kept: NDArray[np.bool_] | None  # the rows that a trajectory sweeps
+
+
+class Table:
+    def __init__(self, result: Extraction, always: tuple[str, ...] = ()) -> None:
+        """The keys `always` have columns even if they do not vary."""
+        self._result = result
         series = result.series()
         self._keys = varying_keys(series)
-        columns = dict.fromkeys(["variable", "param", *self._keys], TEXT) | {"time": TIME}
+        columns: dict[str, Kind] = dict.fromkeys(["variable", "param", *self._keys], "text")
+        columns["time"] = "time"
         if is_forecast(series):
-            columns |= {"reference_time": TIME, "step_hours": pa.float64()}
+            columns |= {"reference_time": "time", "step_hours": "float"}
         if any(period_bounds(each) is not None for each in series):
-            columns |= {"period_start": TIME, "period_end": TIME}
+            columns |= {"period_start": "time", "period_end": "time"}
         if any(each.whole is not None for each in series):
-            columns |= {"steps": pa.int64(), "whole": pa.bool_()}
+            columns |= {"steps": "count", "whole": "flag"}
         if any(each.reduced for each in series):
-            columns["cell_methods"] = TEXT
+            columns["cell_methods"] = "text"
         regions = series[0].region.names if series and series[0].region else None
-        self._places = "region" if regions else "station", regions or result.stations or []
-        if self._places[1]:
-            columns[self._places[0]] = TEXT
+        names = regions or result.stations
+        self._names = {"region" if regions else "station": np.array(names, object)} if names else {}
+        columns |= dict.fromkeys(self._names, "text")
         if regions or any(each.share is not None and (each.share < 1).any() for each in series):
-            columns["share"] = pa.float64()
-        columns |= dict.fromkeys(["latitude", "longitude", "value"], pa.float64()) | {"units": TEXT}
+            columns["share"] = "float"
+        columns |= {"latitude": "float", "longitude": "float", "value": "float", "units": "text"}
+        if any(each.interpolation for each in series):
+            columns["interpolation"] = "text"
         same = [name for name in always if name in shared_keys(series)]
         self._keys += same
-        self.schema = pa.schema(columns | dict.fromkeys(same, TEXT))
+        self.columns: dict[str, Kind] = columns
+        columns |= dict.fromkeys(same, "text")
         self.attributes = shared_keys(series) | partial_mark(result) | provenance(result)
 
-    def batches(self, progress: Progress | None = None) -> Iterator[pa.RecordBatch]:
+    def blocks(self, progress: Progress | None = None) -> Iterator[Block]:
         tally = Tally(self._result, progress)
-        stations = pa.array(map(self._spell, self._places[1]), pa.string())
-        stations = stations.dictionary_encode()
         for series in self._result.series():
-            labels = {name: series.key.get(name, ABSENT) for name in ["param", *self._keys]}
-            labels |= {"variable": series.name, "units": series.variable.units}
-            labels |= {"cell_methods": cell_methods(series)} if series.reduced else {}
-            by_time = _by_time(series)
-            for rows, block in tally.blocks(series):
-                count, width = block.shape
-                cells = np.tile(np.arange(width), count)
-                same = np.zeros(block.size, np.int32)
-                columns = {
-                    name: pa.DictionaryArray.from_arrays(same, [self._spell(label)])
-                    for name, label in labels.items()
-                }
-                for name in by_time.keys() & self.schema.names:
-                    columns[name] = by_time[name][rows].repeat(width)
-                if len(stations):
-                    columns[self._places[0]] = stations.take(cells)
-                if "share" in self.schema.names and series.share is not None:
-                    columns["share"] = series.share[rows].ravel()
-                columns["latitude"] = series.latitude[cells]
-                columns["longitude"] = series.longitude[cells]
-                columns["value"] = pa.array(block.ravel(), from_pandas=True)  # NaN is null
-                batch = pa.RecordBatch.from_pydict(columns, self.schema)
-                swept = series.on_path
-                yield batch if swept is None else batch.filter(swept[rows].ravel())
+            same = {name: series.key.get(name, ABSENT) for name in ["param", *self._keys]}
+            same |= {"variable": series.name, "units": series.variable.units}
+            same |= {"cell_methods": cell_methods(series)} if series.reduced else {}
+            same |= {"interpolation": series.interpolation} if series.interpolation else {}
+            by_time = {name: own for name, own in _by_time(series).items() if name in self.columns}
+            by_place = self._names | {"latitude": series.latitude, "longitude": series.longitude}
+            for rows, values in tally.blocks(series):
+                by_value = {"value": values}
+                if "share" in self.columns and series.share is not None:
+                    by_value["share"] = series.share[rows]
+                kept = None if series.on_path is None else series.on_path[rows].ravel()
+                times = {name: own[rows] for name, own in by_time.items()}
+                yield Block(same, times, by_place, by_value, kept)
 
 
 def _by_time(series: Series) -> dict[str, np.ndarray]:
@@ -105,49 +95,3 @@ def _by_time(series: Series) -> dict[str, np.ndarray]:
         "period_start": bounds[:, 0],
         "period_end": bounds[:, 1],
     }
-
-
-def to_frame(result: Extraction) -> "pandas.DataFrame":
-    table = _Table(result)
-    frame = pa.Table.from_batches(table.batches(), table.schema).to_pandas()
-    frame.attrs = table.attributes
-    return frame
-
-
-def write_parquet(result: Extraction, path: Path, progress: Progress | None) -> None:
-    table = _Table(result)
-    # pandas restores `attrs` from this key.
-    metadata = table.attributes | {"PANDAS_ATTRS": msgspec.json.encode(table.attributes)}
-    with pyarrow.parquet.ParquetWriter(path, table.schema.with_metadata(metadata)) as writer:
-        group: list[pa.RecordBatch] = []
-        rows = 0
-        for batch in table.batches(progress):
-            group.append(batch)
-            rows += len(batch)
-            if rows >= ROW_GROUP:
-                writer.write_table(pa.Table.from_batches(group))
-                group, rows = [], 0
-        if group:
-            writer.write_table(pa.Table.from_batches(group))
-
-
-def write_csv(result: Extraction, path: Path, progress: Progress | None) -> None:
-    """A partial result has two more columns, and ends with a row for each missing range."""
-    table = _Table(result, inert, ALWAYS_IN_CSV)
-    marks = {"partial": pa.bool_(), "missing": pa.string()} if result.partial else {}
-    schema = pa.schema([*table.schema, *marks.items()])
-    titles = [inert(name) for name in schema.names]
-    with pyarrow.csv.CSVWriter(path, pa.schema(zip(titles, schema.types, strict=True))) as writer:
-        for batch in table.batches(progress):
-            if marks:
-                batch = batch.append_column("partial", pa.repeat(True, len(batch)))
-                batch = batch.append_column("missing", pa.nulls(len(batch), pa.string()))
-            writer.write_batch(batch.rename_columns(titles))
-        notes = [{"partial": True, "missing": str(missing)} for missing in result.missing]
-        writer.write_batch(pa.RecordBatch.from_pylist(notes, schema).rename_columns(titles))
-
-
-def inert(text: str) -> str:
-    """A spreadsheet would run text that starts like a formula. An apostrophe keeps it text."""
-    formula = text.lstrip().startswith(("=", "+", "-", "@")) or text.startswith(("\t", "\r"))
-    return f"'{text}" if formula and natural(text)[0] else text

@@ -5,7 +5,7 @@ import http.client
 import io
 import ipaddress
 import os
-import selectors
+import select
 import socket
 import ssl
 import time
@@ -21,7 +21,6 @@ from cubelake.errors import BadRequest
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 READ_BUFFER = 1 << 16
 PROBE_EVERY = 3  # seconds
-_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)  # one system call
 
 
 @dataclass(frozen=True)
@@ -88,9 +87,11 @@ class Connection:
         if self._pid != os.getpid() or self.http.sock is None:
             return False
         # An idle connection is readable only once the gateway has closed it.
-        with _Selector() as selector:
-            selector.register(self._sock, selectors.EVENT_READ)
-            return not selector.select(0)
+        if not hasattr(select, "poll"):  # Windows, where `select` takes any descriptor
+            return not select.select([self._sock], [], [], 0)[0]
+        poller = select.poll()
+        poller.register(self._sock, select.POLLIN)
+        return not poller.poll(0)
 
     def close(self) -> None:
         self.http.close()

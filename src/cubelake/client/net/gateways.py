@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 from urllib.parse import urlencode
 
 import msgspec
@@ -73,8 +73,20 @@ class Suspects:
             self._due[endpoint] = time.monotonic() + RECHECK_EVERY
 
 
+class Recipe(NamedTuple):
+    """All that another process needs to make the same calls."""
+
+    token: str
+    authority: str | None  # as PEM text, for a process that has not the file
+    timeouts: Timeouts
+    sites: tuple[tuple[str, tuple[str, ...]], ...]
+    entry: str
+
+
 class Gateways:
-    def __init__(self, token: str, ca: Path | None, timeouts: Timeouts) -> None:
+    def __init__(self, token: str, ca: Path | str | None, timeouts: Timeouts) -> None:
+        """`ca` is a PEM file, or its text."""
+        self._ca = ca
         self._authorization = {"Authorization": f"Bearer {token}"}
         self._tls = functools.cache(lambda: _trusting(ca))
         self._timeouts = timeouts
@@ -85,6 +97,19 @@ class Gateways:
         self._turns = itertools.count(random.SystemRandom().randrange(1 << 20))
         self.sites: dict[str, list[Endpoint]] = {}
         self.entry = ""
+
+    def recipe(self) -> Recipe:
+        token = self._authorization["Authorization"].removeprefix("Bearer ")
+        sites = tuple((name, tuple(each.url for each in own)) for name, own in self.sites.items())
+        authority = self._ca.read_text() if isinstance(self._ca, Path) else self._ca
+        return Recipe(token, authority, self._timeouts, sites, self.entry)
+
+    @classmethod
+    def from_recipe(cls, recipe: Recipe) -> "Gateways":
+        gateways = cls(recipe.token, recipe.authority, recipe.timeouts)
+        gateways.adopt({name: list(urls) for name, urls in recipe.sites})
+        gateways.entry = recipe.entry
+        return gateways
 
     def with_token(self, token: str) -> "Gateways":
         other = copy.copy(self)
@@ -206,8 +231,10 @@ class Gateways:
         return self._endpoints.setdefault(url, Endpoint(url, self._tls, self._timeouts))
 
 
-def _trusting(ca: Path | None) -> ssl.SSLContext:
+def _trusting(ca: Path | str | None) -> ssl.SSLContext:
     try:
+        if isinstance(ca, str):
+            return ssl.create_default_context(cadata=ca)
         return ssl.create_default_context(cafile=ca)
     except OSError as error:
         raise BadRequest(f"cannot read the certificate authority {ca}: {error}") from error

@@ -14,6 +14,7 @@ from cubelake.client.results.ledger import Ledger
 from cubelake.client.results.memory import Budget
 from cubelake.client.results.reduced import ReducedAssembly
 from cubelake.client.results.regions import Asked
+from cubelake.client.results.series import places_in
 from cubelake.client.threads import pool
 from cubelake.errors import TooLarge
 from cubelake.model.answer import Basis, End, Partials, Share, Values
@@ -104,5 +105,5 @@ def _width(share: Share, grid: str) -> int:
 
 def _values_in(share: Share) -> int:
     """Once points are repeated as asked."""
-    asked = {g: len(c.order) // 8 if c.order else c.count for g, c in share.cells.items()}
+    asked = {grid: places_in(own) for grid, own in share.cells.items()}
     return 0 if share.reach else sum(share.rows[grid] * cells for grid, cells in asked.items())

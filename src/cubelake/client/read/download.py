@@ -69,14 +69,15 @@ def download_file(source: Source, path: Path, draft: Path, progress: Progress | 
     with arrivals.open("w+b") as spool:
         places, end = _spool(source, spool, progress)
         runs = _runs(places)
-        if runs == [[0, spool.tell()]]:
-            arrivals.replace(draft)
-        else:
+        is_in_order = runs == [[0, spool.tell()]]
+        if not is_in_order:
             with draft.open("wb") as ordered:
                 for start, stop in runs:
                     spool.seek(start)
                     for at in range(start, stop, COPY_BYTES):
                         ordered.write(spool.read(min(COPY_BYTES, stop - at)))
+    if is_in_order:
+        arrivals.replace(draft)  # Windows renames no file that is open.
     return Download(path, len(places), int(places[:, 1].sum()), end.missing, end.snapshot)
 
 

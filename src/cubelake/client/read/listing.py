@@ -20,6 +20,7 @@ class Keys(Iterator[dict[str, str]]):
                 ledger.announce(frame)
             elif isinstance(frame, End):
                 ledger.close(frame, expect_rows=False)
+        self.ledger = ledger
         self.streams = ledger.streams
         self.missing = ledger.end.missing
         self.snapshot = ledger.end.snapshot

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 import numpy as np
 
+from cubelake.extras import naming_extras
 from cubelake.geometry import needs_coordinates
 from cubelake.geometry.grids.base import Found
 from cubelake.model.arrays import Floats, Ints
@@ -78,6 +79,7 @@ class Region:
         return self._listing.weights if weighs_cells(self._stage) else None
 
     @cached_property
+    @naming_extras("geo")
     def _listing(self) -> "Listing":
         from cubelake.geometry.regions.selection import list_regions
 

@@ -7,9 +7,11 @@ from itertools import pairwise, repeat
 from operator import itemgetter
 from typing import TYPE_CHECKING
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from cubelake.client.results.blending import Blender
 from cubelake.client.results.ledger import Piece
 from cubelake.client.results.statistics import Reduced
 from cubelake.client.threads import concatenate
@@ -51,6 +53,14 @@ class Series:
         self.variable = pieces[0].variable
         if reduced:
             self.variable = reduced.describe(self.variable)
+        self.cells = cells = pieces[0].cells  # those of `values`
+        self.interpolation: str | None = None  # `nearest` or `linear`, if values are derived so
+        self._blender = None
+        if cells and cells.blend:
+            self._blender = Blender.of(cells.blend, self.meaning.quantity, bool(reduced))
+            self.cells, self.interpolation = cells.blend.places, self._blender.method
+            name = f"{self.variable.long_name or self.name}, interpolated ({self.interpolation})"
+            self.variable = msgspec.structs.replace(self.variable, long_name=name)
         self.key = self.variable.key
 
     @cached_property
@@ -163,6 +173,8 @@ class Series:
     def blocks(self, values: int = BLOCK_VALUES) -> Iterator[tuple[slice, Floats]]:
         """`values` in pieces of about this many numbers, each with its slice of `times`."""
         width = self.pieces[0].matrix.shape[1] if self._order is None else len(self._order)
+        if self._blender:
+            width = max(width, len(self.index))
         step, count = max(1, values // max(1, width)), len(self)
         for start in range(0, count, step):
             stop = min(start + step, count)
@@ -173,6 +185,8 @@ class Series:
         block = self._slice(start, stop) if self._is_end_to_end else self._gather(start, stop)
         if self._order is not None:
             block = block.take(self._order, axis=1)
+        if self._blender:
+            block = self._blender(block)
         return block if self.on_path is None else np.where(self.on_path[start:stop], block, np.nan)
 
     @cached_property
@@ -229,7 +243,7 @@ class Series:
     def _per_cell(self, name: str, dtype: str) -> NDArray:
         if self.region:
             return getattr(self.region.centres, name)
-        column = np.frombuffer(getattr(self.pieces[0].cells, name), dtype)
+        column = np.frombuffer(getattr(self.cells, name), dtype)
         return column if self._order is None else column[self._order]
 
 
@@ -246,6 +260,13 @@ def _reordering(packed: bytes, count: int) -> Ints | None:
 
 def _start(piece: Piece) -> tuple[int, int]:
     return _moment(piece, 0)
+
+
+def places_in(cells: Cells) -> int:
+    """The columns of `Series.values`."""
+    if cells.blend:
+        return cells.blend.places.count
+    return len(cells.order) // 8 if cells.order else cells.count
 
 
 def _moment(piece: Piece, row: int) -> tuple[int, int]:

@@ -14,9 +14,11 @@ from cubelake.gateway.reading.gridfiles import GridFiles
 from cubelake.gateway.reading.plan import Plan
 from cubelake.gateway.site import Site
 from cubelake.geometry.grids.cache import Coordinates
+from cubelake.geometry.interpolation import check_regriddable, select_to_interpolate
 from cubelake.geometry.regions.selection import Regions, in_columns, select_regions
 from cubelake.geometry.regions.shapes import Shape
-from cubelake.model.answer import Buffer, Reach, Share
+from cubelake.geometry.targets import Interpolation
+from cubelake.model.answer import Buffer, Cells, Reach, Share
 from cubelake.model.api import SiteCost
 from cubelake.model.arrays import Ints
 from cubelake.model.field import GridSpec
@@ -36,6 +38,7 @@ SERIES_FROM, SERIES_GAIN = (
     64,
     8,
 )  # Pieces of so many steps are read that much faster, in time order.
+A_HEADER = 3e-5
 A_SUMMED_VALUE = 6e-9  # on an outline or in a block, from the series copy
 
 
@@ -126,6 +129,8 @@ class Batcher:
     async def _read_of(self, grid: GridSpec, plan: Plan, call: OpenShare) -> GridRead:
         share, feature, reduction = plan.share, call.request.feature, call.request.reduce
         if feature is None:
+            if call.request.format == "headers":
+                return GridRead(Read("headers", b"", request=call.request_id), A_HEADER, 1024, 0)
             return _whole_fields(grid, share, call.request_id)
         in_series = share.rows[grid.name] >= SERIES_FROM * len(plan.pieces[grid.name])
         if reduction and reduction.area:
@@ -133,22 +138,42 @@ class Batcher:
             facts = grid, feature, coordinates, reduction, call.request_id, in_series
             read, share.reach[grid.name] = await self._site.compute(_over_area, *facts)
             return read
-        selection = await self._select(grid, feature)
-        share.cells[grid.name] = selection.cells()
+        if how := call.request.interpolation:
+            _check_no_components(share, grid, how)
+            coordinates = await self._grid_files.coordinates(grid)
+            found = await self._site.compute(select_to_interpolate, grid, feature, coordinates, how)
+        else:
+            found = await self._select(grid, feature)
+        selection, share.cells[grid.name] = found
         read = _values(selection.ranges, call.request_id)
         if reduction:
             read = _reduced(read, reduction, 0, in_series)
             share.reach[grid.name] = Reach(read.values, read.seconds)
         return read
 
-    async def _select(self, grid: GridSpec, feature: geometry.Feature) -> geometry.Selection:
+    async def _select(
+        self, grid: GridSpec, feature: geometry.Feature
+    ) -> tuple[geometry.Selection, Cells]:
         coordinates = await self._grid_files.coordinates(grid)
         one_point = geometry.is_points(feature) and len(feature.coordinates) == 1
         if one_point and coordinates is None and grid.name == self._latest_grid:
-            return geometry.select(grid, feature)  # It takes less than waking a thread does.
-        selection = await self._site.compute(geometry.select, grid, feature, coordinates)
+            return _selected(grid, feature, None)  # It takes less than waking a thread does.
+        found = await self._site.compute(_selected, grid, feature, coordinates)
         self._latest_grid = grid.name
-        return selection
+        return found
+
+
+def _selected(
+    grid: GridSpec, feature: geometry.Feature, coordinates: Coordinates | None
+) -> tuple[geometry.Selection, Cells]:
+    selection = geometry.select(grid, feature, coordinates)
+    return selection, selection.described(grid)
+
+
+def _check_no_components(share: Share, grid: GridSpec, how: Interpolation) -> None:
+    for series in share.series if how.grid else ():
+        if series.variable.key["gridspec"] == grid.name:
+            check_regriddable(series.variable)
 
 
 def _whole_fields(grid: GridSpec, share: Share, request_id: str) -> GridRead:

@@ -76,7 +76,8 @@ class ReducedAnswer(Answer):
         assert request.reduce and request.feature
         bare = [msgspec.structs.replace(s, cells={}, alternatives={}) for s in evidence.shares]
         facts = ruling.omitted, ruling.sightings, bool(ruling.missing)
-        basis = Basis(request.reduce, is_points(request.feature), bare, *facts)
+        points = is_points(request.feature) and not request.interpolation
+        basis = Basis(request.reduce, points, bare, *facts)
         settled, self._settled = self._settled, True
         self._round = await self._site.compute(_plan_round, request, basis, settled)
         return replace(ruling, missing=ruling.missing + self._round.missing)

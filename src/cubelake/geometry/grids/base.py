@@ -1,7 +1,7 @@
 """What every kind of grid can do. A cell is known by its index in storage order."""
 
 from abc import ABC, abstractmethod
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -15,7 +15,7 @@ class Found(NamedTuple):
     latitude: Floats
     longitude: Floats  # in [0, 360)
 
-    def take(self, which: Ints | Flags) -> "Found":
+    def take(self, which: Ints | Flags | slice) -> "Found":
         return Found(self.index[which], self.latitude[which], self.longitude[which])
 
     @staticmethod
@@ -23,6 +23,15 @@ class Found(NamedTuple):
         if len(several) == 1:
             return several[0]
         return Found(*map(np.concatenate, zip(*several, strict=True)))
+
+
+class Rectangle(NamedTuple):
+    """A grid's rows in the order stored, and its columns from the west."""
+
+    rows: Ints
+    y: Floats  # of each of those rows
+    x: Floats
+    mapping: dict[str, Any]  # CF's attributes for x and y; none for longitude and latitude
 
 
 class Grid(ABC):
@@ -41,6 +50,28 @@ class Grid(ABC):
     @abstractmethod
     def areas(self, cells: Found) -> Floats:
         """The cells' areas in m². A cell that repeats another's ground has none."""
+
+    @abstractmethod
+    def around(self, latitude: Floats, longitude: Floats) -> tuple[Ints, Floats]:
+        """[point, corner]: the cells of linear interpolation, and their weights."""
+
+    @abstractmethod
+    def locate(self, index: Ints) -> tuple[Ints, Ints]:
+        """The cells' rows and columns."""
+
+    @abstractmethod
+    def cells(self, row: Ints, column: Ints) -> Found: ...
+
+    def at(self, index: Ints) -> Found:
+        return self.cells(*self.locate(index))
+
+    def corners(self, cells: Found) -> tuple[Floats, Floats]:
+        """[cell, corner]: latitudes and longitudes, anticlockwise."""
+        raise NotImplementedError
+
+    def rectangle(self) -> Rectangle | None:
+        """None unless all rows have the same columns."""
+        return None
 
     def lattice(self) -> Lattice | None:
         """None if the cells' outlines are not known."""

@@ -42,6 +42,13 @@ class _Diamonds(Lattice):
         y = np.where(narrowing < 1, np.copysign(1 - narrowing / 2, latitude), in_belt)
         return self._nside * (0.5 + x - y), self._nside * (0.5 + x + y)
 
+    def outlines(self, latitude: Floats, longitude: Floats) -> tuple[Floats, Floats]:
+        sheet = (longitude // 90).astype(np.int64)
+        u, v = self.place(latitude, longitude, sheet)
+        row, column = (np.floor(own)[:, None] for own in (v, u))
+        row, column = row + [-0.5, 0.5, 0.5, -0.5], column + [0.5, 0.5, -0.5, -0.5]  # noqa: RUF005
+        return self.centres(row, column, sheet[:, None])
+
     def centres(self, row: Ints, column: Ints, sheet: Ints) -> tuple[Floats, Floats]:
         x, y = (row + column + 1) / (2 * self._nside) - 0.5, (row - column) / (2 * self._nside)
         narrowing = np.clip(2 - 2 * np.abs(y), 1e-9, 1)

@@ -21,6 +21,10 @@ class Lattice(ABC):
         """For a grid whose rows have different steps, u in those of its row."""
         return u
 
+    def outlines(self, latitude: Floats, longitude: Floats) -> tuple[Floats, Floats]:
+        """As `Grid.corners`, of the cells with these centres."""
+        raise NotImplementedError
+
     @abstractmethod
     def centres(self, row: Ints, column: Ints, sheet: Ints) -> tuple[Floats, Floats]:
         """Latitudes and longitudes, which are NaN where there is no cell."""

@@ -38,6 +38,17 @@ class Nested:
         along = self._along(row, column)
         return self._index(along + self._falling[row], along + self._rising[row])
 
+    def locate(self, index: Ints) -> tuple[Ints, Ints]:
+        nside = self._nside
+        face, within = np.divmod(index, nside**2)
+        spread, even_bits = self._x_bits[:nside], self._x_bits[-1]
+        x, y = spread.searchsorted(within & even_bits), spread.searchsorted(within >> 1 & even_bits)
+        falling = (face % 4 + (face >= 8)) * nside + nside - 1 - y
+        rising = (face % 4 + (face < 4)) * nside + x
+        row = rising - falling + 2 * nside - 1
+        along = (falling - self._falling[row]) % (4 * nside)
+        return row, along - along // nside * self._gap[row]
+
     def ranges(self, region: Ints, row: Ints, first: Ints, stop: Ints) -> tuple[Ints, Ints, Ints]:
         """Each region's indices as [start, stop), from disjoint spans of columns.
 

@@ -85,6 +85,11 @@ class _Rectangles(Lattice):
         row = row.clip(0, len(self._rows) - 1)
         return (u - self._west[row]) / self._step[row] + 0.5
 
+    def outlines(self, latitude: Floats, longitude: Floats) -> tuple[Floats, Floats]:
+        row = self._edges[1:-1].searchsorted(latitude)[:, None]
+        half = self._step[row] * np.array([-0.5, 0.5, 0.5, -0.5])
+        return self._edges[row + np.array([0, 0, 1, 1])], longitude[:, None] + half
+
     def centres(self, row: Ints, column: Ints, sheet: Ints) -> tuple[Floats, Floats]:
         own = row.clip(0, len(self._rows) - 1)
         lap = np.rint(360 / self._step[own]).astype(np.int64)
@@ -143,10 +148,14 @@ def _latitudes(parameters: Mapping[str, Any]) -> tuple[Floats, Floats]:
 
 @lru_cache(maxsize=16)
 def _gaussian_latitudes(n: int) -> Floats:
-    import eccodes
-
     if not 1 <= n <= _MAX_GAUSSIAN_N:
         raise ValueError(f"its Gaussian number {n} is not within 1 to {_MAX_GAUSSIAN_N}")
+    try:
+        import eccodes
+    except ModuleNotFoundError:  # A client needs them only to label cells.
+        from scipy.special import roots_legendre
+
+        return np.degrees(np.arcsin(roots_legendre(2 * n)[0]))
     return np.array(list(eccodes.codes_get_gaussian_latitudes(n)))[::-1].copy()
 
 

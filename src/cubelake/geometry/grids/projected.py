@@ -8,10 +8,11 @@ import pyproj
 
 from cubelake.geometry.areas import Box
 from cubelake.geometry.arrays import batches
-from cubelake.geometry.grids.base import Found
+from cubelake.geometry.grids.base import Found, Rectangle
 from cubelake.geometry.grids.lattice import Lattice
 from cubelake.geometry.grids.scanning import NORTHWARD, WESTWARD, Scan
 from cubelake.geometry.grids.scattered import ScatteredGrid
+from cubelake.geometry.grids.weights import between
 from cubelake.geometry.sphere import fold, separation, tidy
 from cubelake.model.arrays import Flags, Floats, Ints
 
@@ -39,17 +40,41 @@ class ProjectedGrid(ScatteredGrid, Lattice):
         self._left = x - (self._columns - 1) * self._dx if mode & WESTWARD else x
         self._bottom = y if mode & NORTHWARD else y - (self._rows - 1) * self._dy
 
-    def _cells(self, row: Ints, column: Ints) -> Found:
+    def cells(self, row: Ints, column: Ints) -> Found:
+        latitude, longitude = self._on_earth(row, column)
+        return Found(self._storage(row, column), tidy(latitude), fold(longitude))
+
+    def _on_earth(self, row: Ints | Floats, column: Ints | Floats) -> tuple[Floats, Floats]:
         x, y = self._left + column * self._dx, self._bottom + row * self._dy
         # A hemisphere's corners can lie off the earth. As NaN, they are in no area.
-        places = np.array(self._map(x, y, inverse=True))
+        places = np.array(self._map(x, y, inverse=True)).reshape(2, *x.shape)
         longitude, latitude = np.where(np.isfinite(places), places, np.nan)
-        return Found(self._storage(row, column), tidy(latitude), fold(longitude))
+        return latitude, longitude
+
+    def locate(self, index: Ints) -> tuple[Ints, Ints]:
+        return self._storage.locate(index)
+
+    def corners(self, cells: Found) -> tuple[Floats, Floats]:
+        row, column = (own[:, None] for own in self.locate(cells.index))
+        return self._on_earth(
+            row + np.array([-0.5, -0.5, 0.5, 0.5]), column + np.array([-0.5, 0.5, 0.5, -0.5])
+        )
+
+    def rectangle(self) -> Rectangle:
+        rows, x = self._storage.stored_rows(), self._left + np.arange(self._columns) * self._dx
+        return Rectangle(rows, self._bottom + rows * self._dy, x, self._map.crs.to_cf())
+
+    def around(self, latitude: Floats, longitude: Floats) -> tuple[Ints, Floats]:
+        u, v = self._on_map(latitude, longitude)
+        row, across = between(np.arange(float(self._rows)), v)
+        column, along = between(np.arange(float(self._columns)), u)
+        index = self._storage(row[:, _CORNERS[0]], column[:, _CORNERS[1]])
+        return index, across[:, _CORNERS[0]] * along[:, _CORNERS[1]]
 
     def everything(self) -> Found:
         ordinals = np.arange(self.size)
         parts = batches(self.size, 1 << 18)
-        return Found.joined([self._cells(*divmod(ordinals[p], self._columns)) for p in parts])
+        return Found.joined([self.cells(*divmod(ordinals[p], self._columns)) for p in parts])
 
     def nearest(self, latitude: Floats, longitude: Floats) -> tuple[Found, Flags | None]:
         column, row = self._on_map(latitude, longitude)
@@ -58,7 +83,7 @@ class ProjectedGrid(ScatteredGrid, Lattice):
         # The map keeps shapes closely enough that the nearest is one of the four around a point.
         rows = (np.floor(row)[:, None] + _CORNERS[0]).clip(0, self._rows - 1)
         columns = (np.floor(column)[:, None] + _CORNERS[1]).clip(0, self._columns - 1)
-        around = self._cells(rows.astype(np.int64).ravel(), columns.astype(np.int64).ravel())
+        around = self.cells(rows.astype(np.int64).ravel(), columns.astype(np.int64).ravel())
         apart = separation(latitude.repeat(4), longitude.repeat(4), *around[1:])
         apart[np.isnan(apart)] = np.inf
         return around.take(np.arange(0, len(apart), 4) + apart.reshape(-1, 4).argmin(1)), outside
@@ -79,7 +104,7 @@ class ProjectedGrid(ScatteredGrid, Lattice):
 
     def centres(self, row: Ints, column: Ints, sheet: Ints) -> tuple[Floats, Floats]:
         there = (np.minimum(row, column) >= 0) & (row < self._rows) & (column < self._columns)
-        cells = self._cells(row * there, column * there)
+        cells = self.cells(row * there, column * there)
         return np.where(there, cells.latitude, np.nan), cells.longitude
 
     def _on_map(self, latitude: Floats, longitude: Floats) -> tuple[Floats, Floats]:

@@ -3,7 +3,7 @@
 import numpy as np
 
 from cubelake.geometry.areas import Box
-from cubelake.geometry.grids.base import Found
+from cubelake.geometry.grids.base import Found, Rectangle
 from cubelake.geometry.grids.lattice import Lattice
 from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.grids.scattered import ScatteredGrid
@@ -19,6 +19,7 @@ class RotatedGrid(ScatteredGrid, Lattice):
         tilt, turn = np.radians([90 + south_pole[0], south_pole[1] - rotation])
         tilting = [[np.cos(tilt), 0, -np.sin(tilt)], [0, 1, 0], [np.sin(tilt), 0, np.cos(tilt)]]
         turning = [[np.cos(turn), -np.sin(turn), 0], [np.sin(turn), np.cos(turn), 0], [0, 0, 1]]
+        self._pole = -south_pole[0], (south_pole[1] - rotation) % 360 - 180
         self._to_geographic = np.array(turning) @ np.array(tilting)
 
     def _geographic(self, cells: Found) -> Found:
@@ -34,6 +35,30 @@ class RotatedGrid(ScatteredGrid, Lattice):
 
     def areas(self, cells: Found) -> Floats:
         return self._rows.areas(Found(cells.index, *_turned(self._to_geographic.T, *cells[1:])))
+
+    def around(self, latitude: Floats, longitude: Floats) -> tuple[Ints, Floats]:
+        return self._rows.around(*_turned(self._to_geographic.T, latitude, longitude))
+
+    def locate(self, index: Ints) -> tuple[Ints, Ints]:
+        return self._rows.locate(index)
+
+    def cells(self, row: Ints, column: Ints) -> Found:
+        return self._geographic(self._rows.cells(row, column))
+
+    def corners(self, cells: Found) -> tuple[Floats, Floats]:
+        y, x = self._rows.corners(self._rows.at(cells.index))
+        latitude, longitude = _turned(self._to_geographic, y.ravel(), x.ravel())
+        return latitude.reshape(y.shape), longitude.reshape(y.shape)
+
+    def rectangle(self) -> Rectangle | None:
+        if (own := self._rows.rectangle()) is None:
+            return None
+        mapping = {
+            "grid_mapping_name": "rotated_latitude_longitude",
+            "grid_north_pole_latitude": self._pole[0],
+            "grid_north_pole_longitude": self._pole[1],
+        }
+        return own._replace(x=tidy(own.x - 360 * (own.x[0] >= 180)), mapping=mapping)
 
     def lattice(self) -> Lattice | None:
         """None if a shape could cross the turned grid's own seam."""

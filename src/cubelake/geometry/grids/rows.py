@@ -6,8 +6,10 @@ import numpy as np
 
 from cubelake.geometry.areas import TOLERANCE, Area, Box, Spans
 from cubelake.geometry.arrays import batches, merge
-from cubelake.geometry.grids.base import Found, Grid, rounded_areas
+from cubelake.geometry.grids.base import Found, Grid, Rectangle, rounded_areas
 from cubelake.geometry.grids.lattice import Lattice
+from cubelake.geometry.grids.scanning import Scan
+from cubelake.geometry.grids.weights import between
 from cubelake.geometry.limits import MAX_CELLS, check_limit
 from cubelake.geometry.sphere import EARTH_RADIUS, fold, haversine, tidy
 from cubelake.model.arrays import Flags, Floats, Ints, aranges
@@ -20,6 +22,9 @@ _FIRST_REACH = 2  # rows searched on each side of a point, until that proves too
 class Storage(Protocol):
     def __call__(self, row: Ints, column: Ints) -> Ints:
         """The cells' indices."""
+
+    def locate(self, index: Ints) -> tuple[Ints, Ints]:
+        """The inverse."""
 
     def ranges(self, region: Ints, row: Ints, first: Ints, stop: Ints) -> tuple[Ints, Ints, Ints]:
         """Spans of columns as [start, stop) of indices, each with its region."""
@@ -56,9 +61,39 @@ class RowGrid(Grid):
         # The columns of one lap. Any others repeat the first ones' ground.
         self._lap = np.minimum(np.ceil(360 / self._step - 1e-3), self._count).astype(np.int64)
 
-    def _cells(self, row: Ints, column: Ints) -> Found:
+    def cells(self, row: Ints, column: Ints) -> Found:
         longitude = fold(self._west[row] + column * self._step[row])
         return Found(self._storage(self._filled[row], column), self._latitude[row], longitude)
+
+    def locate(self, index: Ints) -> tuple[Ints, Ints]:
+        row, column = self._storage.locate(index)
+        return self._filled.searchsorted(row), column
+
+    def corners(self, cells: Found) -> tuple[Floats, Floats]:
+        return self._lattice.outlines(cells.latitude, cells.longitude)
+
+    def rectangle(self) -> Rectangle | None:
+        uneven = any(np.ptp(own) for own in (self._count, self._west, self._step))
+        if uneven or not isinstance(self._storage, Scan):
+            return None
+        stored = self._storage.stored_rows()
+        rows = self._filled.searchsorted(stored[np.isin(stored, self._filled)])
+        x = tidy(self._west[0] + np.arange(self._lap[0]) * self._step[0])
+        return Rectangle(rows, self._latitude[rows], x, {})
+
+    def around(self, latitude: Floats, longitude: Floats) -> tuple[Ints, Floats]:
+        """Along the row on each side of a point, and then between the two."""
+        row, across = between(self._latitude, latitude)
+        step, lap, width = self._step[row], self._lap[row], self._width[row]
+        closed = (lap + 0.5) * step > 360
+        lead = np.where(closed, 0, 180 - width / 2)
+        place = ((longitude[:, None] - self._west[row] + lead) % 360 - lead) / step
+        place = np.minimum(place, np.where(closed, lap, lap - 1))
+        column, along = between(np.arange(self._lap.max() + 1.0), place.T.ravel())
+        column = column.reshape(2, -1, 2).swapaxes(0, 1)
+        along = along.reshape(2, -1, 2).swapaxes(0, 1)
+        index = self._storage(self._filled[row][:, :, None], column % lap[:, :, None])
+        return index.reshape(-1, 4), (across[:, :, None] * along).reshape(-1, 4)
 
     def everything(self) -> Found:
         return self._numbered(np.arange(self.size))
@@ -68,7 +103,7 @@ class RowGrid(Grid):
         found = Found(ordinals, np.empty(len(ordinals)), np.empty(len(ordinals)))
         for batch in batches(len(ordinals), _BATCH):
             row = self._start.searchsorted(ordinals[batch], "right") - 1
-            cells = self._cells(row, ordinals[batch] - self._start[row])
+            cells = self.cells(row, ordinals[batch] - self._start[row])
             for whole, part in zip(found, cells, strict=True):
                 whole[batch] = part
         return found
@@ -80,19 +115,23 @@ class RowGrid(Grid):
         areas = self.areas_at(cells.latitude)
         if len(wide := np.flatnonzero(self._lap < self._count)):
             beyond = self._count[wide] - self._lap[wide]
-            repeats = self._cells(wide.repeat(beyond), aranges(self._lap[wide], beyond))
+            repeats = self.cells(wide.repeat(beyond), aranges(self._lap[wide], beyond))
             areas[np.isin(cells.index, repeats.index)] = 0
         return areas
 
     def areas_at(self, latitude: Floats) -> Floats:
         """The area of a cell in the row nearest to each latitude."""
-        between = (self._latitude[1:] + self._latitude[:-1]) / 2
-        return EARTH_RADIUS**2 * self._weight[between.searchsorted(latitude)]
+        edges = (self._latitude[1:] + self._latitude[:-1]) / 2
+        return EARTH_RADIUS**2 * self._weight[edges.searchsorted(latitude)]
 
     def inside(self, area: Area) -> Found:
         first, stop = self._ordinals(area.spans(self._latitude), 0, self._count)
         check_limit(int((stop - first).sum()), MAX_CELLS, "cells on this grid")
         return self._numbered(aranges(first, stop - first))
+
+    def count_inside(self, area: Area) -> int:
+        first, stop = self._ordinals(area.spans(self._latitude), 0, self._count)
+        return int((stop - first).sum())
 
     def runs_inside(self, area: Area, part_regions: Ints) -> Runs:
         """As `inside` with `weights`, for the region of each of the area's parts, in no order."""
@@ -127,7 +166,7 @@ class RowGrid(Grid):
 
     def nearest(self, latitude: Floats, longitude: Floats) -> tuple[Found, Flags | None]:
         row, column = self._search(latitude, longitude, _FIRST_REACH)
-        cells = self._cells(row, column)
+        cells = self.cells(row, column)
         if self._extent is None:
             return cells, None
         south, north, west, east = self._extent

@@ -40,6 +40,20 @@ class Scan:
             j = np.where(i % 2 == 1, rows - 1 - j, j)
         return i * rows + j
 
+    def locate(self, index: Ints) -> tuple[Ints, Ints]:
+        if not self._mode & BY_COLUMNS:
+            ends = self._counts[self._stored_row].cumsum()
+            row = self._stored_row[ends.searchsorted(index, "right")]
+            return row, (index - self._western[row]) * self._direction[row]
+        rows = len(self._counts)
+        i, j = np.divmod(index, rows)
+        if self._mode & ALTERNATING:
+            j = np.where(i % 2 == 1, rows - 1 - j, j)
+        return self._stored_row[j], self._counts[0] - 1 - i if self._mode & WESTWARD else i
+
+    def stored_rows(self) -> Ints:
+        return self._stored_row
+
     def ranges(self, region: Ints, row: Ints, first: Ints, stop: Ints) -> tuple[Ints, Ints, Ints]:
         """Spans of columns as [start, stop) of indices, in no order, each with its region."""
         if self._mode & BY_COLUMNS:

@@ -8,12 +8,14 @@ import numpy as np
 from cubelake.errors import BadRequest
 from cubelake.geometry.grids.base import Found
 from cubelake.geometry.grids.scattered import ScatteredGrid
+from cubelake.geometry.grids.weights import in_triangles
 from cubelake.geometry.sphere import fold, to_vectors
-from cubelake.model.arrays import Flags, Floats
+from cubelake.model.arrays import Flags, Floats, Ints
 
 # A point is off the grid when its nearest cell is further from it than from that cell's
 # sixth neighbour. Six is the first ring of a hexagonal mesh, and more than that of the others.
 _NEIGHBOURS = 6
+_AROUND = 16  # nearest cells, among which are a point's triangle, and a cell's neighbours
 
 
 class UnstructuredGrid(ScatteredGrid):
@@ -37,6 +39,38 @@ class UnstructuredGrid(ScatteredGrid):
     def nearest(self, latitude: Floats, longitude: Floats) -> tuple[Found, Flags | None]:
         chord, index = self._tree.query(to_vectors(latitude, longitude))
         return self._cells.take(index), chord > self._reach(index)
+
+    def around(self, latitude: Floats, longitude: Floats) -> tuple[Ints, Floats]:
+        """A point in no triangle, as along the grid's edge, takes its nearest cell."""
+        places = to_vectors(latitude, longitude)
+        near = self._near(places)
+        index, weights = near[:, :1].repeat(3, 1), np.full((len(near), 3), [1.0, 0, 0])
+        axis = np.abs(places).argmax(axis=1)
+        face = 2 * axis + (places[np.arange(len(axis)), axis] > 0)  # of a cube
+        for some in (np.flatnonzero(face == own) for own in np.unique(face)):
+            cells = np.unique(near[some])
+            corners, own = in_triangles(self._tree.data[cells], places[some])
+            local = (cells[corners][:, :, None] == near[some][:, None]).any(axis=2).all(axis=1)
+            good = local & np.isfinite(own).all(axis=1)
+            index[some[good]], weights[some[good]] = cells[corners[good]], own[good]
+        return index, weights
+
+    def rim(self, index: Ints) -> Found:
+        """The other cells that border on these."""
+        return self._cells.take(np.setdiff1d(self._near(self._tree.data[index]), index))
+
+    def _near(self, places: Floats) -> Ints:
+        return self._tree.query(places, list(range(1, min(_AROUND, self.size) + 1)))[1]
+
+    def locate(self, index: Ints) -> tuple[Ints, Ints]:
+        return np.zeros_like(index), index
+
+    def cells(self, row: Ints, column: Ints) -> Found:
+        return self._cells.take(column)
+
+    @property
+    def has_areas(self) -> bool:
+        return self._area is not None
 
     def areas(self, cells: Found) -> Floats:
         if self._area is None:

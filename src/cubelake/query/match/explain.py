@@ -21,7 +21,7 @@ _MARS_KEYS = NUMERIC_KEYS | {
 }
 _OTHER_KEYS = {*TIME_AXES, *KEY_ALIASES}
 _OTHER_KEYS |= {"valid", "match", "join", "feature", "area", "site", "source", "reduce", "format"}
-_OTHER_KEYS |= {"as_of"}
+_OTHER_KEYS |= {"as_of", "grid", "interpolation"}
 INFERRED = (
     "What `all` and ranges without `by` stand for comes from each series' schedule, cadence and"
     " siblings. If these were never to be written, list the values or give `by`, or have the writer"

@@ -6,8 +6,9 @@ from math import prod
 from typing import Any
 
 from cubelake.errors import BadRequest
-from cubelake.geometry import Feature, parse_feature
+from cubelake.geometry import Feature, Trajectory, is_points, parse_feature
 from cubelake.geometry.parsing.geojson import as_mapping, read_regions
+from cubelake.geometry.targets import Interpolation, read_grid, read_method
 from cubelake.model.moments import TIME_AXES
 from cubelake.model.snapshot import parse_snapshot
 from cubelake.query import limits
@@ -34,7 +35,8 @@ from cubelake.query.spelling import bad_value, canonical_key, shorten, timespan_
 _IGNORED_KEYS = ("target", "expect", "fieldset", "database", "optimise", "duplicates", "padding")
 _VERTICES = ("points", "shape", "coordinates", "geometry", "features")  # read as whole arrays
 _COMBINATIONS = "combinations of keys other than time"
-_REFUSED_KEYS = ("grid", "interpolation", "rotation", "resol", "truncation")
+_REFUSED_KEYS = ("rotation", "resol", "truncation")
+_INTERPOLATING_KEYS = ("grid", "interpolation")
 _PACKING_KEYS = ("accuracy", "packing")
 _AS_STORED = ("av", "archived value")
 _WORLD, _EUROPE = "90/0/-90/360", "73.5/-27/33/45"
@@ -46,7 +48,7 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
     given = {key: own for key, own in _read_keys(raw).items() if not _is_unset(key, own)}
     for key in _REFUSED_KEYS:
         if key in given:
-            why = "values are never interpolated; they come on the stored grid (see `gridspec`)"
+            why = "values come on the stored grid, or interpolated to a `grid`"
             raise bad_value(key, given[key], why)
     for key in _IGNORED_KEYS:
         given.pop(key, None)
@@ -56,6 +58,7 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
         sites=_take_names(given, "site"),
         streams=_take_names(given, "source"),
     )
+    _take_interpolation(given, request)
     if request.sites:
         request.sites = list(dict.fromkeys(site.lower() for site in request.sites))
     if "valid" in given:
@@ -96,6 +99,8 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
     _divide_into_parts(request, plain_steps, periods)
     _check_size(request)
     if stages:
+        if request.interpolation and any(stage.over in ("area", "model") for stage in stages):
+            raise BadRequest("reduce: a statistic over an area or models takes no interpolation")
         request.reduce = reduction_of(stages, request)
     return request
 
@@ -134,7 +139,9 @@ def _is_unset(key: str, value: Any) -> bool:
     if not isinstance(word, str) or len(word) > 20 or key in ("site", "source"):
         return False
     word = word.strip().lower()
-    return word == "off" or (word in _AS_STORED and key in _REFUSED_KEYS + _PACKING_KEYS)
+    return word == "off" or (
+        word in _AS_STORED and key in _REFUSED_KEYS + _INTERPOLATING_KEYS + _PACKING_KEYS
+    )
 
 
 def _take_names(given: dict[str, Any], key: str) -> list[str] | None:
@@ -167,6 +174,22 @@ def _take_feature(given: dict[str, Any], by: str | None) -> Feature | None:
             raise BadRequest(f"{key} is given both in the request and in the feature: give it once")
         given[key] = value
     return feature
+
+
+def _take_interpolation(given: dict[str, Any], request: Request) -> None:
+    """A grid without a feature is the whole of it."""
+    grid, method = given.pop("grid", None), given.pop("interpolation", None)
+    if grid is None and method is None:
+        return
+    request.interpolation = Interpolation(
+        read_method("linear" if method is None else " ".join(split_items("interpolation", method))),
+        None if grid is None else read_grid(split_items("grid", grid)),
+    )
+    if grid is None and not (request.feature and is_points(request.feature)):
+        raise BadRequest("`interpolation` needs points, or a `grid` such as 0.25/0.25")
+    if isinstance(request.feature, Trajectory):
+        raise BadRequest("a trajectory takes no `grid`")
+    request.feature = request.feature or parse_feature(_bounding_box(["global"]))[0]
 
 
 def _bounding_box(edges: list[str]) -> dict[str, Any]:

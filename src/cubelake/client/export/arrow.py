@@ -1,0 +1,75 @@
+"""The table of a Result, through Arrow: as a pandas frame, and as Parquet."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
+
+from cubelake.client.export.table import Table
+from cubelake.client.progress import Progress
+from cubelake.client.results.extraction import Extraction
+
+if TYPE_CHECKING:
+    import pandas
+
+ROW_GROUP = 1 << 18
+_TYPES = {
+    "text": pa.dictionary(pa.int32(), pa.string()),
+    "time": pa.timestamp("s"),
+    "float": pa.float64(),
+    "count": pa.int64(),
+    "flag": pa.bool_(),
+}
+
+
+def to_frame(result: Extraction) -> "pandas.DataFrame":
+    table = Table(result)
+    frame = pa.Table.from_batches(_batches(table, None), _schema(table)).to_pandas()
+    frame.attrs = table.attributes
+    return frame
+
+
+def write_parquet(result: Extraction, path: Path, progress: Progress | None) -> None:
+    table = Table(result)
+    # pandas restores `attrs` from this key.
+    metadata = table.attributes | {"PANDAS_ATTRS": msgspec.json.encode(table.attributes)}
+    with pyarrow.parquet.ParquetWriter(path, _schema(table).with_metadata(metadata)) as writer:
+        group: list[pa.RecordBatch] = []
+        rows = 0
+        for batch in _batches(table, progress):
+            group.append(batch)
+            rows += len(batch)
+            if rows >= ROW_GROUP:
+                writer.write_table(pa.Table.from_batches(group))
+                group, rows = [], 0
+        if group:
+            writer.write_table(pa.Table.from_batches(group))
+
+
+def _schema(table: Table) -> pa.Schema:
+    return pa.schema({name: _TYPES[kind] for name, kind in table.columns.items()})
+
+
+def _batches(table: Table, progress: Progress | None) -> Iterator[pa.RecordBatch]:
+    schema = _schema(table)
+    for block in table.blocks(progress):
+        count, width = block.by_value["value"].shape
+        places, same = np.tile(np.arange(width), count), np.zeros(count * width, np.int32)
+        columns = {
+            name: pa.DictionaryArray.from_arrays(same, [label])
+            for name, label in block.same.items()
+        }
+        columns |= {name: own.repeat(width) for name, own in block.by_time.items()}
+        for name, own in block.by_place.items():
+            is_text = table.columns[name] == "text"
+            columns[name] = (
+                pa.array(own).dictionary_encode().take(places) if is_text else own[places]
+            )
+        for name, own in block.by_value.items():
+            columns[name] = pa.array(own.ravel(), from_pandas=True)  # NaN is null
+        batch = pa.RecordBatch.from_pydict(columns, schema)
+        yield batch if block.kept is None else batch.filter(block.kept)

@@ -1,0 +1,36 @@
+"""The engine `cubelake` of `xarray.open_dataset`."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import xarray as xr
+
+from cubelake.client.lake import Lake, connect
+from cubelake.client.lazy.view import View
+from cubelake.errors import BadRequest
+
+
+class Engine(xr.backends.BackendEntrypoint):
+    description = "A lazy view of a cubelake: give its URL, and selector="
+
+    def open_dataset(
+        self,
+        filename_or_obj: Any,
+        *,
+        drop_variables: str | Iterable[str] | None = None,
+        selector: Any = None,
+        feature: Any = None,
+        partial: bool = False,
+        as_of: str | None = None,
+        site: str | None = None,
+        token: str | None = None,
+        ca: str | None = None,
+    ) -> xr.Dataset:
+        """The first argument is a Lake, or what `connect` takes."""
+        view = lake = filename_or_obj
+        if not isinstance(view, View):
+            if selector is None:
+                raise BadRequest('say what to open, as in selector={"model": "icon"}')
+            lake = lake if isinstance(lake, Lake) else connect(lake, site, token, ca)
+            view = View(lake, selector, feature, partial, as_of)
+        return view.dataset().drop_vars(drop_variables or (), errors="ignore")

@@ -1,0 +1,163 @@
+"""One variable of a view: an array whose every read is a request for just those values."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cubelake.client.lazy.arrays import LazyArray, flattened
+from cubelake.client.lazy.ground import Ground, Way
+from cubelake.client.result import Result
+from cubelake.client.results.memory import Budget
+from cubelake.errors import Incomplete, TooLarge
+from cubelake.model.api import Query
+from cubelake.model.arrays import Floats, Ints
+from cubelake.model.field import Variable, key_text
+from cubelake.model.moments import DAY, Moments, time_key
+from cubelake.query.selection import column
+
+if TYPE_CHECKING:
+    from cubelake.client.lake import Lake
+
+MOST_VALUES = 10_000_000_000  # in one read, as in one request
+
+
+@dataclass(frozen=True)
+class Source:
+    lake: "Lake"
+    always: dict[str, Any]  # keys of every request, the snapshot among them
+
+    def extract(self, keys: dict[str, Any], where: dict[str, Any]) -> Result:
+        """Partial, since a request is a cross product and a view need not be one."""
+        exact = {} if "join" in self.always else {"match": "exact"}
+        return self.lake.extract(Query(keys | where | exact | self.always, True))
+
+
+class Timeline(NamedTuple):
+    moments: Moments
+    positions: Ints  # on the flattened time axes
+
+
+class Track(NamedTuple):
+    variable: Variable
+    slot: tuple[int, ...]  # on the axes of keys
+    timeline: Timeline
+
+
+class _Wanted(NamedTuple):
+    variable: Variable
+    moments: Moments
+    plane: Floats  # [time, place] of the answer
+    rows: Ints | slice  # of the plane, for each moment
+    skips: bool  # whether the selection leaves out most moments between its first and last
+
+
+class Fields(LazyArray):
+    def __init__(
+        self,
+        source: Source,
+        ground: Ground,
+        tracks: list[Track],
+        keys: tuple[int, ...],
+        times: tuple[int, ...],
+    ) -> None:
+        self._source, self._ground, self._tracks = source, ground, tracks
+        self._keys, self._times = len(keys), times
+        self.shape, self.dtype = (*keys, *times, *ground.shape), np.dtype(np.float64)
+
+    def read(self, taken: list[Ints]) -> NDArray:
+        if (count := math.prod(map(len, taken))) > MOST_VALUES:
+            raise TooLarge(f"this would read {count:,} values at once: select less, or use chunks")
+        keys, rest = taken[: self._keys], taken[self._keys :]
+        times = flattened(rest[: len(self._times)], self._times)
+        places = flattened(rest[len(self._times) :], self._ground.shape)
+        out = Budget(None).matrix(math.prod(map(len, keys)) * len(times), len(places))
+        out.fill(np.nan)
+        planes = out.reshape(*map(len, keys), len(times), len(places))
+        alike: dict[tuple, list[_Wanted]] = {}
+        for own in self._wanted(keys, times, planes) if count else ():
+            alike.setdefault((*sorted(own.variable.key), own.variable.axes), []).append(own)
+        for group in alike.values():
+            self._fill(group, places)
+        return out.reshape([len(own) for own in taken])
+
+    def _wanted(self, keys: list[Ints], times: Ints, planes: Floats) -> Iterator[_Wanted]:
+        row_of = np.full(math.prod(self._times), -1)
+        row_of[times] = np.arange(len(times))
+        places = [{label: at for at, label in enumerate(own.tolist())} for own in keys]
+        cuts: dict[int, tuple[Moments, Ints | slice, bool] | None] = {}
+        for variable, slot, timeline in self._tracks:
+            if all(map(dict.__contains__, places, slot)):
+                if id(timeline) not in cuts:
+                    cuts[id(timeline)] = _cut(timeline, row_of, len(times))
+                if cut := cuts[id(timeline)]:
+                    plane = planes[tuple(map(dict.__getitem__, places, slot))]
+                    yield _Wanted(variable, cut[0], plane, *cut[1:])
+
+    def _fill(self, group: list[_Wanted], places: Ints) -> None:
+        keys = _request_for(group)
+        for way in self._ground.ways(places):
+            result = self._source.extract(keys, way.keys)
+            if (lacking := _copy(result, way, group)) is None:
+                return
+        assert lacking
+        reasons = "".join(f"\n  {missing}" for missing in result.missing[:20])
+        raise Incomplete(
+            f"fields of this view can no longer be read, of {key_text(lacking.key)}{reasons}",
+            missing=result.missing,
+        )
+
+
+def _cut(timeline: Timeline, row_of: Ints, count: int) -> tuple[Moments, Ints | slice, bool] | None:
+    rows = row_of[timeline.positions]
+    if not len(kept := np.flatnonzero(rows >= 0)):
+        return None
+    whole = len(kept) == count and bool((np.diff(rows[kept]) == 1).all())
+    skips = 2 * len(kept) < kept[-1] - kept[0]
+    return timeline.moments[kept], slice(None) if whole else rows[kept], skips
+
+
+def _copy(result: Result, way: Way, group: list[_Wanted]) -> Variable | None:
+    """Returns a variable that the result has too little of, if there is one."""
+    got = {series.variable.identity: series for series in result.series()}
+    for own in group:
+        series = got.get(own.variable.identity)
+        if series is None or (rows := _rows_of(own.moments, series.moments)) is None:
+            return own.variable
+        if (values := way.pick(series)) is None:
+            return own.variable
+        own.plane[own.rows] = values[rows]
+    return None
+
+
+def _rows_of(wanted: Moments, held: Moments) -> Ints | slice | None:
+    if np.array_equal(wanted.base, held.base) and np.array_equal(wanted.lead, held.lead):
+        return slice(None)
+    sought, among = (own.base + 1j * own.lead for own in (wanted, held))  # these sort as moments do
+    rows = among.searchsorted(sought).clip(max=len(among) - 1)
+    return rows if (among[rows] == sought).all() else None
+
+
+def _request_for(group: list[_Wanted]) -> dict[str, Any]:
+    first = group[0].variable
+    keys = {
+        name: "/".join(dict.fromkeys(own.variable.key[name] for own in group)) for name in first.key
+    }
+    distinct = {id(own.moments): own.moments for own in group}.values()
+    base = np.concatenate([own.base for own in distinct])
+    moments = Moments(base, np.concatenate([own.lead for own in distinct]))
+
+    def spelled(name: str, rows: Any) -> list[str]:
+        return [time_key(first.axes, base.item(at), moments.lead.item(at))[name] for at in rows]
+
+    for name in first.axes:
+        if name == "date" and np.ptp(base) >= DAY and not any(own.skips for own in group):
+            keys[name] = "/to/".join(spelled(name, (base.argmin(), base.argmax())))
+        else:
+            values = column(name, moments)
+            rows = np.unique(values, return_index=True)[1] if np.ptp(values) else [0]
+            keys[name] = "/".join(spelled(name, rows))
+    return keys

@@ -1,0 +1,204 @@
+"""A view's horizontal places, and the smallest feature that asks for some of them."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from xarray.core.indexing import LazilyIndexedArray
+
+from cubelake.client.export.places import AREA, EAST, INDEX, NORTH, Places, axes_of, running_on
+from cubelake.client.lazy.arrays import LazyArray, flattened
+from cubelake.client.results.extraction import Extraction
+from cubelake.client.results.series import Series
+from cubelake.geometry import Points, parse_feature
+from cubelake.geometry.grids.base import Found, Grid
+from cubelake.geometry.selection import cells_under, grids, stations_on
+from cubelake.geometry.sphere import fold, separation
+from cubelake.model.arrays import Floats, Ints
+from cubelake.model.field import GridSpec
+
+MOST_POINTS = 20_000  # More cells than this are asked for as an area.
+_MARGIN = 1e-7  # degrees
+
+
+class Way(NamedTuple):
+    keys: dict[str, Any]
+    pick: Callable[[Series], Floats | None]  # [time, place], or None if the series lacks some
+
+
+class Ground(ABC):
+    """Places are counted along the flattened horizontal axes."""
+
+    shape: tuple[int, ...]
+
+    @property
+    @abstractmethod
+    def name(self) -> object:
+        """Equal for equal grounds."""
+
+    @abstractmethod
+    def ways(self, places: Ints) -> Iterator[Way]:
+        """The cheapest first. Points fail where cells share a centre, as they do at a pole."""
+
+    @abstractmethod
+    def nearest(self, latitude: Floats, longitude: Floats) -> Ints: ...
+
+    @abstractmethod
+    def inside(self, south: float, west: float, north: float, east: float) -> Ints:
+        """On a ground of one dimension."""
+
+
+class Whole(Ground):
+    """A grid that its description places. Nothing is kept for each cell."""
+
+    def __init__(self, spec: GridSpec) -> None:
+        self._spec = spec
+        self._rectangle = own = self.grid.rectangle()
+        self.shape = (spec.size,) if own is None else (len(own.y), len(own.x))
+
+    @property
+    def grid(self) -> Grid:
+        return grids.get(self._spec)
+
+    @property
+    def name(self) -> object:
+        return self._spec.name
+
+    def places(self) -> Places:
+        places, own = Places({"cell": self._spec.size}, {}), self._rectangle
+        if own is not None:
+            x = own.x if own.mapping or own.x[-1] < 360 else own.x - 360
+            places = axes_of(own._replace(x=x))
+        about = {"latitude": NORTH, "longitude": EAST, "cell_index": INDEX, "cell_area": AREA}
+        for name in about.keys() - places.sizes.keys():
+            values = LazilyIndexedArray(_Labels(self, name))
+            places.coordinates[name] = (tuple(places.sizes), values, about[name])
+        places.coordinates = dict(sorted(places.coordinates.items()))
+        return places
+
+    def cells(self, places: Ints) -> Found:
+        if self._rectangle is None:
+            return self.grid.at(places)
+        row, column = np.divmod(places, self.shape[1])
+        return self.grid.cells(self._rectangle.rows[row], column)
+
+    def ways(self, places: Ints) -> Iterator[Way]:
+        cells = self.cells(places)
+        pick: Callable[[Series], Floats | None] = partial(_by_index, cells.index)
+        on_earth = np.isfinite(cells.latitude)  # A hemisphere's corners may not be.
+        if not on_earth.all():
+            cells = cells.take(on_earth)
+            pick = _padded(partial(_by_index, cells.index), on_earth)
+        if 0 < len(cells.index) <= MOST_POINTS:
+            yield Way(_points(cells), pick)
+        yield Way(_box_around(cells) if len(cells.index) else {"area": "global"}, pick)
+
+    def nearest(self, latitude: Floats, longitude: Floats) -> Ints:
+        points = Points("position", np.stack([latitude, longitude], axis=1).tobytes())
+        index = stations_on(self.grid, self._spec.name, points).index
+        if self._rectangle is None:
+            return index
+        row, column = self.grid.locate(index)
+        return self._rectangle.rows.argsort()[row] * self.shape[1] + column % self.shape[1]
+
+    def inside(self, south: float, west: float, north: float, east: float) -> Ints:
+        box: Any = parse_feature({"type": "boundingbox", "points": [[south, west], [north, east]]})
+        return cells_under(self.grid, box[0]).index
+
+
+class _Labels(LazyArray):
+    def __init__(self, ground: Whole, name: str) -> None:
+        self._ground, self._name = ground, name
+        self.shape, self.dtype = ground.shape, np.dtype("i8" if name == "cell_index" else "f8")
+
+    def read(self, taken: list[Ints]) -> NDArray:
+        cells = self._ground.cells(flattened(taken, self.shape))
+        if self._name == "cell_area":
+            values = self._ground.grid.areas(cells)
+        else:
+            values = getattr(cells, self._name.removeprefix("cell_"))
+        return values.reshape([len(own) for own in taken])
+
+
+@dataclass(frozen=True, eq=False)
+class Cut(Ground):
+    """What a feature takes, or what is interpolated."""
+
+    keys: dict[str, Any]
+    shape: tuple[int, ...]
+    columns: Ints  # of the feature's answer, for each place; -1 for a place outside it
+    cells: Found  # of each column
+    as_points: dict[str, str] | None  # what points need besides, unless they are cells of a grid
+
+    @classmethod
+    def of(cls, keys: dict[str, Any], result: Extraction, places: Places) -> "Cut":
+        first = result.series()[0]
+        cells, as_points = Found(first.index, first.latitude, first.longitude), None
+        if first.interpolation:
+            as_points = {"interpolation": keys.get("interpolation", "linear")}
+        elif isinstance(result.feature, Points):
+            cells, as_points = Found(first.index, *result.feature.coordinates.T), {}
+        columns = np.full(places.size, -1)
+        columns[slice(None) if places.spots is None else places.spots] = np.arange(len(first.index))
+        return cls(keys, tuple(places.sizes.values()), columns, cells, as_points)
+
+    @property
+    def name(self) -> object:
+        return self.keys, self.cells.latitude.tobytes(), self.cells.longitude.tobytes()
+
+    def ways(self, places: Ints) -> Iterator[Way]:
+        inside = self.columns[places] >= 0
+        columns = self.columns[places[inside]]
+        cells = self.cells.take(columns)
+        pick = _padded(partial(_by_index, cells.index), inside)
+        if 0 < len(columns) <= min(MOST_POINTS, len(self.cells.index) // 2):
+            if self.as_points is None:
+                yield Way(_points(cells), pick)
+            else:
+                yield Way(_points(cells) | self.as_points, _padded(lambda s: s.values, inside))
+        yield Way(self.keys, _padded(lambda series: series.values.take(columns, axis=1), inside))
+
+    def nearest(self, latitude: Floats, longitude: Floats) -> Ints:
+        points = zip(latitude, longitude, strict=True)
+        columns = [separation(*point, *self.cells[1:]).argmin() for point in points]
+        order = self.columns.argsort()
+        return order[self.columns.searchsorted(columns, sorter=order)]
+
+    def inside(self, south: float, west: float, north: float, east: float) -> Ints:
+        _, latitude, longitude = self.cells
+        within = (latitude >= south) & (latitude <= north)
+        return np.flatnonzero(within & (fold(longitude - west) <= east - west))
+
+
+def _points(cells: Found) -> dict[str, Any]:
+    return {"feature": {"type": "position", "points": np.stack(cells[1:], axis=1).tolist()}}
+
+
+def _box_around(cells: Found) -> dict[str, Any]:
+    longitude = running_on(cells.longitude, 0)
+    south, north = max(cells.latitude.min() - _MARGIN, -90), min(cells.latitude.max() + _MARGIN, 90)
+    edges = north, longitude.min() - _MARGIN, south, longitude.max() + _MARGIN
+    return {"area": [float(edge) for edge in edges]}
+
+
+def _by_index(index: Ints, series: Series) -> Floats | None:
+    if np.array_equal(index, series.index):
+        return series.values
+    order = series.index.argsort()
+    columns = order[series.index.searchsorted(index, sorter=order).clip(max=len(order) - 1)]
+    return series.values.take(columns, axis=1) if (series.index[columns] == index).all() else None
+
+
+def _padded(pick: Callable[[Series], Floats | None], held: NDArray) -> Callable[..., Floats | None]:
+    def padded(series: Series) -> Floats | None:
+        if (values := pick(series)) is None or held.all():
+            return values
+        out = np.full((len(values), len(held)), np.nan)
+        out[:, held] = values
+        return out
+
+    return padded

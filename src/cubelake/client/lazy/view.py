@@ -1,0 +1,126 @@
+"""Lists a selector's fields once, and labels them as `to_xarray` would."""
+
+import dataclasses
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+import numpy as np
+import xarray as xr
+from xarray.core.indexing import LazilyIndexedArray
+
+from cubelake.client.export.cube import Cube, KeyAxis
+from cubelake.client.export.dataset import cube_of, labelled, slot
+from cubelake.client.export.places import Places, places_of
+from cubelake.client.inputs.requests import encode_query
+from cubelake.client.lazy.fields import Fields, Source, Timeline, Track
+from cubelake.client.lazy.ground import Cut, Ground, Whole
+from cubelake.client.lazy.index import CellIndex
+from cubelake.client.results.extraction import Extraction
+from cubelake.client.results.series import Series, merge
+from cubelake.errors import BadRequest, Incomplete, NotFound
+from cubelake.geometry import needs_coordinates
+from cubelake.model.answer import Cells
+from cubelake.model.api import Query
+
+if TYPE_CHECKING:
+    from cubelake.client.lake import Lake
+
+_OF_THE_GROUND = ("feature", "area", "grid", "interpolation")
+_OF_EVERY_READ = ("site", "source", "join")
+
+
+class View:
+    def __init__(
+        self, lake: "Lake", selector: Any, feature: Any, partial: bool, as_of: str | None
+    ) -> None:
+        if isinstance(selector, str) and not any(mark in selector for mark in "={:"):
+            selector = _selector_of(lake, selector)
+        self._query = encode_query(selector, partial, feature, as_of=as_of)
+        asked = msgspec.json.decode(self._query)["request"]
+        if "reduce" in asked:
+            raise BadRequest("a lazy view has stored fields; `extract` takes `reduce`")
+        self._cut = {name: asked.pop(name) for name in _OF_THE_GROUND if name in asked}
+        listing = lake.keys(Query(asked, partial))
+        self._ledger = listing.ledger
+        always = {name: asked[name] for name in _OF_EVERY_READ if name in asked}
+        self._source = Source(
+            lake, always | ({"as_of": listing.snapshot} if listing.snapshot else {})
+        )
+
+    def __dask_tokenize__(self) -> object:
+        return self._query, self._source.always, self._source.lake.sites
+
+    def dataset(self) -> xr.Dataset:
+        listed = Extraction(self._ledger, 0).series()
+        if not listed:
+            raise NotFound("no stored field matches the selector")
+        grids = {each.key["gridspec"]: each for each in listed}
+        spec = listed[0].cells and listed[0].cells.grid
+        if len(grids) > 1 and not self._cut:
+            raise _several(grids)
+        ground: Ground
+        if spec and not self._cut and not needs_coordinates(spec):
+            result, ground = self._result(listed), Whole(spec)
+            cube, places = cube_of(result), ground.places()
+        else:
+            cut = self._cut or {"area": "global"}
+            cells = {name: self._probe(each, cut) for name, each in grids.items()}
+            pieces = (piece for each in listed for piece in each.pieces)
+            placed = (
+                dataclasses.replace(p, cells=cells[p.variable.key["gridspec"]]) for p in pieces
+            )
+            result = self._result(merge(placed))
+            cube = cube_of(result)
+            if len(cube.cells.parts) > 1:
+                raise _several(grids)
+            places = places_of(result, cube.cells)
+            ground = Cut.of(cut, result, places)
+        timelines: dict[bytes, Timeline] = {}
+
+        def fill(cube: Cube, axes: list[KeyAxis], variable: list[Series]) -> LazilyIndexedArray:
+            tracks = [_track(cube, axes, each, timelines) for each in variable]
+            keys = tuple(len(axis.labels) for axis in axes)
+            return LazilyIndexedArray(Fields(self._source, ground, tracks, keys, cube.time.shape))
+
+        return _indexed(labelled(result, cube, places, fill), places, ground)
+
+    def _result(self, series: list[Series]) -> Extraction:
+        result = Extraction(self._ledger, 0, None, series)
+        result.query = self._query
+        return result
+
+    def _probe(self, series: Series, cut: dict[str, Any]) -> Cells | None:
+        """One field tells which cells a feature takes from its grid."""
+        result = self._source.extract(next(series.keys()) | series.key, cut)
+        if not result.series():
+            raise Incomplete(
+                f"the view cannot be opened: {result.missing[0]}", missing=result.missing
+            )
+        return result.series()[0].pieces[0].cells
+
+
+def _selector_of(lake: "Lake", name: str) -> dict[str, Any]:
+    (simulation,) = lake.simulations(name=name).simulations
+    streams = sorted({stream for own in simulation.sites for stream in own.streams})
+    return simulation.keys | {"source": streams}
+
+
+def _several(grids: Mapping[str, Series]) -> BadRequest:
+    return BadRequest(
+        f"these fields are on several grids: give points, a `grid` to interpolate to, or one "
+        f"`gridspec` of {', '.join(grids)}"
+    )
+
+
+def _track(cube: Cube, axes: list[KeyAxis], series: Series, known: dict[bytes, Timeline]) -> Track:
+    """Members and levels share their timeline, which keeps a pickle small."""
+    own = Timeline(series.moments, cube.time.positions(series))
+    name = np.stack([own.moments.base, own.moments.lead, own.positions]).tobytes()
+    return Track(series.variable, slot(axes, series), known.setdefault(name, own))
+
+
+def _indexed(dataset: xr.Dataset, places: Places, ground: Ground) -> xr.Dataset:
+    if places.sizes.keys() & {"latitude", "point"}:
+        return dataset
+    return dataset.set_xindex(["latitude", "longitude"], CellIndex, ground=ground)
