@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Iterator
 from pathlib import Path
 
+from checks.promises import stripes
 from checks.promises.record import Census, Found, StoredFile, digest
 
 
@@ -12,8 +13,14 @@ def take_census(node: str, folder: Path, *, after_cleanup: bool = True) -> Censu
     for path in folder.rglob("*"):
         with contextlib.suppress(FileNotFoundError):  # the node is running
             disk_bytes = path.stat().st_blocks * 512
-            messages = [] if path.is_dir() else list(messages_in(path.read_bytes()))
-            files.append(StoredFile(path.relative_to(folder).as_posix(), disk_bytes, messages))
+            name, content = (
+                path.relative_to(folder).as_posix(),
+                b"" if path.is_dir() else path.read_bytes(),
+            )
+            if path.suffix == stripes.SUFFIX:
+                files.append(StoredFile(name, disk_bytes, [], content))
+            else:
+                files.append(StoredFile(name, disk_bytes, list(messages_in(content))))
     return Census(node=node, files=files, after_cleanup=after_cleanup)
 
 

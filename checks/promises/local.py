@@ -36,6 +36,7 @@ SHORT_TIMERS = {
     "repair_after": 4.0,
     "scrub_pause": 2.0,
     "scrub_rate": 200e6,
+    "seal_after": 2.0,
     "keep_aside": 5.0,
     "cleanup_share": 1.0,  # no clean-up stops, so only the rule for deleting protects the data
 }

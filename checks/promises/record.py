@@ -305,6 +305,7 @@ class StoredFile(NamedTuple):
     path: str
     disk_bytes: int
     messages: list[Found]
+    shard: bytes | None = None  # all of the file, if it is one: it can be judged only with others
 
 
 class Census(Entry):

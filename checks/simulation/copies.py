@@ -6,16 +6,17 @@ The promise check's judge sees the disks once, at the end. These rules hold all 
 import os
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import pairwise
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from checks.promises.census import messages_in
 from checks.promises.judge.disks import COPIES, OF_A_VOLUME
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import History, Step
 from checks.promises.record import Fault, Loss, Write
+from checks.promises.stripes import SUFFIX, Kept, Shard, Stripes, shard_in
 from checks.simulation.faults import DESTROYING, STOPPING_WRITES, WRITING_TO_DISKS
 from checks.simulation.machine.scheduler import world
 from cubelake.local import LocalCluster
@@ -33,12 +34,20 @@ class Place(NamedTuple):
 class Count(NamedTuple):
     at: float
     files: dict[Place, tuple[int, ...]]  # the digests of the messages in each
+    stripes: list[Kept]
 
     def places(self) -> dict[int, Counter[Place]]:
+        """A stripe makes a volume's copies up to as many as it is worth, and never adds to them."""
         places: dict[int, Counter[Place]] = defaultdict(Counter)
         for place, digests in self.files.items():
             for digest in digests:
                 places[digest][place] += 1
+        for stripe in self.stripes:
+            for digest, volume in stripe.volumes.items():
+                has = sum(place.volume == str(volume) for place in places[digest])
+                places[digest].update(
+                    Place(f"shards {n}", str(volume)) for n in range(has, stripe.copies)
+                )
         return places
 
 
@@ -46,7 +55,8 @@ class Watch:
     def __init__(self, cluster: LocalCluster) -> None:
         self._folder = cluster.folder / "data"
         self._counts: dict[str, list[Count]] = {site: [] for site in cluster.config.sites}
-        self._known: dict[str, tuple[tuple[int, int], tuple[int, ...]]] = {}
+        self._known: dict[str, tuple[tuple[int, int], Any]] = {}
+        self._stripes = Stripes()
         self._stopped = False
         self._count()
 
@@ -60,24 +70,33 @@ class Watch:
     def _count(self) -> None:
         for site, counts in self._counts.items():
             files: dict[Place, tuple[int, ...]] = defaultdict(tuple)
+            shards: list[tuple[str, Shard]] = []
             for disk in self._folder.glob(f"{site}-node-*"):
                 for folder, _, names in os.walk(disk):
                     for path in (f"{folder}/{name}" for name in names):
-                        if named := OF_A_VOLUME.fullmatch(path):
-                            files[Place(disk.name, named[1])] += self._digests(path)
-            counts.append(Count(world.now, files))
+                        if not (named := OF_A_VOLUME.fullmatch(path)):
+                            continue
+                        if not path.endswith(SUFFIX):
+                            files[Place(disk.name, named[1])] += self._parsed(path, _digests)
+                        elif shard := self._parsed(path, shard_in):
+                            shards.append((disk.name, shard))
+            counts.append(Count(world.now, files, list(self._stripes.kept(shards))))
         if not self._stopped:
             world.after(PAUSE, self._count)
 
-    def _digests(self, path: str) -> tuple[int, ...]:
+    def _parsed(self, path: str, parse: Callable[[bytes], Any]) -> Any:
         status = os.stat(path)
         version = status.st_ino, status.st_ctime_ns
         if (known := self._known.get(path)) and known[0] == version:
             return known[1]
-        digests = tuple(found.digest for found in messages_in(Path(path).read_bytes()))
+        parsed = parse(Path(path).read_bytes())
         if status.st_ctime_ns < time.time_ns() - FILE_CLOCK_GRAIN:  # the real clock
-            self._known[path] = version, digests
-        return digests
+            self._known[path] = version, parsed
+        return parsed
+
+
+def _digests(content: bytes) -> tuple[int, ...]:
+    return tuple(found.digest for found in messages_in(content))
 
 
 class _Site:

@@ -35,7 +35,7 @@ class PaperSite(Register):
         node = self.nodes.add(section)
         node.up, node.vitals = (
             True,
-            SimpleNamespace(free=capacity, used=0, incarnation=1, serial=""),
+            SimpleNamespace(free=capacity, used=0, aside=0, incarnation=1, serial=""),
         )
         self.nodes.name_disk(node, name)
 

@@ -15,6 +15,7 @@ from checks.promises.census import messages_in
 from checks.promises.faults.blow import Blow, NoRecovery
 from checks.promises.health import await_no_complaint
 from checks.promises.record import Found, Look, Loss, Rollback, digest
+from checks.promises.stripes import SUFFIX, Stripes, shard_in
 from checks.promises.workload.fields import PARAMS
 from checks.promises.workload.readers import Verb, read, whole_stream
 from checks.promises.workload.subscribers import live_once, poll
@@ -33,6 +34,8 @@ def lose_fields(blow: Blow) -> None:
     sound = _writer(blow, generation=own.generation, realization=own.realization + 100)
     for writer in (harmed, sound):
         _send(writer, STEPS)
+    if blow.dice.random() < 0.5:  # Then it is mostly sealed.
+        time.sleep(2 * blow.rig.cluster.config.settings.seal_after)
     _await(blow, repaired=True)
     _destroy(blow, harmed)
     _await(blow, repaired=False)
@@ -74,17 +77,26 @@ def _destroy(blow: Blow, writer: Writer) -> None:
             os.truncate(path, found.start + 100)
         else:
             for sibling in sorted(path.parent.glob(f"{path.stem}.*")):
-                sibling.unlink()
+                sibling.unlink(missing_ok=True)
     left = {found.digest for _, found in _stored(blow)}
     blow.clients.recorder.add(Loss(began, [key for d, key in keys.items() if d not in left]))
     (cluster.resume if how == "overwrite" else blow.rig.start)(*blow.victims)
 
 
 def _stored(blow: Blow) -> Iterator[tuple[Path, Found]]:
+    """A sealed message lies in all of each shard of its stripe."""
+    shards = {}
     for path in sorted(path for disk in blow.disks for path in disk.rglob("*")):
         with contextlib.suppress(FileNotFoundError):
             if path.is_file() and path.stat().st_size < SMALL_FILE:
-                yield from ((path, found) for found in messages_in(path.read_bytes()))
+                if path.suffix != SUFFIX:
+                    yield from ((path, found) for found in messages_in(path.read_bytes()))
+                elif shard := shard_in(path.read_bytes()):
+                    shards[str(path)] = shard
+    for stripe in Stripes().kept(shards.items()):
+        for name in stripe.disks:
+            start, stop = shards[name].start, shards[name].start + len(shards[name].body)
+            yield from ((Path(name), Found(one, start, stop)) for one in stripe.volumes)
 
 
 def old_site(blow: Blow) -> None:

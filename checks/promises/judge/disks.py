@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import History
 from checks.promises.record import Census, Found, Read, StoredFile, Stream
+from checks.promises.stripes import Kept, Stripes, shard_in
 
 COPIES = 3
 # Files whose size does not follow the data. Each is excused up to its own size, and what it does
@@ -32,16 +33,22 @@ def judge_disks(history: History, censuses: list[Census]) -> Iterator[Finding]:
     if not censuses:
         return
     owed = _Owed(history)
-    findings = _copies(history, owed, censuses)
+    files = [(census.node, file.shard) for census in censuses for file in census.files]
+    shards = [(node, shard) for node, content in files if content and (shard := shard_in(content))]
+    stripes = list(Stripes().kept(shards))
+    findings = _copies(history, owed, censuses, stripes)
     if not all(census.after_cleanup for census in censuses):
         yield from (finding for finding in findings if finding.promise == Promise.SAVED)
         return
     yield from findings
     yield from _space(history, censuses, COPIES * sum(owed.room.values()))
     for census in censuses:
-        room = sum(owed.room.get(digest, 0) for digest in census.digests())
+        sealed = [stripe for stripe in stripes if census.node in stripe.disks]
+        held = census.digests().union(*(stripe.volumes for stripe in sealed))
+        room = sum(owed.room.get(digest, 0) for digest in held)
         yield from _space(history, [census], room)
         yield from _volumes(owed, census)
+        yield from _shards(owed, census, sealed)
 
 
 class _Owed:
@@ -65,8 +72,13 @@ def _bytes_per_byte(stream: Stream) -> float:
     return BYTES_PER_LARGE_BYTE if stream.is_large else BYTES_PER_LIVE_BYTE
 
 
-def _copies(history: History, owed: _Owed, censuses: list[Census]) -> Iterator[Finding]:
-    holders = defaultdict(list)
+def _copies(
+    history: History, owed: _Owed, censuses: list[Census], stripes: list[Kept]
+) -> Iterator[Finding]:
+    """A stripe counts as many copies as would survive the same losses. Nothing adds to it."""
+    holders, sealed = defaultdict(list), Counter[int]()
+    for stripe in stripes:
+        sealed |= dict.fromkeys(stripe.volumes, stripe.copies)
     freeable: set[int] = set()
     for census in censuses:
         freeable.update(digest for file in census.files for digest in _freeable(owed, file))
@@ -75,7 +87,8 @@ def _copies(history: History, owed: _Owed, censuses: list[Census]) -> Iterator[F
     for digest, message in history.messages.items():
         nodes, stream = holders[digest], history.streams[message.stream]
         where = f"{message.key} of stream {stream.id} at {stream.site} is on {nodes}"
-        if digest in owed.live and len(nodes) < COPIES:
+        where += f", and sealed as well as {sealed[digest]} copies"
+        if digest in owed.live and max(len(nodes), sealed[digest]) < COPIES:
             yield Finding(Promise.SAVED, "copies are not restored", where)
         # A side stream shares pages with its main stream, and only in a pair may it expire alone.
         may_share = stream.gridspec and digest not in freeable
@@ -119,9 +132,24 @@ def _volumes(owed: _Owed, census: Census) -> Iterator[Finding]:
             detail = f"{len(dead - needed)} in {census.node}/{file.path}"
             yield Finding(Promise.EXPIRY, "pages of dead messages are not freed", detail)
     for files in volumes.values():
-        if all(found.digest in owed.dead for file in files for found in file.messages):
+        is_dead = all(found.digest in owed.dead for file in files for found in file.messages)
+        if is_dead and all(file.shard is None for file in files):
             detail = f"{census.node}: {sorted(file.path for file in files)}"
             yield Finding(Promise.EXPIRY, "files of a volume outlive its fields", detail)
+
+
+def _shards(owed: _Owed, census: Census, sealed: list[Kept]) -> Iterator[Finding]:
+    """The run's stripes are small, and a small one is sealed again for any dead field."""
+    for stripe in sealed:
+        if dead := owed.dead.intersection(stripe.volumes):
+            detail = (
+                f"{len(dead)} of volumes {sorted(set(stripe.volumes.values()))} on {census.node}"
+            )
+            yield Finding(Promise.EXPIRY, "dead messages stay in a stripe", detail)
+    paths = [file.path for file in census.files if file.shard is not None]
+    if len(paths) > len(sealed):
+        detail = f"{census.node} has {len(paths)}, of {len(sealed)} stripes: {sorted(paths)}"
+        yield Finding(Promise.EXPIRY, "shards that are damaged or of no use stay on disk", detail)
 
 
 def _with_index(found: Found) -> tuple[int, int]:

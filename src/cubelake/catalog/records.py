@@ -10,6 +10,7 @@ import msgspec
 
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
+from cubelake.node.calls import ShardInfo
 
 
 class Record(msgspec.Struct, tag=True, array_like=True, forbid_unknown_fields=True):
@@ -72,6 +73,31 @@ class Place(Record):
     volume: int
     before: int  # the volume's `placed`, as the proposer saw it
     disks: list[str]
+
+
+class BeginStripe(Record):
+    """Number a stripe. Until it is sealed no volume is in it, and it may be dropped."""
+
+    disks: list[str]  # by shard
+    data_shards: int
+    family: int
+
+
+class Seal(Record):
+    """Every shard is synced, so these volumes are read from the stripe, and lose their copies."""
+
+    stripe: int
+    volumes: list[int]  # by slot
+    cuts: list[int]
+    shard_bytes: int
+    mark: int
+    fields: int
+    bytes: int
+
+    @classmethod
+    def of(cls, info: ShardInfo) -> "Seal":
+        sizes = info.fields, info.bytes
+        return cls(info.stripe, info.volumes, info.cuts, info.length, info.mark, *sizes)
 
 
 class Drop(Record):
@@ -270,6 +296,8 @@ AnyRecord = (
     | Open
     | Close
     | Place
+    | BeginStripe
+    | Seal
     | Drop
     | Lengthen
     | Stage

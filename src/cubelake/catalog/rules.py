@@ -17,6 +17,7 @@ from cubelake.catalog import (
     revising,
     simulations,
     stamps,
+    stripes,
 )
 from cubelake.catalog import records as r
 from cubelake.catalog.entries import decode_entry
@@ -44,7 +45,7 @@ class HalfApplied(CubelakeError):
 
 
 def apply_entry(state: State, entry: bytes) -> list[int]:
-    """The outcome of each record: 0 if it was turned down, a volume's number for Open, else 1."""
+    """The outcome of each record: 0 if it was turned down, any new volume's number, else 1."""
     records = decode_entry(entry)
     state.index += 1
     try:
@@ -78,6 +79,10 @@ def apply(state: State, record: r.AnyRecord) -> int:
             return _open(state, record)
         case r.Place():
             return _place(state, record)
+        case r.BeginStripe():
+            return stripes.begin(state, record)
+        case r.Seal():
+            return stripes.seal(state, record)
         case r.Drop():
             return _drop(state, record.volume)
         case r.Abandon():
@@ -182,6 +187,9 @@ def _drop(state: State, number: int) -> bool:
     volume = state.tables.volumes.get(number)
     if volume is None or volume.writer or len(state.contents(number)[0]):
         return False
+    if volume.stripe and any(volume.stripe.volumes):
+        return False
+    stripes.leave(state, volume)
     for name, first, last in volume.spans:
         state.tables.streams[name].forget_volume(number, first, last)
     state.put_volume(number, None)

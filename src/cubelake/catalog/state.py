@@ -78,6 +78,10 @@ class State:
         self.opened_by: defaultdict[Writer, set[int]] = defaultdict(set)
         self.volumes_on: defaultdict[str, set[int]] = defaultdict(set)
         self.by_holders: defaultdict[int, set[int]] = defaultdict(set)  # volumes with so many
+        self.unsealed: dict[int, None] = {}  # volumes with copies
+        self.stripes_of: dict[int, set[int]] = {}  # by family
+        self.empty_stripes: set[int] = set()
+        self._shards = 0
         self._holdings: dict[str, int] = {}
         self._index_volumes(tables.volumes)
 
@@ -186,7 +190,7 @@ class State:
         if before := self.tables.volumes.get(number):
             for disk in before.disks:
                 self.volumes_on[disk].remove(number)
-            self.by_holders[len(before.disks)].remove(number)
+            self._unindex_layout(number, before)
             if before.writer:
                 self.open_volumes.remove(number)
                 self.opened_by[before.writer].remove(number)
@@ -228,7 +232,8 @@ class State:
 
     def missing_copies(self, up: set[str], copies: int) -> int:
         """Of all volumes, if only these disks count."""
-        missing = len(self.tables.volumes) * copies - sum(len(self.volumes_on[n]) for n in up)
+        missing = len(self.unsealed) * copies + self._shards
+        missing -= sum(len(self.volumes_on[disk]) for disk in up)
         for count, numbers in self.by_holders.items():
             for number in numbers if count > copies else ():  # A surplus makes up for no other.
                 missing += max(0, len(up.intersection(self.tables.volumes[number].disks)) - copies)
@@ -286,12 +291,30 @@ class State:
         for streams in by_variables.values():
             self.enrol(tuple(streams), streams[0].roster.variables.tolist())
 
+    def _unindex_layout(self, number: int, volume: Volume) -> None:
+        if volume.stripe:
+            self.stripes_of[volume.stripe.family].remove(number)
+            if not self.stripes_of[volume.stripe.family]:
+                del self.stripes_of[volume.stripe.family]
+            self._shards -= len(volume.disks)
+            self.empty_stripes.discard(number)
+        elif volume.disks:
+            self.by_holders[len(volume.disks)].remove(number)
+            del self.unsealed[number]
+
     def _index_volumes(self, volumes: dict[int, Volume]) -> None:
         on: defaultdict[str, list[int]] = defaultdict(list)  # Sets are slow to fill in turns.
         for number, volume in volumes.items():
             for disk in volume.disks:
                 on[disk].append(number)
-            self.by_holders[len(volume.disks)].add(number)
+            if volume.stripe:
+                self.stripes_of.setdefault(volume.stripe.family, set()).add(number)
+                self._shards += len(volume.disks)
+                if not any(volume.stripe.volumes):
+                    self.empty_stripes.add(number)
+            elif volume.disks:
+                self.by_holders[len(volume.disks)].add(number)
+                self.unsealed[number] = None
             if volume.writer:
                 self.open_volumes.add(number)
                 self.opened_by[volume.writer].add(number)

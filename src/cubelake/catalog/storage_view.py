@@ -1,8 +1,11 @@
 """The half of the catalog's view that says where bytes lie: volumes, disks and unfinished steps."""
 
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Collection, Iterator, Mapping, Set
+
+import numpy as np
 
 from cubelake.catalog import forgetting
+from cubelake.catalog.runs import IN_VOLUME
 from cubelake.catalog.state import State
 from cubelake.catalog.tables import Staged, Volume, Writer
 from cubelake.membership.register import Enrolled
@@ -73,6 +76,16 @@ class StorageView:
         return self._state.by_holders
 
     @property
+    def unsealed(self) -> Collection[int]:
+        """The volumes that have copies."""
+        return self._state.unsealed
+
+    @property
+    def stripes_of(self) -> Mapping[int, Set[int]]:
+        """By family: the lowest variable of their volumes."""
+        return self._state.stripes_of
+
+    @property
     def staged(self) -> Mapping[str, Staged]:
         return self._tables.staged
 
@@ -88,6 +101,37 @@ class StorageView:
 
     def staged_in(self, number: int) -> Ints:
         return self._state.staged_in(number)
+
+    def staging(self) -> set[int]:
+        """The volumes that hold parts of unfinished steps."""
+        return set(self._state.staged_fields()[:, 1].tolist())
+
+    def unsealed_bytes(self) -> int:
+        """Of GRIB, in the volumes that have copies."""
+        return sum(self._tables.volumes[number].bytes for number in self.unsealed)
+
+    def empty_stripes(self) -> list[int]:
+        """Those that no volume is in: any more, or yet."""
+        return sorted(self._state.empty_stripes)
+
+    def first_variable(self, number: int) -> int:
+        """The lowest that has a field in the volume."""
+        lowest = []
+        for name, first, last in self._tables.volumes[number].spans:
+            stream = self._tables.streams[name]
+            runs, tracks = stream.runs_around(first, last)
+            own = np.isin(stream.roster.tracks, tracks[runs[:, IN_VOLUME] == number])
+            lowest += stream.roster.variables[own][:1].tolist()
+        return int(min(lowest, default=0))
+
+    def last_expiry(self, number: int) -> float:
+        """Of any step that may have a field in the volume."""
+        ends = [0.0]
+        for name, first, last in self._tables.volumes[number].spans:
+            stream = self._tables.streams[name]
+            start, stop = max(0, first - stream.first_kept), max(0, last + 1 - stream.first_kept)
+            ends.append(float(stream.expiry_array()[start:stop].max(initial=0)))
+        return max(ends)
 
     def is_spent(self, volume: Volume) -> bool:
         return self._state.is_spent(volume)

@@ -22,6 +22,18 @@ Cursors = dict[tuple[str, str], int]  # by stream and name
 VARIABLES_A_PAGE = 256
 
 
+class Stripe(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
+    """What makes a volume a stripe: see stripes.py."""
+
+    data_shards: int
+    family: int  # the lowest variable of its volumes. Those of one family merge, and share disks.
+    volumes: tuple[int, ...] = ()  # by slot; 0 for one that has left
+    cuts: tuple[int, ...] = ()  # where on a grid each data shard but the first begins
+    shard_bytes: int = 0  # 0 until it is sealed
+    mark: int = 0  # in the header of each of its shards
+    successors: tuple[int, ...] = ()  # the stripes that volumes have left it for
+
+
 class Volume(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """Fields that one gateway appended to the same few disks. Any of them may lack some."""
 
@@ -31,6 +43,9 @@ class Volume(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
     spans: tuple[Span, ...] = ()  # that have fields in it
     fields: int = 0
     bytes: int = 0
+    sealed_in: int = 0  # a stripe. It then has disks only after a lost field was restored.
+    slot: int = 0  # in that stripe
+    stripe: Stripe | None = None  # if it is one
 
 
 class Known(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):

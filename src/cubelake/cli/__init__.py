@@ -23,6 +23,7 @@ COMMANDS = {
     "withdraw": "ingest:withdraw",
     "publish": "projects:publish",
     "quota": "projects:quota",
+    "seal": "seal:seal",
     "drain": "drain:drain",
     "settle": "settle:settle",
     "cleanup": "cleanup:cleanup",

@@ -24,6 +24,7 @@ from cubelake.errors import Unavailable
 from cubelake.model.status import NodeStatus, SiteStatus
 
 Report = dict[str, Any]
+SEALED_SIZE = 1.1  # about, beside the GRIB
 RENEW = 60 * 86400.0  # before a certificate ends
 
 
@@ -115,6 +116,9 @@ def _summary(seen: SiteStatus) -> list[str]:
     free = sum(node.free_bytes for node in seen.nodes if node.up and not node.draining)
     members = [m.name if m.healthy else f"{m.name} (NOT READY: {m.note})" for m in catalog.members]
     lost = f"{counted(seen.lost_fields, 'field')}. Send again: {', '.join(seen.lost_streams)}"
+    data, parity = seen.code or (1, seen.copies - 1)
+    cost = (data + parity) / data * (SEALED_SIZE if seen.code else 1)
+    code = f"{data}+{parity} shards, of which any {parity} may be lost"
     ending = (
         seen.certificate_end if (seen.certificate_end or math.inf) < seen.time + RENEW else None
     )
@@ -135,7 +139,7 @@ def _summary(seen: SiteStatus) -> list[str]:
         ),
         *([f"members: {', '.join(members)}"] if members else []),
         f"space:   {size_text(used)} used, {size_text(free)} free:"
-        f" room for {size_text(free // seen.copies)} of GRIB, {seen.copies} times over",
+        f" room for {size_text(int(free / cost))} of GRIB, {cost:.2g} times over",
         f"full:    {time_text(seen.full_at) if seen.full_at else 'not within 30 years'},"
         f" at {size_text(round(seen.intake * 86400))} of GRIB a day, expiry counted",
         *(
@@ -144,6 +148,7 @@ def _summary(seen: SiteStatus) -> list[str]:
             + f" in {counted(one.simulations, 'simulation')}"
             for one in seen.projects
         ),
+        *([f"sealing: {seen.unsealed_share:.0%} not yet sealed; {code}"] if seen.code else []),
         f"copies:  {seen.missing_copies:,} missing,"
         f" {counted(seen.repairs_waiting - seen.repairs_sweeping, 'volume')} waiting for repair"
         + (f", {seen.repairs_sweeping:,} for a routine check" if seen.repairs_sweeping else ""),

@@ -23,6 +23,7 @@ from cubelake.client.read.download import Download, GribBytes, download_bytes, d
 from cubelake.client.read.listing import Keys
 from cubelake.client.result import Result
 from cubelake.client.results.regions import Asked
+from cubelake.client.sealing import seal_sites
 from cubelake.client.subscription import Followed, Subscription
 from cubelake.client.write.affinity import Affinity
 from cubelake.client.write.step import Step
@@ -40,7 +41,7 @@ from cubelake.model.api import (
     Withdrawn,
 )
 from cubelake.model.simulations import Simulations
-from cubelake.model.status import ProjectUse
+from cubelake.model.status import ProjectUse, SealProgress
 from cubelake.query import jsonable
 from cubelake.query.events import split_selector
 
@@ -331,6 +332,16 @@ class Lake:
         return self.call(
             "POST", "/v1/admin/drain", {"node": node, "drain": drain}, site or self.site
         )
+
+    def seal(self, site: str | None = None, timeout: float | None = None) -> None:
+        """Seal now whatever can be, at one site or all. Returns once its copies are freed."""
+
+        def order(name: str, before: int | None) -> SealProgress:
+            return msgspec.convert(
+                self.call("POST", "/v1/admin/seal", {"before": before}, name), SealProgress
+            )
+
+        seal_sites(order, [site] if site else self.sites, timeout)
 
     def issue_token(
         self,

@@ -20,11 +20,12 @@ from cubelake.gateway.upkeep.enrolment import enrol_disks
 from cubelake.gateway.upkeep.forgetting import forget_spent_streams
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.upkeep.rereading import reread_stored_fields
+from cubelake.gateway.upkeep.sealing.orders import SealNow
 from cubelake.gateway.upkeep.upgrade import upgrade_when_ready
 from cubelake.gateway.writing.ingest import Ingest
 from cubelake.membership.gateways import Greet, Presence, Recollect
 from cubelake.model.formats import NEWEST_FORMAT
-from cubelake.model.status import SiteStatus
+from cubelake.model.status import SealProgress, SiteStatus
 from cubelake.process import until_tick
 from cubelake.runtime import runtime
 from cubelake.security.tokens import Identity
@@ -51,6 +52,7 @@ class Gateway:
         self._reporter = Reporter(site)
         self.metrics = site.metrics
         site.handlers |= {Greet: self._greet, Recollect: site.catalog.recollect}
+        site.handlers[SealNow] = self._seal_now
 
     def start(self) -> None:
         site, beat = self.site, self.site.settings.heartbeat
@@ -64,6 +66,7 @@ class Gateway:
         site.background.repeat(self.ingest.volumes.close_unused, beat)
         site.background.repeat(self._janitor.look_around, beat)
         site.background.repeat(self._janitor.checkpoint, beat)
+        site.background.repeat(self._janitor.rebalance, 4 * beat)
         site.background.repeat(self._janitor.take_stock, site.settings.scrub_pause)
         site.background.repeat(lambda: upgrade_when_ready(site), beat)
         site.background.repeat(lambda: reread_stored_fields(site), beat)
@@ -86,6 +89,11 @@ class Gateway:
         due = runtime().monotonic() + pause
         await asyncio.sleep(pause)
         self.metrics.count_stall(max(0.0, runtime().monotonic() - due))
+
+    async def _seal_now(self, call: SealNow, body: memoryview) -> SealProgress | None:
+        self.ingest.volumes.retire_before(call.before)
+        await self.site.catalog.sync()
+        return self._janitor.hurry_sealing(call.before)
 
     async def _greet(self, call: Greet, body: memoryview) -> Presence:
         catalog = self.site.catalog

@@ -24,6 +24,7 @@ from cubelake.catalog.witnesses import longest_history
 from cubelake.config import GatewayConfig
 from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.gateway.site import Site
+from cubelake.gateway.upkeep.sealing.finding import FoundStripe, find_stripes, unrecorded_in
 from cubelake.membership.gateways import Memory, Recollect
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.register import new_disk_name
@@ -57,6 +58,7 @@ class Findings:
     held: dict[NodeLink, set[int]]  # volumes
     # By volume, then node: fields that the state does not name.
     unrecorded: dict[int, dict[NodeLink, Places]] = field(default_factory=dict)
+    stripes: dict[int, FoundStripe] = field(default_factory=dict)  # that the state does not name
 
     @property
     def view(self) -> View:
@@ -67,8 +69,13 @@ class Findings:
 
     def volumes_not_found(self) -> int:
         found = set[int]().union(*self.held.values())
+        found = found.union(*(stripe.info.volumes for stripe in self.stripes.values()))
         volumes = self.state.tables.volumes
-        return sum(1 for number in volumes.keys() - found if volumes[number].fields)
+        return sum(
+            1
+            for number in volumes.keys() - found
+            if volumes[number].fields and volumes[number].disks
+        )
 
 
 @contextlib.asynccontextmanager
@@ -123,6 +130,7 @@ async def survey(site: Site) -> Findings:
         held=dict(zip(heard, map(set, inventories), strict=True)),
     )
     if not findings.whole:
+        findings.stripes = await find_stripes(findings.view, findings.held)
         await _find_unrecorded(findings)
     return findings
 
@@ -135,9 +143,12 @@ async def save_unrecorded(findings: Findings, folder: Path) -> int:
         raise BadRequest(f"{folder} is not empty")
     for number, copies in sorted(findings.unrecorded.items()):
         done: set[tuple[int, int]] = set()
+        holders = findings.stripes[number].holders if number in findings.stripes else b""
         with (folder / f"volume-{number}.grib").open("wb") as file:
             for node, places in copies.items():
-                done |= await _copy_fields(node, number, sorted(places.keys() - done), file)
+                done |= await _copy_fields(
+                    node, number, sorted(places.keys() - done), file, holders
+                )
             file.flush()
             runtime().fsync(file.fileno())
         saved += len(done)
@@ -154,26 +165,47 @@ async def install(site: Site, findings: Findings) -> None:
         state.tables.eras.append(Era(lost_from, new_era()))
     state.tables.rescued = state.index  # A node that returns with lost entries is no stranger.
     if not findings.whole:
-        _allow_for_lost_entries(state, findings.held)
+        _allow_for_lost_entries(state, findings.held, findings.stripes)
     if not await site.store.restore(0, Checkpoint(new_generation(), state.index, state.pack())):
         raise Conflict("the catalog came back meanwhile, so it was left as it is")
 
 
-def _allow_for_lost_entries(state: State, held: dict[NodeLink, set[int]]) -> None:
+def _allow_for_lost_entries(
+    state: State, held: dict[NodeLink, set[int]], stripes: dict[int, FoundStripe]
+) -> None:
     tables = state.tables
     for step, staged in list(tables.staged.items()):
         rules.apply(state, records.Abandon(step, staged.begun))
     rules.apply(state, records.Close(list(state.open_volumes)))
+    _put_stripes_back(state, stripes)
     for node, numbers in held.items():
         tables.next_volume = max(tables.next_volume, max(numbers, default=0) + 1)
         # A lost entry may have moved a volume here, and the old holders may have deleted theirs.
         disk = _name_of_disk(state, node)
         for number in sorted((numbers - state.volumes_on[disk]) & tables.volumes.keys()):
             volume = tables.volumes[number]
-            rules.apply(state, records.Place(number, volume.placed, [*volume.disks, disk]))
+            if not volume.stripe:  # Repair finds a shard wherever it is.
+                rules.apply(state, records.Place(number, volume.placed, [*volume.disks, disk]))
     tables.next_volume += LEAP
     for stream in tables.streams.values():
         stream.sealed = True
+
+
+def _put_stripes_back(state: State, stripes: dict[int, FoundStripe]) -> None:
+    """Their volumes' copies may be gone. What is left of any other is kept aside, not freed."""
+    for number in sorted(state.empty_stripes):
+        rules.apply(state, records.Drop(number))
+    for number, stripe in stripes.items():
+        if state.tables.volumes.keys().isdisjoint(stripe.info.volumes):
+            continue
+        disks = [
+            _name_of_disk(state, node) if node else f"unknown-{index}"
+            for index, node in enumerate(stripe.by_shard)
+        ]
+        after, state.tables.next_volume = max(state.tables.next_volume, number + 1), number
+        rules.apply(state, records.BeginStripe(disks, stripe.info.data_shards, stripe.info.family))
+        rules.apply(state, records.Seal.of(stripe.info))
+        state.tables.next_volume = after
 
 
 def _name_of_disk(state: State, node: NodeLink) -> str:
@@ -206,17 +238,23 @@ async def _find_unrecorded(findings: Findings) -> None:
                     places.pop((column, position), None)
             if places:
                 findings.unrecorded.setdefault(number, {})[node] = places
+    for number, stripe in findings.stripes.items():
+        size = stripe.info.bytes // stripe.info.fields
+        if places := {
+            (c, p): size for c, p in (await unrecorded_in(findings.view, stripe)).tolist()
+        }:
+            findings.unrecorded[number] = {next(iter(stripe.nodes.values())): places}
 
 
 async def _copy_fields(
-    node: NodeLink, volume: int, places: list[tuple[int, int]], file: BinaryIO
+    node: NodeLink, volume: int, places: list[tuple[int, int]], file: BinaryIO, holders: bytes
 ) -> set[tuple[int, int]]:
     """Returns those that the node had intact."""
     copied: set[tuple[int, int]] = set()
     at = 0
     while asked := places[at : at + FETCH_FIELDS]:
         pieces = pieces_at([(volume, *place) for place in asked])
-        reply = await node.bulk.call(Fetch(pieces.tobytes()), timeout=CALL_WAIT)
+        reply = await node.bulk.call(Fetch(pieces.tobytes(), holders), timeout=CALL_WAIT)
         entries, offset = table_of(reply.value, ENTRY_WIDTH), 0
         for length, size in zip(entries[:, LENGTH], table.sizes(entries), strict=True):
             file.write(reply.body[offset : offset + length])

@@ -15,7 +15,7 @@ from cubelake.config import load_config
 from cubelake.errors import BadRequest
 from cubelake.flow.hedging import HedgeBudget, Pace
 from cubelake.gateway.metrics import Metrics
-from cubelake.layout import Layout, Replicated
+from cubelake.layout import Layout, Replicated, Sealed
 from cubelake.membership.belonging import Owner
 from cubelake.membership.gateways import Gateways, Greet
 from cubelake.membership.nodes import Nodes
@@ -77,10 +77,13 @@ class Site:
     def siblings_agree(self) -> bool:
         return all(link.agrees_on(self.config_fingerprint) for link in self.gateways.siblings)
 
-    def layout_of(self, number: int) -> Layout | None:
+    def layout_of(self, number: int) -> Replicated | Sealed | None:
         """None for a volume that the catalog has dropped."""
         volume = self.view.volumes.get(number)
-        return Replicated(volume.disks, self.nodes.copies) if volume else None
+        if volume and volume.stripe:
+            return Sealed(volume.disks, volume.stripe.data_shards)
+        copies = self.nodes.copies if volume and volume.disks else 0  # Else it is in a stripe.
+        return Replicated(volume.disks, copies) if volume else None
 
     def knows_all(self, layout: Layout) -> bool:
         """Whether any of its disks that no node has is gone for good, and not just unheard."""

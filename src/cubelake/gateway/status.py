@@ -9,6 +9,7 @@ from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.upkeep.upgrade import upgrade_waits_for
 from cubelake.gateway.writing.parts import project_staged_for
+from cubelake.layout.sealed import site_code
 from cubelake.membership.gateways import PARTNERS, GatewayLink, Presence
 from cubelake.membership.node_link import NodeLink
 from cubelake.model.status import (
@@ -60,6 +61,7 @@ class Reporter:
             len(up.intersection(k.unwatched)) for k in keepers
         )
         missing = view.missing_copies({d for n, d in disks.items() if n.up}, site.nodes.copies)
+        live, unsealed = view.live_bytes(), site.view.unsealed_bytes()
         known = [one.losses for one in keepers if one.losses]
         losses = max(known, key=lambda one: (one.fields, one.faulty_copies))
         return SiteStatus(
@@ -105,6 +107,12 @@ class Reporter:
             projects=[project_use(view, n) for n in names if manages or n in reader.projects],
             intake=view.intake(now),
             full_at=self._full_at(now),
+            live_bytes=live,
+            unsealed_bytes=unsealed,
+            unsealed_share=min(1.0, unsealed / max(1, live)),
+            code=site_code(site.nodes.health(), site.nodes.copies)
+            if site.settings.sealing
+            else None,
         )
 
     def _has_secrets(self, reader: Identity) -> bool:

@@ -16,6 +16,11 @@ class DiskHealth:
     free: int = 0  # bytes
     room: float = 0.0  # the share of its space that is free
     replaces: frozenset[str] = frozenset()  # disks that its node had before
+    used: int = 0  # bytes, but for those kept aside
+
+    @property
+    def fill(self) -> float:
+        return self.used / max(1, self.used + self.free)
 
 
 @dataclass(frozen=True, slots=True)

@@ -95,12 +95,15 @@ def choose_replacements(
     ]
 
     def rank(disk: DiskHealth) -> tuple[bool, bool, float]:
-        """Rendezvous hashing: each disk comes first for a share that follows its free space."""
-        draw = -math.log(_dice(neighbours, lost, disk.name)) / disk.free
-        return disk.lagging, disk.replaces.isdisjoint(lost), draw
+        return disk.lagging, disk.replaces.isdisjoint(lost), rendezvous(disk, neighbours, lost)
 
     beside = [health.disks[name] for name in staying if name in health.disks]
     return [disk.name for disk in spread(sorted(candidates, key=rank), beside, wanted)]
+
+
+def rendezvous(disk: DiskHealth, *seed: object) -> float:
+    """Each disk has the least for a share of the seeds that follows its free space."""
+    return -math.log(_dice(*seed, disk.name)) / disk.free
 
 
 def spread(candidates: Sequence[T], beside: Sequence[T], wanted: int) -> list[T]:

@@ -2,10 +2,18 @@
 
 from collections.abc import Container
 from dataclasses import dataclass
+from typing import NamedTuple
 
-from cubelake.layout.base import Layout, Refill
+from cubelake.layout.base import Layout
 from cubelake.layout.health import Health
 from cubelake.layout.placement import choose_replacements
+
+
+class Refill(NamedTuple):
+    """That a disk make good whatever it lacks of a volume, from these others."""
+
+    disk: str
+    sources: tuple[str, ...]
 
 
 @dataclass(slots=True)
@@ -13,14 +21,17 @@ class Replicated(Layout):
     disks: tuple[str, ...]
     copies: int  # that it should have. It has more disks while it moves.
 
-    def read_from(self) -> tuple[str, ...]:
-        return self.disks
+    def margin(self, sound: Container[str]) -> int:
+        return sum(name in sound for name in self.disks) - 1
 
     def lacking(self, sound: Container[str]) -> int:
         return max(0, self.copies - sum(name in sound for name in self.disks))
 
     def grown(self, health: Health, size: int, neighbours: object) -> tuple[str, ...]:
-        """One that is up and fails writes is replaced at once. A silent one is waited for."""
+        """Its disks, and any new ones that it needs: mostly the same for equal `neighbours`.
+
+        One that is up and fails writes is replaced at once. A silent one is waited for.
+        """
         known = health.disks
         staying = [
             name
@@ -44,6 +55,7 @@ class Replicated(Layout):
         ]
 
     def shrunk(self, complete: Container[str]) -> tuple[str, ...]:
+        """The disks that it keeps, now that these are known to be complete."""
         if self.lacking(complete):
             return self.disks
         return tuple(name for name in self.disks if name in complete)[: self.copies]

@@ -137,6 +137,7 @@ class Nodes:
                 free=node.free,
                 room=node.room,
                 replaces=frozenset(former[node.name]),
+                used=node.vitals.used - node.vitals.aside if node.vitals else 0,
             )
             for disk, node in self.by_disk.items()
         }

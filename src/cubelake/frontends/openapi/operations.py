@@ -6,13 +6,19 @@ from typing import Any, TypedDict
 from cubelake.frontends.conversion.orders import MEDIA
 from cubelake.frontends.formats import FORMATS
 from cubelake.gateway.http.events import CursorQuery, EventsQuery
-from cubelake.gateway.http.operations import DrainOrder, QuotaOrder, Revocation, TokenOrder
+from cubelake.gateway.http.operations import (
+    DrainOrder,
+    QuotaOrder,
+    Revocation,
+    SealOrder,
+    TokenOrder,
+)
 from cubelake.gateway.http.simulations import SimulationsQuery
 from cubelake.gateway.http.writes import AtSite, IngestQuery
 from cubelake.model import api
 from cubelake.model.answer import CONTENT_TYPE
 from cubelake.model.simulations import Simulations
-from cubelake.model.status import ProjectUse, SiteStatus
+from cubelake.model.status import ProjectUse, SealProgress, SiteStatus
 
 GRIB = "application/octet-stream"
 
@@ -124,6 +130,8 @@ OPERATIONS = [
               example={"subject": "ana"}),
     Operation("drain", "POST", "/v1/admin/drain", "admin",
               "Move a node's copies elsewhere", DrainOrder, DrainOrder),
+    Operation("seal", "POST", "/v1/admin/seal", "admin",
+              "Seal now whatever can be. Repeat it until nothing waits", SealProgress, SealOrder),
     Operation("reload", "POST", "/v1/admin/reload", "admin",
               "Reread nodes, sites and routes from the config", Reloaded),
 ]

@@ -11,6 +11,7 @@ from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
 from cubelake.gateway.access import revocation_name
 from cubelake.gateway.http.common import GATEWAY, authorize, note, read_body, reply
 from cubelake.gateway.status import project_use
+from cubelake.gateway.upkeep.sealing.orders import seal_now
 from cubelake.model.api import Sites
 from cubelake.query import parse_expiry
 from cubelake.security import tokens
@@ -29,6 +30,10 @@ class QuotaOrder(msgspec.Struct, forbid_unknown_fields=True):
 
     project: str
     bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)] | None
+
+
+class SealOrder(msgspec.Struct, forbid_unknown_fields=True):
+    before: Annotated[int, msgspec.Meta(gt=0, lt=1 << 62)] | None = None
 
 
 class TokenOrder(msgspec.Struct, forbid_unknown_fields=True):
@@ -103,6 +108,13 @@ async def set_quota(request: web.Request) -> web.Response:
     note(project=tokens.check_project(order.project), quota=order.bytes)
     await site.catalog.propose(SetQuota(order.project, order.bytes))
     return reply(project_use(site.view, order.project))
+
+
+@routes.post("/v1/admin/seal")
+async def seal(request: web.Request) -> web.Response:
+    authorize(request, "admin")
+    order = await read_body(request, SealOrder) if request.can_read_body else SealOrder()
+    return reply(await seal_now(request.app[GATEWAY].site, order.before))
 
 
 @routes.post("/v1/admin/tokens")

@@ -117,6 +117,7 @@ class Batcher:
                 share.off_grid[name] = str(error)
                 gaps.append(Gap(name, np.array([0, rows]).tobytes(), UNCOVERED))
                 continue
+            read.call.grid_cells = grid.size
             total.values += rows * read.values
             work += rows * read.expected.values
             check_work(work, site)

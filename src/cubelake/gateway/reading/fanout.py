@@ -11,11 +11,12 @@ import numpy as np
 from cubelake.errors import PeerBug, Unavailable
 from cubelake.flow.hedging import Hedging, first_of
 from cubelake.flow.tasks import all_of
-from cubelake.gateway.reading.routing import route
+from cubelake.gateway.reading.routing import into_stripes, route
 from cubelake.gateway.site import Site
+from cubelake.gateway.stripes import pack_holders
 from cubelake.membership.node_link import NodeLink
 from cubelake.model.arrays import Ints
-from cubelake.model.pieces import COUNT, VOLUME, Address, pieces_at, rows_of, table_of
+from cubelake.model.pieces import COUNT, VOLUME, Address, cut, pieces_at, rows_of, table_of
 from cubelake.node.calls import Read, Tiles
 from cubelake.query.gaps import LOST, UNREACHABLE
 from cubelake.runtime import runtime
@@ -23,6 +24,7 @@ from cubelake.transport import Reply
 
 LEAST_HEDGE_DELAY = 0.04
 DIGEST_BYTES = 16
+CHECKED_BYTES = 64 << 20  # of messages, in one read
 
 
 @dataclass(slots=True)
@@ -70,7 +72,9 @@ class Fanout:
         except Unavailable:
             await self._site.nodes.look_for_restarts()
             await self._site.nodes.await_names()
-            pieces, fetched.gaps = self._set_gaps_aside(pieces, asked)
+            pieces, gaps = self._set_gaps_aside(self._in_stripes(pieces), asked)
+            for reason, own in gaps:
+                fetched += await self._from_stripes(reason, own)
             groups = self._assign(pieces, asked) if len(pieces) else {}
         if not asked.tried:
             self._site.metrics.fan_out.observe(len(groups))
@@ -79,9 +83,26 @@ class Fanout:
         return fetched
 
     def _assign(self, pieces: Ints, asked: Asked) -> dict[NodeLink, Ints]:
+        call, pace = self._call, self._pace.ratio
         return route(
-            self._site, pieces, self._cost, asked.tried, self._call.ranges, self._pace.ratio
+            self._site, pieces, self._cost, asked.tried, call.ranges, pace, call.grid_cells
         )
+
+    def _in_stripes(self, pieces: Ints, *, despite_copies: bool = False) -> Ints:
+        numbers, which = np.unique(pieces[:, VOLUME], return_inverse=True)
+        return into_stripes(
+            self._site, pieces, numbers.tolist(), which, despite_copies=despite_copies
+        )
+
+    async def _from_stripes(self, reason: str, pieces: Ints) -> Fetched:
+        """What no copy gives. A sealed volume has copies again once a lost field is restored."""
+        moved = self._in_stripes(pieces, despite_copies=True)
+        is_sealed = moved[:, VOLUME] != pieces[:, VOLUME]
+        fetched = await self.read(moved[is_sealed]) if is_sealed.any() else Fetched()
+        fetched.gaps = [(reason if why == LOST else why, own) for why, own in fetched.gaps]
+        if not is_sealed.all():
+            fetched.gaps.append((reason, pieces[~is_sealed]))
+        return fetched
 
     def _set_gaps_aside(self, pieces: Ints, asked: Asked) -> tuple[Ints, list[tuple[str, Ints]]]:
         reasons: dict[str, list[int]] = {}
@@ -95,7 +116,7 @@ class Fanout:
     def _why_unreadable(self, number: int, asked: Asked) -> str | None:
         site = self._site
         layout = site.layout_of(number)
-        holders = site.nodes.holding(layout.read_from() if layout else ())
+        holders = site.nodes.holding(layout.disks if layout else ())
         if any(node.up and node not in asked.tried for node in holders):
             return None
         certain = layout and asked.lacking.issuperset(holders) and site.knows_all(layout)
@@ -123,7 +144,11 @@ class Fanout:
             return short[0]
 
     async def _ask(self, node: NodeLink, pieces: Ints, asked: Asked, cost: float) -> Fetched:
-        call = msgspec.structs.replace(self._call, pieces=pieces.tobytes(), bulk=self._bulk)
+        late = asked.tried - asked.lacking - {node}
+        holders = pack_holders(self._site, dict.fromkeys(pieces[:, VOLUME].tolist()), late)
+        call = msgspec.structs.replace(
+            self._call, pieces=pieces.tobytes(), bulk=self._bulk, holders=holders
+        )
         node.reading += cost
         began, queued = runtime().monotonic(), node.reading
         expected = self._pace.ratio * queued
@@ -139,7 +164,8 @@ class Fanout:
         self._pace.observe(late=took > expected)
         fetched = Fetched([reply])
         if reply.value.lacking:
-            asked = asked._replace(lacking=asked.lacking | {node})
+            if not reply.value.unsure:
+                asked = asked._replace(lacking=asked.lacking | {node})
             fetched += await self.read(table_of(reply.value.lacking), asked)
         return fetched
 
@@ -154,10 +180,33 @@ async def read_digests(
     if not addresses:
         return []
     call, cost = Read("digests", b"", verify=verify), 1e-4 if verify else 1e-6
-    fetched = await Fanout(site, call, cost, bulk=verify).read(pieces_at(addresses))
+    fetched = await _read_pinned(site, Fanout(site, call, cost, bulk=verify), pieces_at(addresses))
     digests: list[bytes | None] = [None] * len(addresses)
     for reply in fetched.insist(LOST).replies:
         rows = rows_of(b"".join(tile.spans for tile in reply.value.tiles)).tolist()
         for at, row in enumerate(rows):
             digests[row] = bytes(reply.body[at * DIGEST_BYTES :][:DIGEST_BYTES])
     return digests
+
+
+async def count_lost(site: Site, volume: int) -> int:
+    """Reads every message of the volume that must be kept."""
+    if volume not in site.view.volumes or not len(kept := site.view.contents(volume)[0]):
+        return 0
+    size = site.view.volumes[volume].bytes // site.view.volumes[volume].fields
+    fanout = Fanout(site, Read("digests", b"", verify=True), 1e-4 + 1e-8 * size, bulk=True)
+    lost, fields, step = 0, int(kept[:, COUNT].sum()), max(1, CHECKED_BYTES // size)
+    for start in range(0, fields, step):
+        fetched = await _read_pinned(site, fanout, cut(kept, start, min(fields, start + step)))
+        lost += sum(int(pieces[:, COUNT].sum()) for _, pieces in fetched.insist(LOST).gaps)
+    return lost
+
+
+async def _read_pinned(site: Site, fanout: Fanout, pieces: Ints) -> Fetched:
+    """Copies that were sealed and freed unknown to this gateway must not pass for lost."""
+    fetched = await fanout.read(pieces)
+    if not fetched.gaps:
+        return fetched
+    with site.catalog.pinned():
+        await site.catalog.sync()
+        return await fanout.read(pieces)

@@ -1,5 +1,9 @@
-"""Which copy of each volume a read goes to: as few nodes as will do, and idle ones first."""
+"""Which copy of each volume a read goes to: as few nodes as will do, and idle ones first.
 
+A sealed volume is read from its stripe, at the node whose shard has the cells.
+"""
+
+import bisect
 import heapq
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -9,9 +13,11 @@ import xxhash
 
 from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
+from cubelake.gateway.stripes import SLOW
 from cubelake.membership.node_link import NodeLink
 from cubelake.model.arrays import Ints
-from cubelake.model.pieces import COUNT, VOLUME
+from cubelake.model.pieces import COUNT, POSITION, SLOT_POSITIONS, VOLUME
+from cubelake.sealed.head import WHOLE_GRID
 
 PORTION = 0.05  # seconds of work that a node gets before other copies share it
 CALL = 0.02  # as Fanout estimates. With this much in flight, a node is half as attractive.
@@ -34,6 +40,7 @@ def route(
     tried: frozenset[NodeLink],
     cells: bytes,
     pace: float = 1.0,
+    grid_cells: int = 0,
 ) -> dict[NodeLink, Ints]:
     """The pieces for each node, in their order.
 
@@ -41,8 +48,13 @@ def route(
     """
     portion = PORTION / min(pace, 1.0)
     numbers, which = np.unique(pieces[:, VOLUME], return_inverse=True)
+    if site.view.stripes_of:
+        pieces = into_stripes(site, pieces, numbers.tolist(), which)
+        numbers, which = np.unique(pieces[:, VOLUME], return_inverse=True)
     costs = np.bincount(which, pieces[:, COUNT]) * cost
-    held = _bundles(site, numbers.tolist(), costs.tolist(), tried, portion)
+    held = _bundles(
+        site, numbers.tolist(), costs.tolist(), tried, portion, _place_of(cells, grid_cells)
+    )
     shares = _cover(held, xxhash.xxh32_intdigest(cells), portion)
     if len(shares) == 1:
         return dict.fromkeys(shares, pieces)
@@ -54,28 +66,69 @@ def route(
     return {node: grouped[a:b] for node, a, b in zip(shares, [0, *stops], stops, strict=False)}
 
 
+def into_stripes(
+    site: Site, pieces: Ints, numbers: list[int], which: Ints, *, despite_copies: bool = False
+) -> Ints:
+    """The same fields, at their addresses in stripes. Piece i is of volume `numbers[which[i]]`."""
+    volumes, moves = site.view.volumes, list[int]()
+    for number in numbers:
+        volume = volumes.get(number)
+        if volume and volume.sealed_in and (despite_copies or not volume.disks):
+            moves += volume.sealed_in, volume.slot * SLOT_POSITIONS
+        else:
+            moves += number, 0
+    moved, (stripes, shifts) = pieces.copy(), np.array(moves, np.int64).reshape(-1, 2)[which].T
+    moved[:, VOLUME] = stripes
+    moved[:, POSITION] += shifts
+    return moved
+
+
+def _place_of(cells: bytes, grid_cells: int) -> int | None:
+    """Of the middle range, on the scale of a stripe's cuts."""
+    if not (cells and grid_cells):
+        return None
+    ranges = memoryview(cells).cast("q")
+    middle = len(ranges) // 4 * 2
+    return int((ranges[middle] + ranges[middle + 1] - 1) // 2 * WHOLE_GRID // grid_cells)
+
+
 def _bundles(
-    site: Site, numbers: list[int], costs: list[float], tried: frozenset[NodeLink], portion: float
+    site: Site,
+    numbers: list[int],
+    costs: list[float],
+    tried: frozenset[NodeLink],
+    portion: float,
+    on_grid: int | None,
 ) -> dict[NodeLink, list[Bundle]]:
     """Those that each node could serve."""
     volumes = site.view.volumes
-    filling: dict[tuple[str, ...], Bundle] = {}
+    filling: dict[tuple[tuple[str, ...], int | None], Bundle] = {}
     held: defaultdict[NodeLink, list[Bundle]] = defaultdict(list)
     for place, (number, cost) in enumerate(zip(numbers, costs, strict=True)):
-        holders = volume.disks if (volume := volumes.get(number)) else ()
-        bundle = filling.get(holders)
+        holders, shard = volume.disks if (volume := volumes.get(number)) else (), None
+        if volume and volume.stripe and volume.stripe.cuts and on_grid is not None:
+            shard = bisect.bisect_right(volume.stripe.cuts, on_grid)
+        bundle = filling.get((holders, shard))
         if bundle is None or bundle.cost + cost > portion:
-            layout = site.layout_of(number)
-            readers = site.nodes.holding(layout.read_from() if layout else ())
-            usable = [node for node in readers if node.up and node not in tried]
-            if not usable:
-                raise Unavailable(f"no node of {site.name} can serve volume {number}")
-            bundle = filling[holders] = Bundle()
-            for node in usable:
+            bundle = filling[holders, shard] = Bundle()
+            for node in _usable(site, number, holders, shard, tried):
                 held[node].append(bundle)
         bundle.cost += cost
         bundle.places.append(place)
     return held
+
+
+def _usable(
+    site: Site, number: int, holders: tuple[str, ...], shard: int | None, tried: frozenset[NodeLink]
+) -> list[NodeLink]:
+    """The shard's own node if it is well. Any other has to rebuild its bytes."""
+    owner = None if shard is None else site.nodes.by_disk.get(holders[shard])
+    if owner and owner.up and owner not in tried and owner.slowness() <= SLOW:
+        return [owner]
+    usable = [node for node in site.nodes.holding(holders) if node.up and node not in tried]
+    if not usable:
+        raise Unavailable(f"no node of {site.name} can serve volume {number}")
+    return usable
 
 
 def _cover(

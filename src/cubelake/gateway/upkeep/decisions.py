@@ -9,7 +9,7 @@ from enum import Enum, auto
 
 from cubelake.catalog.records import Abandon, Close, Drop, Expire, Place, Record
 from cubelake.catalog.view import View
-from cubelake.layout import Health, Layout
+from cubelake.layout import Health, Layout, Replicated
 from cubelake.node.calls import Delete, Fill, Release
 
 STEPS_MOVED_TOGETHER = 2048
@@ -33,7 +33,14 @@ def is_short(layout: Layout, health: Health) -> bool:
     return layout.lacking([name for name in layout.disks if health.is_staying(name)]) > 0
 
 
-def growth(view: View, number: int, layout: Layout, health: Health) -> list[Record]:
+def by_danger(layouts: Mapping[int, Layout], health: Health) -> list[int]:
+    """Those that have lost several disks, with the nearest to being lost last."""
+    staying = {name for name, disk in health.disks.items() if disk.up}
+    short = [number for number, layout in layouts.items() if layout.lacking(staying) > 1]
+    return sorted(short, key=lambda number: -layouts[number].margin(staying))
+
+
+def growth(view: View, number: int, layout: Replicated, health: Health) -> list[Record]:
     """New disks go into the catalog first, so that no clean-up takes a copy that is being made."""
     volume = view.volumes[number]
     stream, first, _ = min(volume.spans, default=(str(number), 0, 0))
@@ -52,7 +59,7 @@ def fill(view: View, number: int) -> Fill:
     return Fill(number, volume.placed, view.contents(number)[0].tobytes(), [], closed)
 
 
-def shrinking(filled: Fill, layout: Layout, complete: Container[str]) -> Place | None:
+def shrinking(filled: Fill, layout: Replicated, complete: Container[str]) -> Place | None:
     """It deletes nothing: a copy that is left out becomes a stray."""
     disks = layout.shrunk(complete)
     return None if disks == layout.disks else Place(filled.volume, filled.index, list(disks))

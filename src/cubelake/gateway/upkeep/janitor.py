@@ -15,10 +15,12 @@ from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.repair import Repairer
+from cubelake.gateway.upkeep.sealing import balance
+from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.layout import Health
 from cubelake.membership.node_link import NodeLink
-from cubelake.model.status import Losses
+from cubelake.model.status import Losses, SealProgress
 from cubelake.process import Pacer
 from cubelake.runtime import runtime
 
@@ -43,8 +45,14 @@ class Janitor:
     def __init__(self, site: Site) -> None:
         self._site = site
         self.strays = Strays(site, lambda number: self.repairer.worklist.add([number], urgent=True))
-        self.reclaimer = Reclaimer(site, self.strays)
-        self.repairer: Repairer = Repairer(site, self.reclaimer, self.strays)
+        self.sealer = Sealer(
+            site,
+            self.strays,
+            lambda number: self.reclaimer.add(number),
+            lambda numbers: self.repairer.worklist.add(numbers),
+        )
+        self.reclaimer: Reclaimer = Reclaimer(site, self.strays, self.sealer)
+        self.repairer: Repairer = Repairer(site, self.reclaimer, self.strays, self.sealer.review)
         self._view: View | None = None
         self._standings: dict[str, Standing] = {}
         self._unasked: set[str] = set()  # disks whose nodes have not said what they need
@@ -55,6 +63,7 @@ class Janitor:
         self._open: set[int] = set()  # volumes, at the last look
         self._unchecked: set[int] = set()  # volumes that have closed since
         self._lake = ""
+        self._was_idle = False
         self._witness_changes = 0
         self._checkpoint_bytes = 0
         self._next_checkpoint = 0.0
@@ -64,6 +73,8 @@ class Janitor:
         if not self._on_duty:
             self._view = None
             self._unchecked.clear()
+            self.sealer.stand_down()
+            self.repairer.stripes.moves.clear()
             self.repairer.short.clear()
             self.repairer.losses.clear()
             self.repairer.worklist.clear()
@@ -78,9 +89,30 @@ class Janitor:
         if site.siblings_agree():
             await self._forget_removed(view)
         await self._close_orphans(view)
+        self.sealer.look()
         if (now := site.nodes.passed_by_most()) is not None:
             for record in decisions.expiry(view, now, site.settings.abandon_after):
                 await site.catalog.propose(record)
+
+    def hurry_sealing(self, before: int) -> SealProgress | None:
+        if not (self._on_duty and self._view is self._site.view):
+            return None
+        progress = self.sealer.hurry(before)
+        progress.waiting += len(self._unasked & self._site.nodes.answering(self._unasked).keys())
+        progress.waiting += len(self._asking)  # Their disks may have copies that are replaced.
+        return progress
+
+    async def rebalance(self) -> None:
+        """Only while nothing needs repair, and the last round's shards have left their disks."""
+        site, repairer = self._site, self.repairer
+        is_idle = not (
+            repairer.stripes.moves or len(repairer.worklist) or len(self.strays.worklist)
+        )
+        was_idle, self._was_idle = self._was_idle, is_idle  # Heartbeats have brought the new sizes.
+        if is_idle and was_idle and self._view is site.view and site.siblings_agree():
+            for number, giver, taker in balance.moves(site.view, site.nodes.health()):
+                repairer.stripes.moves[number], self._was_idle = (giver, taker), False
+            repairer.worklist.add(list(repairer.stripes.moves))
 
     async def checkpoint(self) -> None:
         """When the log has grown as large as the state, or a witness may have lost its records."""
@@ -145,6 +177,8 @@ class Janitor:
         self._unseen_volume, self._unseen_entry = view.next_volume, view.index + 1
         self._open = set(view.open_volumes)
         self._site.background.spawn(self._find_expired(view))
+        self.sealer.take_over()
+        self.reclaimer.worklist.add(view.empty_stripes())
         for holders, some in view.by_holders.items():
             if holders != self._site.nodes.copies:
                 self.repairer.worklist.add(some, urgent=True)
@@ -179,6 +213,10 @@ class Janitor:
             # A disk that has only just fallen silent calls for nothing yet.
             if standing.leaving or (before and standing.session):
                 repairs.add(view.volumes_on[disk], urgent=standing.leaving)
+            if standing.gone:
+                layouts = {n: self._site.layout_of(n) for n in sorted(view.volumes_on[disk])}
+                known = {number: layout for number, layout in layouts.items() if layout}
+                repairs.put_first(decisions.by_danger(known, health))
             if standing.session:
                 if before:
                     self.reclaimer.worklist.add(view.volumes_on[disk])
@@ -209,7 +247,9 @@ class Janitor:
 
     async def _watch_volumes(self, view: View) -> None:
         opened = range(self._unseen_volume, view.next_volume)
-        closed = self._open.union(opened) - view.open_volumes
+        stripes = {n for n in opened if n in view.volumes and view.volumes[n].stripe}
+        self.reclaimer.worklist.add(sorted(stripes))  # in case that another janitor began them
+        closed = self._open.union(opened) - view.open_volumes - stripes
         shrunk = view.shrunk_since(self._unseen_entry)
         self._unseen_volume, self._unseen_entry = view.next_volume, view.index + 1
         self._open = set(view.open_volumes)

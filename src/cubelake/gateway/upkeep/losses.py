@@ -11,6 +11,7 @@ MOST_NAMED = 100
 class LossRecord:
     def __init__(self) -> None:
         self._found: dict[int, tuple[int, int]] = {}  # faulty copies and lost fields, by volume
+        self._sealed: dict[int, tuple[int, int]] = {}  # its stripe and lost fields, by volume
 
     def note(self, volume: int, lacking: Sequence[int | None], *, all_asked: bool) -> None:
         """`lacking`: the fields that each holder still lacks, having tried all the others.
@@ -24,12 +25,32 @@ class LossRecord:
         if faulty := sum(count != 0 for count in lacking):
             self._found[volume] = faulty, least if certain else min(least, before)
 
+    def note_faulty(self, stripe: int, shards: int) -> None:
+        self._found.pop(stripe, None)
+        if shards:
+            self._found[stripe] = shards, 0
+
+    def note_lost(self, volume: int, stripe: int, fields: int) -> None:
+        """It holds for as long as the volume is in that stripe."""
+        self._sealed.pop(volume, None)
+        if fields:
+            self._sealed[volume] = stripe, fields
+
     def clear(self) -> None:
         self._found.clear()
+        self._sealed.clear()
 
     def summary(self, view: View) -> Losses:
         volumes = view.volumes
-        self._found = found = {n: own for n, own in self._found.items() if n in volumes}
+        self._found = {
+            n: own for n, own in self._found.items() if n in volumes and volumes[n].disks
+        }
+        self._sealed = {
+            n: own
+            for n, own in self._sealed.items()
+            if n in volumes and volumes[n].sealed_in == own[0]
+        }
+        found = {number: (0, lost) for number, (_, lost) in self._sealed.items()} | self._found
         streams = {span[0] for n, (_, lost) in found.items() if lost for span in volumes[n].spans}
         return Losses(
             faulty_copies=sum(faulty for faulty, _ in found.values()),

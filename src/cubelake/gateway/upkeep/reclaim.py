@@ -2,21 +2,25 @@
 
 import asyncio
 
+from cubelake.catalog.records import Drop
 from cubelake.catalog.view import View
 from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.readers import await_readers
+from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.gateway.upkeep.worklist import Worklist
 from cubelake.membership.node_link import NodeLink
-from cubelake.node.calls import Inventory
+from cubelake.model.pieces import COUNT
+from cubelake.node.calls import Delete, Inventory
 
 WORKERS = 64  # most are waiting for readers
 CALL_WAIT = 60.0
 
 
 class Reclaimer:
-    def __init__(self, site: Site, strays: Strays) -> None:
+    def __init__(self, site: Site, strays: Strays, sealer: Sealer) -> None:
+        self._sealer = sealer
         self._site = site
         self._strays = strays
         self.worklist = Worklist(self._reclaim, WORKERS, site.background)
@@ -48,17 +52,50 @@ class Reclaimer:
     async def _reclaim(self, number: int) -> bool:
         """A node that misses its call is told when it returns, or at the next stock-taking."""
         site = self._site
-        layout = site.layout_of(number)
+        volume, layout = site.view.volumes.get(number), site.layout_of(number)
+        if volume and volume.stripe:
+            return await self._reclaim_stripe(number)
         plan = decisions.reclaiming(site.view, number) if layout else None
         if not (layout and plan):
             return True
+        if plan.expired:
+            self._sealer.note_live(number, int(site.view.contents(number)[0][:, COUNT].sum()))
         await await_readers(site, plan.index)
+        if plan.expired and self._sealer.is_using(number):
+            return False
         if plan.record:
             self._strays.note_drop(number, plan.expired)
             if not await site.catalog.propose(plan.record):
                 return True
+            self._sealer.forget(number)
         calls = dict.fromkeys(self._strays.disks_with(number), plan.to_strays)
         calls |= dict.fromkeys(layout.disks, plan.to_holders)
         nodes = site.nodes.answering(calls)
         await asyncio.gather(*[n.control.ask(calls[disk], CALL_WAIT) for disk, n in nodes.items()])
+        return True
+
+    async def _reclaim_stripe(self, number: int) -> bool:
+        """It goes once no volume is in it, and those that took any of them over are sound."""
+        site = self._site
+        volume, index = site.view.volumes[number], site.view.index
+        assert volume.stripe
+        if any(volume.stripe.volumes):
+            self._sealer.review(number)
+            return True
+        await await_readers(site, index)
+        if self._sealer.is_using(number) or not await self._strays.are_sound(
+            volume.stripe.successors
+        ):
+            return False
+        if site.view.volumes.get(number) != volume:
+            return False
+        self._strays.note_drop(number, b"")
+        if await site.catalog.propose(Drop(number)):
+            self._sealer.forget(number)
+            call = Delete([number], site.view.index, "replaced")
+            nodes = site.nodes.answering([*volume.disks, *self._strays.disks_with(number)])
+            with self._strays.deleting():
+                await asyncio.gather(
+                    *[node.control.ask(call, CALL_WAIT) for node in nodes.values()]
+                )
         return True

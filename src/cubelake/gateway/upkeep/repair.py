@@ -3,17 +3,21 @@
 import asyncio
 import logging
 from collections import OrderedDict
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from cubelake.catalog.records import Place
 from cubelake.errors import CubelakeError
 from cubelake.gateway.site import Site
+from cubelake.gateway.stripes import sealed_origins
 from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.losses import LossRecord
 from cubelake.gateway.upkeep.reclaim import Reclaimer
+from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.gateway.upkeep.worklist import Worklist
+from cubelake.layout import Replicated, Sealed
 from cubelake.membership.node_link import NodeLink
 from cubelake.node.calls import Fill
 from cubelake.runtime import runtime
@@ -23,12 +27,15 @@ LEAST_WORKERS = 4
 
 
 class Repairer:
-    def __init__(self, site: Site, reclaimer: Reclaimer, strays: Strays) -> None:
+    def __init__(
+        self, site: Site, reclaimer: Reclaimer, strays: Strays, review: Callable[..., None]
+    ) -> None:
         self._site = site
         self._reclaimer = reclaimer
         self._strays = strays
         self.losses = LossRecord()
-        workers = max(LEAST_WORKERS, len(site.config.sites[site.name].nodes) // 2)
+        self.stripes = StripeRepairer(site, strays, self.losses, review)
+        workers = max(LEAST_WORKERS, len(site.config.sites[site.name].nodes))
         self.worklist = Worklist(self._repair, workers, site.background)
         self.short: OrderedDict[int, None] = OrderedDict()  # volumes that may want a disk
         # A later commit may name fields that a holder took, and lost, before the repair.
@@ -42,6 +49,10 @@ class Repairer:
             return True
         if not (site.siblings_agree() or site.nodes.by_disk.keys() >= set(layout.disks)):
             return False  # A disk that is unknown here may be new, not removed.
+        if isinstance(layout, Sealed):
+            if decisions.is_short(layout, site.nodes.health()):
+                self.short[number] = None
+            return await self.stripes.repair(number, layout)
         for record in decisions.growth(site.view, number, layout, site.nodes.health()):
             if isinstance(record, Place):
                 added = record.disks[len(layout.disks) :]
@@ -52,17 +63,21 @@ class Repairer:
     async def _fill(self, number: int) -> bool:
         site = self._site
         layout, health, nodes = site.layout_of(number), site.nodes.health(), site.nodes.by_disk
-        if layout is None:
+        if not (isinstance(layout, Replicated) and layout.disks):
             return True
         if decisions.is_short(layout, health):
             self.short[number] = None
         if number in site.view.open_volumes:
             self.repaired_while_open.add(number)
         call, refills = decisions.fill(site.view, number), layout.refills(health)
+        call.sealed = sealed_origins(site, number)
         all_asked = all(n.up for n in site.nodes.holding(layout.disks)) and site.knows_all(layout)
         lacking = await asyncio.gather(
             *[self._ask(nodes[r.disk], call, [nodes[one] for one in r.sources]) for r in refills]
         )
+        volume = site.view.volumes.get(number)
+        if volume and volume.sealed_in and volume.placed != call.index:
+            return False  # It was sealed meanwhile, and its copies may have been freed.
         self.losses.note(number, lacking, all_asked=all_asked)
         complete = [one.disk for one, count in zip(refills, lacking, strict=True) if count == 0]
         if record := decisions.shrinking(call, layout, complete):

@@ -5,23 +5,28 @@ copies were read and found sound. One that turns out to be needed becomes a hold
 """
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from weakref import WeakValueDictionary
 
 from cubelake.catalog.records import Place
 from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
 from cubelake.gateway.upkeep.readers import await_readers
+from cubelake.gateway.upkeep.sealing.inspection import inspect, sound_shards
 from cubelake.gateway.upkeep.worklist import Worklist
 from cubelake.layout import Layout
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.recognition import hold_same_fields
 from cubelake.node.calls import Delete, Verify
+from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
 WORKERS = 16
 CALL_WAIT = 60.0
 REMEMBERED_DROPS = 4096
+TRUSTED_FOR = 60.0  # a stripe, after every shard of it was read back
 
 
 class Strays:
@@ -31,14 +36,19 @@ class Strays:
         self.worklist = Worklist(self._settle, WORKERS, site.background)
         self._on_disk: dict[str, set[int]] = {}
         self._expired: dict[int, bytes] = {}  # of volumes dropped lately, for a node that missed it
+        self._moved: set[tuple[int, str]] = set()  # shards that were moved to even out the disks
+        self._read_back: dict[int, float] = {}  # stripes, in order, and when
+        self._rereading: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
+        self._deletions = 0
 
     def found(self, disk: str, numbers: list[int]) -> None:
         """All that the disk has."""
         self._on_disk[disk] = set(numbers)
         self.worklist.add(numbers)
 
-    def left_behind(self, number: int, disks: Iterable[str]) -> None:
+    def left_behind(self, number: int, disks: Iterable[str], *, moved: bool = False) -> None:
         for disk in disks:
+            (self._moved.add if moved else self._moved.discard)((number, disk))
             self._on_disk.setdefault(disk, set()).add(number)
         self.worklist.add([number])
 
@@ -50,8 +60,119 @@ class Strays:
         if len(self._expired) > REMEMBERED_DROPS:
             del self._expired[next(iter(self._expired))]
 
+    def trust(self, stripe: int) -> None:
+        """Every shard of it has just been read back."""
+        now = runtime().monotonic()
+        self._read_back.pop(stripe, None)
+        self._read_back[stripe] = now
+        while self._read_back[oldest := next(iter(self._read_back))] + TRUSTED_FOR < now:
+            del self._read_back[oldest]
+
+    async def are_sound(self, stripes: Iterable[int]) -> bool:
+        """These, or for any that was emptied in its turn, those that followed it."""
+        for number in stripes:
+            volume = self._site.view.volumes.get(number)
+            if stripe := volume and volume.stripe:
+                if not any(stripe.volumes):
+                    if not await self.are_sound(stripe.successors):
+                        return False
+                elif not all(await self._check_stripe(number)):
+                    return False
+        return True
+
+    @contextlib.contextmanager
+    def deleting(self) -> Iterator[None]:
+        self._deletions += 1
+        try:
+            yield
+        finally:
+            self._deletions -= 1
+
+    def count_replaced(self, before: int) -> int:
+        """What stripes have replaced, of the volumes older than that, and is not freed yet."""
+        volumes, up = self._site.view.volumes, self._site.nodes.answering(self._on_disk)
+        numbers = {number for disk in up for number in self._on_disk[disk] if number < before}
+        return self._deletions + sum(n in volumes and volumes[n].sealed_in > 0 for n in numbers)
+
+    async def _check_stripe(self, number: int) -> list[bool | None]:
+        async with self._rereading.setdefault(number, asyncio.Lock()):
+            read_back = self._read_back.get(number)
+            reread = read_back is None or read_back + TRUSTED_FOR < runtime().monotonic()
+            sound = await sound_shards(self._site, number, reread=False)
+            if reread and all(sound):
+                sound = await sound_shards(self._site, number, reread=True)
+                if all(sound):
+                    self.trust(number)
+        return sound
+
     async def _settle(self, number: int) -> bool:
+        volume = self._site.view.volumes.get(number)
+        if volume and volume.stripe:
+            return all([await self._settle_shard(d, number) for d in self.disks_with(number)])
+        if volume and volume.sealed_in and not volume.disks:
+            return await self._free_replaced(number)
         return all([await self._settle_on(disk, number) for disk in self.disks_with(number)])
+
+    async def _free_replaced(self, number: int) -> bool:
+        """The copies of a sealed volume, once no request reads them and its stripe is whole."""
+        site, volume = self._site, self._site.view.volumes[number]
+        await await_readers(site, volume.placed)
+        nodes = site.nodes.answering(self.disks_with(number))
+        if not nodes:
+            return True
+        sound = await self._check_stripe(volume.sealed_in)
+        view = await site.catalog.sync()
+        if view.volumes.get(number) != volume:
+            return False
+        if not all(sound):
+            layout, health = site.layout_of(volume.sealed_in), site.nodes.health()
+            pairs = zip(layout.disks if layout else (), sound, strict=False)
+            hopeful = [d for d, one in pairs if one or (one is None and not health.is_gone(d))]
+            if layout and layout.margin(hopeful) < 0:
+                disk, node = next(iter(nodes.items()))
+                await self._adopt(node, Place(number, volume.placed, [disk]))
+            elif False in sound:
+                self._on_adoption(volume.sealed_in)
+            return False
+        named = b"".join(pieces.tobytes() for pieces in view.contents(number))
+        call = Delete([number], view.index, "replaced", named)
+        await asyncio.gather(*[node.control.ask(call, CALL_WAIT) for node in nodes.values()])
+        for disk in nodes:
+            self._on_disk[disk].discard(number)
+        return True
+
+    async def _settle_shard(self, disk: str, number: int) -> bool:
+        """It goes once the holder of the same shard has reread it. Until then repair uses it."""
+        site, volume = self._site, self._site.view.volumes.get(number)
+        if not (volume and volume.stripe):
+            return False
+        if disk in volume.disks or not any(volume.stripe.volumes):
+            if disk in volume.disks:
+                self._on_disk[disk].discard(number)
+            return True
+        await await_readers(site, volume.placed)
+        report = (await inspect(site, number, [disk])).get(disk)
+        if report is None:
+            return True
+        index = report.shard(volume.stripe.mark)
+        if report.info and index < 0:
+            log.error("stripe %d on %s is of another history, and is not used", number, disk)
+            return True
+        if report.info:
+            is_surplus = (await sound_shards(site, number, reread=True, only=index))[index]
+        else:
+            is_surplus = all(await sound_shards(site, number, reread=False))
+        view, node = await site.catalog.sync(), site.nodes.by_disk.get(disk)
+        if not (is_surplus and node) or view.volumes.get(number) != volume:
+            self._on_adoption(number)
+            return False
+        call = Delete([number], view.index, "drained" if node.name in view.draining else "surplus")
+        if (number, disk) in self._moved:
+            call.reason = "replaced"
+        await node.control.ask(call, CALL_WAIT)
+        self._moved.discard((number, disk))
+        self._on_disk[disk].discard(number)
+        return True
 
     async def _settle_on(self, disk: str, number: int) -> bool:
         """False to be tried again soon. Whatever stays is found again at the next stock-taking."""
@@ -60,7 +181,7 @@ class Strays:
         await await_readers(site, index)
         view, health = site.view, site.nodes.health()
         volume = view.volumes.get(number)
-        if volume and volume.placed > index:
+        if volume and (volume.placed > index or volume.stripe or not volume.disks):
             return False
         layout = site.layout_of(number)
         fate = fate_of_stray(view, number, disk, layout, health)

@@ -64,6 +64,12 @@ class Worklist:
         (self._urgent if urgent else self._routine).update(dict.fromkeys(numbers))
         self._start()
 
+    def put_first(self, numbers: Iterable[int]) -> None:
+        """Those of these that are waiting, with the last of them foremost."""
+        for number in numbers:
+            if number in self._urgent:
+                self._urgent.move_to_end(number, last=False)
+
     def sweep(self, numbers: Iterable[int]) -> None:
         """Goes through these, last first, though nothing is known to be wrong with them."""
         self._sweep += numbers

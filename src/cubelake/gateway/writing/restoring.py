@@ -4,11 +4,13 @@ import contextlib
 
 import numpy as np
 
+from cubelake.catalog.records import Place
 from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
+from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.membership.node_link import NodeLink
 from cubelake.model.pieces import Address, pieces_at, table_of
-from cubelake.node.calls import Fetch, Restore
+from cubelake.node.calls import Fetch, Fill, Restore
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH
 from cubelake.transport import Reply
 
@@ -21,11 +23,29 @@ async def restore(site: Site, sent: Address, lost: Address) -> None:
     entry = table_of(copy.value, ENTRY_WIDTH).copy()
     entry[0, [AT_COLUMN, AT_POSITION]] = lost[1:]
     call = Restore(lost[0], np.asarray(entry, "<i8").tobytes())
+    placed = await _with_copies(site, lost[0], len(copy.body))
     holders = [node for node in _holders(site, lost) if node.up]
     if len(holders) < site.nodes.least_copies:
         raise Unavailable("too few nodes are up to restore a lost field; send it again")
     for node in holders:  # In turn, so that the first settles a race between different bytes.
+        if placed is not None:  # so that no late order to free the old copy takes this one
+            await node.control.ask(Fill(lost[0], placed, b"", []), CALL_WAIT)
         await node.writes.call(call, copy.buffers, CALL_WAIT)
+    volume = (await site.catalog.sync()).volumes.get(lost[0])
+    if volume and volume.sealed_in and volume.placed != placed:
+        raise Unavailable("the lost field's volume has just been sealed; send it again")
+
+
+async def _with_copies(site: Site, number: int, size: int) -> int | None:
+    """A stripe never changes, so a volume in one gets copies again, and is later sealed anew.
+
+    Returns the entry that placed those, if it is in a stripe.
+    """
+    volume = site.view.volumes.get(number)
+    if volume and volume.sealed_in and not volume.disks:
+        await site.catalog.propose(Place(number, volume.placed, list(choose_nodes(site, size))))
+        volume = site.view.volumes.get(number)
+    return volume.placed if volume and volume.sealed_in else None
 
 
 async def _fetch(site: Site, address: Address) -> Reply[bytes]:

@@ -17,8 +17,24 @@ from cubelake.runtime import runtime
 
 VOLUME_STEPS = 4096
 SPENT_PAUSE = 5.0
+# With sealing, since a series is slow to read until it is sealed:
+PAUSE_GAPS = 4  # A writer has paused once it is this many of its usual gaps late.
+SLOW_STEPS, SLOW_AGE = 256, 12  # A slow writer's volume closes at so many, and times `seal_after`.
 
 Source = tuple[str, int | None]  # stream and part
+
+
+@dataclass
+class Pace:
+    """Of one source, across its volumes."""
+
+    last: float
+    gap: float = 0.0  # the longest between its recent fields
+
+    def note(self, now: float) -> None:
+        if (gap := now - self.last) > 1:
+            self.gap = max(gap, self.gap / 2)
+        self.last = now
 
 
 @dataclass(eq=False)
@@ -33,6 +49,8 @@ class OpenVolume:
     judged_by: "Standard | None" = None
     used: float = field(default_factory=lambda: runtime().monotonic())
     incarnations: dict[NodeLink, int] = field(default_factory=dict)
+    opened: float = field(default_factory=lambda: runtime().monotonic())
+    pace: "Pace | None" = None  # of its source
 
     @property
     def nodes(self) -> list[NodeLink]:
@@ -100,12 +118,15 @@ class Volumes:
         self._sources: dict[Source, Writing] = {}
         self._open: set[OpenVolume] = set()
         self._standard = Standard(site)
+        self._paces: dict[Source, Pace] = {}
 
     async def volume_for(self, source: Source, variable: Identity, size: int) -> OpenVolume:
         site = self._site
         if source not in self._sources:
             self._sources[source] = Writing(Lanes(site.settings.lane_step_bytes))
-        writing = self._sources[source]
+        writing, now = self._sources[source], runtime().monotonic()
+        pace = self._paces.get(source) or self._paces.setdefault(source, Pace(now))
+        pace.note(now)
         if variable not in writing.lanes.of:
             writing.lanes.add(variable, size, past_of(site.view, source[0], variable))
         lane = writing.lanes.of[variable]
@@ -118,7 +139,7 @@ class Volumes:
                 columns = volume.columns if volume else {}  # kept, whatever order fields come in
                 volume = await self._open_volume(size, self._predecessor(lane, volume))
                 volume.columns = {name: [number, 0] for name, (number, _) in columns.items()}
-                writing.volumes[lane] = volume
+                writing.volumes[lane], volume.pace = volume, pace
         return volume
 
     async def review(self) -> None:
@@ -127,11 +148,17 @@ class Volumes:
         await self._site.nodes.await_names()
         self._standard = Standard(self._site)
 
+    def retire_before(self, number: int) -> None:
+        for volume in self._open:
+            volume.retired |= volume.number < number
+
     async def close_unused(self) -> None:
         await self.review()
         for volume in self._open:
             self._standard.judge(volume)
+            volume.retired |= self._is_due_for_sealing(volume)
         idle_since = runtime().monotonic() - self._site.settings.abandon_after
+        self._paces = {key: pace for key, pace in self._paces.items() if pace.last > idle_since}
         unused = (volume for volume in self._open if not volume.uploads)
         done = {v for v in unused if v.retired or v.used < idle_since or self._has_expired(v)}
         for volume in done:
@@ -142,6 +169,16 @@ class Volumes:
             for source, writing in list(self._sources.items()):
                 if not writing.opening.locked() and self._open.isdisjoint(writing.volumes.values()):
                     del self._sources[source]
+
+    def _is_due_for_sealing(self, volume: OpenVolume) -> bool:
+        """A fast writer's volume is left to fill, so that its fields are rewritten only once."""
+        settings, now = self._site.settings, runtime().monotonic()
+        if not (settings.sealing and self._site.catalog.format >= 2 and volume.pace):
+            return False
+        pause = max(settings.seal_after, PAUSE_GAPS * volume.pace.gap)
+        is_old = now - volume.opened > SLOW_AGE * settings.seal_after
+        is_slow = is_old and volume.depth >= SLOW_STEPS and 4 * volume.bytes < settings.volume_bytes
+        return is_slow or (not volume.uploads and now - volume.used > pause)
 
     def _has_expired(self, volume: OpenVolume) -> bool:
         """All that it holds, and its writer has paused."""
@@ -162,7 +199,10 @@ class Volumes:
         if last:
             return Predecessor(last.number, list(last.disks), last.bytes)
         saved = self._site.view.volumes.get(lane.continues)
-        return Predecessor(lane.continues, saved.disks, saved.bytes) if saved else None
+        has_copies = saved and saved.disks
+        return (
+            Predecessor(lane.continues, saved.disks, saved.bytes) if saved and has_copies else None
+        )
 
     async def _open_volume(self, size: int, after: Predecessor | None) -> OpenVolume:
         site = self._site

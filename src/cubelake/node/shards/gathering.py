@@ -101,7 +101,8 @@ class Group:
         try:
             while short > 0 and (waiting or running):
                 while waiting and len(running) < short + extra:
-                    running[asyncio.ensure_future(self._ask(waiting[0], ranges))] = waiting.pop(0)
+                    helper = waiting.pop(0)
+                    running[asyncio.ensure_future(self._ask(helper, ranges))] = helper
                 wait = _hedge_delay(ranges) if waiting else None
                 await asyncio.wait(running, timeout=wait, return_when=asyncio.FIRST_COMPLETED)
                 done = [task for task in running if task.done()]

@@ -1,0 +1,1 @@
+"""Upkeep of sealed storage: sealing, and checking, repairing and moving shards."""

@@ -1,0 +1,47 @@
+"""Chooses shards to move onto disks that are much emptier than the rest, such as new ones."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from cubelake.catalog.view import View
+from cubelake.layout import Health, Sealed
+from cubelake.layout.sealed import underfilled
+
+MOVES_A_DISK = 8  # onto it, in one round
+LEAST_GAP = 1 << 20  # bytes between two disks. Their journals alone differ by less.
+
+
+def moves(view: View, health: Health) -> Iterator[tuple[int, str, str]]:
+    """Each is a stripe, the disk that gives up its shard, and the one that takes it.
+
+    A family's shards move together, so that its series keep to few nodes.
+    """
+    if not all(disk.up and not disk.draining for disk in health.disks.values()):
+        return
+    disks, gained, moved = health.up(), Counter[str](), set[int]()
+
+    def fill(name: str, more: int = 0) -> float:
+        disk = health.disks[name]
+        return (disk.used + gained[name] + more) / max(1, disk.used + disk.free)
+
+    for taker in underfilled(disks):
+        left = MOVES_A_DISK
+        for giver in sorted(disks, key=lambda disk: -fill(disk.name)):
+            if not left or giver.used - taker.used < LEAST_GAP:
+                break
+            for _, number, size, layout in sorted(_stripes_on(view, giver.name)):
+                evens_out = fill(taker.name, size) <= fill(giver.name, -size)
+                is_free = left and evens_out and number not in moved
+                if is_free and layout.may_move(health, giver.name, taker.name):
+                    gained.update({taker.name: size, giver.name: -size})
+                    moved.add(number)
+                    left -= 1
+                    yield number, giver.name, taker.name
+
+
+def _stripes_on(view: View, disk: str) -> Iterator[tuple[int, int, int, Sealed]]:
+    for number in view.volumes_on[disk]:
+        volume = view.volumes[number]
+        if (stripe := volume.stripe) and any(stripe.volumes):
+            layout = Sealed(volume.disks, stripe.data_shards)
+            yield stripe.family, number, stripe.shard_bytes, layout

@@ -1,0 +1,36 @@
+"""`cubelake seal`: every gateway closes its volumes, and the janitor says what is left."""
+
+import asyncio
+import contextlib
+
+from cubelake.errors import BadRequest, Unavailable
+from cubelake.gateway.site import Site
+from cubelake.membership.gateways import GatewayLink
+from cubelake.model.status import SealProgress
+from cubelake.transport import Call
+
+CALL_WAIT = 10.0
+
+
+class SealNow(Call[SealProgress | None]):
+    """For the volumes that are older than that one. Only the janitor has an answer."""
+
+    before: int
+
+
+async def seal_now(site: Site, before: int | None) -> SealProgress:
+    """Safe to repeat, with the `before` of the first answer, until nothing is waiting."""
+    if not site.settings.sealing:
+        raise BadRequest("the setting `sealing` is off")
+    await site.catalog.require_format(2, "sealing")
+    call = SealNow(before or (await site.catalog.sync()).next_volume)
+
+    async def ask(link: GatewayLink) -> SealProgress | None:
+        with contextlib.suppress(Unavailable):
+            return await link.control.ask(call, CALL_WAIT)
+        return None
+
+    own = site.handlers[SealNow](call, memoryview(b""))
+    answers = await asyncio.gather(own, *[ask(link) for link in site.gateways.siblings if link.up])
+    unknown = SealProgress(call.before, 1, 0, "no gateway is looking after the site")
+    return max(filter(None, answers), key=lambda one: one.waiting, default=unknown)

@@ -1,0 +1,73 @@
+"""What is sealed together, and when a stripe is sealed again. Nothing here waits or calls."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+MOST_VOLUMES = 1024  # of a stripe
+MOST_FIELDS = 1 << 16  # to which small volumes are merged
+SMALL = 1 / 4  # of those fields, and of `volume_bytes`
+MOST_DEAD = 1 / 4  # of a stripe
+CHEAP_BYTES = 64 << 20  # A smaller stripe is sealed again for any dead bytes, after a pause.
+
+
+class Unit(NamedTuple):
+    """A closed volume, or the live part of a stripe."""
+
+    number: int
+    volumes: tuple[int, ...]
+    fields: int
+    bytes: int
+
+
+class Merging(NamedTuple):
+    """Stripes merge once there are so many, and the largest is at most this share of them.
+
+    So a byte is rewritten once each time that its stripe grows severalfold.
+    """
+
+    least: int
+    largest: float
+
+
+USUALLY, IN_A_HURRY = Merging(4, 0.5), Merging(2, 0.8)
+
+
+def is_small(unit: Unit, volume_bytes: int) -> bool:
+    return (
+        unit.fields < SMALL * MOST_FIELDS
+        and unit.bytes < SMALL * volume_bytes
+        and len(unit.volumes) < SMALL * MOST_VOLUMES
+    )
+
+
+def fitting(units: Sequence[Unit], most_bytes: int) -> list[Unit]:
+    """As many of the first as one stripe takes, and at least one."""
+    volumes = fields = size = 0
+    for count, unit in enumerate(units):
+        volumes, fields, size = volumes + len(unit.volumes), fields + unit.fields, size + unit.bytes
+        if count and (volumes > MOST_VOLUMES or fields > MOST_FIELDS or size > most_bytes):
+            return list(units[:count])
+    return list(units)
+
+
+def to_merge(small: Sequence[Unit], most_bytes: int, rule: Merging) -> list[Unit]:
+    """Of one family's small stripes."""
+    chosen = fitting(sorted(small, key=lambda unit: (unit.bytes, unit.number)), most_bytes)
+    while chosen and chosen[-1].bytes > rule.largest * sum(unit.bytes for unit in chosen):
+        chosen.pop()
+    return chosen if len(chosen) >= rule.least else []
+
+
+class Decay(NamedTuple):
+    """Of a stripe with expired fields."""
+
+    dead: float  # share of its fields
+    bytes: int
+    dead_for: float  # seconds since the first was noticed
+    lives_for: float  # until the last of the others expires
+
+
+def is_worth_rewriting(decay: Decay, pause: float, grace: float) -> bool:
+    """Not if all of it will be gone within `grace` anyway."""
+    cheap = decay.bytes < CHEAP_BYTES and decay.dead_for >= pause
+    return decay.lives_for > grace and (decay.dead >= MOST_DEAD or cheap)

@@ -1,0 +1,320 @@
+"""Keeps track of what is due to be sealed, and spreads that work over the site's nodes."""
+
+import itertools
+import logging
+import math
+from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from cubelake.errors import Conflict, CubelakeError, PeerBug
+from cubelake.gateway.site import Site
+from cubelake.gateway.upkeep.sealing import job as jobs
+from cubelake.gateway.upkeep.sealing import plan
+from cubelake.gateway.upkeep.sealing.job import Job
+from cubelake.gateway.upkeep.sealing.plan import Decay, Unit
+from cubelake.gateway.upkeep.strays import Strays
+from cubelake.layout import Health, Sealed
+from cubelake.layout.sealed import Code, choose_shard_disks, site_code
+from cubelake.model.status import SealProgress
+from cubelake.runtime import runtime
+
+log = logging.getLogger(__name__)
+JOBS_A_NODE = 2
+VOLUMES_A_LOOK, STRIPES_A_LOOK, FAMILIES_A_LOOK = 2048, 256, 64
+ALONE_FROM, STUCK_FROM = 2, 4  # failures of a volume
+LONGEST_REST = 600.0
+HURRY_LASTS = 5.0
+CHEAP_PAUSE = 4  # times `seal_after`
+ROOM_A_BYTE = 2  # on the node that builds
+
+
+class Setback(NamedTuple):
+    failures: int
+    until: float
+    why: str
+
+
+class Sealer:
+    """All that it remembers only saves time, so any gateway can take over at any moment."""
+
+    def __init__(
+        self,
+        site: Site,
+        strays: Strays,
+        reclaim: Callable[[int], None],
+        repair: Callable[[list[int]], None],
+    ) -> None:
+        self._repair = repair
+        self._site, self._strays, self._reclaim = site, strays, reclaim
+        self._jobs: list[Job] = []
+        self._busy: set[int] = set()  # volumes
+        self._setbacks: dict[int, Setback] = {}  # by volume
+        self._families: dict[int, int] = {}  # of volumes that wait
+        self._live: dict[int, int] = {}  # fields, of volumes with expired ones
+        self._dead_since: dict[int, float] = {}  # by stripe
+        self._broken: set[int] = set()  # stripes that repair cannot make whole
+        self._to_review: OrderedDict[int, None] = OrderedDict()  # stripes
+        self._to_merge: OrderedDict[int, None] = OrderedDict()  # families
+        self._code: Code | None = None
+        self._hurried_until = -math.inf
+        self._obstacle: str | None = None
+        self._unstarted: list[int] = []  # the oldest volume of each job that the last look left
+        self._on_duty = False
+
+    def take_over(self) -> None:
+        self._on_duty, self._code = True, None
+        self._to_merge = OrderedDict.fromkeys(self._site.view.stripes_of)
+
+    def stand_down(self) -> None:
+        self._on_duty = False
+
+    def is_using(self, number: int) -> bool:
+        """A job reads that volume, or writes that stripe, or may be about to learn that it does."""
+        volume = self._site.view.volumes.get(number)
+        if volume and volume.stripe and not volume.stripe.shard_bytes:
+            return any(job.stripe in (0, number) for job in self._jobs)
+        return number in self._busy
+
+    def note_live(self, number: int, fields: int) -> None:
+        """Of a volume in which some fields have expired."""
+        self._live[number] = fields
+        if stripe := self._site.view.volumes[number].sealed_in:
+            self.review(stripe)
+
+    def review(self, stripe: int, *, broken: bool | None = None) -> None:
+        self._to_review[stripe] = None
+        if broken is not None:
+            (self._broken.add if broken else self._broken.discard)(stripe)
+
+    def forget(self, number: int) -> None:
+        for known in (self._live, self._dead_since, self._setbacks, self._families):
+            known.pop(number, None)
+        self._broken.discard(number)
+
+    def hurry(self, before: int) -> SealProgress:
+        """What is left to do for the volumes that are older than that one."""
+        view, now = self._site.view, runtime().monotonic()
+        if now > self._hurried_until:
+            self._to_merge |= dict.fromkeys(view.stripes_of)
+        self._hurried_until = now + HURRY_LASTS
+        self.look()
+        unsealed = {number for number in view.unsealed if number < before} - view.staging()
+        stuck = {n: s for n, s in self._setbacks.items() if s.failures >= STUCK_FROM and n < before}
+        oldest = [*self._unstarted, *(job.volumes[0] for job in self._jobs)]
+        emptied = [n for n in view.empty_stripes() if not self.is_using(n)]
+        waiting = len(unsealed.union(n for n in oldest if n < before).difference(stuck))
+        waiting += self._strays.count_replaced(before) + len(emptied)
+        reasons = [f"volume {number}: {one.why}" for number, one in stuck.items()]
+        return SealProgress(
+            before, waiting, len(stuck), self._obstacle or next(iter(reasons), None)
+        )
+
+    def look(self) -> None:
+        site, self._unstarted = self._site, []
+        self._obstacle = self._why_not()
+        if self._obstacle:
+            return
+        health = site.nodes.health()
+        if (code := site_code(health, site.nodes.copies)) != self._code:
+            self._code = code
+            self._to_review |= dict.fromkeys(itertools.chain(*site.view.stripes_of.values()))
+        due: defaultdict[int, list[Unit]] = defaultdict(list)
+        for family, unit in [*self._due_again(health, code), *self._closed_volumes()]:
+            due[family].append(unit)
+        for family, units in due.items():
+            self._start_all(family, units, health)
+        for family in _in_turn(self._to_merge, FAMILIES_A_LOOK):
+            self._merge(family, health)
+
+    def _why_not(self) -> str | None:
+        site = self._site
+        if not site.settings.sealing:
+            return "the setting `sealing` is off"
+        if site.catalog.format < 2:
+            return "the site's upgrade is not finished"
+        if not (self._on_duty and site.siblings_agree()) or site.nodes.health().awaiting_disks:
+            return "the gateways have yet to agree on the site's disks"
+        return None
+
+    def _closed_volumes(self) -> Iterator[tuple[int, Unit]]:
+        view = self._site.view
+        staging = view.staging()
+        ready = (
+            number
+            for number in view.unsealed
+            if not (volume := view.volumes[number]).writer
+            and number not in staging
+            and self._is_free(number)
+            and self._live.get(number, volume.fields)
+        )
+        for number in itertools.islice(ready, VOLUMES_A_LOOK):
+            if number not in self._families:
+                self._families[number] = view.first_variable(number)
+            yield self._families[number], self._unit(number, (number,))
+
+    def _due_again(self, health: Health, code: Code) -> Iterator[tuple[int, Unit]]:
+        """Stripes that cannot be repaired, are too narrow for the site, or are partly dead."""
+        site, now = self._site, runtime().monotonic()
+        for number in _in_turn(self._to_review, STRIPES_A_LOOK):
+            volume, layout = site.view.volumes.get(number), site.layout_of(number)
+            unit = self._stripe_unit(number)
+            if not (volume and volume.stripe and isinstance(layout, Sealed) and unit.volumes):
+                del self._to_review[number]
+                continue
+            outgrown = code.data > layout.data_shards or code.parity > layout.code.parity
+            if unit.fields < volume.fields:
+                self._dead_since.setdefault(number, now)
+            elif not (outgrown or number in self._broken):
+                del self._to_review[number]
+                continue
+            if outgrown or number in self._broken or self._has_decayed(unit, volume.fields):
+                free = tuple(filter(self._is_free, unit.volumes))
+                if free and self._busy.isdisjoint(unit.volumes):
+                    yield volume.stripe.family, self._unit(number, free)
+
+    def _has_decayed(self, unit: Unit, fields: int) -> bool:
+        site, now = self._site, runtime().monotonic()
+        lives_for = max(map(site.view.last_expiry, unit.volumes)) - site.nodes.now()
+        decay = Decay(
+            1 - unit.fields / fields, unit.bytes, now - self._dead_since[unit.number], lives_for
+        )
+        if now < self._hurried_until:
+            return plan.is_worth_rewriting(decay, pause=0, grace=0)
+        settings = site.settings
+        return plan.is_worth_rewriting(
+            decay, CHEAP_PAUSE * settings.seal_after, settings.abandon_after
+        )
+
+    def _start_all(self, family: int, units: list[Unit], health: Health) -> None:
+        """A family's small volumes wait for its last such job, and so gather."""
+        most_bytes, small = self._site.settings.volume_bytes, []
+        for unit in units:
+            if any(self._failures(number) >= ALONE_FROM for number in unit.volumes):
+                for number in unit.volumes:
+                    self._start(family, [self._unit(number, (number,))], health, is_small=False)
+            elif plan.is_small(unit, most_bytes):
+                small.append(unit)
+            else:
+                self._start(family, [unit], health, is_small=False)
+        while small:
+            chosen = plan.fitting(small, most_bytes)
+            small = small[len(chosen) :]
+            self._start(family, chosen, health, is_small=not small)
+
+    def _merge(self, family: int, health: Health) -> None:
+        most_bytes = self._site.settings.volume_bytes
+        units = map(self._stripe_unit, sorted(self._site.view.stripes_of.get(family, ())))
+        small = [
+            unit
+            for unit in units
+            if unit.volumes
+            and plan.is_small(unit, most_bytes)
+            and not any(n in self._busy or n in self._setbacks for n in unit.volumes)
+        ]
+        hurried = runtime().monotonic() < self._hurried_until
+        if chosen := plan.to_merge(small, most_bytes, plan.IN_A_HURRY if hurried else plan.USUALLY):
+            self._start(family, chosen, health, is_small=True)
+        else:
+            del self._to_merge[family]
+
+    def _start(self, family: int, units: list[Unit], health: Health, *, is_small: bool) -> None:
+        site = self._site
+        volumes = sorted(number for unit in units for number in unit.volumes)
+        is_full = len(self._jobs) >= JOBS_A_NODE * len(health.disks)
+        waits = is_small and any(job.is_small and job.family == family for job in self._jobs)
+        if is_full or waits or not (job := self._job_for(family, units, health)):
+            self._unstarted.append(volumes[0])
+            return
+        job.volumes, job.is_small = volumes, is_small
+        self._jobs.append(job)
+        self._busy.update(volumes)
+        site.background.spawn(self._seal(job))
+
+    def _job_for(self, family: int, units: list[Unit], health: Health) -> Job | None:
+        """The node that builds is one that has the most of it already, unless those are busy."""
+        site, size = self._site, sum(unit.bytes for unit in units)
+        view, loads = site.view, Counter(job.builder for job in self._jobs)
+        held: Counter[str] = Counter()
+        for unit in units:
+            volume = view.volumes[unit.number]
+            held.update(
+                dict.fromkeys(volume.disks or view.volumes[volume.sealed_in].disks, unit.bytes)
+            )
+        roomy = {d.name for d in health.up() if d.writable and d.free > ROOM_A_BYTE * size}
+        nodes = site.nodes.answering(sorted(roomy.intersection(held) or roomy))
+        idle = [disk for disk, node in nodes.items() if loads[node] < JOBS_A_NODE]
+        if nodes and not idle:
+            return None
+        running = [job.layout.disks for job in self._jobs if job.family == family]
+        last = view.volumes.get(max(view.stripes_of.get(family, ()), default=0))
+        after = running[-1] if running else last.disks if last else ()
+        code = site_code(health, site.nodes.copies, size)
+        disks = choose_shard_disks(health, code, ROOM_A_BYTE * size, after, family)
+        if not (disks and idle):
+            self._obstacle = f"fewer than {code.shards} nodes are up and have room"
+            return None
+        builder = min(idle, key=lambda disk: (loads[nodes[disk]], -held[disk]))
+        return Job(family, [], size, Sealed(disks, code.data), nodes[builder], is_small=False)
+
+    async def _seal(self, job: Job) -> None:
+        def on_sealed(replaced: dict[int, tuple[str, ...]]) -> None:
+            self._strays.trust(job.stripe)
+            for number, disks in replaced.items():
+                self._setbacks.pop(number, None)
+                self._families.pop(number, None)
+                self._site.background.failures.clear(("sealing", number))
+                self._strays.left_behind(number, disks)
+            self._to_merge[job.family] = None
+            self.review(job.stripe)
+
+        try:
+            await jobs.run(self._site, job, on_sealed)
+        except CubelakeError as error:
+            self._note_failure(job, error)
+        finally:
+            self._jobs.remove(job)
+            self._busy.difference_update(job.volumes)
+        self._reclaim(job.stripe)
+        if job.stripe and self._on_duty:
+            self.look()
+
+    def _note_failure(self, job: Job, error: CubelakeError) -> None:
+        log.warning("%s could not seal volume %d: %s", job.builder.name, job.volumes[0], error)
+        for number in job.volumes:
+            count = self._failures(number) + 1
+            rest = min(LONGEST_REST, self._site.settings.heartbeat * 2 ** min(count, 20))
+            self._setbacks[number] = Setback(count, runtime().monotonic() + rest, str(error))
+        self._repair(job.volumes)
+        if isinstance(error, Conflict | PeerBug) and len(job.volumes) == 1:
+            key = "sealing", job.volumes[0]
+            self._site.background.failures.note(key, "sealing", error, 2 * LONGEST_REST)
+
+    def _failures(self, number: int) -> int:
+        return self._setbacks[number].failures if number in self._setbacks else 0
+
+    def _is_free(self, number: int) -> bool:
+        setback = self._setbacks.get(number)
+        return number not in self._busy and not (setback and runtime().monotonic() < setback.until)
+
+    def _stripe_unit(self, number: int) -> Unit:
+        """Leaving out a volume that has copies again, which is sealed for that reason."""
+        volumes = self._site.view.volumes
+        stripe = volumes[number].stripe if number in volumes else None
+        inside = [n for n in (stripe.volumes if stripe else ()) if n and not volumes[n].disks]
+        return self._unit(number, tuple(n for n in inside if self._live.get(n, 1)))
+
+    def _unit(self, number: int, inside: tuple[int, ...]) -> Unit:
+        volumes, fields, size = self._site.view.volumes, 0, 0
+        for one in inside:
+            live = self._live.get(one, volumes[one].fields)
+            fields, size = fields + live, size + volumes[one].bytes * live // volumes[one].fields
+        return Unit(number, inside, fields, size)
+
+
+def _in_turn(queue: OrderedDict[int, None], most: int) -> list[int]:
+    """The first few, which go to the back."""
+    first = list(itertools.islice(queue, most))
+    for key in first:
+        queue.move_to_end(key)
+    return first

@@ -1,0 +1,161 @@
+"""The layout in which each disk holds one shard of an erasure-coded stripe."""
+
+import statistics
+from collections.abc import Collection, Container, Mapping, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from cubelake.layout.base import Layout
+from cubelake.layout.health import DiskHealth, Health
+from cubelake.layout.placement import LEAST_ROOM, rendezvous, spread
+
+MOST_DATA_SHARDS = 10  # A repair reads this many bytes for each that it makes.
+SPARE_FROM = 7  # domains, from which one is left out of each stripe, to repair onto
+EXTRA_PARITY_FROM = 10  # domains
+LEAST_FILL = 0.75  # of the site's mean, below which a disk is given shards of others
+
+
+class Code(NamedTuple):
+    data: int
+    parity: int
+
+    @property
+    def shards(self) -> int:
+        return self.data + self.parity
+
+
+def code_for(domains: int, copies: int) -> Code:
+    """It survives the loss of as many domains as copies do, or more. One data shard is copies."""
+    if copies == 1 or domains <= copies:
+        return Code(1, copies - 1)
+    parity = copies - 1 + (domains >= EXTRA_PARITY_FROM)
+    shards = domains - (domains >= SPARE_FROM)
+    return Code(max(1, min(MOST_DATA_SHARDS, shards - parity)), parity)
+
+
+def site_code(health: Health, copies: int, size: int = 0) -> Code:
+    """For `size` bytes. A disk that is only briefly down still counts, and is waited for."""
+    domains = _domains(health)
+    usable = {
+        domains[name]
+        for name, disk in health.disks.items()
+        if health.is_staying(name) and (not disk.up or disk.free > size)
+    }
+    return code_for(len(usable), copies)
+
+
+def choose_shard_disks(
+    health: Health, code: Code, size: int, after: Sequence[str], family: int
+) -> tuple[str, ...] | None:
+    """For a new stripe, if so many disks can take one.
+
+    Each shard goes where that of the family's last stripe is, so one node has a place's series.
+    """
+    candidates = _takers(health, size // code.data)
+    if not candidates:
+        return None
+    least_room = LEAST_ROOM * statistics.median(disk.room for disk in candidates)
+    fit = {disk.name for disk in candidates if disk.room >= least_room and not disk.lagging}
+
+    def rank(disk: DiskHealth) -> tuple[bool, bool, float]:
+        return disk.name not in fit, disk.name not in after, rendezvous(disk, family)
+
+    chosen = _apart(health, sorted(candidates, key=rank), [], code.shards, code)
+    if len(chosen) < code.shards:
+        return None
+    kept = [name if name in chosen else None for name in after[: code.shards]]
+    return _filled([*kept, *[None] * (code.shards - len(kept))], chosen)
+
+
+@dataclass(slots=True)
+class Sealed(Layout):
+    disks: tuple[str, ...]  # by shard, the data first
+    data_shards: int
+
+    @property
+    def code(self) -> Code:
+        return Code(self.data_shards, len(self.disks) - self.data_shards)
+
+    def lacking(self, sound: Container[str]) -> int:
+        return sum(name not in sound for name in self.disks)
+
+    def margin(self, sound: Container[str]) -> int:
+        return self.code.parity - self.lacking(sound)
+
+    def repaired(
+        self, health: Health, found: Mapping[str, int], size: int, neighbours: object
+    ) -> list[str | None]:
+        """The disk that should have each shard, if any can.
+
+        `found` has the shard that each disk says that it has, whatever the catalog thought.
+        """
+        plan = [self._keeper(index, health, found) for index in range(len(self.disks))]
+        beside = [health.disks[name] for name in plan if name and name in health.disks]
+        candidates = [
+            disk
+            for disk in _takers(health, size)
+            if disk.name not in found and disk.name not in plan
+        ]
+        candidates.sort(key=lambda disk: (disk.lagging, rendezvous(disk, neighbours)))
+        new = iter(_apart(health, candidates, beside, plan.count(None), self.code))
+        return [name or next(new, None) for name in plan]
+
+    def placed(self, holders: Sequence[str | None]) -> tuple[str, ...]:
+        """A shard that has found no new holder is still named after an old one."""
+        kept = [
+            new or (old if old not in holders else None)
+            for new, old in zip(holders, self.disks, strict=True)
+        ]
+        return _filled(kept, self.disks)
+
+    def may_move(self, health: Health, giver: str, taker: str) -> bool:
+        domains = _domains(health)
+        if taker in self.disks or not all(map(health.is_up, (*self.disks, taker))):
+            return False
+        others = {domains[name] for name in self.disks if name != giver}
+        return domains[taker] == domains[giver] or domains[taker] not in others
+
+    def _keeper(self, index: int, health: Health, found: Mapping[str, int]) -> str | None:
+        holder = self.disks[index]
+        for name in (holder, *found):
+            if found.get(name) == index and health.is_staying(name):
+                return name
+        if holder in found or not health.is_staying(holder):
+            return None
+        return holder if not health.is_up(holder) or health.disks[holder].writable else None
+
+
+def underfilled(disks: Collection[DiskHealth]) -> list[DiskHealth]:
+    """Those that should be given shards, the emptiest first."""
+    mean = statistics.fmean(disk.fill for disk in disks) if disks else 0.0
+    return sorted((d for d in disks if d.fill < LEAST_FILL * mean), key=lambda disk: disk.fill)
+
+
+def _takers(health: Health, size: int) -> list[DiskHealth]:
+    return [d for d in health.up() if d.writable and not d.draining and d.free > size]
+
+
+def _domains(health: Health) -> dict[str, str]:
+    """A site that is all one domain can survive only the loss of nodes."""
+    is_one = len({disk.domain for disk in health.disks.values()}) == 1
+    return {name: name if is_one else disk.domain for name, disk in health.disks.items()}
+
+
+def _apart(
+    health: Health, candidates: list[DiskHealth], beside: list[DiskHealth], wanted: int, code: Code
+) -> list[str]:
+    """Only whole copies may share a domain."""
+    if code.data == 1:
+        return [disk.name for disk in spread(candidates, beside, wanted)]
+    domains, chosen = _domains(health), list[str]()
+    taken = {domains[disk.name] for disk in beside}
+    for disk in candidates:
+        if len(chosen) < wanted and domains[disk.name] not in taken:
+            chosen.append(disk.name)
+            taken.add(domains[disk.name])
+    return chosen
+
+
+def _filled(places: Sequence[str | None], names: Sequence[str]) -> tuple[str, ...]:
+    unused = (name for name in names if name not in places)
+    return tuple(name or next(unused) for name in places)

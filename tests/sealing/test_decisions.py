@@ -1,0 +1,105 @@
+"""Codes, placement, repair plans and merging, as pure functions."""
+
+import random
+from dataclasses import replace
+
+import pytest
+
+from cubelake.gateway.upkeep.decisions import by_danger
+from cubelake.gateway.upkeep.sealing import plan
+from cubelake.gateway.upkeep.sealing.plan import Decay, Unit
+from cubelake.layout import DiskHealth, Health, Sealed
+from cubelake.layout.sealed import Code, choose_shard_disks, code_for, site_code, underfilled
+
+
+def site(count, domains=None, **changes):
+    disks = {
+        f"n{at}": DiskHealth(
+            f"n{at}", f"d{at % (domains or count)}", free=1000, room=0.5, used=1000
+        )
+        for at in range(count)
+    }
+    return Health(disks | {name: replace(disks[name], **own) for name, own in changes.items()})
+
+
+GONE = {"up": False, "writable": False, "overdue": True}
+
+
+@pytest.mark.parametrize(
+    ("domains", "code"), [(3, (1, 2)), (4, (2, 2)), (6, (4, 2)), (7, (4, 2)), (14, (10, 3))]
+)
+def test_the_code_follows_the_domains(domains, code):
+    assert site_code(site(domains), 3) == site_code(site(3 * domains, domains), 3) == code
+
+
+def test_no_code_survives_less_than_copies_or_narrows_as_a_site_grows():
+    for copies in range(1, 6):
+        codes = [code_for(domains, copies) for domains in range(1, 40)]
+        assert all(code.parity >= copies - 1 for code in codes)
+        assert [code.data for code in codes] == sorted(code.data for code in codes)
+        assert all(c.data == 1 or c.shards <= domains for domains, c in enumerate(codes, 1))
+
+
+def test_shards_are_in_domains_of_their_own_and_follow_their_family():
+    health, code = site(42, 14), Code(10, 3)
+    first = choose_shard_disks(health, code, 10, (), family=1)
+    assert len({health.disks[name].domain for name in first}) == 13
+    assert choose_shard_disks(health, code, 10, first, family=2) == first
+    next_one = choose_shard_disks(site(42, 14, **{first[4]: GONE}), code, 10, first, family=1)
+    assert [at for at in range(13) if next_one[at] != first[at]] == [4]
+
+
+def test_a_node_that_is_briefly_down_is_waited_for_and_one_that_is_gone_is_not():
+    down = site(6, n0={"up": False, "writable": False})
+    assert choose_shard_disks(down, site_code(down, 3), 10, (), 1) is None
+    assert site_code(site(6, n0=GONE), 3) == (3, 2)
+
+
+def test_repair_goes_by_what_disks_have_and_never_overwrites_a_shard():
+    layout = Sealed(("n0", "n1", "n2", "n3"), 2)
+    swapped = {"n0": 1, "n1": 0, "n2": 2}
+    assert layout.repaired(site(4), swapped, 10, 0) == ["n1", "n0", "n2", "n3"]
+    found = {"n1": 1, "n2": 2, "n3": 3, "n4": 1}
+    assert layout.repaired(site(5, n0=GONE), found, 10, 0) == [None, "n1", "n2", "n3"]
+    assert layout.repaired(site(6, n0=GONE), found, 10, 0) == ["n5", "n1", "n2", "n3"]
+    assert layout.placed(["n1", None, "n2", "n3"]) == ("n1", "n0", "n2", "n3")
+
+
+def test_the_most_endangered_stripe_is_put_foremost():
+    names = [f"n{at}" for at in range(8)]
+    layouts = {
+        1: Sealed((*names[:6],), 3),
+        2: Sealed((*names[2:],), 3),
+        3: Sealed((*names[1:7],), 3),
+    }
+    assert by_danger(layouts, site(8, n0=GONE, n1=GONE, n2=GONE)) == [3, 1]
+
+
+def test_only_a_much_emptier_disk_is_given_shards():
+    assert not underfilled(site(5, n0={"used": 800, "free": 1200}).up())
+    assert [disk.name for disk in underfilled(site(5, n0={"used": 0}).up())] == ["n0"]
+
+
+def test_a_thousand_runs_end_in_few_stripes_and_each_is_rewritten_a_few_times():
+    dice, stripes, written, total = random.Random(1), [], 0, 0
+    for number in range(1000):
+        stripes.append(Unit(number, (number,), 10, dice.randint(900, 1100)))
+        total += stripes[-1].bytes
+        small = [unit for unit in stripes if plan.is_small(unit, 1 << 30)]
+        if chosen := plan.to_merge(small, 1 << 30, plan.USUALLY):
+            _, volumes, fields, sizes = zip(*chosen, strict=True)
+            stripes = [unit for unit in stripes if unit not in chosen]
+            stripes.append(Unit(number, sum(volumes, ()), sum(fields), sum(sizes)))
+            written += sum(sizes)
+    assert len(stripes) <= 16
+    assert written < 6 * total
+
+
+def test_dead_bytes_are_rewritten_only_where_that_pays():
+    def is_worth(dead, size, dead_for=0, lives_for=1e6):
+        return plan.is_worth_rewriting(Decay(dead, size, dead_for, lives_for), pause=20, grace=3600)
+
+    assert is_worth(0.25, 1 << 35)
+    assert not is_worth(0.2, 1 << 35, dead_for=1e5)
+    assert not is_worth(0.9, 1 << 35, lives_for=600)
+    assert is_worth(0.01, 1 << 20, dead_for=20)
