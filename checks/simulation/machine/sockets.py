@@ -1,5 +1,6 @@
 """Blocking sockets on the simulated network, for the client and for bulk transfers."""
 
+import contextlib
 import socket
 from collections.abc import Callable
 from io import BufferedReader
@@ -82,12 +83,15 @@ class Socket:
             raise (end.error or BrokenPipeError)("the connection is gone")
 
 
-class Poll:
-    """As `select.poll`, for a look that does not wait."""
+class Selector(contextlib.nullcontext[Any]):
+    """As `selectors.PollSelector`, for a look at one socket that does not wait."""
+
+    def __init__(self) -> None:
+        super().__init__(self)
 
     def register(self, sock: Socket, events: int) -> None:
-        self._socket, self._events = sock, events
+        self._socket = sock
 
-    def poll(self, timeout: float) -> list[tuple[int, int]]:
+    def select(self, timeout: float) -> list[Socket]:
         assert not timeout
-        return [(0, self._events)] if self._socket.is_readable() else []
+        return [self._socket] if self._socket.is_readable() else []
