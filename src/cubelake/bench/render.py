@@ -3,6 +3,10 @@
 import math
 from collections.abc import Iterable, Iterator, Sequence
 
+from rich.console import Console
+from rich.filesize import decimal
+from rich.table import Column, Table
+
 from cubelake.bench.ingest import IngestReport
 from cubelake.bench.load import Loaded
 from cubelake.bench.once import Timings
@@ -130,10 +134,16 @@ def _causes(causes: dict[str, int]) -> Iterator[str]:
 
 def _table(heads: str, rows: Iterable[Sequence[str]]) -> Iterator[str]:
     """Never wrapped or cut to fit a terminal, since these end up in logs."""
-    lines = [heads.split(", "), *rows]
-    first, *widths = (max(map(len, column)) for column in zip(*lines, strict=True))
-    for name, *cells in lines:
-        yield "  ".join([name.ljust(first), *map(str.rjust, cells, widths)])
+    first, *others = heads.split(", ")
+    table = Table(
+        first, *(Column(head, justify="right") for head in others), box=None, pad_edge=False
+    )
+    for row in rows:
+        table.add_row(*row)
+    console = Console(width=10_000, color_system=None, markup=False)
+    with console.capture() as drawn:
+        console.print(table)
+    yield from drawn.get().splitlines()
 
 
 def _time(seconds: float) -> str:
@@ -143,7 +153,4 @@ def _time(seconds: float) -> str:
 
 
 def _size(count: float) -> str:
-    for unit, scale in (("GB", 1e9), ("MB", 1e6), ("kB", 1e3)):
-        if count >= scale:
-            return f"{count / scale:.1f} {unit}"
-    return f"{count:.0f} B"
+    return decimal(round(count))
