@@ -71,6 +71,17 @@ def test_totals_that_reset_within_each_run(lake):
     assert by_day(lake, request | {"date": DAYS}, "daily-max") == {2: 6, 3: 9, 4: 12}
 
 
+def test_a_run_with_both_kinds_of_total(lake):
+    spans = {(start, stop) for stop in range(3, 49, 3) for start in (0, (stop - 1) // 6 * 6)}
+    request = load(
+        lake, "both-totals", [total(0, *span) for span in sorted(spans, key=lambda s: s[::-1])]
+    )
+    assert (
+        by_day(lake, request) == by_day(lake, request | {"step": "3/to/48/by/3"}) == {1: 24, 2: 48}
+    )
+    assert by_day(lake, request | {"timespan": "fs"}, "daily-max") == {1: 3, 2: 6}
+
+
 def test_the_dates_asked_are_the_days_where_runs_would_cut_them(lake):
     fields = [total(run, step - 2, step) for run in range(6, 120, 12) for step in range(2, 13, 2)]
     request = load(lake, "era5", fields)

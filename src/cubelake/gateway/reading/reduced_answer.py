@@ -112,6 +112,8 @@ class ReducedAnswer(Answer):
 
     async def _read_mask(self, mask: Mask, grid: str) -> bytes:
         request = query.parse_request(mask.selector | {"gridspec": grid})
+        if not self._order.request.sites:  # or the snapshot may not know the mask's site
+            request.as_of = self._order.request.as_of
         order = replace(self._order, request=request, want="messages", partial=False)
         answer, outlet = Answer(self._site, self._judge, self._admission, order), Collector()
         with contextlib.closing(answer):

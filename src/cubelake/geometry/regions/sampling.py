@@ -30,7 +30,7 @@ def shares_on_grid(grid: Grid, feature: Shape) -> Floats:
         latitude, longitude, areas = scatter(area_of(shape), FINE if len(shares) < COARSE else 64)
         outside = grid.nearest(latitude, longitude)[1] if len(areas) else None
         if outside is not None and outside.any():
-            shares[number] = min(round(1 - areas[outside].sum() / areas.sum(), 3), 0.999)
+            shares[number] = np.clip(round(1 - areas[outside].sum() / areas.sum(), 3), 0.001, 0.999)
     return shares
 
 

@@ -24,8 +24,8 @@ from cubelake.query.limits import MAX_STAGES, MAX_STATISTICS, check_limit
 from cubelake.query.parse.lists import split_items
 from cubelake.query.parse.native import plain_value
 from cubelake.query.parse.text import read_structure
-from cubelake.query.request import Request
-from cubelake.query.selection import Axis, days_of_years
+from cubelake.query.request import Part, Request
+from cubelake.query.selection import Axis, Values, days_of_years
 from cubelake.query.spelling import DAY, parse_date, shorten
 
 _SYNONYMS = {"average": "mean", "avg": "mean", "minimum": "min", "maximum": "max", "median": "p50"}
@@ -70,7 +70,7 @@ def regions_by(stages: tuple[Stage, ...] | None) -> str | None:
 
 
 def reduction_of(stages: tuple[Stage, ...], request: Request) -> Reduction:
-    """Checks the stages against the rest of the request."""
+    """Checks the stages against the rest of the request, and completes it."""
     feature = request.feature
     if feature is None:
         raise BadRequest("reduce needs a feature to extract; whole fields cannot be reduced")
@@ -84,7 +84,12 @@ def reduction_of(stages: tuple[Stage, ...], request: Request) -> Reduction:
     listed = {key: request.keys[key].listed for key in MEMBER_KEYS if key in request.keys}
     stages = tuple(msgspec.structs.replace(s, members=listed.get(s.over, ())) for s in stages)
     dated = any(not request.axes.get(axis, Axis()).every for axis in ("date", "year"))
-    return Reduction(stages, dated or request.valid is not None)
+    reduction = Reduction(stages, dated or request.valid is not None)
+    # GFS gives its rain both since the start and since the last reset. Their sums are the same.
+    first = reduction.first_period
+    if first and {*first.statistics} <= {"sum", "total"} and request.parts == (Part(),):
+        request.keys.setdefault("timespan", Values())
+    return reduction
 
 
 def _from_words(raw: Any) -> list[dict[str, Any]]:
