@@ -212,6 +212,9 @@ def test_only_its_writers_change_a_simulation_before_and_after_it_is_published(c
     run.check_readable(acting(cluster, "ana", "read", "lynx", "p1"), range(3))
     others = [acting(cluster, "other", "write", site, "p2") for site in ("orca", "lynx")]
 
+    for other in others:
+        other.ingest(Simulation("p004").steps([0]), stream="mine")
+
     def check_refusals(refusal):
         texts = set()
         for other in others:

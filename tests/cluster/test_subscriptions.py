@@ -63,6 +63,14 @@ def test_a_run_that_moves_is_heard_once_and_in_order_from_any_start(shared_clust
     assert server_sent(shared_cluster, 1, sent[-1][0], stream=name)[0][1]["sequence"] == 8
 
 
+def test_a_gap_that_another_site_fills_has_one_place_for_every_subscriber(shared_cluster):
+    run, lake = Simulation("f006"), shared_cluster.connect()
+    name = lake.ingest(run.steps([0, 1, 3]), site="orca").steps[0].stream
+    lake.ingest(run.steps([2]), site="lynx")
+    assert heard(lake, name) == [*steps([0, 1, 3]), ("backfill", 2)]
+    assert heard(lake, name, after=3) == [("backfill", 2)]
+
+
 def test_steps_are_withdrawn_before_those_that_replace_them(shared_cluster):
     run, again, lake = Simulation("f002"), Simulation("f002", seed=1), shared_cluster.connect()
     name = lake.ingest(run.steps(range(3)), site="orca").steps[0].stream

@@ -180,6 +180,7 @@ class Commit(Record):
     restarts_seen: int | None = None  # how many the site knew of, as the proposer saw it
     at: float = 0.0  # the site's time
     ownership: Ownership | None = None
+    behind: bool = False  # whether another site was known to have later steps
 
 
 class Selection(msgspec.Struct, array_like=True, forbid_unknown_fields=True):

@@ -276,7 +276,7 @@ def _commit(state: State, record: r.Commit) -> bool:
         _append(state, append)
     _fill_volumes(state, record)
     if tables.format >= 2:
-        _log_steps(state, record.appends, record.at)
+        _log_steps(state, record)
         for append in record.appends:
             simulation = tables.streams[append.stream].simulation
             projects.give(state, simulation, ownership.of_stream(append.stream))
@@ -290,9 +290,9 @@ def _commit(state: State, record: r.Commit) -> bool:
     return True
 
 
-def _log_steps(state: State, appends: list[r.Append], at: float) -> None:
+def _log_steps(state: State, record: r.Commit) -> None:
     steps: defaultdict[str, list[tuple[Moment, Stream, int]]] = defaultdict(list)
-    for append in appends:
+    for append in record.appends:
         stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
         stream.savings += SAVING.pack(append.after + 1, state.index)
         numbered = enumerate(moments.pairs(), append.after + 1)
@@ -301,7 +301,7 @@ def _log_steps(state: State, appends: list[r.Append], at: float) -> None:
     for name, own in steps.items():
         before = state.tables.simulations[name].last
         simulations.log_saved(state, name, own)
-        stamps.stamp(state, name, before, at)
+        stamps.stamp(state, name, before, record.at, behind=record.behind)
 
 
 def _may_append(state: State, append: r.Append, restarts: list[r.Restart]) -> bool:

@@ -24,7 +24,6 @@ json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON."
 partial_option = click.option(
     "--partial", is_flag=True, help="Take what can be delivered, and list what is missing."
 )
-holder_option = click.option("--site", help="The stream's site, if several hold it or none yet.")
 
 
 def assignments(_: click.Context, __: click.Parameter, texts: tuple[str, ...]) -> dict[str, str]:

@@ -21,6 +21,7 @@ from cubelake.query.events import check_reached, check_stepwise, request_for
 LONG_POLL = 20.0  # seconds
 PAUSE = 0.25  # after every gateway has failed
 LONGEST_URL = 4000
+REFUSALS_OF_FORMAT_1 = ("unknown field `selector`", "got `str` - at `$.after`")
 
 
 @dataclass(frozen=True)
@@ -38,7 +39,7 @@ class StepEvent:
 
     def ack(self) -> None:
         """Move the named cursor past this step and all before it."""
-        self._subscription.ack(self.sequence, self.position)
+        self._subscription.ack(self.sequence, self.position, self.site)
 
 
 @dataclass(frozen=True)
@@ -94,7 +95,7 @@ class Subscription(Iterator[StepEvent]):
                     raise NotFound(self._notice)
                 raise StopIteration
 
-    def ack(self, sequence: int, position: str | None = None) -> None:
+    def ack(self, sequence: int, position: str | None = None, site: str | None = None) -> None:
         if self._cursor is None:
             raise BadRequest("ack() moves a named cursor: subscribe with cursor=NAME")
         followed, (reached, since) = self._followed, self._acknowledged
@@ -102,7 +103,7 @@ class Subscription(Iterator[StepEvent]):
         if position and not position.isdigit():
             move.position, move.since = position, since
         else:
-            move.sequence, move.site = sequence, followed.site or self._gateways.entry
+            move.sequence, move.site = sequence, followed.site or site or self._gateways.entry
         self._gateways.json(object, "PUT", "/v1/cursors", move)
         if sequence >= reached:
             self._acknowledged = sequence, move.position
@@ -143,8 +144,13 @@ class Subscription(Iterator[StepEvent]):
             if len(call[1]) > LONGEST_URL:
                 given = {name: value for name, value in query.items() if value is not None}
                 call = "POST", "/v1/events", msgspec.json.encode(given)
-            with self._gateways.open(endpoint, *call) as exchange:
-                return exchange.read_json(Events)
+            try:
+                with self._gateways.open(endpoint, *call) as exchange:
+                    return exchange.read_json(Events)
+            except BadRequest as error:
+                if not any(sign in str(error) for sign in REFUSALS_OF_FORMAT_1):
+                    raise
+                raise Unavailable(f"{endpoint.url} runs an older release: {error}") from None
 
         batch = self._gateways.call(poll, retry=0, relayed=True)
         if batch.notice and not self._notice:

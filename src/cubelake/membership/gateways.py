@@ -139,6 +139,10 @@ class Gateways:
         serving = [link for link in self.by_site[site] if link.serving][:PARTNERS]
         return sorted(serving, key=lambda link: link.requests)
 
+    def runs_format_1(self, site: str) -> bool:
+        """Whether it answers, but only through gateways of the first release."""
+        return bool(links := self.partners(site)) and all(link.reads_format < 2 for link in links)
+
     def leads(self) -> bool:
         """Whether this gateway does the site's upkeep. Two may for a while, which is harmless."""
         return all(link.tried.is_set() and not link.serving for link in self._seniors)

@@ -37,6 +37,7 @@ class Entry(msgspec.Struct, array_like=True):
     selected: bool = True
     restart: float = 0.0  # when the last restart before it was issued
     saved_at: float | None = None  # known for the latest ones
+    behind: bool = False  # another site had later steps by then
     follows: bool = False  # the site has the step that is due just before it
     stream: str = ""
     partial: bool = False  # a withdrawal of only some variables

@@ -160,7 +160,7 @@ class Follower:
                 )
             for log in logs:
                 log.settled = log.source.last
-            for _ in merge(logs, position, Doubt(), as_saved=True):
+            for _ in merge(logs, position, Doubt()):
                 if position.sequence == sequence:
                     break
             if all(log.read == log.source.after for log in logs):
@@ -284,8 +284,7 @@ class Follower:
         return None
 
     def _is_older(self, site: str) -> bool:
-        links = self._site.gateways.partners(site)
-        return site != self._site.name and bool(links) and all(k.reads_format < 2 for k in links)
+        return site != self._site.name and self._site.gateways.runs_format_1(site)
 
     def _at_format_1(self) -> str | None:
         """The one site to follow as format 1 did, where a site that matters knows no other way."""

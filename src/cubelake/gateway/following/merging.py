@@ -90,19 +90,17 @@ class Told:
         holders[log] = holders[log] | own if log in holders else own
 
 
-def merge(
-    logs: list[Log], position: Position, doubt: Doubt, *, as_saved: bool = False
-) -> Iterator[Event | None]:
+def merge(logs: list[Log], position: Position, doubt: Doubt) -> Iterator[Event | None]:
     """Moves `position` over the changes of one simulation that can be told now, one at a time.
 
-    It yields None for one that is not told. `as_saved` orders steps by when they were saved.
+    It yields None for one that is not told.
     """
     simulation = logs[0].source.simulation
     told = Told(logs) if any(log.source.variables for log in logs) else None
     while all(log.entries or log.read >= log.source.last for log in logs):
         if not (unread := [log for log in logs if log.entries]):
             return
-        log = functools.reduce(lambda a, b: b if _goes_first(b, a, as_saved) else a, unread)
+        log = functools.reduce(lambda a, b: b if _goes_first(b, a) else a, unread)
         entry, head = log.entries[0], position.heads.get(simulation)
         if entry.selected and not _is_due(log, logs, head, doubt):
             return
@@ -142,7 +140,7 @@ def count_copies(logs: list[Log]) -> int:
     return copies
 
 
-def _goes_first(log: Log, rival: Log, as_saved: bool) -> bool:
+def _goes_first(log: Log, rival: Log) -> bool:
     one, other = log.entries[0], rival.entries[0]
     if not (one.selected and one.moment and other.selected and other.moment):
         return not (one.selected and one.moment)
@@ -150,8 +148,8 @@ def _goes_first(log: Log, rival: Log, as_saved: bool) -> bool:
         return one.restart < other.restart
     if _replaces(other, log) != _replaces(one, rival):
         return _replaces(other, log)
-    both_steps = one.kind == other.kind == "step"
-    if one.saved_at and other.saved_at and (as_saved or not both_steps):
+    in_order = one.kind == other.kind == "step" and not (one.behind or other.behind)
+    if one.saved_at and other.saved_at and not in_order:
         return one.saved_at < other.saved_at
     return (one.kind == "step", one.moment) < (other.kind == "step", other.moment)
 

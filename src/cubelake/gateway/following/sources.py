@@ -78,10 +78,10 @@ class SourceReader:
                 change.reason,
                 selected=change.number in chosen,
                 restart=max((at for at, index in restarts if change.came_with(index)), default=0.0),
-                saved_at=times.get(change.number),
                 stream=change.stream.name if change.stream else "",
                 partial=change.variables is not None,
             )
+            entry.saved_at, entry.behind = times.get(change.number, (None, False))
             if change.kind == "step" and (self._in_full or place < SPACING_CHECKED):
                 entry.follows = _follows(change, streams, is_run)
             source.entries.append(entry)

@@ -87,7 +87,7 @@ class Amender:
     async def publish(self, steps: Steps) -> Published:
         """A writer of the project may do so from any site. Doing it twice is safe."""
         found, silent = await self._look(steps, None)
-        if silent:
+        if silent := [name for name in silent if not self._site.gateways.runs_format_1(name)]:
             raise Unavailable(f"nothing was published, since {', '.join(silent)} cannot be asked")
         if not found:
             raise NotFound(f"the lake has no {_described(steps)}")

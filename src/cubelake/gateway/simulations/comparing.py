@@ -50,6 +50,9 @@ class Elsewhere:
     digests: dict[Key, dict[str, bytes]] = field(default_factory=dict)  # by site
     latest: dict[tuple[Run, int], Moment] = field(default_factory=dict)  # of each variable
 
+    def is_ahead(self, run: Run, keys: list[Key]) -> bool:
+        return run in self.heads and any(moment < self.heads[run] for _, moment in keys)
+
 
 def head_of(view: View, run: Run) -> Moment | None:
     first = (-math.inf if run.base is None else run.base, -math.inf)
@@ -131,7 +134,7 @@ class Comparer:
     async def ask(self, name: str, call: Call[R], work: float = 0.0) -> R:
         """`work`: the seconds that it may take, beyond those of any call."""
         site = self._site
-        if (links := site.gateways.partners(name)) and all(k.reads_format < 2 for k in links):
+        if site.gateways.runs_format_1(name):
             raise Unavailable(f"{name} runs an older release")
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(site.settings.site_deadline + work):

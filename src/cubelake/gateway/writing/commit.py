@@ -80,6 +80,7 @@ class Committer:
                 restarts_seen if site.catalog.format >= 2 else None,
                 site.nodes.now() if site.catalog.format >= 2 else 0.0,
                 owners.for_commit({name: own[0] for (name, _), own in steps.items()}, charges),
+                any(elsewhere.is_ahead(run, own) for run, own in keys.items()),
             )
             if not (steps or record.lengthen or completes):
                 if len((await site.catalog.sync()).restarts) != restarts_seen:

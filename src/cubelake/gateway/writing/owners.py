@@ -64,35 +64,43 @@ async def find_owners(
             _choose(theirs, terms, "this upload")
             await site.catalog.require_format(2, "saving a project's simulation")
         return Owners()
-    if not (terms.project or view.has_projects or comparer.others):
-        return Owners()
     samples = list({(one.stream, one.variable): one for one in fields}.values())
-    runs = by_run(view, samples)
+    names = sorted({one.stream for one in samples})
+    known = all(map(view.owner_by_name, names)) and all(
+        view.streams_of(f.variable) for f in samples
+    )
+    if not (terms.project or view.has_projects) and (known or not comparer.others):
+        return Owners()
     defaults: defaultdict[str, set[str]] = defaultdict(set)  # by stream. A grid file has none.
-    for run, own in runs.items():
+    for run, own in by_run(view, samples).items():
         for stream in {one.stream for one in own}:
             defaults[stream].add(run.name)
-    names = sorted({one.stream for one in samples})
-    new = [name for name in names if not view.owner_by_name(name)]
-    if new:
-        view = await site.catalog.sync()
-    asked = sorted({default for name in new for default in defaults[name]})
-    held = await comparer.owners_elsewhere(asked)
-    owners = Owners()
+    view = view if known else await site.catalog.sync()
+    asked = {
+        default
+        for name in names
+        for default in defaults[name]
+        # A project's next forecast may have been published where it began.
+        if (here := view.project_by_keys(default)) is None
+        or (here and not view.owner_by_name(name))
+    }
+    held, owners = await comparer.owners_elsewhere(sorted(asked)), Owners()
     for name in names:
-        own_keys = sorted(defaults[name])
-        named = view.owner_by_name(name)
-        here = {named and named.project, *map(view.project_by_keys, own_keys)} - {None}
-        here |= {owners.by_keys[default] for default in own_keys if default in owners.by_keys}
-        there = [one for default in own_keys for one in held.get(default, ())]
-        heard = federation.owner_of(name)
-        elsewhere = {one.project for one in there} | ({heard.project} if heard else set())
-        projects = here or (elsewhere - {""}) or elsewhere
-        project = _choose({one or "" for one in projects}, terms, name)
+        named, heard = view.owner_by_name(name), federation.owner_of(name)
+        keys_here = {d: owners.by_keys.get(d, view.project_by_keys(d)) for d in defaults[name]}
+        projects = {
+            one for one in (named and named.project, *keys_here.values()) if one is not None
+        }
+        if heard and not projects:
+            projects.add(heard.project)
+        for default in (default for default, here in keys_here.items() if here is None):
+            theirs = {one.project for one in held.get(default, ())}
+            projects |= (theirs & {terms.project}) or (theirs - {""}) or theirs
+        project = _choose(projects, terms, name)
+        there = (one for default in defaults[name] for one in held.get(default, ()))
         shown = any(one.project == project and name in one.published for one in there)
-        shown = shown or heard == Owner(project, True)
-        owners.by_name[name] = named or Owner(project, shown)
-        owners.by_keys.update(dict.fromkeys(own_keys, project))
+        owners.by_name[name] = named or Owner(project, shown or heard == Owner(project, True))
+        owners.by_keys.update(dict.fromkeys(sorted(defaults[name]), project))
     return owners
 
 
