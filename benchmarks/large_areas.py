@@ -15,6 +15,7 @@ import click
 import numpy as np
 import psutil
 
+from cubelake.config import Settings
 from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
 
@@ -63,12 +64,13 @@ def load(cluster: LocalCluster, nside: int) -> None:
         return bytes(message)
 
     lake.ingest(map(dated, range(FIELDS)))
-    while True:
+    if hasattr(lake, "seal"):
+        return lake.seal()
+    while True:  # The first release has a series copy instead.
         time.sleep(2)
         [node] = lake.status()["nodes"]
         counters = node["counters"]
         if counters.get("series_built_fields", 0) >= FIELDS and not counters["series_backlog"]:
-            print(f"The series copy takes {counters['series_bytes']:,} bytes")
             return
 
 
@@ -129,7 +131,10 @@ def main(folder: Path, shapes: tuple[Path], nside: int, runs: int, globe: bool) 
         corners = [[-180.0, -90], [180.0, -90], [180.0, 90], [-180.0, 90]]
         named["globe"] = {"type": "Polygon", "coordinates": [corners]}
     fresh = not folder.exists()
-    with LocalCluster(folder).up(sites=["a"], nodes=1, gateways=1, copies=1) as cluster:
+    settings = {"sealing": True} if "sealing" in Settings.__struct_fields__ else {}
+    with LocalCluster(folder).up(
+        sites=["a"], nodes=1, gateways=1, copies=1, settings=settings
+    ) as cluster:
         if fresh:
             load(cluster, nside)
         print(

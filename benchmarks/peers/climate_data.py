@@ -5,7 +5,6 @@ field repeats. Values are multiples of a power of two, so that float32 holds the
 """
 
 import json
-import time
 from concurrent.futures import ProcessPoolExecutor
 from datetime import datetime, timedelta
 from pathlib import Path
@@ -97,7 +96,9 @@ def main(folder: Path) -> None:
     )
     cities = np.random.default_rng(2).uniform([36, 1], [59, 39], (200, 2)).round(4)
     np.savetxt(folder / "cities.csv", cities, "%.4f", ",", header="latitude,longitude", comments="")
-    with LocalCluster(folder / "lake").up(sites=SITES, nodes=3, copies=1) as cluster:
+    with LocalCluster(folder / "lake").up(
+        sites=SITES, nodes=3, copies=1, settings={"sealing": True}
+    ) as cluster:
         with ProcessPoolExecutor() as pool:
             work = []
             for param, (_, hours) in PARAMS.items():
@@ -110,10 +111,7 @@ def main(folder: Path) -> None:
                     work.append(pool.submit(write, folder, param, site, steps))
             for each in work:
                 each.result()
-        lake = cluster.connect()
-        time.sleep(5)
-        while any(n["counters"]["series_backlog"] for s in SITES for n in lake.status(s)["nodes"]):
-            time.sleep(1)
+        cluster.connect().seal()
 
 
 if __name__ == "__main__":
