@@ -52,3 +52,5 @@ by sequence. Each heard about 70 events. All nine by position were right the fir
   took a second site's backfill in step order. Now a commit notes that another site was already further on,
   and counting and telling use one rule. Behind a cut the site cannot know that, so a bare number can
   still be wrong there. A position cannot.
+- With other seeds, two of nine by sequence were told that they were past the head, when the rest of the run
+  was at a silent site that nobody knew to hold it. They now wait.

@@ -7,7 +7,7 @@ from collections import defaultdict
 from typing import TypeVar
 
 from cubelake.catalog.listing import sealed_notice
-from cubelake.errors import BadRequest, Conflict, NotFound, Unavailable
+from cubelake.errors import BadRequest, Conflict, CubelakeError, NotFound, Unavailable
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.gateway.doors import ask_site
 from cubelake.gateway.federation import Federation
@@ -147,11 +147,11 @@ class Follower:
             logs = [log for own in simulations for log in own]
             self._insist_on_all(logs)
             if all(log.read >= log.source.last for log in logs):
-                raise past_the_head(sequence, self._described(), position.sequence)
+                raise self._beyond(sequence, position.sequence)
             if len(logs) == 1:
                 (log,) = logs
                 if sequence > log.source.last:
-                    raise past_the_head(sequence, self._described(), log.source.last)
+                    raise self._beyond(sequence, log.source.last)
                 return Position(sequence, {log.site: {log.source.name: sequence}})
             if len(simulations) > 1:
                 raise BadRequest(
@@ -292,6 +292,12 @@ class Follower:
         holders = [s for s in self._names if self._federation.holds(s, name, self._reader.sees)]
         at = self._home or (holders[0] if holders and site.name not in holders else site.name)
         return at if self._is_older(at) or (at == site.name and site.catalog.format < 2) else None
+
+    def _beyond(self, sequence: int, last: int) -> CubelakeError:
+        """The rest may be at a silent site."""
+        if self._awaited:
+            return self._unavailable()
+        return past_the_head(sequence, self._described(), last)
 
     def _insist_on_all(self, logs: list[Log]) -> None:
         """Events cannot be counted while a silent site may have had some of them."""
