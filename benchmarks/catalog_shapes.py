@@ -14,6 +14,7 @@ from cubelake.catalog.state import State
 from cubelake.config import Settings
 from cubelake.gateway.writing.lanes import MOST_LANES
 from cubelake.model.field import GridSpec, Variable
+from cubelake.model.formats import NEWEST_FORMAT
 from cubelake.model.moments import Moments, time_key
 
 FIELD_BYTES = 100_000_000
@@ -100,6 +101,7 @@ def build(simulations: Iterator[Simulation], nodes: list[str]) -> State:
         assert outcome
         return outcome
 
+    apply(records.Upgrade(NEWEST_FORMAT))
     for simulation in simulations:
         apply(records.Define(simulation.variables, [GRID]))
         numbers = np.array([state.numbers[one.identity] for one in simulation.variables])
