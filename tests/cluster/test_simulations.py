@@ -21,7 +21,7 @@ def date(day):
 
 def changes(lake, name, site="orca"):
     events = lake.call("GET", f"/v1/events?site={site}&stream={name}")["events"]
-    return [int(event["key"]["date"]) - 19900101 for event in events]
+    return [(event["kind"], int(event["key"]["date"]) - 19900101) for event in events]
 
 
 def refusal(lake, request, **more):
@@ -40,7 +40,12 @@ def test_backfills_and_added_variables_are_listed_announced_and_extended_as_one(
     lake.ingest(run.steps([0, 1], ["2t"]), expires="1h")
     lake.ingest(run.steps([3], ["msl"]), expires="2h")
     lake.ingest(run.steps([4], ["2t"]), site="lynx", expires="1h")
-    assert changes(lake, name) == [2, 3, 0, 1, 3, 4]
+    assert changes(lake, name) == [
+        ("step", 2),
+        ("step", 3),
+        *(("backfill", d) for d in (0, 1, 3)),
+        ("step", 4),
+    ]
     assert lake.ingest(run.steps([3], ["2t"]), expires="1m").steps[0].expires > time.time() + 7000
 
     def listed():
@@ -63,7 +68,7 @@ def test_files_are_parts_of_the_same_steps(lake):
     assert {step.status for step in first.steps} == {"pending"}
     assert not list(lake.keys({"expver": "s002"}))
     second = lake.ingest(run.steps(range(5), ["msl"]), part=1, of=2)
-    assert changes(lake, second.steps[0].stream) == [0, 1, 2, 3, 4]
+    assert changes(lake, second.steps[0].stream) == [("step", day) for day in range(5)]
     again = lake.ingest(run.steps(range(5), ["2t"]), part=0, of=2)
     assert {step.status for step in again.steps} == {"replayed"}
     run.check_readable(lake, range(5))
@@ -86,12 +91,22 @@ def test_a_restart_replaces_the_run_and_an_earlier_snapshot_keeps_it(lake, expve
     assert len(lake.download(everything(old)).messages()) == 10
     note = f"restarted at {site} from date={date(3)},time=0000"
     assert refusal(lake, old.request(range(6))) == {("superseded", note)}
-    assert changes(lake, name)[6:9] == [3, 4, 5]
+    assert changes(lake, name)[6:9] == [("withdrawn", day) for day in (3, 4, 5)]
     with pytest.raises(cubelake.Conflict, match="would continue steps"):
         lake.ingest(old.steps([6]))
+    with pytest.raises(cubelake.Conflict, match="have been superseded"):
+        lake.ingest(old.steps([5]))
     again = lake.extract(everything(old), feature=BOX, as_of=before.snapshot)
     old.check(again, range(6))
     assert again.snapshot == before.snapshot
+
+
+def test_a_restart_on_another_grid_replaces_the_run_too(lake):
+    old, new = Simulation("s009"), Simulation("s009", nside=4)
+    lake.ingest(old.steps(range(4)))
+    lake.ingest(new.steps([2]), site="lynx", supersede=True)
+    grids = [key["gridspec"] for key in lake.keys({"expver": "s009", "param": "2t"})]
+    assert sorted(grids) == ["h4-nested", "h8-nested", "h8-nested"]
 
 
 def test_parts_of_a_restart_replace_a_step_together(lake):

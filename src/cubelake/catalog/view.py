@@ -17,6 +17,7 @@ from cubelake.catalog.state import Saved, State, Streams
 from cubelake.catalog.storage_view import StorageView
 from cubelake.catalog.stream import Stream
 from cubelake.catalog.tables import VARIABLES_A_PAGE, Known, Restarted, Simulation
+from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints
 from cubelake.model.field import GridSpec, Identity, Variable
 from cubelake.model.moments import Moment, Moments
@@ -145,7 +146,25 @@ class View(StorageView):
     def standing(self, name: str, after: int) -> tuple[dict[str, Ints], Moments]:
         return changes.standing(self._tables, self.simulation(name) or Simulation(name), after)
 
-    def last_readable(
+    def last_of_series(
+        self, variables: Sequence[Variable], first: Moment, last: tuple[float, float]
+    ) -> list[Moment | None]:
+        """Of each one's latest readable field within those moments, on whatever grid."""
+        numbers, knowns = self._state.numbers, self._tables.variables
+        names = {simulation_name(variable) for variable in variables}
+        streams = (stream for name in names for stream in self.streams_by_default_name(name))
+        rosters = {s.roster for s in streams if first <= s.ends and s.begins <= last}
+        held = {number for roster in rosters for number in roster.variables.tolist()}
+        grids = sorted({knowns[number].variable.key["gridspec"] for number in held})
+        series = [
+            [numbers.get(replace(own, key=own.key | {"gridspec": grid}).identity) for grid in grids]
+            for own in variables
+        ]
+        asked = sorted(held.intersection(number for own in series for number in own))
+        latest = self._last_readable(asked, first, last)
+        return [max((latest[n] for n in own if n in latest), default=None) for own in series]
+
+    def _last_readable(
         self, variables: Iterable[int], first: Moment, last: tuple[float, float]
     ) -> dict[int, Moment]:
         """For each that has a readable field within those moments, its latest."""

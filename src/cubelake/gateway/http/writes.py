@@ -105,8 +105,10 @@ async def publish(request: web.Request) -> web.Response:
 
 def _selected(selector: dict[str, Any] | str, writer: tokens.Identity) -> Steps:
     request = parse_request(selector)
-    if request.feature or request.reduce or not (request.keys or request.streams):
-        raise BadRequest("a selector gives a simulation's keys or `source`, and no feature")
+    if request.feature or request.reduce or request.as_of or not (request.keys or request.streams):
+        raise BadRequest(
+            "a selector gives a simulation's keys or `source`, and no feature or `as_of`"
+        )
     return Steps(request=request, projects=writer.sees)
 
 

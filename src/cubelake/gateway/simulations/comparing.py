@@ -217,20 +217,21 @@ class Comparer:
             if view.project_by_keys(call.span.run.name) != call.span.run.project:
                 return Compared({}, [None] * len(call.variables))
             numbers = [view.numbers.get(variable.identity) for variable in call.variables]
-            known = [number for number in numbers if number is not None]
-            latest = view.last_readable(known, call.span.first, end_of(call.span.run.base))
+            latest = view.last_of_series(
+                call.variables, call.span.first, end_of(call.span.run.base)
+            )
             which = np.frombuffer(call.which, "<i8").tolist()
             fields = enumerate(zip(which, Moments.unpack(call.moments).pairs(), strict=True))
             addresses = {
                 place: saved.address
                 for place, (at, moment) in fields
-                if (number := numbers[at]) in latest and (saved := view.locate(number, moment))
+                if latest[at]
+                and (number := numbers[at]) is not None
+                and (saved := view.locate(number, moment))
             }
             digests = await read_digests(self._site, list(addresses.values()))
         sound = {place: digest for place, digest in zip(addresses, digests, strict=True) if digest}
-        return Compared(
-            sound, [None if number is None else latest.get(number) for number in numbers]
-        )
+        return Compared(sound, latest)
 
     async def _take_news(self, call: Tell, body: memoryview) -> None:
         await self._current()

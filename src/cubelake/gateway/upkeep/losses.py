@@ -55,5 +55,5 @@ class LossRecord:
         return Losses(
             faulty_copies=sum(faulty for faulty, _ in found.values()),
             fields=sum(lost for _, lost in found.values()),
-            streams=sorted(streams)[:MOST_NAMED],
+            streams=sorted({own.source for own in map(view.stream, streams) if own})[:MOST_NAMED],
         )

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from cubelake.catalog.hiding import supersedes
 from cubelake.catalog.records import Commit, Restart
 from cubelake.errors import Conflict, Unavailable
+from cubelake.gateway.reading.fanout import read_digests
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.comparing import Comparer, Elsewhere, Key, restarts_of
 from cubelake.gateway.site import Site
@@ -20,7 +21,7 @@ from cubelake.gateway.writing.fields import (
     sort_out,
 )
 from cubelake.gateway.writing.owners import Owners
-from cubelake.gateway.writing.restarts import check_continues, restart_for
+from cubelake.gateway.writing.restarts import check_continues, restart_for, superseded_copies
 from cubelake.gateway.writing.restoring import restore
 from cubelake.gateway.writing.steps import Step, appends_for, lengthenings, number_steps, receipts
 from cubelake.model.api import Receipt
@@ -121,11 +122,23 @@ class Committer:
             if terms.supersede:
                 now = site.nodes.now()
                 restarts.append(restart_for(view, run, keys, alike, elsewhere, site.name, now))
-            elif view.restarts_of(run.name, run.project) and (
-                news := [key for key in keys if key not in alike]
-            ):
-                check_continues(view, run, min(news, key=lambda key: key[1]), elsewhere)
+            elif view.restarts_of(run.name, run.project):
+                news = {one.key: one for one in own if one.key not in alike}
+                await self._refuse_old_run(run, list(news.values()), elsewhere)
         return [restart for restart in restarts if restart]
+
+    async def _refuse_old_run(self, run: Run, news: list[Field], elsewhere: Elsewhere) -> None:
+        site, view = self._site, self._site.view
+        if not news:
+            return
+        first = min(news, key=lambda one: one.moment)
+        check_continues(view, run, first.key, elsewhere)
+        copies = superseded_copies(view, run, [one.key for one in news])
+        if copies and await read_digests(site, copies) == await digests_of(site, news):
+            raise Conflict(
+                f"these bytes for {key_of(view, first)} have been superseded."
+                " If they belong to the new run too, pass `supersede`"
+            )
 
     def _replace(self, sorting: Sorting, restarts: list[Restart]) -> set[Key]:
         """From a restart on every field is new, even one whose bytes are the same as before."""

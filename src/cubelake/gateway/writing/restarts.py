@@ -10,6 +10,7 @@ from cubelake.errors import Conflict
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.comparing import Elsewhere, Key, head_of, restarts_of
 from cubelake.model.field import key_text
+from cubelake.model.pieces import Address
 
 
 def restart_for(
@@ -29,11 +30,12 @@ def restart_for(
     if not (news := [key for key in keys if key not in alike]):
         return None
     numbers, first = sorted({n for n, _ in news}), min(moment for _, moment in news)
-    here = view.last_readable(numbers, first, end_of(run.base))
+    lasts = view.last_of_series([*map(view.variable, numbers)], first, end_of(run.base))
+    here = dict(zip(numbers, lasts, strict=True))
     starts = [
         moment
         for number, moment in news
-        for latest in (here.get(number), elsewhere.latest.get((run, number)))
+        for latest in (here[number], elsewhere.latest.get((run, number)))
         if latest and moment <= latest
     ]
     members = sorted({view.variable(number).key.get(MEMBER_KEY, "") for number, _ in keys})
@@ -64,3 +66,14 @@ def check_continues(view: View, run: Run, first: Key, elsewhere: Elsewhere) -> N
                 f"{key_text(variable.key_at(*first[1]))} would continue steps that a restart at"
                 f" {restart.site} has superseded. If it belongs to the new run, pass `supersede`"
             )
+
+
+def superseded_copies(view: View, run: Run, keys: list[Key]) -> list[Address]:
+    """Where this site had all these keys before one of the run's restarts. Else empty."""
+    for one in reversed(view.restarts_of(run.name, run.project)):
+        if one.replaced and all(one.restart.start <= moment <= one.replaced for _, moment in keys):
+            before = view.narrowed(as_of=one.entry - 1)
+            found = [saved.address for key in keys if (saved := before.locate(*key))]
+            if len(found) == len(keys):
+                return found
+    return []
