@@ -80,7 +80,7 @@ def _shapes(cells: int, headers: Records, first_row: int) -> Iterator[tuple[int,
     rows = len(headers)
 
     def shape(cells: int, piece: int, record_bytes: float, planes: int) -> tuple[int, ...]:
-        run_rows = min(_power_of_two(RUN_BYTES / record_bytes), MOST_ROWS)
+        run_rows = min(_power_of_two(run_bytes / record_bytes), MOST_ROWS)
         return (
             cells,
             piece,
@@ -95,11 +95,13 @@ def _shapes(cells: int, headers: Records, first_row: int) -> Iterator[tuple[int,
     coded = headers[headers["bits"] > 0]
     data_bytes = int(coded["data_length"].sum())
     cell_bytes = max(data_bytes, 1) / (rows * max(cells, 1))
+    is_large = data_bytes > LARGE_SHEET_BYTES
+    run_bytes = RUN_BYTES // 2 if is_large else RUN_BYTES  # One field is read by whole runs.
     summed = cells >= blocks.FEWEST_CELLS
     fewest = [
         _record_bytes(coded, summed) / cell_bytes,
         CHUNK_BYTES / (rows * cell_bytes),
-        cells / MOST_PIECES if data_bytes > LARGE_SHEET_BYTES else 0,
+        cells / MOST_PIECES if is_large else 0,
         blocks.SMALL if summed else FEWEST_PIECE_CELLS,
     ]
     piece = min(_power_of_two(max(fewest)), MOST_PIECE_CELLS)

@@ -27,7 +27,9 @@ def values(
         cells, cut = aranges(ranges[:, 0], ranges[:, 1] - ranges[:, 0]), {}
 
         def take(row: int, message: memoryview) -> None:
-            cut[row] = decode(message)[cells]
+            if len(whole := decode(message)) <= cells.max(initial=-1):
+                raise ValueError("a range lies outside a field's cells")
+            cut[row] = whole[cells]
 
         yield from each_message(volumes, only_whole, served, take)
         if cut:

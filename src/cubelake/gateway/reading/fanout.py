@@ -23,6 +23,7 @@ from cubelake.runtime import runtime
 from cubelake.transport import Reply
 
 LEAST_HEDGE_DELAY = 0.04
+SEALED_MESSAGE_COST = 10  # times that of a copy: it is gathered from every piece of its grid
 DIGEST_BYTES = 16
 CHECKED_BYTES = 64 << 20  # of messages, in one read
 
@@ -122,11 +123,17 @@ class Fanout:
         certain = layout and asked.lacking.issuperset(holders) and site.knows_all(layout)
         return LOST if certain else UNREACHABLE
 
+    def _is_stripe(self, number: int) -> bool:
+        volume = self._site.view.volumes.get(number)
+        return bool(volume and volume.stripe)
+
     async def _hedged(self, node: NodeLink, pieces: Ints, asked: Asked) -> Fetched:
         cost, asked = (
             self._cost * int(pieces[:, COUNT].sum()),
             asked._replace(tried=asked.tried | {node}),
         )
+        if self._call.want == "messages" and self._is_stripe(int(pieces[0, VOLUME])):
+            cost *= SEALED_MESSAGE_COST
         short: list[Fetched] = []
 
         async def elsewhere() -> Fetched:

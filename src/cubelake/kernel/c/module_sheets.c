@@ -202,8 +202,7 @@ static PyObject *tile_of(Tiling *tiling, const Py_buffer *ranges, PyObject *take
         if (*edge < before || *edge > UINT32_MAX)
             return fail("ranges must be ascending, disjoint and within a field");
     choose_cells(tiling, ranges->buf, ranges->len / sizeof(Range));
-    size_t capacity = tiling_capacity(tiling), length;
-    if (!capacity) return fail_extraction(RANGE_OUTSIDE_FIELD);
+    size_t capacity = plan_tile(tiling), length;
     Py_buffer room;
     PyObject *tile = PyObject_CallFunction(take, "n", (Py_ssize_t)capacity), *outcome = NULL;
     if (tile && PyObject_GetBuffer(tile, &room, PyBUF_WRITABLE) == 0) {

@@ -10,10 +10,6 @@
 #define LONGEST_EXTENT (128 << 10) /* of several chunks; stays in the processor's cache */
 #define WORTH_A_TABLE (96 << 10)   /* bytes that looking up a few runs must save */
 #define HARMLESS_GAP (8 << 10)     /* which a cold disk reads faster than it skips */
-/* So many ranges are most likely a whole field's, and the next fields' records follow each. */
-#define MANY_RANGES 2048
-#define READ_AHEAD (8 << 10)
-
 /* One read: whole chunks that adjoin, or some runs of one. */
 typedef struct {
     int64_t start, length;
@@ -140,7 +136,7 @@ bool read_ranges(int fd, const int64_t *ranges, size_t count, uint8_t *out) {
         out += ranges[1];
     Announcer announcer = {fd};
     for (size_t i = 0; count > 1 && i < count; i++)
-        announce(&announcer, ranges[2 * i], ranges[2 * i + 1] + (count > MANY_RANGES) * READ_AHEAD);
+        announce(&announcer, ranges[2 * i], ranges[2 * i + 1]);
     flush(&announcer);
     for (size_t i = 0; i < count; out += ranges[2 * i++ + 1])
         if (!read_fully(fd, ranges[2 * i], ranges[2 * i + 1], out)) return false;
@@ -178,10 +174,9 @@ static void announce_rest(Reading *reading, const Job *job, size_t first) {
     const Extent *extents = reading->extents.at;
     for (; job < (Job *)reading->jobs.at + COUNT_OF(reading->jobs, Job); job++) {
         Announcer announcer = {job->held->fd};
-        int64_t ahead = (job->stop_extent - job->first_extent > MANY_RANGES) * READ_AHEAD;
         for (size_t i = MAX(first, job->first_extent); !job->waiting && i < job->stop_extent; i++)
             if (is_local(job->held, extents[i]))
-                announce(&announcer, offset_of(job->held, extents[i]), extents[i].length + ahead);
+                announce(&announcer, offset_of(job->held, extents[i]), extents[i].length);
         flush(&announcer);
     }
     reading->announced = true;
@@ -365,7 +360,8 @@ void run_jobs(Reading *reading, const Taker *taker) {
     Job *jobs = reading->jobs.at;
     size_t count = COUNT_OF(reading->jobs, Job);
     reading->out_of_memory |= !(reading->decoder = malloc(sizeof(Decoder)));
-    for (size_t i = 0; i < count && !reading->out_of_memory; i++) plan(reading, jobs + i, taker);
+    for (size_t i = 0; i < count && !reading->out_of_memory; i++)
+        if (!jobs[i].waiting) plan(reading, jobs + i, taker);
     for (size_t i = 0; i < count && !reading->out_of_memory; i++)
         if (!jobs[i].waiting) execute(reading, jobs + i, taker);
 }

@@ -24,8 +24,9 @@ typedef struct {
 /* Ranges are ascending and disjoint. */
 void choose_cells(Tiling *tiling, const Range *ranges, size_t count);
 
-/* Once the jobs are made. 0 if a sheet lacks some of the cells. */
-size_t tiling_capacity(const Tiling *tiling);
+/* Once the jobs are made. Returns the most that the tile may take. A sheet that lacks some of the
+ * cells is left to ecCodes, since an older release may have taken its grid for a smaller one. */
+size_t plan_tile(Tiling *tiling);
 
 /* Its rows are those of the SERVED parts, in order. Returns its length. */
 size_t make_tile(Tiling *tiling, uint8_t *tile);

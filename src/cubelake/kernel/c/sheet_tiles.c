@@ -32,15 +32,17 @@ void choose_cells(Tiling *tiling, const Range *ranges, size_t count) {
     tiling->reading.out_of_memory |= !room;
 }
 
-size_t tiling_capacity(const Tiling *tiling) {
+size_t plan_tile(Tiling *tiling) {
     size_t strips = strip_count(tiling), table = (1 + strips) * sizeof(uint32_t);
     size_t row = as_floats(tiling) ? tiling->cells * sizeof(double)
                                    : sizeof(RowHeader) + sizeof(double) + tiling->cells * 4 +
                                          strips * RECORD_FRAME;
     size_t capacity = sizeof(TileHeader) + table + STRIPS_PADDING + SLACK;
-    const Job *jobs = tiling->reading.jobs.at;
+    Job *jobs = tiling->reading.jobs.at;
     for (size_t i = 0; i < COUNT_OF(tiling->reading.jobs, Job); i++) {
-        if (strips && stop_of(strips_of(tiling) + strips - 1) > (size_t)jobs[i].sheet->cells) return 0;
+        jobs[i].waiting = strips && stop_of(strips_of(tiling) + strips - 1) > (size_t)jobs[i].sheet->cells;
+        for (size_t n = 0; jobs[i].waiting && n < jobs[i].part_count; n++)
+            jobs[i].parts[n].fate = tiling->reading.plane ? ABSENT : ONLY_WHOLE;
         capacity += table + jobs[i].row_count * row;
     }
     return capacity;

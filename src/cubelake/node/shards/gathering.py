@@ -20,6 +20,7 @@ from cubelake.node.shards.file import BLOCK, blocks_of
 from cubelake.transport import Credentials, Peer, Reply
 
 HEDGE_DELAY, HEDGE_RATE = 0.03, 100e6  # seconds, and bytes a second on top
+HEDGE_RANGE = 1e-4  # seconds for each range, as a whole field has 100,000 on a cold disk
 CALL_WAIT, LEAST_RATE = 10.0, 5e6
 BULK_BYTES = 1 << 20  # from which a call takes a connection that small ones do not wait on
 code_of = cache(sealed.Code)
@@ -231,4 +232,4 @@ def _patched(got: Got, ranges: Ints, rest: Got) -> Got:
 
 
 def _hedge_delay(ranges: Ints) -> float:
-    return HEDGE_DELAY + int(ranges[:, 2].sum()) / HEDGE_RATE
+    return HEDGE_DELAY + HEDGE_RANGE * len(ranges) + int(ranges[:, 2].sum()) / HEDGE_RATE
