@@ -13,7 +13,7 @@ import datetime
 import gc
 import os
 import random
-import selectors
+import select
 import socket
 import sys
 import threading
@@ -39,7 +39,7 @@ def install() -> None:
     _replace(threading, get_ident=lambda: world.thread.number if world.thread else _MAIN)
     _replace(concurrent.futures, ThreadPoolExecutor=threads.ThreadPool)
     _replace(socket, create_connection=sockets.Socket)
-    _replace(selectors, PollSelector=sockets.Selector)
+    _replace(select, poll=sockets.Poll)
     _replace(os, urandom=world.dice.randbytes, cpu_count=lambda: 4)
     _replace(random, _urandom=world.dice.randbytes)
     _replace(random.Random, seed=_seed)

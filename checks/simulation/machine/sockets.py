@@ -1,6 +1,5 @@
 """Blocking sockets on the simulated network, for the client and for bulk transfers."""
 
-import contextlib
 import socket
 from collections.abc import Callable
 from io import BufferedReader
@@ -83,15 +82,12 @@ class Socket:
             raise (end.error or BrokenPipeError)("the connection is gone")
 
 
-class Selector(contextlib.nullcontext[Any]):
-    """As `selectors.PollSelector`, for a look at one socket that does not wait."""
-
-    def __init__(self) -> None:
-        super().__init__(self)
+class Poll:
+    """As `select.poll`, for a look that does not wait."""
 
     def register(self, sock: Socket, events: int) -> None:
-        self._socket = sock
+        self._socket, self._events = sock, events
 
-    def select(self, timeout: float) -> list[Socket]:
+    def poll(self, timeout: float) -> list[tuple[int, int]]:
         assert not timeout
-        return [self._socket] if self._socket.is_readable() else []
+        return [(0, self._events)] if self._socket.is_readable() else []
