@@ -110,7 +110,7 @@ def test_an_earlier_run_reaches_past_one_that_has_just_begun(cluster, http):
 
 def test_a_later_run_begins_before_what_is_left_of_the_first(cluster, http):
     steps = [(1, 48), (2, 0), (2, 48)]
-    cluster.connect().ingest([reanalysis("0021", *each) for each in steps])
+    cluster.connect().ingest([reanalysis("0021", *each) for each in steps], schedule="step=0/48")
     [collection] = collections(http, "0021")
     assert valid_times(http, collection, "datetime=../2020-01-03") == ["01-02T00", "01-03T00"]
 
