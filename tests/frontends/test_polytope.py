@@ -176,7 +176,7 @@ def test_an_incomplete_answer_is_refused_with_its_keys_unless_it_opts_in(connect
         ({"model": None}, "ambiguous"),
         ({"modle": "icon"}, "modle"),
         ({"rotation": "-40/10"}, "stored grid"),
-        ({"area": "50/0/40/10"}, "boundingbox"),
+        ({"area": "50/0/40/10"}, "add a `grid`"),
         ({"feature": SERIES, "format": "netcdf"}, "covjson"),
         ({"partial": "perhaps"}, "true or false"),
     ],

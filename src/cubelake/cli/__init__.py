@@ -6,6 +6,7 @@ import os
 import click
 
 from cubelake.errors import CubelakeError
+from cubelake.extras import MissingExtra, naming_extras
 
 # Each is "module:function", imported only when it is run or listed.
 COMMANDS = {
@@ -49,17 +50,34 @@ class Commands(click.Group):
         if cmd_name not in COMMANDS:
             return None
         module, function = COMMANDS[cmd_name].split(":")
-        return getattr(importlib.import_module(f"{__name__}.{module}"), function)
+        try:
+            with naming_extras("all"):
+                return getattr(importlib.import_module(f"{__name__}.{module}"), function)
+        except MissingExtra as error:
+            return _unavailable(cmd_name, error)
 
     def invoke(self, ctx: click.Context) -> object:
         try:
-            return super().invoke(ctx)
+            with naming_extras():
+                return super().invoke(ctx)
         except BrokenPipeError:
             raise  # click ends quietly, as `| head` expects
         except (CubelakeError, OSError) as error:
             from cubelake.cli.display import printable
 
             raise click.ClickException(printable(str(error))) from error
+
+
+def _unavailable(name: str, error: MissingExtra) -> click.Command:
+    """It is still listed, and says what to install."""
+
+    @click.command(name, add_help_option=False, context_settings={"ignore_unknown_options": True})
+    @click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
+    def refuse(arguments: tuple[str, ...]) -> None:
+        """Needs cubelake[all]."""
+        raise error
+
+    return refuse
 
 
 @click.group(cls=Commands, context_settings={"help_option_names": ["-h", "--help"]})

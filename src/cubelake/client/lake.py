@@ -8,7 +8,7 @@ import zlib
 from collections.abc import Callable, Mapping, Sequence
 from datetime import UTC, date, datetime, timedelta
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 
@@ -16,7 +16,7 @@ from cubelake.client.files import drafting
 from cubelake.client.inputs.requests import RequestLike, encode_query, schedule_text
 from cubelake.client.net.connection import Endpoint, Timeouts
 from cubelake.client.net.exchange import Exchange
-from cubelake.client.net.gateways import Gateways, target
+from cubelake.client.net.gateways import Gateways, Recipe, target
 from cubelake.client.progress import Progress, reporting
 from cubelake.client.read.assembly import assemble
 from cubelake.client.read.download import Download, GribBytes, download_bytes, download_file
@@ -29,6 +29,7 @@ from cubelake.client.write.affinity import Affinity
 from cubelake.client.write.step import Step
 from cubelake.config import load_config
 from cubelake.errors import BadRequest, Unauthorized
+from cubelake.extras import naming_extras
 from cubelake.model.api import (
     Cost,
     Extended,
@@ -44,6 +45,9 @@ from cubelake.model.simulations import Simulations
 from cubelake.model.status import ProjectUse, SealProgress
 from cubelake.query import jsonable
 from cubelake.query.events import split_selector
+
+if TYPE_CHECKING:
+    import xarray
 
 T = TypeVar("T")
 Expiry = str | date | timedelta
@@ -106,6 +110,10 @@ class Lake:
     def __repr__(self) -> str:
         return f"<Lake of {', '.join(self.sites)}, entered by {self.site}>"
 
+    def __reduce__(self) -> tuple:
+        """The pickle holds the token."""
+        return _unpickled, (self._gateways.recipe(), self._memory_limit)
+
     def __enter__(self) -> "Lake":
         return self
 
@@ -160,6 +168,21 @@ class Lake:
         result.query = query
         result.seconds = time.perf_counter() - began
         return result
+
+    @naming_extras("xarray")
+    def open_dataset(
+        self,
+        selector: RequestLike,
+        *,
+        chunks: Any = None,
+        feature: Any = None,
+        partial: bool = False,
+        as_of: str | None = None,
+    ) -> "xarray.Dataset":
+        """A lazy view of a simulation, by its name or a selector, as the lake is now."""
+        from cubelake.client.lazy.view import View
+
+        return View(self, selector, feature, partial, as_of).opened(chunks)
 
     def download(
         self,
@@ -220,6 +243,7 @@ class Lake:
         """What a gateway of the site reports for operators."""
         return self.call("GET", "/v1/status", site=site or self.site)
 
+    @naming_extras()
     def ingest(
         self,
         paths_or_bytes: Any,
@@ -257,6 +281,7 @@ class Lake:
         with reporting(progress, "ingesting") as report:
             return ingest(self._gateways, site, path, paths_or_bytes, stream, overrides, report)
 
+    @naming_extras()
     def add_grid(
         self, grid_file: PathLike, fields: Any, site: str | None = None, *, replace: bool = False
     ) -> list[str]:
@@ -414,6 +439,12 @@ class Lake:
                 return answer
 
         return self._gateways.call(attempt)
+
+
+@functools.lru_cache(16)
+def _unpickled(recipe: Recipe, memory_limit: int | None) -> Lake:
+    """Shared, so that a worker's tasks reuse its connections."""
+    return Lake(Gateways.from_recipe(recipe), memory_limit)
 
 
 def _given_or_set(token: str | None) -> str:

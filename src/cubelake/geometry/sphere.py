@@ -38,3 +38,18 @@ def tidy(degrees: Floats) -> Floats:
 def fold(longitude: Floats) -> Floats:
     """Tidy, and in [0, 360)."""
     return np.rint(longitude * 1e12) % 360e12 / 1e12
+
+
+def running_on(longitude: Floats, west: float) -> Floats:
+    """Negative west of Greenwich, if they cross it. Around the globe they start at `west`."""
+    known = np.unique(longitude[np.isfinite(longitude)])
+    if len(known) < 2:
+        return longitude
+    gaps = np.diff(known, prepend=known[-1] - 360)
+    first = known.searchsorted(west % 360 - 1e-9) % len(known)
+    first = first if 2 * gaps[first] > gaps.max() else gaps.argmax()
+    return (
+        np.where(longitude >= known[first], tidy(longitude - 360), longitude)
+        if first
+        else longitude
+    )

@@ -142,6 +142,8 @@ def _write_coordinates(dataset: xr.Dataset, path: Path) -> None:
             variable.encoding["dtype"] = "S1"  # compliance-checker fails on a string coordinate
         if variable.ndim > 1 and name not in _PLACE:
             variable.attrs.pop("bounds", None)  # CF would take them for a polygon's corners
+        if name in ("cell_index", "cell_area", "in_box") and "crs" in frame.variables:
+            variable.attrs["coordinates"] = " ".join(_PLACE)
         if variable.dtype.kind == "f":
             variable.encoding["_FillValue"] = None
         if "bounds" in variable.dims and name not in bounds:

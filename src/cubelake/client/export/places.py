@@ -15,7 +15,7 @@ from cubelake.geometry.arrays import batches
 from cubelake.geometry.grids.base import Found, Grid, Rectangle
 from cubelake.geometry.outlines import voronoi_corners
 from cubelake.geometry.selection import area_of, grids, is_line
-from cubelake.geometry.sphere import fold, tidy
+from cubelake.geometry.sphere import fold, running_on, tidy
 from cubelake.model.arrays import Floats, Ints
 
 Coordinates = dict[str, tuple[Any, ...]]
@@ -56,21 +56,6 @@ def places_of(result: Extraction, cells: CellAxis) -> Places:
 def west_of(result: Extraction) -> float:
     feature: Any = result.feature
     return 0.0 if feature is None or is_line(feature) else float(area_of(feature).bounds().west)
-
-
-def running_on(longitude: Floats, west: float) -> Floats:
-    """Negative west of Greenwich, if they cross it. Around the globe they start at `west`."""
-    known = np.unique(longitude[np.isfinite(longitude)])
-    if len(known) < 2:
-        return longitude
-    gaps = np.diff(known, prepend=known[-1] - 360)
-    first = known.searchsorted(west % 360 - 1e-9) % len(known)
-    first = first if 2 * gaps[first] > gaps.max() else gaps.argmax()
-    return (
-        np.where(longitude >= known[first], tidy(longitude - 360), longitude)
-        if first
-        else longitude
-    )
 
 
 def _regions(first: Series, cells: CellAxis) -> Places:

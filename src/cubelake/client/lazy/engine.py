@@ -27,10 +27,9 @@ class Engine(xr.backends.BackendEntrypoint):
         ca: str | None = None,
     ) -> xr.Dataset:
         """The first argument is a Lake, or what `connect` takes."""
-        view = lake = filename_or_obj
-        if not isinstance(view, View):
-            if selector is None:
-                raise BadRequest('say what to open, as in selector={"model": "icon"}')
-            lake = lake if isinstance(lake, Lake) else connect(lake, site, token, ca)
-            view = View(lake, selector, feature, partial, as_of)
-        return view.dataset().drop_vars(drop_variables or (), errors="ignore")
+        if selector is None:
+            raise BadRequest('say what to open, as in selector={"model": "icon"}')
+        lake = filename_or_obj
+        lake = lake if isinstance(lake, Lake) else connect(lake, site, token, ca)
+        dataset = View(lake, selector, feature, partial, as_of).dataset()
+        return dataset.drop_vars(drop_variables or (), errors="ignore")

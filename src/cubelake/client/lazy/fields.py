@@ -3,13 +3,14 @@
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.client.lazy.arrays import LazyArray, flattened
 from cubelake.client.lazy.ground import Ground, Way
+from cubelake.client.read.listing import Keys
 from cubelake.client.result import Result
 from cubelake.client.results.memory import Budget
 from cubelake.errors import Incomplete, TooLarge
@@ -17,17 +18,28 @@ from cubelake.model.api import Query
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.field import Variable, key_text
 from cubelake.model.moments import DAY, Moments, time_key
+from cubelake.model.simulations import Simulations
 from cubelake.query.selection import column
-
-if TYPE_CHECKING:
-    from cubelake.client.lake import Lake
 
 MOST_VALUES = 10_000_000_000  # in one read, as in one request
 
 
+class Reader(Protocol):
+    """What a view needs of a Lake."""
+
+    @property
+    def sites(self) -> dict[str, list[str]]: ...
+
+    def extract(self, request: Query) -> Result: ...
+
+    def keys(self, selector: Query) -> Keys: ...
+
+    def simulations(self, *, name: str) -> Simulations: ...
+
+
 @dataclass(frozen=True)
 class Source:
-    lake: "Lake"
+    lake: Reader
     always: dict[str, Any]  # keys of every request, the snapshot among them
 
     def extract(self, keys: dict[str, Any], where: dict[str, Any]) -> Result:

@@ -10,14 +10,14 @@ import numpy as np
 from numpy.typing import NDArray
 from xarray.core.indexing import LazilyIndexedArray
 
-from cubelake.client.export.places import AREA, EAST, INDEX, NORTH, Places, axes_of, running_on
+from cubelake.client.export.places import AREA, EAST, INDEX, NORTH, Places, axes_of
 from cubelake.client.lazy.arrays import LazyArray, flattened
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series
 from cubelake.geometry import Points, parse_feature
 from cubelake.geometry.grids.base import Found, Grid
 from cubelake.geometry.selection import cells_under, grids, stations_on
-from cubelake.geometry.sphere import fold, separation
+from cubelake.geometry.sphere import fold, running_on, separation
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.field import GridSpec
 

@@ -1,9 +1,11 @@
 """Lets `sel` find cells by latitude and longitude, where those are no dimensions."""
 
+import math
 from collections.abc import Hashable, Mapping
 from typing import Any
 
 import numpy as np
+import pandas as pd
 import xarray as xr
 from xarray.core.indexing import IndexSelResult
 
@@ -26,6 +28,10 @@ class CellIndex(xr.Index):
 
     def equals(self, other: xr.Index, *, exclude: object = None) -> bool:
         return isinstance(other, CellIndex) and other._ground.name == self._ground.name
+
+    def to_pandas_index(self) -> pd.Index:
+        """Libraries such as xclim look through `indexes`, which fails if one has none."""
+        return pd.RangeIndex(math.prod(self._ground.shape))
 
     def sel(
         self, labels: dict[Any, Any], method: str | None = None, tolerance: object = None

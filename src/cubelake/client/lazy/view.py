@@ -1,8 +1,7 @@
 """Lists a selector's fields once, and labels them as `to_xarray` would."""
 
-import dataclasses
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -13,7 +12,7 @@ from cubelake.client.export.cube import Cube, KeyAxis
 from cubelake.client.export.dataset import cube_of, labelled, slot
 from cubelake.client.export.places import Places, places_of
 from cubelake.client.inputs.requests import encode_query
-from cubelake.client.lazy.fields import Fields, Source, Timeline, Track
+from cubelake.client.lazy.fields import Fields, Reader, Source, Timeline, Track
 from cubelake.client.lazy.ground import Cut, Ground, Whole
 from cubelake.client.lazy.index import CellIndex
 from cubelake.client.results.extraction import Extraction
@@ -23,16 +22,14 @@ from cubelake.geometry import needs_coordinates
 from cubelake.model.answer import Cells
 from cubelake.model.api import Query
 
-if TYPE_CHECKING:
-    from cubelake.client.lake import Lake
-
 _OF_THE_GROUND = ("feature", "area", "grid", "interpolation")
+_SMALLEST_TILE, _MOST_TILES = 32, 768  # cells along its side; tiles in a grid
 _OF_EVERY_READ = ("site", "source", "join")
 
 
 class View:
     def __init__(
-        self, lake: "Lake", selector: Any, feature: Any, partial: bool, as_of: str | None
+        self, lake: Reader, selector: Any, feature: Any, partial: bool, as_of: str | None
     ) -> None:
         if isinstance(selector, str) and not any(mark in selector for mark in "={:"):
             selector = _selector_of(lake, selector)
@@ -51,6 +48,11 @@ class View:
     def __dask_tokenize__(self) -> object:
         return self._query, self._source.always, self._source.lake.sites
 
+    def opened(self, chunks: Any) -> xr.Dataset:
+        """Dask's names for the chunks then follow from the snapshot."""
+        view: Any = self
+        return xr.open_dataset(view, engine=_OfAView, chunks=chunks)
+
     def dataset(self) -> xr.Dataset:
         listed = Extraction(self._ledger, 0).series()
         if not listed:
@@ -68,7 +70,7 @@ class View:
             cells = {name: self._probe(each, cut) for name, each in grids.items()}
             pieces = (piece for each in listed for piece in each.pieces)
             placed = (
-                dataclasses.replace(p, cells=cells[p.variable.key["gridspec"]]) for p in pieces
+                msgspec.structs.replace(p, cells=cells[p.variable.key["gridspec"]]) for p in pieces
             )
             result = self._result(merge(placed))
             cube = cube_of(result)
@@ -83,7 +85,10 @@ class View:
             keys = tuple(len(axis.labels) for axis in axes)
             return LazilyIndexedArray(Fields(self._source, ground, tracks, keys, cube.time.shape))
 
-        return _indexed(labelled(result, cube, places, fill), places, ground)
+        dataset = labelled(result, cube, places, fill)
+        for variable in dataset.variables.values():
+            variable.encoding["preferred_chunks"] = _tiles(places)
+        return _indexed(dataset, places, ground)
 
     def _result(self, series: list[Series]) -> Extraction:
         result = Extraction(self._ledger, 0, None, series)
@@ -100,7 +105,12 @@ class View:
         return result.series()[0].pieces[0].cells
 
 
-def _selector_of(lake: "Lake", name: str) -> dict[str, Any]:
+class _OfAView(xr.backends.BackendEntrypoint):
+    def open_dataset(self, filename_or_obj: Any, *, drop_variables: Any = None) -> xr.Dataset:
+        return filename_or_obj.dataset()
+
+
+def _selector_of(lake: Reader, name: str) -> dict[str, Any]:
     (simulation,) = lake.simulations(name=name).simulations
     streams = sorted({stream for own in simulation.sites for stream in own.streams})
     return simulation.keys | {"source": streams}
@@ -118,6 +128,14 @@ def _track(cube: Cube, axes: list[KeyAxis], series: Series, known: dict[bytes, T
     own = Timeline(series.moments, cube.time.positions(series))
     name = np.stack([own.moments.base, own.moments.lead, own.positions]).tobytes()
     return Track(series.variable, slot(axes, series), known.setdefault(name, own))
+
+
+def _tiles(places: Places) -> dict[str, int]:
+    """Dask passes slices on to the request, but takes listed cells out of whole chunks."""
+    side = _SMALLEST_TILE
+    while places.size > _MOST_TILES * side**2:
+        side *= 2
+    return dict.fromkeys(places.sizes, side**2 if len(places.sizes) == 1 else side)
 
 
 def _indexed(dataset: xr.Dataset, places: Places, ground: Ground) -> xr.Dataset:

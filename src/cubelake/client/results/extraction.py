@@ -8,7 +8,7 @@ import msgspec
 
 from cubelake.client.results.ledger import Ledger
 from cubelake.client.results.series import Field, Series, merge
-from cubelake.errors import Missing
+from cubelake.errors import CubelakeError, Missing
 
 if TYPE_CHECKING:
     from cubelake.geometry import Feature, Trajectory
@@ -53,9 +53,10 @@ class Extraction:
 
     @cached_property
     def feature(self) -> "Feature | None":
-        from cubelake.geometry import parse_feature
+        from cubelake.query import parse_request
 
-        return parse_feature(self.request["feature"])[0] if "feature" in self.request else None
+        where = ("feature", "area", "grid")
+        return parse_request({k: own for k, own in self.request.items() if k in where}).feature
 
     @property
     def stations(self) -> list[str] | None:
@@ -86,7 +87,14 @@ class Extraction:
 
     @cached_property
     def _series(self) -> list[Series]:
-        return merge(self._ledger.pieces(), self._path_through_fields())
+        series = merge(self._ledger.pieces(), self._path_through_fields())
+        stored = [each for each in series if not each.interpolation]
+        if stored and self.request.keys() & {"grid", "interpolation"}:
+            from cubelake.query import parse_request
+
+            if parse_request(self.request).interpolation:  # An older gateway ignores it.
+                raise CubelakeError(f"{stored[0].sites[0]} must be upgraded before it interpolates")
+        return series
 
     def _path_through_fields(self) -> "Trajectory | None":
         """A trajectory whose cells differ by level or step. Only such a one has an inflation."""

@@ -122,7 +122,8 @@ class Series:
     def values(self) -> Floats:
         """A view of the answer where its rows lie in order; else a copy."""
         piece = self.pieces[0]
-        if len(self.pieces) == 1 and self._path is None and _order_of(piece.cells) is None:
+        is_as_sent = self._path is None and self._blender is None
+        if len(self.pieces) == 1 and is_as_sent and _order_of(piece.cells) is None:
             first, count = piece.rows.item(0), len(piece.rows)
             if piece.rows.item(-1) == first + count - 1:  # as for each of an ensemble's thousands
                 return piece.matrix[first : first + count]

@@ -12,6 +12,7 @@ from cubelake.client.result import Result
 from cubelake.errors import BadRequest, StorageFull
 from cubelake.frontends.conversion.orders import MEDIA, Assignment, Format, Order, Product
 from cubelake.frontends.covjson import polytope, standard
+from cubelake.frontends.polytope.regridding import changes_the_grid, write_regridded
 from cubelake.frontends.polytope.requests import read_submission
 from cubelake.model.api import Query
 from cubelake.query import jsonable
@@ -24,6 +25,9 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
     query, form = _read(assignment.order)
     path = Path(assignment.folder, "answer" + MEDIA[form][1])
     try:
+        if form == "grib" and changes_the_grid(query):
+            fields, missing = write_regridded(lake, query, path, assignment.most_bytes)
+            return Product(str(path), form, path.stat().st_size, fields, missing)
         if form == "grib":
             saved = lake.download(query, path)
             assert isinstance(saved, Download)

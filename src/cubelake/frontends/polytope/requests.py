@@ -21,8 +21,6 @@ def read_submission(body: bytes) -> tuple[Query, Format]:
     partial = str(keys.pop("partial", "false")).lower()
     if partial not in ("true", "false"):
         raise BadRequest("`partial` must be true or false")
-    if "area" in keys:
-        raise BadRequest("GRIB is never cropped here: use a `boundingbox` feature for `area`")
     whole = keys.get("feature") is None
     offered = "grib" if whole else "covjson"
     if str(keys.pop("format", offered)).lower() != offered:

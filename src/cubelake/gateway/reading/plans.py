@@ -58,8 +58,6 @@ class Plans:
 
     async def plan(self, view: View, request: Request) -> Plan:
         """The catalog must be pinned. The caller may set the Share's members, but no more."""
-        if view.as_of is not None:
-            return await Planner(view, self._site, request, self._most_fields).plan_in_turns()
         if view.whole is not self._view:
             self._view = view.whole
             self._kept.clear()

@@ -31,7 +31,7 @@ from cubelake.gateway.reading.plans import Plans
 from cubelake.gateway.reading.reducing import Reducer, reducing_turns
 from cubelake.gateway.site import Site
 from cubelake.kernel import compact_tile
-from cubelake.model.answer import Buffer, Messages, Values, frame_head
+from cubelake.model.answer import Buffer, Cells, Messages, Values, frame_head
 from cubelake.model.moments import Moments
 from cubelake.model.pieces import cut
 from cubelake.process import request_id
@@ -79,6 +79,9 @@ class Shares:
             plan = await self._plans.plan(view, call.request)
             history = history_of(view, mark, plan.share, plan.past)
             batches = Batches() if call.want == "keys" else await self._batcher.divide(plan, call)
+            if call.want == "keys":  # A lazy view places its cells by these.
+                for name in plan.share.rows:
+                    plan.share.cells[name] = Cells(0, b"", b"", b"", grid=view.grids[name])
             snapshot, cost = Snapshot(plan, call, batches), batches.cost
             count = len(batches.slices)
             if call.request.reduce and batches.reads:

@@ -37,7 +37,7 @@ def parallels_grid(parameters: Mapping[str, Any], size: int) -> RowGrid:
         step = np.full(rows, width / (count[0] - 1) if count[0] > 1 else lone_step)
         first = np.full(rows, float(west))
     else:
-        count = _row_lengths(parameters)
+        count = row_lengths(parameters)
         step = 360 / np.maximum(count, 1)
         first = np.full(rows, float(west))
         # A Gaussian row keeps to multiples of its step, wherever the header starts it.
@@ -102,12 +102,12 @@ class _Rectangles(Lattice):
 
 def spans_its_sub_area(parameters: Mapping[str, Any], size: int) -> bool:
     """Whether a reduced Gaussian grid's rows count their own cells, and not whole circles."""
-    return bool(parameters["width"] != 360 and _row_lengths(parameters).sum() == size)
+    return bool(parameters["width"] != 360 and row_lengths(parameters).sum() == size)
 
 
 def is_cut_exactly(parameters: Mapping[str, Any], size: int) -> bool:
     """Whether a sub-area holds just the cells of its circles that lie between its edges."""
-    circle, west, width = _row_lengths(parameters), parameters["west"], parameters["width"]
+    circle, west, width = row_lengths(parameters), parameters["west"], parameters["width"]
     _, count, _ = next(_cutting_rules(circle, 360 / np.maximum(circle, 1), west, width))
     return bool(np.clip(count, 0, circle).sum() == size)
 
@@ -159,7 +159,7 @@ def _gaussian_latitudes(n: int) -> Floats:
     return np.array(list(eccodes.codes_get_gaussian_latitudes(n)))[::-1].copy()
 
 
-def _row_lengths(parameters: Mapping[str, Any]) -> Ints:
+def row_lengths(parameters: Mapping[str, Any]) -> Ints:
     if parameters.get("octahedral"):
         row = parameters["top_row"] + np.arange(parameters["nj"])[::-1]
         return 20 + 4 * np.minimum(row, 2 * parameters["n"] - 1 - row)

@@ -1,0 +1,102 @@
+"""GRIB for a request with `area` or `grid`, which is what Polytope's clients expect."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from cubelake import grib
+from cubelake.client.lake import Lake
+from cubelake.client.results.blending import Blender
+from cubelake.errors import BadRequest, Missing, TooLarge
+from cubelake.geometry.areas import Box
+from cubelake.geometry.arrays import batches
+from cubelake.geometry.grids.base import Found
+from cubelake.geometry.interpolation import check_regriddable, stencil_of
+from cubelake.geometry.limits import MAX_TARGETS
+from cubelake.geometry.selection import area_of, cells_under, grids
+from cubelake.geometry.targets import count_about, target_grid
+from cubelake.grib.grids.replacing import BITS, NewGrid
+from cubelake.model.api import Query
+from cubelake.model.field import GridSpec
+from cubelake.model.meaning import meaning_of
+from cubelake.query import parse_request
+
+GRID_KEYS = ("area", "grid", "interpolation")
+MOST_POINTS = 60_000_000  # of one message; O2560 has 26 million
+_BATCH = 1 << 20
+
+
+def changes_the_grid(query: Query) -> bool:
+    if "feature" in query.request or not any(key in query.request for key in GRID_KEYS):
+        return False
+    return parse_request(query.request).feature is not None  # `grid=av` changes nothing
+
+
+def write_regridded(
+    lake: Lake, query: Query, path: Path, most_bytes: int
+) -> tuple[int, list[Missing]]:
+    """Returns how many fields were written, and what is missing."""
+    request = parse_request(query.request)
+    if request.reduce:
+        raise BadRequest("GRIB holds no statistics: `reduce` needs a `feature`")
+    feature: Any = request.feature
+    box, how, most_values = area_of(feature).bounds(), request.interpolation, most_bytes * 8 // BITS
+    assert isinstance(query.request, dict)
+    selector = {key: own for key, own in query.request.items() if key not in GRID_KEYS}
+    target = target_grid(how.grid, feature) if how and how.grid else None
+    missing: list[Missing] = []
+    if how and target and (count := count_about(target, feature)) > MAX_TARGETS:
+        fields = lake.cost(Query(selector, True)).total.fields
+        if count > MOST_POINTS or count * fields > most_values:
+            raise TooLarge(f"{fields:,} fields of {count:,} points are too many: ask for less")
+        cells = None if count == target.size else cells_under(grids.get(target), feature)
+        originals = path.with_suffix(".stored")
+        missing += lake.download(Query(selector, query.partial), originals).missing
+        messages = _from_whole_fields(originals, target, cells, box, how.method)
+    else:
+        messages = _from_cells(lake, query, selector, box, most_values, missing)
+    with path.open("wb") as file:
+        return sum(bool(file.write(message)) for message in messages), missing
+
+
+def _from_cells(
+    lake: Lake, query: Query, selector: dict, box: Box, most_values: int, missing: list[Missing]
+) -> Iterator[bytes]:
+    """Only the cells that are needed leave the nodes, and each message's header."""
+    result = lake.extract(query, most_values=most_values)
+    missing += result.missing
+    again = (
+        selector | {"format": "headers"} | ({"as_of": result.snapshot} if result.snapshot else {})
+    )
+    headers: Any = lake.download(Query(again, query.partial))
+    if len(headers.lengths) != len(result) or headers.missing != result.missing:
+        raise BadRequest("some of these fields lie off the `area`, or have just changed")
+    originals = iter(headers.messages())
+    new_grids: dict[str, NewGrid] = {}
+    for series in result.series():
+        assert series.cells and series.cells.grid
+        if (spec := series.cells.grid).name not in new_grids:
+            cells = Found(series.index, series.latitude, series.longitude)
+            new_grids[spec.name] = NewGrid(spec, cells, box)
+        for _, block in series.blocks():
+            yield from (new_grids[spec.name].message(next(originals), row) for row in block)
+
+
+def _from_whole_fields(
+    originals: Path, target: GridSpec, cells: Found | None, box: Box, method: str
+) -> Iterator[bytes]:
+    """For so many points that their weights would be larger than the fields."""
+    new_grid = NewGrid(target, cells, box)
+    index = np.arange(target.size) if cells is None else cells.index
+    for original in grib.scan(originals):
+        header = grib.describe(original)
+        check_regriddable(header.variable)
+        source, stored = grids.get(header.grid), grib.decode(original)[None]
+        values, quantity = np.empty(len(index)), meaning_of(header.variable).quantity
+        for some in batches(len(index), _BATCH):
+            stencil = stencil_of(source, grids.get(target).at(index[some]), method)
+            values[some] = Blender(*stencil, quantity)(stored)[0]
+        yield new_grid.message(original, values)
+    originals.unlink()

@@ -1,0 +1,163 @@
+"""The lazy view, with the real xarray, Dask and xclim."""
+
+import pickle
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import cubelake
+from cubelake import grib
+from cubelake.client.lazy.fields import Source
+from cubelake.grib.synthetic import climate_field
+from tests.frontends import holdings as ensemble
+from tests.gridded.holdings import BOX, DAYS, EVERY, daily, field, request
+
+ICON = {"class": "d1", "model": "icon"}
+PARIS = {"latitude": 48.86, "longitude": 2.35, "method": "nearest"}
+POINT = {"type": "timeseries", "points": [[48.86, 2.35]]}
+
+
+@pytest.fixture(scope="module", autouse=True)
+def two_years(lake):
+    for site, days in (("kestrel", range(400)), ("orca", range(400, 730))):
+        lake.ingest([daily("icon", p, day) for day in days for p in ("2t", "msl")], site=site)
+    lake.ingest([daily("ifs-nemo", "2t", day) for day in range(5, 10)])
+
+
+@pytest.fixture
+def answers(monkeypatch):
+    """The number of values in each answer that the view asks for."""
+    sizes, extract = [], Source.extract
+
+    def counting(*arguments):
+        result = extract(*arguments)
+        sizes.append(sum(each.values.size for each in result.series()))
+        return result
+
+    monkeypatch.setattr(Source, "extract", counting)
+    return sizes
+
+
+def paris(lake):
+    return (
+        lake.extract(ICON | {"param": "2t", "date": "all"}, feature=POINT).series()[0].values[:, 0]
+    )
+
+
+def test_a_selection_is_one_small_request(lake, answers):
+    view = lake.open_dataset(ICON)
+    assert dict(view["2t"].sizes) == {"time": 730, "cell": 768} and "2t" in repr(view)
+    series = view["2t"].sel(**PARIS)
+    assert answers == []
+    assert series.values.tobytes() == paris(lake).tobytes()
+    assert np.array_equal(view.msl.sel(time="1991-03-01"), grib.decode(daily("icon", "msl", 424)))
+    odd = view["2t"].isel(time=[700, 3, 3], cell=slice(9, 2, -3))
+    assert np.array_equal(odd, [grib.decode(daily("icon", "2t", d))[9:2:-3] for d in (700, 3, 3)])
+    box = view["2t"].sel(latitude=slice(30, 60), longitude=slice(-20, 20), time="1990-02")
+    [same] = lake.extract(ICON | {"param": "2t", "date": "all", "area": "60/-20/30/20"}).series()
+    assert np.array_equal(box, same.values[31:59]) and np.array_equal(box.latitude, same.latitude)
+    assert view["2t"].isel(time=slice(0)).values.shape == (0, 768)
+    assert answers == [730, 768, 6, box.size]
+
+
+@pytest.mark.parametrize("name", EVERY)
+def test_every_kind_of_grid_reads_whole_by_point_and_within_a_feature(lake, name):
+    view, stored = lake.open_dataset(request(name))["2t"], grib.decode(field(name, step=6))
+    point = view.sel(**PARIS)
+    assert np.array_equal(
+        point, lake.extract(request(name), feature=POINT).series()[0].values[:, 0]
+    )
+    assert np.array_equal(view[1], stored[view.cell_index.values])
+    for more in (BOX, BOX | {"grid": "1/1"}):
+        eager = lake.extract(request(name) | more).to_xarray()["2t"]
+        xr.testing.assert_equal(
+            lake.open_dataset(request(name) | more)["2t"].variable, eager.variable
+        )
+        corner = dict.fromkeys(eager.dims[1:], slice(1, 3))
+        part = lake.open_dataset(request(name) | more)["2t"].isel(corner)
+        np.testing.assert_allclose(part, eager.isel(corner), rtol=1e-12)
+
+
+def test_many_cells_are_asked_for_as_a_box(lake, answers, monkeypatch):
+    monkeypatch.setattr("cubelake.client.lazy.ground.MOST_POINTS", 10)
+    part = lake.open_dataset(request("regular"))["2t"][0, 10:20, [0, 1, 178, 179]]
+    stored = grib.decode(field("regular")).reshape(91, 180)
+    assert np.array_equal(part, stored[10:20, [0, 1, 178, 179]]) and answers == [40]
+
+
+def test_members_levels_and_models_are_dimensions(lake, answers):
+    sizes = ensemble.STEPS, ensemble.LEVELS, ensemble.MEMBERS
+    lake.ingest([ensemble.forecast(s, z, n) for s in sizes[0] for z in sizes[1] for n in sizes[2]])
+    view = lake.open_dataset({"stream": "enfo"}).t
+    profile = view.sel(number=2, latitude=50, longitude=10).isel(time=1)
+    expected = [grib.decode(ensemble.forecast(6, z, 2))[4 * 36 + 1] for z in ensemble.LEVELS]
+    assert np.array_equal(profile, expected, equal_nan=True) and answers == [3]
+    with pytest.raises(cubelake.BadRequest, match="h4-nested"):
+        lake.open_dataset({"class": "d1", "param": "2t"})
+    both = lake.open_dataset({"class": "d1", "param": "2t"}, feature=POINT)["2t"]
+    assert both.count("time").values.tolist() == [[730], [5]]
+
+
+@pytest.mark.parametrize("scheduler", ["threads", "processes"])
+def test_dask_computes_a_pickled_view(lake, scheduler):
+    view = pickle.loads(pickle.dumps(lake.open_dataset(ICON, chunks={"time": 365})))
+    yearly = view["2t"].sel(**PARIS).resample(time="YS").max()
+    got = yearly.compute(scheduler=scheduler, num_workers=2)
+    assert got.values.tolist() == paris(lake).reshape(2, 365).max(axis=1).tolist()
+
+
+def test_a_point_of_a_chunked_view_reads_only_that_point(lake, answers):
+    view = lake.open_dataset(ICON, chunks={"time": 365})
+    assert np.array_equal(view["2t"].sel(**PARIS), paris(lake)) and answers == [365, 365]
+    answers.clear()
+    assert view["2t"].sel(**PARIS).sel(time="1990").max().compute() and answers == [365]
+
+
+def test_listed_cells_of_a_chunked_view_read_only_their_tiles(lake, answers):
+    view = lake.open_dataset(request("healpix"), chunks={"time": 1})["2t"]
+    stations = view.sel(latitude=[48.86, 48], longitude=[2.35, 9], method="nearest")
+    expected = [grib.decode(field("healpix", step=step))[stations.cell_index] for step in (0, 6)]
+    assert np.array_equal(stations, expected) and answers == [1024, 1024]
+
+
+def test_xclim_takes_it_as_it_is(lake):
+    import xclim
+
+    tas = lake.open_dataset(ICON, chunks={"time": 365})["2t"]
+    with xclim.set_options(cf_compliance="log"):
+        days = xclim.atmos.heating_degree_days(tas, thresh="290 K").sel(**PARIS)
+    expected = (290 - paris(lake)).clip(0).reshape(2, 365).sum(axis=1)
+    assert days.heating_degree_days.values == pytest.approx(expected)
+
+
+def test_the_engine_opens_a_url_and_a_simulation_by_name(cluster, lake):
+    [simulation] = lake.simulations("icon").simulations
+    options = {"engine": "cubelake", "selector": simulation.name, "token": cluster.token}
+    view = xr.open_dataset(cluster.url(), drop_variables="msl", **options)
+    assert list(view) == ["2t"] and np.array_equal(view["2t"].sel(**PARIS), paris(lake))
+
+
+def test_a_view_stays_on_its_snapshot(lake):
+    def fields(seed, days):
+        return [climate_field("ifs-fesom", "msl", DAYS[d], nside=4, seed=seed) for d in days]
+
+    lake.ingest(fields(1, range(3)))
+    before = lake.open_dataset({"model": "ifs-fesom"}, chunks={})
+    lake.ingest(fields(2, range(3)), supersede=True)
+    after = lake.open_dataset({"model": "ifs-fesom"}, chunks={})
+    old, new = (np.array(list(map(grib.decode, fields(seed, range(3))))) for seed in (1, 2))
+    assert np.array_equal(after.msl - before.msl, new - old) and (new != old).any()
+    again = lake.open_dataset({"model": "ifs-fesom"}, as_of=before.attrs["snapshot"])
+    assert np.array_equal(again.msl, old)
+
+
+def test_a_site_that_is_gone_is_an_error_and_never_nan(cluster, lake):
+    view = lake.open_dataset(ICON)["2t"].sel(**PARIS)
+    cluster.kill("orca-gateway-1")
+    try:
+        with pytest.raises(cubelake.Incomplete, match="orca"):
+            view.load()
+        assert view.sel(time="1990").notnull().all()
+    finally:
+        cluster.start("orca-gateway-1")
