@@ -106,7 +106,7 @@ class _Planner:
         self._by_period = cache(lambda times, at: periods.by_period(times, self._stage(at), asked))
         self._baselines = cache(lambda times, at: periods.baseline_means(times, self._stage(at)))
         self._side_by_side = cache(members.side_by_side)
-        self._in_key_order = cache(in_key_order)
+        self._in_key_order, self._unchanged = cache(in_key_order), cache(_unchanged)
         self._successive: dict[tuple[Times, str], Grouping] = {}
         self._checked: set[tuple[Times, str]] = set()
 
@@ -126,7 +126,7 @@ class _Planner:
         linear = linear and {*stages[0].statistics} <= {"mean", "sum"}
         to_order = bool(inputs[0].parts) and self._reduction.first_period is not None
         if inputs[0].parts and not to_order:
-            advance(DIFFERENCE, _each(tracks, self._by_keys))
+            advance(DIFFERENCE, _each(tracks, lambda t: _made(t, self._in_key_order(t.times))))
         for place, stage in enumerate([*stages, None]):
             if to_order and place == linear:
                 advance(DIFFERENCE, _each(tracks, self._in_succession))
@@ -147,7 +147,7 @@ class _Planner:
     def _group(self, tracks: list[Track], at: int) -> list[Made]:
         stage = self._stage(at)
         if stage.over == "area":
-            return _each(tracks, _unchanged)
+            return _each(tracks, lambda track: _made(track, self._unchanged(track.times)))
         if joins_steps(stage):
             return _each(tracks, lambda track: self._over_period(track, at))
         if stage.over in MEMBER_KEYS:
@@ -155,17 +155,13 @@ class _Planner:
             return self._join(tracks, members.ensembles(tracks, stage, known), lone_rows=True)
         return self._join(tracks, members.winds(tracks), lone_rows=False)
 
-    def _by_keys(self, track: Track) -> Made:
-        grouping = self._in_key_order(track.times)
-        return regrouped(track, grouping), grouping
-
     def _in_succession(self, track: Track) -> Made:
         stage, alike = self._reduction.first_period, (track.times, track.meaning.statistic)
         assert stage
         if alike not in self._successive:
             unit, span = periods.unit_of(stage), self._reduction.span
             self._successive[alike] = successive(track, unit, stage.utc_offset, span)
-        return regrouped(track, self._successive[alike]), self._successive[alike]
+        return _made(track, self._successive[alike])
 
     def _over_period(self, track: Track, at: int) -> Made:
         stage, grouping = self._stage(at), self._by_period(track.times, at)
@@ -200,11 +196,7 @@ class _Planner:
         return made
 
     def _baseline(self, tracks: list[Track], earlier: tuple[Stage, ...], at: int) -> Flow:
-        def means(track: Track) -> Made:
-            grouping = self._baselines(track.times, at)[0]
-            return regrouped(track, grouping), grouping
-
-        made = _each(tracks, means)
+        made = _each(tracks, lambda track: _made(track, self._baselines(track.times, at)[0]))
         level = _level(Stage("time", ("mean",)), [grouping for _, grouping in made])
         leaves, steps = _numbered([level], len(level.sizes))
         return Flow(tracks, leaves, Program(steps, earlier, False), [track for track, _ in made])
@@ -226,9 +218,11 @@ class _Planner:
         return made
 
 
-def _unchanged(track: Track) -> Made:
-    count = len(track.times)
-    grouping = Grouping(track.times, np.arange(count), np.ones(count, np.int64), {})
+def _unchanged(times: Times) -> Grouping:
+    return Grouping(times, np.arange(len(times)), np.ones(len(times), np.int64), {})
+
+
+def _made(track: Track, grouping: Grouping) -> Made:
     return regrouped(track, grouping), grouping
 
 
@@ -239,8 +233,10 @@ def _firsts(tracks: list[Track]) -> list[int]:
 def _each(tracks: list[Track], make: Callable[[Track], Made]) -> list[Made]:
     """For a stage that takes each series by itself."""
     return [
-        (made, grouping._replace(takes=grouping.takes + first))
-        for (made, grouping), first in zip(map(make, tracks), _firsts(tracks), strict=False)
+        (made, Grouping(times, takes + first, sizes, factors))
+        for (made, (times, takes, sizes, factors)), first in zip(
+            map(make, tracks), _firsts(tracks), strict=False
+        )
     ]
 
 

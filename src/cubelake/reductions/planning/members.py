@@ -50,19 +50,21 @@ def ensembles(tracks: list[Track], stage: Stage, known: Iterable[Variable]) -> l
     if not any(member in track.variable.key for track in tracks):
         raise BadRequest(f"reduce: the fields asked for have no key {member} to reduce over")
     dropped = {member} | _following(member, [track.variable.key for track in tracks])
+    kept = {name for track in tracks for name in track.variable.key} - dropped
+    every, names = sorted(kept), sorted(kept - {"param", *SOFT_KEYS})
     teams: dict[object, list[Track]] = {}
     for track in tracks:
-        teams.setdefault(without_keys(track.variable, dropped).identity[0], []).append(track)
-    kept = {name for track in tracks for name in track.variable.key} - dropped - {*SOFT_KEYS}
-    names = sorted(kept - {"param"})
+        teams.setdefault((*map(track.variable.key.get, every),), []).append(track)
     seen: dict[object, set[str]] = {}
-    for key in [*(v.key for v in known), *(track.variable.key for track in tracks)]:
-        for param in (key["param"], getattr(_SPEED_OF.get(key["param"]), "param", "")):
-            seen.setdefault((param, *map(key.get, names)), set()).add(key.get(member, ""))
+    for key in (variable.key for variable in known):
+        speed, others = _SPEED_OF.get(key["param"]), (*map(key.get, names),)
+        for param in (key["param"], speed.param) if speed else (key["param"],):
+            seen.setdefault((param, others), set()).add(key.get(member, ""))
     found = []
     for own in teams.values():
         key = own[0].variable.key
-        members = seen[key["param"], *map(key.get, names)]
+        members = seen.get((key["param"], (*map(key.get, names),)), set())
+        members = members | {track.variable.key.get(member, "") for track in own}
         grids = "/".join(dict.fromkeys(track.variable.key["gridspec"] for track in own))
         variable = without_keys(own[0].variable, dropped)
         variable = msgspec.structs.replace(variable, key=variable.key | {"gridspec": grids})

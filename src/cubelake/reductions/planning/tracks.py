@@ -1,7 +1,7 @@
 """Series as the planner sees them: rows that cover stretches of time."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
@@ -71,11 +71,15 @@ def stored_tracks(basis: Basis, *, over_time: bool) -> list[Track]:
     stocks: dict[Identity, set[Stock]] = {}
     variables: dict[Identity, Variable] = {}
 
-    def identity_of(variable: Variable) -> Identity:
-        if over_time and not _DATING_KEYS.isdisjoint(variable.key):
-            variable = without_keys(variable, _DATING_KEYS)
-        variables.setdefault(identity := variable.identity, variable)
-        return identity
+    identities: dict[int, Identity] = {}
+
+    def identity_of(stored: Variable) -> Identity:
+        if id(stored) not in identities:
+            joins = over_time and not _DATING_KEYS.isdisjoint(stored.key)
+            variable = without_keys(stored, _DATING_KEYS) if joins else stored
+            identities[id(stored)] = variable.identity
+            variables.setdefault(identities[id(stored)], variable)
+        return identities[id(stored)]
 
     for part in deliveries(basis.shares, basis.omitted):
         parts.setdefault(identity_of(part.series.variable), []).append(part)
@@ -85,11 +89,11 @@ def stored_tracks(basis: Basis, *, over_time: bool) -> list[Track]:
     known: dict[object, Times] = {}
     tracks = []
     for identity, own in parts.items():
-        datings = [dating_of(part.series.variable) for part in own]
+        meanings = [meaning_of(part.series.variable) for part in own]
+        datings = [meaning.dating for meaning in meanings]
         alike = *datings, *map(_timeline_of, own), frozenset(stocks[identity])
         if alike not in known:
             known[alike] = _times(own, datings, stocks[identity])
-        meanings = [meaning_of(part.series.variable) for part in own]
         # A forecast's first total or mean may be coded as an instant.
         meaning = next((m for m in meanings if m.statistic != "instant"), meanings[0])
         step_type = own[meanings.index(meaning)].series.variable.step_type
@@ -114,7 +118,7 @@ def without_keys(variable: Variable, names: set[str]) -> Variable:
 
 
 def regrouped(track: Track, grouping: Grouping, variable: Variable | None = None) -> Track:
-    return replace(track, variable=variable or track.variable, times=grouping.times, parts=[])
+    return Track(variable or track.variable, track.meaning, grouping.times, track.grid, track.sites)
 
 
 def _timeline_of(part: Delivery) -> tuple[bytes, bytes | int]:
