@@ -21,7 +21,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from benchmarks import catalog_shapes as shapes
 from cubelake.catalog.records import Define, Expire
-from cubelake.catalog.state import State
+from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores import open_store
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.catalog.view import View

@@ -9,8 +9,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from cubelake.catalog import records, rules
-from cubelake.catalog.state import State
+from cubelake.catalog import records
+from cubelake.catalog.rules import apply as rules
+from cubelake.catalog.state.indexed import State
 from cubelake.config import Settings
 from cubelake.gateway.writing.lanes import MOST_LANES
 from cubelake.model.field import GridSpec, Variable

@@ -66,7 +66,7 @@ def test_the_catalog_is_read_only_through_its_view():
     reaching_in = [
         str(path)
         for path in [*readers, *SOURCE.glob("cli/*.py"), *SOURCE.glob("frontends/**/*.py")]
-        if re.search(r"\.tables\.|catalog\.state\b(?! import)|\._state\b", path.read_text())
+        if re.search(r"\.tables\.|(?<!cubelake\.)catalog\.state\b|\._state\b", path.read_text())
     ]
     assert reaching_in == []
 

@@ -9,7 +9,7 @@ import xxhash
 
 from checks.simulation.machine.install import rebind
 from checks.simulation.machine.scheduler import current
-from cubelake.catalog import belief
+from cubelake.catalog.log import belief
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.membership.link import Link

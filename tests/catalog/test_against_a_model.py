@@ -5,11 +5,12 @@ import random
 import numpy as np
 import pytest
 
-from cubelake.catalog import checkpoints, records
+from cubelake.catalog import records
 from cubelake.catalog.entries import encode_entry
-from cubelake.catalog.listing import list_streams
-from cubelake.catalog.rules import apply_entry
-from cubelake.catalog.state import State
+from cubelake.catalog.rules.apply import apply_entry
+from cubelake.catalog.state import checkpoints
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.summaries.listing import list_streams
 from cubelake.catalog.view import View
 from cubelake.gateway.reading.plan import Planner
 from cubelake.gateway.writing.fields import Field

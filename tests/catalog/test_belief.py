@@ -4,15 +4,15 @@ import shutil
 
 import pytest
 
-from cubelake.catalog.belief import Standing, doubt
+from cubelake.catalog.log.belief import Standing, doubt
 from cubelake.errors import Conflict
 from cubelake.node.journal import ENTRY, Journal
 
 NODES = {
-    "running": Standing("running", True, witnessed=9, confirmed=True),
-    "restarted": Standing("restarted", True, witnessed=9),
-    "behind": Standing("behind", True, witnessed=5),
-    "copy": Standing("copy", True, witnessed=9, restored=True),
+    "running": Standing("running", True, logged=9, confirmed=True),
+    "restarted": Standing("restarted", True, logged=9),
+    "behind": Standing("behind", True, logged=5),
+    "copy": Standing("copy", True, logged=9, restored=True),
     "blank": Standing("blank", True),
     "slow": Standing("slow", False),
     "dead": Standing("dead", False, overdue=True),
@@ -44,7 +44,7 @@ def test_what_is_believed(nodes, embedded, etcd):
 
 def test_a_journal_knows_that_it_is_a_copy_until_the_next_checkpoint(tmp_path):
     (tmp_path / "a").mkdir()
-    Journal(tmp_path / "a").witness(1, 1, ENTRY, b"first")
+    Journal(tmp_path / "a").take(1, 1, ENTRY, b"first")
     assert not Journal(tmp_path / "a").restored
     shutil.copytree(tmp_path / "a", tmp_path / "b")
     assert Journal(tmp_path / "b").restored
@@ -57,10 +57,10 @@ def test_a_journal_knows_that_it_is_a_copy_until_the_next_checkpoint(tmp_path):
 def test_a_journal_takes_one_entry_for_an_index_and_keeps_its_era(tmp_path):
     journal = Journal(tmp_path)
     for _ in range(2):
-        journal.witness(1, 5, ENTRY, b"first", era=7)
+        journal.take(1, 5, ENTRY, b"first", era=7)
     with pytest.raises(Conflict):
-        journal.witness(1, 5, ENTRY, b"other", era=7)
+        journal.take(1, 5, ENTRY, b"other", era=7)
     journal.trim(9, era=7)
     with pytest.raises(Conflict):
-        journal.witness(1, 8, ENTRY, b"covered", era=7)
+        journal.take(1, 8, ENTRY, b"covered", era=7)
     assert Journal(tmp_path).era == (4, 7)

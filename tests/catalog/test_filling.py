@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from cubelake.catalog import filling
-from cubelake.catalog.state import State
-from cubelake.catalog.stream import Stream
+from cubelake.catalog.rules import filling
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.stream import Stream
 
 DAY, NOW = 86400.0, 1.8e9
 

@@ -1,8 +1,9 @@
 """Streams that expired long ago leave the catalog, and their sequences stay taken."""
 
-from cubelake.catalog import forgetting, records
-from cubelake.catalog.rules import apply
-from cubelake.catalog.state import State
+from cubelake.catalog import records
+from cubelake.catalog.rules import forgetting
+from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.gateway.federation import Heard, Summarize, Summary
 from cubelake.gateway.writing.fields import Field

@@ -5,13 +5,14 @@ import asyncio
 import msgspec
 import pytest
 
-from cubelake.catalog import checkpoints, records
+from cubelake.catalog import records
 from cubelake.catalog.entries import compress, decode_entry, fits_format_1
-from cubelake.catalog.tables import Tables
+from cubelake.catalog.state import checkpoints
+from cubelake.catalog.state.tables import Tables
 from cubelake.errors import CubelakeError, Unavailable
 from cubelake.node.calls import Pulse
 from cubelake.transport.call import encode_call, without_format
-from tests.catalog.test_replica import Witnesses, gateway
+from tests.catalog.test_replica import LogReplicas, gateway
 
 
 class Novel(records.Record):
@@ -20,19 +21,19 @@ class Novel(records.Record):
 
 def test_a_site_writes_format_1_until_it_is_upgraded(tmp_path):
     async def main():
-        witnesses = Witnesses(format=1)
-        async with gateway(tmp_path / "catalog", witnesses) as replica:
+        log_replicas = LogReplicas(format=1)
+        async with gateway(tmp_path / "catalog", log_replicas) as replica:
             await replica.propose(records.Drain("a", True))
             with pytest.raises(Unavailable, match="needs format 2"):
                 await replica.propose(Novel())
             await replica.checkpoint()
-            assert {entry[0] for entry in witnesses.entries.values()} == {1}
-            assert msgspec.msgpack.decode(witnesses.checkpoint.state)["rest"][0] == 1
+            assert {entry[0] for entry in log_replicas.entries.values()} == {1}
+            assert msgspec.msgpack.decode(log_replicas.checkpoint.state)["rest"][0] == 1
 
             await replica.propose(records.Upgrade(2))
-            assert witnesses.entries[replica.state.index][0] == replica.format == 2
+            assert log_replicas.entries[replica.state.index][0] == replica.format == 2
             await replica.checkpoint()
-            assert msgspec.msgpack.decode(witnesses.checkpoint.state)["rest"][0] == 2
+            assert msgspec.msgpack.decode(log_replicas.checkpoint.state)["rest"][0] == 2
 
     asyncio.run(main())
 

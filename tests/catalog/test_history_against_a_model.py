@@ -5,11 +5,11 @@ import random
 import pytest
 
 from cubelake.catalog import records
-from cubelake.catalog.hiding import supersedes
-from cubelake.catalog.listing import list_streams
-from cubelake.catalog.rules import apply
-from cubelake.catalog.state import State
-from cubelake.catalog.stream import ranges_of
+from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.simulations.hiding import supersedes
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.stream import ranges_of
+from cubelake.catalog.summaries.listing import list_streams
 from cubelake.catalog.view import View
 from cubelake.gateway.reading.plan import Planner
 from cubelake.gateway.simulations.calls import Steps

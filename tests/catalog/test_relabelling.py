@@ -5,8 +5,8 @@ from random import Random
 import pytest
 
 from cubelake.catalog import records as r
-from cubelake.catalog import rules
-from cubelake.catalog.state import State
+from cubelake.catalog.rules import apply as rules
+from cubelake.catalog.state.indexed import State
 from cubelake.gateway.writing.fields import Field
 from cubelake.gateway.writing.steps import appends_for
 from cubelake.model.field import Variable

@@ -1,4 +1,4 @@
-"""A replica on a real SQLite store, with witnesses in memory."""
+"""A replica on a real SQLite store, with log replicas in memory."""
 
 import asyncio
 import contextlib
@@ -6,15 +6,15 @@ import sqlite3
 
 import pytest
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Drain
-from cubelake.catalog.replica import Replica
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.catalog.stores.sqlite import SqliteStore
 from cubelake.errors import Conflict, Unavailable
 from cubelake.process import Background
 
 
-class Witnesses:
+class LogReplicas:
     def __init__(self, format=2):
         self.format = format
         self.checkpoint, self.entries = Checkpoint(0, 0, b""), {}
@@ -47,9 +47,9 @@ class Witnesses:
 
 
 @contextlib.asynccontextmanager
-async def gateway(path, witnesses):
+async def gateway(path, log_replicas):
     store, background = SqliteStore(path), Background()
-    replica = Replica(store, witnesses, 30)
+    replica = Replica(store, log_replicas, 30)
     replica.start(background)
     try:
         yield replica
@@ -69,7 +69,7 @@ def test_a_cancellation_that_comes_with_the_answer_is_not_lost(call):
     """A caller that ran on would take a pin or a volume after its owner had cleaned up."""
 
     async def main():
-        replica = Replica(None, Witnesses(), 30)
+        replica = Replica(None, LogReplicas(), 30)
         work = replica.sync() if call == "sync" else replica.propose(Drain("a", True))
         task = asyncio.create_task(work)
         await asyncio.sleep(0)
@@ -84,11 +84,11 @@ def test_a_cancellation_that_comes_with_the_answer_is_not_lost(call):
 
 def test_a_store_copied_just_before_its_last_entry_was_shown_hides_nothing(tmp_path):
     async def main():
-        path, witnesses = tmp_path / "catalog", Witnesses()
-        async with gateway(path, witnesses) as replica:
+        path, log_replicas = tmp_path / "catalog", LogReplicas()
+        async with gateway(path, log_replicas) as replica:
             await replica.propose(Drain("a", True))
         set_back(path, "UPDATE state SET shown = shown - 1")
-        async with gateway(path, witnesses) as replica:
+        async with gateway(path, log_replicas) as replica:
             assert (await replica.sync()).draining == {"a"}
 
     asyncio.run(main())
@@ -96,12 +96,12 @@ def test_a_store_copied_just_before_its_last_entry_was_shown_hides_nothing(tmp_p
 
 def test_a_preloaded_catalog_is_not_ready_until_it_has_caught_up(tmp_path):
     async def main():
-        path, witnesses = tmp_path / "catalog", Witnesses()
-        async with gateway(path, witnesses) as first:
+        path, log_replicas = tmp_path / "catalog", LogReplicas()
+        async with gateway(path, log_replicas) as first:
             await first.propose(Drain("a", True))
             await first.checkpoint()
             await first.propose(Drain("b", True))
-        async with gateway(path, witnesses) as replica:
+        async with gateway(path, log_replicas) as replica:
             await replica.preload()
             assert replica.view.draining == {"a"} and not replica.ready
             assert (await replica.sync()).draining == {"a", "b"}
@@ -111,20 +111,20 @@ def test_a_preloaded_catalog_is_not_ready_until_it_has_caught_up(tmp_path):
 
 def test_a_lagging_gateway_leaves_nothing_out_of_its_checkpoint(tmp_path):
     async def main():
-        path, witnesses = tmp_path / "catalog", Witnesses()
-        async with gateway(path, witnesses) as first, gateway(path, witnesses) as lagging:
+        path, log_replicas = tmp_path / "catalog", LogReplicas()
+        async with gateway(path, log_replicas) as first, gateway(path, log_replicas) as lagging:
             await lagging.sync()
             await first.propose(Drain("a", True))
             await lagging.checkpoint()
-            assert witnesses.checkpoint.index == first.state.index
+            assert log_replicas.checkpoint.index == first.state.index
 
     asyncio.run(main())
 
 
 def test_a_lagging_gateway_does_not_write_over_what_an_old_store_forgot(tmp_path):
     async def main():
-        path, witnesses = tmp_path / "catalog", Witnesses()
-        async with gateway(path, witnesses) as first, gateway(path, witnesses) as lagging:
+        path, log_replicas = tmp_path / "catalog", LogReplicas()
+        async with gateway(path, log_replicas) as first, gateway(path, log_replicas) as lagging:
             await lagging.sync()
             await first.propose(Drain("a", True))
             set_back(
@@ -141,17 +141,17 @@ def test_a_lagging_gateway_does_not_write_over_what_an_old_store_forgot(tmp_path
 
 def test_an_index_is_not_given_out_twice_before_a_heartbeat_tells_of_the_first(tmp_path):
     async def main():
-        path, witnesses = tmp_path / "catalog", Witnesses()
-        async with gateway(path, witnesses) as first, gateway(path, witnesses) as lagging:
+        path, log_replicas = tmp_path / "catalog", LogReplicas()
+        async with gateway(path, log_replicas) as first, gateway(path, log_replicas) as lagging:
             await lagging.sync()
-            heard = witnesses.highest()
+            heard = log_replicas.highest()
             await first.propose(Drain("a", True))
             set_back(
                 path,
                 "DELETE FROM entries WHERE number = (SELECT head FROM state)",
                 "UPDATE state SET head = head - 1, shown = shown - 1",
             )
-            witnesses.highest = lambda: heard
+            log_replicas.highest = lambda: heard
             with pytest.raises(Unavailable):
                 await lagging.propose(Drain("b", True))
             assert (await lagging.sync()).draining == {"a"}
@@ -174,12 +174,12 @@ def test_an_index_is_not_given_out_twice_before_a_heartbeat_tells_of_the_first(t
 )
 def test_a_damaged_store_is_rebuilt_from_the_nodes(tmp_path, damage):
     async def main():
-        path, witnesses = tmp_path / "catalog", Witnesses()
-        async with gateway(path, witnesses) as replica:
+        path, log_replicas = tmp_path / "catalog", LogReplicas()
+        async with gateway(path, log_replicas) as replica:
             await replica.propose(Drain("a", True))
             await replica.propose(Drain("b", True))
         set_back(path, damage)
-        async with gateway(path, witnesses) as replica:
+        async with gateway(path, log_replicas) as replica:
             assert (await replica.sync()).draining == {"a", "b"}
 
     asyncio.run(main())
@@ -187,13 +187,13 @@ def test_a_damaged_store_is_rebuilt_from_the_nodes(tmp_path, damage):
 
 def test_gateways_do_not_part_ways_when_the_write_ahead_log_is_deleted(tmp_path):
     async def main():
-        path, witnesses = tmp_path / "catalog", Witnesses()
-        async with gateway(path, witnesses) as first:
+        path, log_replicas = tmp_path / "catalog", LogReplicas()
+        async with gateway(path, log_replicas) as first:
             await first.propose(Drain("a", True))
             for suffix in ("-wal", "-shm"):
                 (tmp_path / f"catalog{suffix}").unlink()
             assert (await first.sync()).draining == {"a"}
-            async with gateway(path, witnesses) as second:
+            async with gateway(path, log_replicas) as second:
                 await second.propose(Drain("b", True))
                 assert (await first.sync()).draining == {"a", "b"}
         assert list(tmp_path.glob("catalog.aside-*"))

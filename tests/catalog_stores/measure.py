@@ -55,12 +55,12 @@ async def time_store(label, store):
     await begin(store)
     indexes = itertools.count(1)
 
-    async def append_and_show():
+    async def append_and_commit():
         index = next(indexes)
         assert await store.append(1, index, bytes(1000))
-        await store.show(1, index)
+        await store.commit(1, index)
 
-    await latency(f"{label} append of 1 kB + show", append_and_show)
+    await latency(f"{label} append of 1 kB + commit", append_and_commit)
     await latency(f"{label} read, nothing new", lambda: store.read(1000))
     print(f"{label} read of 1,000 entries: {await timed(whole_log(store)):.3f} s")
     state = random.randbytes(100_000_000)
@@ -140,7 +140,7 @@ async def growth(site, seconds=300, rate=50):
         for index in range(1, seconds * rate + 1):
             await asyncio.sleep(start + index / rate - time.monotonic())
             await commit(store, index, random.randbytes(2000))
-            await settled(store.show, 1, index)
+            await settled(store.commit, 1, index)
             if index % 1000 == 0:
                 checkpoint = Checkpoint(1, index, random.randbytes(10_000_000))
                 await settled(store.save_checkpoint, checkpoint)

@@ -72,7 +72,7 @@ async def fill(store, count, generation=7):
 async def test_an_empty_store_takes_only_a_restore(stores):
     async with stores as (store, *_):
         assert await refused(store.append(0, 1, b"x"))
-        assert not await store.show(0, 1)
+        assert not await store.commit(0, 1)
         await store.save_checkpoint(Checkpoint(0, 1, b"x"))
         assert not await store.restore(3, Checkpoint(4, 1, b"x"))
         assert await store.read(0) == Page()
@@ -92,13 +92,13 @@ async def test_append_needs_the_generation_and_the_next_index(stores):
 
 
 @asynchronous
-async def test_shown_only_rises(stores):
+async def test_committed_only_rises(stores):
     async with stores as (store, other, _):
         await fill(store, 3, generation=2**63 - 1)
         for index in (2, 2, 1, 0):
-            assert await store.show(2**63 - 1, index)
-        assert not await store.show(6, 3)
-        assert (await other.read(3)).shown == 2
+            assert await store.commit(2**63 - 1, index)
+        assert not await store.commit(6, 3)
+        assert (await other.read(3)).committed == 2
 
 
 @asynchronous
@@ -184,7 +184,7 @@ async def test_one_restore_wins_and_fences_the_old_generation(stores):
         assert sum(won) == 1
         winner = offers[won.index(True)]
         assert await refused(store.append(7, 4, b"late"))
-        assert not await store.show(7, 3)
+        assert not await store.commit(7, 3)
         await store.save_checkpoint(Checkpoint(7, 3, b"late"))
         assert await store.load_checkpoint() == winner
         assert await store.read(0) == await store.read(2) == Page(winner.generation, 2, 2, 2, [])

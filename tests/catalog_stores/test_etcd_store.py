@@ -97,7 +97,7 @@ async def test_every_transaction_may_run_twice(module_site):
         assert await store.restore(old, Checkpoint(old + 1, 4, b"four" * 300_000))
         assert await store.append(old + 1, 5, b"five")
         assert not await store.append(old + 1, 5, b"five")
-        assert await store.show(old + 1, 5)
+        assert await store.commit(old + 1, 5)
         await store.save_checkpoint(five := Checkpoint(old + 1, 5, b"five" * 300_000))
         assert await store.load_checkpoint() == five
 

@@ -3,10 +3,10 @@
 import pytest
 
 import cubelake
-from cubelake.catalog import cursors
 from cubelake.catalog.records import MoveCursor, Upgrade
-from cubelake.catalog.rules import apply
-from cubelake.catalog.state import State
+from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.simulations import cursors
+from cubelake.catalog.state.indexed import State
 from tests.lake import Simulation
 
 

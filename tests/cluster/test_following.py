@@ -3,7 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
-from cubelake.catalog.state import State
+from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.gateway.following.calls import AwaitEvents

@@ -7,8 +7,8 @@ from cubelake.membership.belonging import Evidence, Owner, judge_contents, judge
 from cubelake.membership.register import Claim, Enrolled, assign_disks
 
 OURS, OLDER, THEIRS = (
-    Evidence("", frozenset([generation]), frozenset([1]), witnessed)
-    for generation, witnessed in ((1, 20), (2, 10), (3, 30))
+    Evidence("", frozenset([generation]), frozenset([1]), logged)
+    for generation, logged in ((1, 20), (2, 10), (3, 30))
 )
 TRIMMED = Evidence(volumes=frozenset([1]))  # In a large site, most journals hold no entry.
 UNREAD, STARTING, RUNNING = Owner(), Owner(generation=1), Owner("", 1, True, next_volume=5)

@@ -108,7 +108,7 @@ def test_a_journal_that_cannot_take_a_record_keeps_the_others(tmp_path, trouble)
     with pytest.raises(Unavailable):
         journal.save(7, 2, ENTRY, bytes(2 * SIZE))
     other.close()
-    assert journal.testify(0).entries == [(7, 1, b"kept")]
+    assert journal.dump(0).entries == [(7, 1, b"kept")]
 
 
 @pytest.mark.parametrize(("code", "fails"), [(errno.EIO, True), (errno.ENOSPC, False)])

@@ -4,8 +4,9 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from cubelake.catalog import records, rules
-from cubelake.catalog.state import State
+from cubelake.catalog import records
+from cubelake.catalog.rules import apply as rules
+from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.config import NodeConfig, Settings
 from cubelake.gateway.reading.routing import route

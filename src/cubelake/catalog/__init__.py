@@ -1,1 +1,1 @@
-"""A site's catalog: a log of decisions, and the state that each gateway folds it into."""
+"""A site's catalog. Others change it by proposing `records`, and read it through the `view`."""

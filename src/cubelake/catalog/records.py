@@ -7,10 +7,15 @@ its preconditions. One whose preconditions fail changes nothing, on every gatewa
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
 from cubelake.node.calls import ShardInfo
+
+# Rows of `Stage.fields` and of `Append.runs`. A run is as in state/runs.py.
+STAGED_FIELD = np.dtype([(n, "<i8") for n in ("variable", "volume", "column", "position", "size")])
+APPENDED_RUN = np.dtype([("variable", "<i8"), ("run", "<i8", 6)])
 
 
 class Record(msgspec.Struct, tag=True, array_like=True, forbid_unknown_fields=True):
@@ -113,7 +118,7 @@ class Append(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     after: int  # the stream's last sequence, as the proposer saw it
     moments: bytes
     expires: list[float]
-    runs: bytes  # int64 rows: a variable, then a run as in runs.py, by variable and sequence
+    runs: bytes  # rows of APPENDED_RUN, by variable and sequence
 
 
 class Lengthen(Record):
@@ -130,7 +135,7 @@ class Stage(Record):
     part: int
     of: int
     digest: bytes
-    fields: bytes  # int64 rows of (variable, volume, column, position, bytes)
+    fields: bytes  # rows of STAGED_FIELD
     expires: float
     at: float
 

@@ -4,10 +4,10 @@ from collections.abc import Collection, Iterator, Mapping, Set
 
 import numpy as np
 
-from cubelake.catalog import forgetting
-from cubelake.catalog.runs import IN_VOLUME
-from cubelake.catalog.state import State
-from cubelake.catalog.tables import Staged, Volume, Writer
+from cubelake.catalog.rules import forgetting
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.runs import IN_VOLUME
+from cubelake.catalog.state.tables import Staged, Volume, Writer
 from cubelake.membership.register import Enrolled
 from cubelake.model.arrays import Ints
 from cubelake.node.calls import Vitals
@@ -104,7 +104,7 @@ class StorageView:
 
     def staging(self) -> set[int]:
         """The volumes that hold parts of unfinished steps."""
-        return set(self._state.staged_fields()[:, 1].tolist())
+        return set(self._state.staged_fields()["volume"].tolist())
 
     def unsealed_bytes(self) -> int:
         """Of GRIB, in the volumes that have copies."""

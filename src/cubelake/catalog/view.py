@@ -7,16 +7,18 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog import changes, cursors, filling, forgetting, hiding, simulations
-from cubelake.catalog import projects as owning
-from cubelake.catalog.changes import Change
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.records import MoveCursor, NoteRivals, Owner, Restart
-from cubelake.catalog.stamps import Stamps
-from cubelake.catalog.state import Saved, State, Streams
+from cubelake.catalog.rules import filling, forgetting
+from cubelake.catalog.simulations import changes, cursors, hiding
+from cubelake.catalog.simulations import numbering as simulations
+from cubelake.catalog.simulations import projects as owning
+from cubelake.catalog.simulations.changes import Change
+from cubelake.catalog.simulations.stamps import Stamps
+from cubelake.catalog.state.indexed import Saved, State, Streams
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Restarted, Simulation
 from cubelake.catalog.storage_view import StorageView
-from cubelake.catalog.stream import Stream
-from cubelake.catalog.tables import VARIABLES_A_PAGE, Known, Restarted, Simulation
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints
 from cubelake.model.field import GridSpec, Identity, Variable

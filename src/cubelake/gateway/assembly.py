@@ -99,7 +99,7 @@ class Gateway:
         catalog = self.site.catalog
         self._freshness.note_greeting(call.caller)
         if any(link.name == call.caller for link in self.site.gateways.siblings):
-            catalog.shown_elsewhere = max(catalog.shown_elsewhere, call.index)
+            catalog.committed_elsewhere = max(catalog.committed_elsewhere, call.index)
         return Presence(
             incarnation=self.site.incarnation,
             ready=catalog.ready,

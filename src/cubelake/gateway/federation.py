@@ -11,13 +11,19 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from cubelake.catalog.extents import Extent, extents_of, is_uniform, pack_members, unpack_members
-from cubelake.catalog.forgetting import forgotten_names, name_hash
-from cubelake.catalog.listing import Shape, describe_shape, list_streams
 from cubelake.catalog.records import Owner
-from cubelake.catalog.roster import Roster
-from cubelake.catalog.stream import Stream
-from cubelake.catalog.tables import VARIABLES_A_PAGE
+from cubelake.catalog.rules.forgetting import forgotten_names, name_hash
+from cubelake.catalog.state.roster import Roster
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.tables import VARIABLES_A_PAGE
+from cubelake.catalog.summaries.extents import (
+    Extent,
+    extents_of,
+    is_uniform,
+    pack_members,
+    unpack_members,
+)
+from cubelake.catalog.summaries.listing import Shape, describe_shape, list_streams
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import all_of

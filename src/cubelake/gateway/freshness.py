@@ -74,7 +74,7 @@ class Freshness:
                 if not all(link.up for link in siblings):
                     raise Unavailable("a sibling is down")
                 await all_of(list(map(self._ask, siblings)))
-                if site.witnesses.highest() > site.view.index + 1:  # One may be on its way.
+                if site.log_replicas.highest() > site.view.index + 1:  # One may be on its way.
                     raise Unavailable("the nodes have heard of later entries")
                 self._finished = own
                 site.catalog.note_current(began)
@@ -86,7 +86,7 @@ class Freshness:
         news = await sibling.control.ask(AskNews(view.generation, mark, site.config_fingerprint))
         if news is None or view is not site.view or not site.catalog.ready:
             raise Unavailable(f"{sibling.name} cannot vouch for the catalog")
-        site.catalog.apply_shown(mark.entry + 1, news)
+        site.catalog.apply_committed(mark.entry + 1, news)
 
     async def _tell(self, call: AskNews, body: memoryview) -> list[bytes] | None:
         site, view = self._site, self._site.view

@@ -14,13 +14,14 @@ from typing import BinaryIO, TypeVar
 
 import numpy as np
 
-from cubelake.catalog import records, rules
+from cubelake.catalog import records
 from cubelake.catalog.eras import Era, new_era
-from cubelake.catalog.replica import new_generation, replay
-from cubelake.catalog.state import State
+from cubelake.catalog.log.log_replicas import longest_history
+from cubelake.catalog.log.replica import new_generation, replay
+from cubelake.catalog.rules import apply as rules
+from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores import Checkpoint
 from cubelake.catalog.view import View
-from cubelake.catalog.witnesses import longest_history
 from cubelake.config import GatewayConfig
 from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.gateway.site import Site
@@ -31,7 +32,7 @@ from cubelake.membership.register import new_disk_name
 from cubelake.model.arrays import Ints
 from cubelake.model.pieces import expand, pieces_at, table_of
 from cubelake.node import table
-from cubelake.node.calls import Contents, Fetch, Inventory, Testimony
+from cubelake.node.calls import Contents, Fetch, Inventory, LogDump
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH, LENGTH
 from cubelake.runtime import runtime
 from cubelake.transport import Peer, Reply
@@ -101,23 +102,23 @@ async def survey(site: Site) -> Findings:
     replies = await asyncio.gather(*[_or_none(_recollect(site, one)) for one in gateways])
     memories = {one.name: reply for one, reply in zip(gateways, replies, strict=True) if reply}
     remembered = {(r.value.generation, r.value.index): bytes(r.body) for r in memories.values()}
-    heard = await site.witnesses.testimonies()
+    heard = await site.log_replicas.dumps()
     if not heard:
         raise Unavailable(f"no node of {site.name} answers")
-    history = longest_history([*heard.values(), Testimony(0, 0, [*remembered], [])])
+    history = longest_history([*heard.values(), LogDump(0, 0, [*remembered], [])])
     if (start := (history.generation, history.start)) in remembered:
         checkpoint = Checkpoint(*start, remembered[start])
     else:
-        checkpoint = await site.witnesses.recall(heard, history)
+        checkpoint = await site.log_replicas.recall(heard, history)
     state, failed = await asyncio.to_thread(_replay_what_applies, checkpoint, history.entries)
-    blank = [node.name for node, testimony in heard.items() if testimony.is_blank]
+    blank = [node.name for node, dump in heard.items() if dump.is_blank]
     # Whatever a client was told, some gateway had applied, and a ready one has missed nothing old.
     forgetful = [
         g.name for g in gateways if g.name not in memories or not memories[g.name].value.ready
     ]
     restored = [node.name for node in heard if node.vitals and node.vitals.restored]
     unsure = {*blank, *(restored if len(heard) < len(site.nodes.all) else [])}
-    proven = len(heard) - len(unsure) >= site.witnesses.enough and state.index >= history.known
+    proven = len(heard) - len(unsure) >= site.log_replicas.enough and state.index >= history.known
     inventories = await asyncio.gather(*[n.control.ask(Inventory(), CALL_WAIT) for n in heard])
     findings = Findings(
         state,
@@ -227,7 +228,7 @@ def _replay_what_applies(checkpoint: Checkpoint, entries: list[bytes]) -> tuple[
 async def _find_unrecorded(findings: Findings) -> None:
     """Only a volume that was open, or unknown, or held a part of a step, can have any."""
     state, tables = findings.state, findings.state.tables
-    unsure = state.open_volumes.union(state.staged_fields()[:, 1].tolist())
+    unsure = state.open_volumes.union(state.staged_fields()["volume"].tolist())
     for node, numbers in findings.held.items():
         for number in [n for n in numbers if n in unsure or n >= tables.next_volume]:
             entries = table_of(await node.control.ask(Contents(number), CALL_WAIT), ENTRY_WIDTH)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from cubelake.catalog.replica import Replica
+from cubelake.catalog.log.replica import Replica
 from cubelake.config import GatewayConfig
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.app import make_app

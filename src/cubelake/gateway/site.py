@@ -7,10 +7,10 @@ from collections.abc import Callable, Container, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
 
-from cubelake.catalog.replica import Replica
+from cubelake.catalog.log.log_replicas import LogReplicas
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.stores import open_store
 from cubelake.catalog.view import View
-from cubelake.catalog.witnesses import Witnesses
 from cubelake.config import load_config
 from cubelake.errors import BadRequest
 from cubelake.flow.hedging import HedgeBudget, Pace
@@ -43,10 +43,10 @@ class Site:
         self.metrics = Metrics()
         self.store = open_store(config, self.name, gateway)
         self.nodes = Nodes(self.credentials, self.settings, self.background, _Register(self))
-        self.witnesses = Witnesses(
+        self.log_replicas = LogReplicas(
             self.nodes, lambda: self.view.draining, self.settings.repair_after
         )
-        self.catalog: Replica = Replica(self.store, self.witnesses, self.settings.site_deadline)
+        self.catalog: Replica = Replica(self.store, self.log_replicas, self.settings.site_deadline)
         self.nodes.pulse = lambda: Pulse(self.catalog.format, self.catalog.fresh_index)
         self.nodes.disowned = lambda vitals: self.view.disowns(vitals)
         self.gateways = Gateways(

@@ -17,7 +17,7 @@ class Evidence:
     lake: str = ""  # on its label
     generations: frozenset[int] = frozenset()  # of the catalog, in its journal
     volumes: frozenset[int] = frozenset()
-    witnessed: int = 0  # the highest index in its journal
+    logged: int = 0  # the highest index in its journal
 
 
 @dataclass(frozen=True, slots=True)
@@ -86,8 +86,8 @@ def judge_contents(
     if node not in strangers:
         return None
     # It may be ours, from before the catalog was rebuilt. Then its log is the shorter one.
-    ours = max((disk.witnessed for name, disk in disks.items() if name not in strangers), default=0)
-    if set(allies) <= strangers or disks[node].witnessed >= ours:
+    ours = max((disk.logged for name, disk in disks.items() if name not in strangers), default=0)
+    if set(allies) <= strangers or disks[node].logged >= ours:
         return "its disk belongs to another lake: its journal is of another catalog"
     return None
 

@@ -37,8 +37,8 @@ class NodeLink(Link):
             return Peer(section.name, section.host, section.port, credentials)
 
         # Apart, so that nothing small queues behind a large field or answer.
-        self.reads, self.bulk, self.writes, self.witness = peer(), peer(), peer(), peer()
-        self._addressed = [peer(), self.reads, self.bulk, self.writes, self.witness]
+        self.reads, self.bulk, self.writes, self.log = peer(), peer(), peer(), peer()
+        self._addressed = [peer(), self.reads, self.bulk, self.writes, self.log]
         self.pulse, self.inquiry = peer(), peer()  # to the process, whichever disk it has
         super().__init__(self._addressed[0], self._addressed, settings, self.pulse)
         self.section = section

@@ -75,7 +75,7 @@ class Nodes:
 
     def blank(self) -> list[NodeLink]:
         """Those whose journal is empty, and so could not help to rebuild the catalog."""
-        return [node for node in self.up() if node.vitals and not node.vitals.witnessed]
+        return [node for node in self.up() if node.vitals and not node.vitals.logged]
 
     @property
     def by_disk(self) -> Mapping[str, NodeLink]:

@@ -15,7 +15,7 @@ from cubelake.membership.node_link import NodeLink
 from cubelake.membership.register import Register
 from cubelake.model.arrays import Ints
 from cubelake.model.pieces import table_of
-from cubelake.node.calls import Contents, Inventory, Testify, Vitals
+from cubelake.node.calls import Contents, DumpLog, Inventory, Vitals
 from cubelake.node.table import AT_COLUMN, AT_POSITION, DIGEST, ENTRY_WIDTH
 from cubelake.runtime import runtime
 
@@ -139,12 +139,12 @@ class Recogniser:
 
 async def _evidence(node: NodeLink, vitals: Vitals) -> Evidence | None:
     try:
-        testimony = await node.inquiry.ask(Testify(), CALL_WAIT)
+        dump = await node.inquiry.ask(DumpLog(), CALL_WAIT)
         volumes = await node.inquiry.ask(Inventory(), CALL_WAIT)
     except Unavailable:
         return None
-    generations = {one for one, _ in testimony.checkpoints} | {e[0] for e in testimony.entries}
-    return Evidence(vitals.lake, frozenset(generations), frozenset(volumes), vitals.witnessed)
+    generations = {one for one, _ in dump.checkpoints} | {e[0] for e in dump.entries}
+    return Evidence(vitals.lake, frozenset(generations), frozenset(volumes), vitals.logged)
 
 
 async def _contents(node: NodeLink, volume: int) -> Ints:

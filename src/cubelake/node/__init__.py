@@ -1,1 +1,1 @@
-"""A storage node: keeps fields by address, cuts values from them, and witnesses the catalog."""
+"""A storage node: keeps fields by address, cuts values from them, and copies the catalog's log."""

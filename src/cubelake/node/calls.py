@@ -29,14 +29,14 @@ class Vitals(msgspec.Struct):
     clock: float
     free: int  # bytes that fields may still take
     used: int
-    witnessed: int  # the highest catalog index in the journal
+    logged: int = msgspec.field(name="witnessed")  # the highest catalog index in the journal
     damaged: list[int]  # volumes with fields that failed a checksum
     counters: dict[str, int]
     holdings: int | None = None  # the digest of its volumes
     reads_format: int = OLDEST_FORMAT  # the newest that its release does
     told: int = 0  # the highest catalog index that a heartbeat has brought, since it started
     restored: bool = False  # its journal is a copy, which no checkpoint has yet brought up to date
-    era: int = 0  # of the catalog, at the entry before `witnessed`
+    era: int = 0  # of the catalog, at the entry before `logged`
     era_seen: int = 0  # the first index that it knows to be in that era
     failures: dict[str, str] = {}  # the last error of each background job that is failing
     serial: str = ""  # of its disk
@@ -47,7 +47,7 @@ class Vitals(msgspec.Struct):
     @property
     def is_blank(self) -> bool:
         """Nothing on its disk could be another lake's."""
-        return not (self.lake or self.witnessed) and self.holdings == 0
+        return not (self.lake or self.logged) and self.holdings == 0
 
 
 class Pulse(Call[Vitals]):
@@ -306,7 +306,7 @@ class Contents(Call[bytes]):
     volume: int
 
 
-class Witness(Call[None]):
+class SaveLog(Call[None], tag="Witness"):
     """Sync a catalog entry or checkpoint, which is the body. Conflict if the index is taken."""
 
     generation: int
@@ -322,7 +322,7 @@ class Trim(Call[None]):
     era: int = 0  # of the entry before it
 
 
-class Testimony(msgspec.Struct):
+class LogDump(msgspec.Struct):
     floor: int  # the last Trim; 0 on a disk that has never been part of the site
     volumes: int
     checkpoints: list[tuple[int, int]]  # generation, index
@@ -330,11 +330,11 @@ class Testimony(msgspec.Struct):
 
     @property
     def is_blank(self) -> bool:
-        """The node may have witnessed more than this, on a disk that is gone."""
+        """The node may have held more than this, on a disk that is gone."""
         return not (self.floor or self.checkpoints)
 
 
-class Testify(Call[Testimony]):
+class DumpLog(Call[LogDump], tag="Testify"):
     pass
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from cubelake.errors import Conflict, Unavailable
-from cubelake.node.calls import Testimony
+from cubelake.node.calls import LogDump
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
@@ -42,7 +42,7 @@ def _checksum(number: int, generation: int, kind: str, body: bytes) -> int:
 
 
 class Journal:
-    """Thread-safe. A damaged file is replaced by an empty one, which is a blank witness."""
+    """Thread-safe. A damaged file is replaced by an empty one, which is a blank log replica."""
 
     def __init__(self, folder: Path) -> None:
         self._path = folder / "journal.sqlite"
@@ -62,7 +62,7 @@ class Journal:
             if not self.restored:
                 self._stamp()
 
-    def witness(self, generation: int, index: int, kind: str, body: bytes, era: int = 0) -> None:
+    def take(self, generation: int, index: int, kind: str, body: bytes, era: int = 0) -> None:
         """An entry or a checkpoint. `era` is that of the index before it."""
         with self._lock:
             if kind == ENTRY and index <= self.highest:
@@ -108,16 +108,16 @@ class Journal:
         query = "DELETE FROM records WHERE kind = 'fence' AND generation = ? AND number <= ?"
         self._run(query, volume, up_to)
 
-    def testify(self, volumes: int) -> Testimony:
-        testimony = Testimony(0, volumes, [], [])
+    def dump(self, volumes: int) -> LogDump:
+        dump = LogDump(0, volumes, [], [])
         for number, generation, kind, body in self.verify():
             if kind == ENTRY:
-                testimony.entries.append((generation, number, body))
+                dump.entries.append((generation, number, body))
             elif kind == CHECKPOINT:
-                testimony.checkpoints.append((generation, number))
+                dump.checkpoints.append((generation, number))
             elif kind == FLOOR:
-                testimony.floor = max(testimony.floor, number)
-        return testimony
+                dump.floor = max(dump.floor, number)
+        return dump
 
     def recall(self, generation: int, index: int) -> bytes:
         for *name, body in self.verify():

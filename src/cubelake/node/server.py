@@ -74,7 +74,7 @@ class Node:
         self._bulk_readers = watchdog.pool(threads, "read", READ_SILENCES * silence)
         self._reducers = watchdog.pool(threads, "read", SYNC_SILENCES * silence)
         self._writers = watchdog.pool(threads, "write", SYNC_SILENCES * silence)
-        self._witness = watchdog.pool(1, "write", SYNC_SILENCES * silence)
+        self._log_writer = watchdog.pool(1, "write", SYNC_SILENCES * silence)
         self.other_work = watchdog.pool(None, "call", SYNC_SILENCES * silence)
         self.background = Background()
         self.addressee = calls.addressee(section.name, self.label.serial)
@@ -111,14 +111,14 @@ class Node:
             calls.Verify: lambda call, _: self.mender.verify(call),
             calls.Cleanup: threaded(self._cleanup, None),
             calls.Release: threaded(self._release, None),
-            calls.Delete: threaded(self._delete, self._witness),
+            calls.Delete: threaded(self._delete, self._log_writer),
             calls.Inventory: threaded(self._inventory, None),
             calls.Contents: threaded(self._contents, None),
-            calls.Witness: threaded(self._save, self._witness),
+            calls.SaveLog: threaded(self._save, self._log_writer),
             calls.Trim: threaded(
-                lambda call, _: self.journal.trim(call.index, call.era), self._witness
+                lambda call, _: self.journal.trim(call.index, call.era), self._log_writer
             ),
-            calls.Testify: threaded(lambda *_: self.journal.testify(len(disk.numbers())), None),
+            calls.DumpLog: threaded(lambda *_: self.journal.dump(len(disk.numbers())), None),
             calls.Recall: threaded(
                 lambda call, _: Reply(None, [self.journal.recall(call.generation, call.index)]),
                 None,
@@ -166,13 +166,13 @@ class Node:
         if call.accepted in (None, self.label.serial):
             await self._heed(call)
         # In this order, since the journal's thread notes a new era before the entry.
-        witnessed, (era_seen, era) = self.journal.highest, self.journal.era
+        logged, (era_seen, era) = self.journal.highest, self.journal.era
         return calls.Vitals(
             incarnation=self._incarnation + self.journal.resets + self._restorations,
             clock=runtime().wall_time(),
             free=self.disk.free(),
             used=self.disk.used,
-            witnessed=witnessed,
+            logged=logged,
             damaged=list(self.disk.damage),
             counters=dict(self.disk.counters) | self.keeper.gauges(),
             holdings=self.disk.holdings,
@@ -244,7 +244,7 @@ class Node:
     async def _keep(self, number: int, entry: int) -> None:
         self.remover.held.discard(number)  # It is wanted here after all.
         await asyncio.get_running_loop().run_in_executor(
-            self._witness, self.journal.set_fence, number, entry
+            self._log_writer, self.journal.set_fence, number, entry
         )
 
     def _append(self, call: calls.Append, body: memoryview) -> None:
@@ -291,9 +291,9 @@ class Node:
         volume = self.disk.volume(call.volume)
         return volume.entries().tobytes() if volume else b""
 
-    def _save(self, call: calls.Witness, body: memoryview) -> None:
+    def _save(self, call: calls.SaveLog, body: memoryview) -> None:
         kind = CHECKPOINT if call.checkpoint else ENTRY
-        self.journal.witness(call.generation, call.index, kind, bytes(body), call.era)
+        self.journal.take(call.generation, call.index, kind, bytes(body), call.era)
 
 
 async def serve(config_path: Path, name: str) -> None:

@@ -7,7 +7,7 @@ import sys
 
 def expire_kept_steps_early():
     """The receipt states two hours, and the janitor waits for a few seconds."""
-    from cubelake.catalog.stream import Stream
+    from cubelake.catalog.state.stream import Stream
 
     expire = Stream.expire
     Stream.expire = lambda stream, now: expire(stream, now + 7200)
@@ -44,7 +44,7 @@ def spoil_large_fields():
 
 def read_a_stale_catalog():
     """A request trusts what its gateway last heard, and does not ask the catalog."""
-    from cubelake.catalog.replica import Replica
+    from cubelake.catalog.log.replica import Replica
     from cubelake.gateway.reading.shares import Shares
 
     reading = contextvars.ContextVar("reading", default=False)

@@ -23,7 +23,7 @@ class Page:
 
     generation: int = 0
     head: int = 0  # the last entry decided
-    shown: int = 0  # the last entry that is also synced on nodes
+    committed: int = 0  # the last entry that is also synced on nodes
     checkpoint: int = 0  # the last entry that the checkpoint covers
     # Consecutive from `after + 1`, perhaps stopping short of `head`.
     # Empty if entry `after + 1` was trimmed: the reader then needs the checkpoint.
@@ -32,7 +32,7 @@ class Page:
     def is_coherent(self, after: int | None) -> bool:
         """False only for a damaged store. `after` is what was asked, if of this generation."""
         untrimmed = after is not None and self.checkpoint <= after < self.head
-        counts_fit = self.checkpoint <= self.head and self.head - 1 <= self.shown <= self.head
+        counts_fit = self.checkpoint <= self.head and self.head - 1 <= self.committed <= self.head
         return counts_fit and (bool(self.entries) or not untrimmed)
 
     def accepts(self, checkpoint: "Checkpoint") -> bool:
@@ -63,8 +63,8 @@ class LogStore(ABC):
         """Add the entry if the generation matches and the head is `index - 1`."""
 
     @abstractmethod
-    async def show(self, generation: int, index: int) -> bool:
-        """Raise `shown` to `index` unless it is higher. False if the generation differs."""
+    async def commit(self, generation: int, index: int) -> bool:
+        """Raise `committed` to `index` unless it is higher. False if the generation differs."""
 
     @abstractmethod
     async def load_checkpoint(self) -> Checkpoint: ...

@@ -31,7 +31,7 @@ NO_DAMAGE = (
 )
 PAGE_BYTES = 8 << 20  # a page stops short of the head at about this size
 CHUNK_BYTES = 8 << 20  # SQLite limits the size of one value
-SCHEMA = (
+SCHEMA = (  # `shown` is the last committed entry
     "CREATE TABLE state (generation INTEGER, head INTEGER, shown INTEGER, checkpoint INTEGER)",
     "INSERT INTO state VALUES (0, 0, 0, 0)",
     "CREATE TABLE entries (number INTEGER PRIMARY KEY, entry BLOB NOT NULL)",
@@ -50,8 +50,8 @@ class SqliteStore(LogStore):
         """`patience` is how many seconds a call waits for another process's lock."""
         self._path = path
         self._writer = _Worker(path, "BEGIN IMMEDIATE", patience)
-        # Unsynced: after a power loss, each gateway starts by showing any entry that was decided.
-        self._shower = _Worker(path, "BEGIN IMMEDIATE", patience, synced=False)
+        # Unsynced: after a power loss, each gateway first commits any entry that was decided.
+        self._committer = _Worker(path, "BEGIN IMMEDIATE", patience, synced=False)
         self._reader = _Worker(path, "BEGIN", patience)
         self._glance = _Handle(path)  # on the event loop: reads one row and never waits
 
@@ -84,14 +84,14 @@ class SqliteStore(LogStore):
 
         return await self._writer.run(work)
 
-    async def show(self, generation: int, index: int) -> bool:
+    async def commit(self, generation: int, index: int) -> bool:
         def work(db: sqlite3.Connection) -> bool:
             if not generation or _state(db).generation != generation:
                 return False
             db.execute("UPDATE state SET shown = ?1 WHERE shown < ?1", (index,))
             return True
 
-        return await self._shower.run(work)
+        return await self._committer.run(work)
 
     async def load_checkpoint(self) -> Checkpoint:
         def work(db: sqlite3.Connection) -> Checkpoint:
@@ -127,15 +127,15 @@ class SqliteStore(LogStore):
     async def close(self) -> None:
         await self._reader.close()
         self._glance.close()
-        await self._shower.close()
+        await self._committer.close()
         await self._writer.close()
 
 
 def _state(db: sqlite3.Connection) -> Page:
     # Fetching every row ends the statement, so that it holds no snapshot open.
     (row,) = db.execute("SELECT generation, head, shown, checkpoint FROM state").fetchall()
-    generation, head, shown, checkpoint = map(operator.index, row)
-    return Page(generation, head, shown, checkpoint)
+    generation, head, committed, checkpoint = map(operator.index, row)
+    return Page(generation, head, committed, checkpoint)
 
 
 def _page(db: sqlite3.Connection, after: int) -> Page:

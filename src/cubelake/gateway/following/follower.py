@@ -6,7 +6,7 @@ import itertools
 from collections import defaultdict
 from typing import TypeVar
 
-from cubelake.catalog.listing import sealed_notice
+from cubelake.catalog.summaries.listing import sealed_notice
 from cubelake.errors import BadRequest, Conflict, CubelakeError, NotFound, Unavailable
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.gateway.doors import ask_site

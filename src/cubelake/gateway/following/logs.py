@@ -4,10 +4,10 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 
-from cubelake.catalog import cursors
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.listing import sealed_notice
 from cubelake.catalog.records import DropCursor, MoveCursor
+from cubelake.catalog.simulations import cursors
+from cubelake.catalog.summaries.listing import sealed_notice
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Conflict, NotFound, TooLarge
 from cubelake.gateway.following.calls import (

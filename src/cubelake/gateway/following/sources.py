@@ -7,10 +7,10 @@ import msgspec
 import numpy as np
 import xxhash
 
-from cubelake.catalog.changes import Change
 from cubelake.catalog.records import OPEN
-from cubelake.catalog.roster import Roster
-from cubelake.catalog.stream import Stream
+from cubelake.catalog.simulations.changes import Change
+from cubelake.catalog.state.roster import Roster
+from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.gateway.following.calls import Entry, Followed, Source
 from cubelake.model.moments import DAY, TIME_AXES, Moment

@@ -6,7 +6,7 @@ from datetime import date
 
 import numpy as np
 
-from cubelake.catalog.extents import Extent
+from cubelake.catalog.summaries.extents import Extent
 from cubelake.gateway.federation import PackedSightings, StreamSummary, unpack_sightings
 from cubelake.grib.naming.streams import (
     is_operational_forecast,

@@ -4,8 +4,8 @@ import math
 
 import numpy as np
 
-from cubelake.catalog.runs import LENGTH, around, sequences_of
-from cubelake.catalog.stream import STRETCH, Stream, sequences_in
+from cubelake.catalog.state.runs import LENGTH, around, sequences_of
+from cubelake.catalog.state.stream import STRETCH, Stream, sequences_in
 from cubelake.model.answer import Context
 from cubelake.model.moments import ROW
 from cubelake.model.pieces import table_of

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.catalog.runs import FIRST, IN_VOLUME, LENGTH, SPACING, around
-from cubelake.catalog.stream import EXPIRED, STRETCH, Stream
+from cubelake.catalog.state.runs import FIRST, IN_VOLUME, LENGTH, SPACING, around
+from cubelake.catalog.state.stream import EXPIRED, STRETCH, Stream
 from cubelake.errors import TooLarge
 from cubelake.model.arrays import Ints, ramps
 from cubelake.model.moments import Moments

@@ -2,8 +2,8 @@
 
 from collections.abc import Mapping, Sequence
 
-from cubelake.catalog.hiding import is_among
 from cubelake.catalog.records import Restart
+from cubelake.catalog.simulations.hiding import is_among
 from cubelake.errors import Missing
 from cubelake.gateway.reading.calls import History, Opened
 from cubelake.model.snapshot import NOT_HEARD, snapshot_text

@@ -8,7 +8,7 @@ from itertools import islice
 import numpy as np
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.stream import EXPIRED, Hiding, Stream, sequences_in
+from cubelake.catalog.state.stream import EXPIRED, Hiding, Stream, sequences_in
 from cubelake.catalog.view import View
 from cubelake.errors import Missing
 from cubelake.gateway.reading.calls import History

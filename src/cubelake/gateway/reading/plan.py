@@ -9,10 +9,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.catalog.runs import AT, IN_COLUMN, IN_VOLUME
-from cubelake.catalog.state import Streams
-from cubelake.catalog.stream import Stream
-from cubelake.catalog.tables import Known
+from cubelake.catalog.state.indexed import Streams
+from cubelake.catalog.state.runs import AT, IN_COLUMN, IN_VOLUME
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.tables import Known
 from cubelake.catalog.view import Match, View, is_asked
 from cubelake.gateway.reading.contexts import Contexts
 from cubelake.gateway.reading.cuts import Cutter, check_size

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 
 from cubelake.catalog.records import Commit, Lengthen, Publish, Selection, Withdraw
-from cubelake.catalog.stream import ranges_of
+from cubelake.catalog.state.stream import ranges_of
 from cubelake.errors import (
     BadRequest,
     Conflict,

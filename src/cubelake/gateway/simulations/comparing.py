@@ -9,9 +9,9 @@ from typing import TypeVar
 
 import numpy as np
 
-from cubelake.catalog.hiding import end_of
 from cubelake.catalog.records import NoteWriter, Record, Restart
-from cubelake.catalog.simulations import latest_step
+from cubelake.catalog.simulations.hiding import end_of
+from cubelake.catalog.simulations.numbering import latest_step
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.doors import ask_site

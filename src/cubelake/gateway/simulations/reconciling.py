@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterator
 import numpy as np
 
 from cubelake.catalog.records import NoteRivals
-from cubelake.catalog.stream import Stream
+from cubelake.catalog.state.stream import Stream
 from cubelake.errors import Unavailable
 from cubelake.gateway.doors import ask_site
 from cubelake.gateway.reading.fanout import read_digests

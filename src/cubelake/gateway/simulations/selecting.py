@@ -7,8 +7,8 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.simulations import numbers_of
-from cubelake.catalog.stream import Stream
+from cubelake.catalog.simulations.numbering import numbers_of
+from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View, is_asked
 from cubelake.errors import BadRequest
 from cubelake.gateway.simulations.calls import Found, Steps

@@ -8,7 +8,7 @@ import contextlib
 from typing import NamedTuple
 
 from cubelake.catalog.records import Close, Drain
-from cubelake.catalog.tables import Writer
+from cubelake.catalog.state.tables import Writer
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
@@ -64,7 +64,7 @@ class Janitor:
         self._unchecked: set[int] = set()  # volumes that have closed since
         self._lake = ""
         self._was_idle = False
-        self._witness_changes = 0
+        self._replica_changes = 0
         self._checkpoint_bytes = 0
         self._next_checkpoint = 0.0
 
@@ -115,7 +115,7 @@ class Janitor:
             repairer.worklist.add(list(repairer.stripes.moves))
 
     async def checkpoint(self) -> None:
-        """When the log has grown as large as the state, or a witness may have lost its records."""
+        """When the log has grown as large as the state, or a node may have lost its copy."""
         catalog = self._site.catalog
         routine = runtime().monotonic() > self._next_checkpoint and (
             self._site.nodes.blank()  # It missed the last checkpoint's notice.
@@ -124,9 +124,9 @@ class Janitor:
             or catalog.logged_bytes > max(CHECKPOINT_BYTES, self._checkpoint_bytes)
         )
         if self._view and (routine or self._owes_checkpoint):
-            began, changes = runtime().monotonic(), self._witness_changes
+            began, changes = runtime().monotonic(), self._replica_changes
             self._checkpoint_bytes = await catalog.checkpoint()
-            self._witness_changes -= changes
+            self._replica_changes -= changes
             self._next_checkpoint = runtime().monotonic() + 10 * (runtime().monotonic() - began)
 
     @property
@@ -162,7 +162,7 @@ class Janitor:
     @property
     def _owes_checkpoint(self) -> bool:
         """Until it is taken, the nodes may be unable to rebuild the catalog."""
-        return self._view is not None and self._witness_changes > 0
+        return self._view is not None and self._replica_changes > 0
 
     async def take_stock(self) -> None:
         """A deletion can be lost, or undone by a late copy, with no change that is noticed."""
@@ -200,7 +200,7 @@ class Janitor:
         nodes, repairs, pacer = self._site.nodes, self.repairer.worklist, Pacer()
         if view.lake != self._lake:  # A starting gateway finds it in the checkpoint.
             self._lake = view.lake
-            self._witness_changes += 1
+            self._replica_changes += 1
         health = nodes.health()
         standings = {
             d: self._standing(d, health) for d in sorted({*health.disks, *view.volumes_on})
@@ -209,7 +209,7 @@ class Janitor:
             before, self._standings[disk] = self._standings.get(disk), standing
             if standing == before:
                 continue
-            self._witness_changes += 1
+            self._replica_changes += 1
             # A disk that has only just fallen silent calls for nothing yet.
             if standing.leaving or (before and standing.session):
                 repairs.add(view.volumes_on[disk], urgent=standing.leaving)

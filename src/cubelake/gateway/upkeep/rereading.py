@@ -13,8 +13,8 @@ import numpy as np
 
 from cubelake import grib
 from cubelake.catalog.records import Define, Relabel, Relabelling
-from cubelake.catalog.relabelling import Fields, fields_of
-from cubelake.catalog.stream import Stream
+from cubelake.catalog.rules.relabelling import Fields, fields_of
+from cubelake.catalog.state.stream import Stream
 from cubelake.errors import BadGrib
 from cubelake.gateway.reading.fanout import Fanout, read_digests
 from cubelake.gateway.site import Site

@@ -3,8 +3,8 @@
 from collections import Counter
 from collections.abc import Sequence
 
-from cubelake.catalog.hiding import supersedes
 from cubelake.catalog.records import Commit, Restart
+from cubelake.catalog.simulations.hiding import supersedes
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fanout import read_digests
 from cubelake.gateway.simulations.calls import Run

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from cubelake.catalog.state import Saved
+from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fanout import read_digests

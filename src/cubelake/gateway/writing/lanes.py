@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from cubelake.catalog.runs import IN_VOLUME, RUN
+from cubelake.catalog.state.runs import IN_VOLUME, RUN
 from cubelake.catalog.view import View
 from cubelake.model.field import Identity
 

@@ -6,8 +6,8 @@ from dataclasses import replace
 
 import numpy as np
 
-from cubelake.catalog.records import Abandon, Stage
-from cubelake.catalog.tables import Staged
+from cubelake.catalog.records import STAGED_FIELD, Abandon, Stage
+from cubelake.catalog.state.tables import Staged
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.commit import ATTEMPTS, Committer
@@ -16,7 +16,6 @@ from cubelake.gateway.writing.owners import Owners
 from cubelake.gateway.writing.steps import is_there
 from cubelake.model.api import Receipt, StepReceipt
 from cubelake.model.moments import time_key
-from cubelake.model.pieces import table_of
 from cubelake.node.table import digest
 
 
@@ -61,7 +60,10 @@ class Parts:
         assert self._terms.part is not None and self._terms.of is not None
         rows = [(one.variable, *(one.address or (0, 0, 0)), one.size) for one in fields]
         sums = sorted(f"{one.variable}".encode() + (one.digest or b"") for one in fields)
-        place, table = (step, self._terms.part, self._terms.of), np.array(rows, "<i8").tobytes()
+        place, table = (
+            (step, self._terms.part, self._terms.of),
+            np.array(rows, STAGED_FIELD).tobytes(),
+        )
         return Stage(*place, digest(b"".join(sums)), table, self._expires, self._site.nodes.now())
 
     async def _settle_those_there(self) -> None:
@@ -115,7 +117,7 @@ class Parts:
             for step, staged in steps.items()
             for first in self._waiting[step][:1]
             for part in staged.parts.values()
-            for variable, volume, *at, size in table_of(part.fields, 5).tolist()
+            for variable, volume, *at, size in np.frombuffer(part.fields, STAGED_FIELD).tolist()
         ]
         asked = [part.expires for staged in steps.values() for part in staged.parts.values()]
         completes = [(step, staged.begun) for step, staged in steps.items()]

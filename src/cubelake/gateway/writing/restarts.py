@@ -3,8 +3,8 @@
 import math
 from collections.abc import Set
 
-from cubelake.catalog.hiding import MEMBER_KEY, end_of
 from cubelake.catalog.records import Restart
+from cubelake.catalog.simulations.hiding import MEMBER_KEY, end_of
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
 from cubelake.gateway.simulations.calls import Run

@@ -6,12 +6,12 @@ from collections.abc import Container, Iterable
 
 import numpy as np
 
-from cubelake.catalog.changes import step_key
-from cubelake.catalog.listing import sealed_notice
 from cubelake.catalog.records import Append, Lengthen
-from cubelake.catalog.runs import RUN, add_run
-from cubelake.catalog.simulations import has_step, numbers_of, side_stream_name
-from cubelake.catalog.stream import EXPIRED, Stream, ranges_of
+from cubelake.catalog.simulations.changes import step_key
+from cubelake.catalog.simulations.numbering import has_step, numbers_of, side_stream_name
+from cubelake.catalog.state.runs import RUN, add_run
+from cubelake.catalog.state.stream import EXPIRED, Stream, ranges_of
+from cubelake.catalog.summaries.listing import sealed_notice
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
 from cubelake.gateway.writing.fields import Field, Terms, key_of

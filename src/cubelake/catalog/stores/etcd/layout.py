@@ -2,7 +2,7 @@
 
 Numbers are big-endian, so etcd's byte order is their order, in keys and in values.
 
-    head, shown            generation, index
+    head, shown            generation, index (`shown` is the last committed entry)
     checkpoint             upload, size
     origin                 the upload that began this generation
     entry/INDEX PIECE      the entry's tag and length, then its bytes, cut into pieces
@@ -24,7 +24,7 @@ FORMAT_VERSION = 1
 ALL_VERSIONS = b"cubelake/"
 ROOT = ALL_VERSIONS + b"%d/" % FORMAT_VERSION
 HEAD = ROOT + b"head"
-SHOWN = ROOT + b"shown"
+COMMITTED = ROOT + b"shown"
 CHECKPOINT = ROOT + b"checkpoint"
 ORIGIN = ROOT + b"origin"
 ENTRIES = ROOT + b"entry/"

@@ -17,12 +17,12 @@ from cubelake.catalog.stores.etcd.layout import (
     CHUNK_BYTES,
     CHUNKS,
     CHUNKS_A_CALL,
+    COMMITTED,
     ENTRIES,
     HEAD,
     ORIGIN,
     PIECES_A_CALL,
     POSITION,
-    SHOWN,
     TAG_BYTES,
     UPLOADS,
     chunk_key,
@@ -47,7 +47,7 @@ from cubelake.catalog.stores.etcd.wire import (
 )
 from cubelake.errors import CubelakeError, Unavailable
 
-GET_STATE = [get(HEAD), get(SHOWN), get(CHECKPOINT), get(ORIGIN)]
+GET_STATE = [get(HEAD), get(COMMITTED), get(CHECKPOINT), get(ORIGIN)]
 
 
 class EtcdStore(LogStore):
@@ -91,10 +91,10 @@ class EtcdStore(LogStore):
             raise Unavailable(f"entry {index} is not in the log, but may have been, or may yet be")
         return False
 
-    async def show(self, generation: int, index: int) -> bool:
+    async def commit(self, generation: int, index: int) -> bool:
         position = POSITION.pack(generation, index)
         reply = await self._txn(
-            txn(_behind(SHOWN, generation, index), [put_sealed(SHOWN, position)], GET_STATE)
+            txn(_behind(COMMITTED, generation, index), [put_sealed(COMMITTED, position)], GET_STATE)
         )
         return reply.succeeded or 0 != generation == _State(reply.ranges).page.generation
 
@@ -142,7 +142,7 @@ class EtcdStore(LogStore):
                     *_switch(checkpoint, upload, None),
                     delete(ENTRIES, prefix_end(ENTRIES)),
                     put_sealed(HEAD, position),
-                    put_sealed(SHOWN, position),
+                    put_sealed(COMMITTED, position),
                     put_sealed(ORIGIN, upload),
                 ]
                 if (await self._txn(txn([whole, state.unrestored], changes))).succeeded:
@@ -221,14 +221,14 @@ class _State:
             return
         if not all(ranges):
             raise Unavailable("an etcd member lacks part of the catalog's state")
-        (head,), (shown,), (checkpoint,), (origin,) = ranges
+        (head,), (committed,), (checkpoint,), (origin,) = ranges
         self.upload, self.size = CHECKPOINT_RECORD.unpack_from(checkpoint.value)
         self.origin = unseal(origin)
         generation, last = POSITION.unpack_from(head.value)
         self.page = Page(
             generation,
             last,
-            POSITION.unpack_from(shown.value)[1],
+            POSITION.unpack_from(committed.value)[1],
             POSITION.unpack_from(self.upload)[1],
         )
         self.unrestored = changed_at(ORIGIN, origin.mod_revision)

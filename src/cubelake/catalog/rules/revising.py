@@ -4,10 +4,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.records import Relabel
-from cubelake.catalog.relabelling import relabel
-from cubelake.catalog.state import State
-from cubelake.catalog.stream import Stream
-from cubelake.catalog.tables import VARIABLES_A_PAGE, Known, Tables
+from cubelake.catalog.rules.relabelling import relabel
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Tables
 from cubelake.model.field import Variable
 from cubelake.query import Cadence
 

@@ -12,8 +12,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.catalog.roster import NO_TRACK, Roster
-from cubelake.catalog.runs import (
+from cubelake.catalog.state.roster import NO_TRACK, Roster
+from cubelake.catalog.state.runs import (
     FIRST,
     IN_COLUMN,
     IN_VOLUME,
@@ -29,14 +29,17 @@ from cubelake.model.arrays import Ints, ramps
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.pieces import Address, table_of
 
-# A stretch of evenly spaced steps: first sequence, base, lead, base stride, lead stride.
+# A stretch of evenly spaced steps, from the sequence `first` on: as an array, and one at a time.
+STRETCH_ROW = np.dtype(
+    [(n, "<i8") for n in ("first", "base", "lead", "base_stride", "lead_stride")]
+)
 STRETCH = struct.Struct("<5q")
 EXPIRED = 0.0
 SHORT_TRACK = 16 * RUN.size  # quicker to take whole than to search
 
 
 Ranges = tuple[tuple[int, int], ...]  # of sequences: first and last, ascending
-SAVING = struct.Struct("<2q")  # the first sequence that an entry saved, and the entry's index
+SAVING = np.dtype([("first", "<i8"), ("entry", "<i8")])  # the first sequence that an entry saved
 
 
 def ranges_of(sequences: Ints) -> Ranges:
@@ -107,9 +110,9 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         """Its last sequence after that entry. Expired steps count as saved long before."""
         if entry < self.born:
             return 0
-        firsts, entries = table_of(self.savings, 2).T
-        later = int(np.searchsorted(entries, entry, "right"))
-        return int(firsts[later]) - 1 if later < len(firsts) else self.last
+        savings = np.frombuffer(self.savings, SAVING)
+        later = savings[np.searchsorted(savings["entry"], entry, "right") :]
+        return int(later["first"][0]) - 1 if len(later) else self.last
 
     def as_of(self, entry: int) -> "Stream":
         """A copy without the steps and hidings of later entries. What has expired stays so."""
@@ -159,12 +162,13 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         return base + (sequence - first) * base_stride, lead + (sequence - first) * lead_stride
 
     def moments(self, sequences: Ints) -> Moments:
-        stretches = table_of(self.stretches, 5)
-        if len(stretches) > 1:
-            stretches = stretches[np.searchsorted(stretches[:, 0], sequences, "right") - 1]
-        first, base, lead, base_stride, lead_stride = stretches.T
-        ramp = sequences - first
-        return Moments(base + ramp * base_stride, lead + ramp * lead_stride)
+        own = np.frombuffer(self.stretches, STRETCH_ROW)
+        if len(own) > 1:
+            own = own[np.searchsorted(own["first"], sequences, "right") - 1]
+        ramp = sequences - own["first"]
+        return Moments(
+            own["base"] + ramp * own["base_stride"], own["lead"] + ramp * own["lead_stride"]
+        )
 
     def first_from(self, moment: tuple[float, float]) -> int:
         """The sequence of the first step at or after a moment, or `last + 1`."""
@@ -229,12 +233,12 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         self.expiries += np.array(expires, "<f8").tobytes()
         self.next_expiry = min(self.next_expiry, *expires)
 
-    def add_runs(self, rows: Ints) -> list[int]:
-        """Rows are a variable and a run. Returns the variables that are new to the stream."""
-        rows = rows[np.argsort(rows[:, 0], kind="stable")]
-        bounds = np.flatnonzero(np.diff(rows[:, 0], prepend=-1, append=-1))
-        runs, firsts = rows[:, 1:], rows[bounds[:-1]]
-        seating, seats = self.roster.seating(firsts[:, 0], firsts[:, 1 + IN_COLUMN])
+    def add_runs(self, variables: Ints, runs: Ints) -> list[int]:
+        """Each run is of that variable. Returns the variables that are new to the stream."""
+        order = np.argsort(variables, kind="stable")
+        bounds = np.flatnonzero(np.diff(variables[order], prepend=-1, append=-1))
+        runs, distinct = runs[order], variables[order[bounds[:-1]]]
+        seating, seats = self.roster.seating(distinct, runs[bounds[:-1], IN_COLUMN])
         _, were_on, columns = seating[:, seats]
         runs[:, IN_COLUMN] -= np.repeat(columns, np.diff(bounds))
         packed, ends = runs.tobytes(), (bounds * RUN.size).tolist()
@@ -257,7 +261,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         if len(tracks) > len(self.tracks):
             self.roster = Roster.of(seating.tobytes())
         self.tracks = tuple(tracks)
-        return firsts[were_on == NO_TRACK, 0].tolist()
+        return distinct[were_on == NO_TRACK].tolist()
 
     def lengthen(self, sequences: Ints, expires: float | NDArray[np.float64]) -> None:
         """Those that are live."""
@@ -298,8 +302,9 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         gone = int(live[0]) if len(live) else len(expiries)
         self.first_kept += gone
         self.expiries = expiries[gone:].tobytes()
-        passed = int(np.searchsorted(table_of(self.savings, 2)[:, 0], self.first_kept, "right"))
-        self.savings = self.savings[max(passed - 1, 0) * SAVING.size :]
+        firsts = np.frombuffer(self.savings, SAVING)["first"]
+        passed = int(np.searchsorted(firsts, self.first_kept, "right"))
+        self.savings = self.savings[max(passed - 1, 0) * SAVING.itemsize :]
         self.next_expiry = float(expiries[live].min(initial=math.inf))
 
     def _stretch(self, number: int) -> tuple[int, ...]:

@@ -14,13 +14,13 @@ class Standing(NamedTuple):
     name: str
     up: bool
     overdue: bool = False  # silent for so long that its volumes would be copied elsewhere
-    witnessed: int = 0  # the highest index in its journal
+    logged: int = 0  # the highest index in its journal
     restored: bool = False  # its files are copies
     confirmed: bool = False  # since it started, a gateway has told it how far the log had come
 
     @property
     def sound(self) -> bool:
-        return self.up and (self.confirmed or (self.witnessed > 0 and not self.restored))
+        return self.up and (self.confirmed or (self.logged > 0 and not self.restored))
 
 
 def doubt(nodes: Sequence[Standing], least_copies: int, *, replicated: bool) -> str | None:
@@ -45,8 +45,8 @@ def doubt(nodes: Sequence[Standing], least_copies: int, *, replicated: bool) -> 
     restored = [node.name for node in nodes if node.up and node.restored and not node.sound]
     if restored and len(nodes) - len(sound) >= least_copies:
         return f"{waiting} than the restored disk of {restored[0]}"
-    last = max((node.witnessed for node in sound), default=0)
-    if not suffice(sound) or sum(node.witnessed == last for node in sound) < least_copies:
+    last = max((node.logged for node in sound), default=0)
+    if not suffice(sound) or sum(node.logged == last for node in sound) < least_copies:
         return f"{waiting} than the {len(sound)} nodes that answer with their records"
     if not all(node.overdue for node in silent):
         return f"{waiting}, until `repair_after` has passed"

@@ -1,7 +1,7 @@
 """Named positions of subscribers. Each belongs to the subject of the token that moved it."""
 
 from cubelake.catalog.records import DropCursor, MoveCursor
-from cubelake.catalog.tables import Tables
+from cubelake.catalog.state.tables import Tables
 
 MOST_CURSORS = 1000  # of one subject, at one site
 

@@ -15,9 +15,9 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.state import State
-from cubelake.catalog.stream import Stream
-from cubelake.catalog.tables import Simulation, Tables
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.tables import Simulation, Tables
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints
 from cubelake.model.field import GRID_FILE_KEY, Variable

@@ -9,10 +9,10 @@ import numpy as np
 import xxhash
 from msgspec.structs import replace
 
-from cubelake.catalog.runs import IN_VOLUME
-from cubelake.catalog.state import State
-from cubelake.catalog.stream import Stream
-from cubelake.catalog.tables import VARIABLES_A_PAGE, Known, Tables
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.runs import IN_VOLUME
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Tables
 from cubelake.model.field import Variable
 from cubelake.model.pieces import table_of
 
@@ -71,7 +71,7 @@ def forget(state: State, names: list[str]) -> None:
     tables.forgotten += np.array(traces, TRACE).tobytes()
     for stream in gone:
         tables.unread.pop(stream.name, None)
-    unheld = set(state.remove_streams(gone)).difference(state.staged_fields()[:, 0].tolist())
+    unheld = set(state.remove_streams(gone)).difference(state.staged_fields()["variable"].tolist())
     variables = {number: tables.variables[number].variable for number in sorted(unheld)}
     state.searchable.remove_all(variables)
     for number, variable in variables.items():

@@ -1,7 +1,7 @@
 """A gateway's copy of its site's catalog: reads that miss nothing, and changes that last.
 
 A change takes three steps. The store decides its place in the log, nodes sync it,
-and the store marks it shown. Only shown entries are applied, and any gateway
+and the store marks it committed. Only committed entries are applied, and any gateway
 finishes an entry that another left halfway.
 """
 
@@ -16,15 +16,16 @@ from typing import NoReturn
 
 import msgspec
 
-from cubelake.catalog import checkpoints, records
+from cubelake.catalog import records
 from cubelake.catalog.entries import decode_entry, encode_entry, fits_format_1
 from cubelake.catalog.eras import new_era
+from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.records import Record
-from cubelake.catalog.rules import HalfApplied, apply_entry
-from cubelake.catalog.state import State
+from cubelake.catalog.rules.apply import HalfApplied, apply_entry
+from cubelake.catalog.state import checkpoints
+from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores.base import ENTRY_LIMIT, Checkpoint, LogStore, Page
 from cubelake.catalog.view import View
-from cubelake.catalog.witnesses import Witnesses
 from cubelake.errors import Conflict, CubelakeError, TooLarge, Unavailable
 from cubelake.membership.gateways import Memory, Recollect
 from cubelake.model.formats import NEWEST_FORMAT
@@ -44,7 +45,7 @@ Proposal = tuple[Record, asyncio.Future[int]]
 
 
 class Replica:
-    def __init__(self, store: LogStore, witnesses: Witnesses, read_wait: float) -> None:
+    def __init__(self, store: LogStore, log_replicas: LogReplicas, read_wait: float) -> None:
         self.state = State()
         self.view = View(self.state)  # perhaps a little behind; replaced with the state
         self.changed = asyncio.Event()  # set and replaced whenever the state moves
@@ -52,11 +53,13 @@ class Replica:
         self.logged_bytes = 0  # applied since then
         self.replay_seconds = 0.0  # that applying them took, as it will for a gateway that starts
         self.last_step: float | None = None  # when one was last applied, by the monotonic clock
-        self.shown_elsewhere = 0  # an index that a sibling has applied, so any new sync reaches it
+        self.committed_elsewhere = (
+            0  # an index that a sibling has applied, so any new sync reaches it
+        )
         self.trouble = "it has not been read yet"  # the last reason that it gave no answer
         self.store_read_at = -math.inf  # when the last read of it that succeeded began
         self._store = store
-        self._witnesses = witnesses
+        self._log_replicas = log_replicas
         self._read_wait = read_wait
         self._trusted = False  # until the store has been compared with the nodes
         self._owes_era = True  # since it last came to be trusted
@@ -122,7 +125,7 @@ class Replica:
         """True only if a glance at the store shows that `sync` has nothing to do."""
         state, page = self.state, self._store.glance() if self.ready else None
         settled = Page(state.generation, state.index, state.index, self.checkpointed)
-        sound = state.generation != self._refuted and self._witnesses.highest() <= state.index
+        sound = state.generation != self._refuted and self._log_replicas.highest() <= state.index
         return sound and page == settled
 
     def note_current(self, when: float) -> None:
@@ -136,12 +139,12 @@ class Replica:
         later = [e for own, at, e in self._recent if at > index and own == state.generation]
         return later if len(later) == state.index - index else None
 
-    def apply_shown(self, first: int, entries: list[bytes]) -> None:
+    def apply_committed(self, first: int, entries: list[bytes]) -> None:
         """Entries that a sibling has applied."""
         self._apply(self.state, first, entries)
 
     async def propose(self, record: Record) -> int:
-        """The record's outcome, once it is shown. After Unavailable it may still take effect."""
+        """The record's outcome, once committed. After Unavailable it may still take effect."""
         if self.format < NEWEST_FORMAT and not (
             isinstance(record, records.Upgrade) or fits_format_1(record)
         ):
@@ -158,7 +161,7 @@ class Replica:
     @contextlib.contextmanager
     def pinned(self) -> Iterator[None]:
         """Keeps the bytes of whatever a sync inside this block finds readable."""
-        index = max(self.state.index, self.shown_elsewhere)
+        index = max(self.state.index, self.committed_elsewhere)
         self._pins[index] += 1
         try:
             yield
@@ -172,9 +175,9 @@ class Replica:
 
     async def checkpoint(self) -> int:
         """Lets the store and the nodes forget the entries so far. Returns the bytes it took."""
-        # It makes an emptied node a witness again, so it must cover all that the node once held.
+        # It makes an emptied node a log replica again, so it must cover all that it once held.
         await self.sync()
-        checkpoint = await self._witness_checkpoint(self.state)
+        checkpoint = await self._replicate_checkpoint(self.state)
         await self._store.save_checkpoint(checkpoint)
         return len(checkpoint.state)
 
@@ -255,45 +258,45 @@ class Replica:
 
     async def _try_append(self, state: State, entry: bytes) -> None:
         index = state.index + 1
-        taken = self._witnesses.highest() >= index  # even if the store has forgotten that
+        taken = self._log_replicas.highest() >= index  # even if the store has forgotten that
         if self.ready and not taken and await self._store.append(state.generation, index, entry):
-            await self._show(state, index, entry)
+            await self._commit(state, index, entry)
         else:
             await self._finish_pending(await self._catch_up())
 
-    async def _show(self, state: State, index: int, entry: bytes) -> None:
+    async def _commit(self, state: State, index: int, entry: bytes) -> None:
         try:
-            await self._witnesses.save_entry(state.generation, state.mark(index - 1), entry)
+            await self._log_replicas.save_entry(state.generation, state.mark(index - 1), entry)
         except Conflict as error:
             page = await self._store.read(index)
-            if page.generation == state.generation and page.shown < index:
+            if page.generation == state.generation and page.committed < index:
                 self._refute(state.generation, str(error))
             return  # Another gateway finished it long ago, and a checkpoint covers it.
-        if await self._store.show(state.generation, index):
+        if await self._store.commit(state.generation, index):
             self._apply(state, index, [entry])
 
     async def _finish_pending(self, page: Page) -> None:
         state = self.state
-        pending = state.generation == page.generation and state.index == page.shown < page.head
+        pending = state.generation == page.generation and state.index == page.committed < page.head
         if pending and page.entries:
             with self._reading_from(page.generation):
                 decode_entry(page.entries[-1])  # Nodes must never be given a damaged one.
-            await self._show(state, page.head, page.entries[-1])
+            await self._commit(state, page.head, page.entries[-1])
 
     async def _catch_up(self) -> Page:
-        """Returns a page whose shown entries are all applied, and which ends with the head."""
+        """Returns a page whose committed entries are all applied, and which ends with the head."""
         while True:
             doubt = (
                 None
                 if self._trusted
-                else await self._witnesses.hear(replicated=self._store.guards_against_rollback)
+                else await self._log_replicas.hear(replicated=self._store.guards_against_rollback)
             )
-            state, after, witnessed = self.state, self.state.index, self._witnesses.highest()
+            state, after, logged = self.state, self.state.index, self._log_replicas.highest()
             page = await self._store.read(after)
             same = page.generation == state.generation
             if same and page.head < after:
                 self._refuted = page.generation  # also after others have brought its head here
-            if page.head < witnessed or page.generation in (0, self._refuted):
+            if page.head < logged or page.generation in (0, self._refuted):
                 await self._rebuild(page)
             elif not page.is_coherent(after if same else None):
                 self._refute(page.generation, "its entries do not match its counts")
@@ -307,13 +310,13 @@ class Replica:
                     self.checkpointed = page.checkpoint
                     self.logged_bytes, self.replay_seconds = 0, 0.0
                 with self._reading_from(page.generation):
-                    self._apply(state, after + 1, page.entries[: max(page.shown - after, 0)])
+                    self._apply(state, after + 1, page.entries[: max(page.committed - after, 0)])
                 if after + len(page.entries) < page.head or self.state is not state:
                     continue
                 if not self._trusted:
                     self._owes_era = True
-                    self._witnesses.check_owner(state)
-                    await self._finish_pending(page)  # An old copy may predate its showing.
+                    self._log_replicas.check_owner(state)
+                    await self._finish_pending(page)  # An old copy may predate its commit.
                 self._trusted = True
                 if state.tables.anchored == state.generation:
                     return page
@@ -362,38 +365,38 @@ class Replica:
 
     async def _anchor(self, state: State, page: Page) -> None:
         """A generation vouches for nothing until nodes could rebuild it."""
-        if page.shown < page.head:
+        if page.committed < page.head:
             await self._finish_pending(page)
         elif state.index == page.head:
-            checkpoint = await self._witness_checkpoint(state)
+            checkpoint = await self._replicate_checkpoint(state)
             entry = encode_entry([*self._opening(), records.Anchor(state.generation)], self.format)
             if await self._store.append(state.generation, checkpoint.index + 1, entry):
-                await self._show(state, checkpoint.index + 1, entry)
+                await self._commit(state, checkpoint.index + 1, entry)
 
     async def _rebuild(self, page: Page) -> None:
         """The store is empty, or older than the nodes. A new site starts this way too."""
-        checkpoint, entries = await self._witnesses.recover()
+        checkpoint, entries = await self._log_replicas.recover()
         state = await asyncio.to_thread(replay, checkpoint, entries)
         if not state.has_passed(self.state.mark()):
             raise Unavailable(
-                "the nodes recall less than this gateway has already shown."
+                "the nodes recall less than this gateway has already served."
                 " If the whole site was restored on purpose, restart the gateway"
             )
-        if outside := self._witnesses.outside(state):
+        if outside := self._log_replicas.outside(state):
             raise Unavailable(
                 f"the nodes hold two histories of the catalog, one of them on {', '.join(outside)}:"
                 " stop the nodes of the one that is not wanted"
             )
         if not checkpoint.generation:
-            state.tables.format = self._witnesses.common_format()
+            state.tables.format = self._log_replicas.common_format()
         # Two beyond, to pass an entry that was decided and reached only a silent node.
         state.generation, state.index = new_generation(), state.index + 2
         if await self._store.restore(page.generation, await self._snapshot(state)) and entries:
             log.warning("rebuilt the catalog from the nodes, up to entry %d", state.index)
 
-    async def _witness_checkpoint(self, state: State) -> Checkpoint:
+    async def _replicate_checkpoint(self, state: State) -> Checkpoint:
         checkpoint = await self._snapshot(state)
-        await self._witnesses.save_checkpoint(checkpoint, state.mark(checkpoint.index - 1))
+        await self._log_replicas.save_checkpoint(checkpoint, state.mark(checkpoint.index - 1))
         return checkpoint
 
     @staticmethod

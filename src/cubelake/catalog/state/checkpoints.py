@@ -9,9 +9,9 @@ import msgspec
 from msgspec.structs import force_setattr, replace
 
 from cubelake.catalog.entries import compress, decompress
-from cubelake.catalog.roster import Roster
-from cubelake.catalog.stream import Stream
-from cubelake.catalog.tables import Known, Span, Tables, Volume
+from cubelake.catalog.state.roster import Roster
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.tables import Known, Span, Tables, Volume
 
 T = TypeVar("T")
 

@@ -11,11 +11,12 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog import simulations, stamps
 from cubelake.catalog.records import Restart, Selection, Withdraw
-from cubelake.catalog.state import State
-from cubelake.catalog.stream import Hiding, Stream, ranges_of, sequences_in
-from cubelake.catalog.tables import VARIABLES_A_PAGE, Restarted
+from cubelake.catalog.simulations import numbering as simulations
+from cubelake.catalog.simulations import stamps
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.stream import Hiding, Stream, ranges_of, sequences_in
+from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Restarted
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints
 from cubelake.model.field import GRID_FILE_KEY, Variable, key_text

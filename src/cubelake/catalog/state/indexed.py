@@ -8,13 +8,14 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog import checkpoints
 from cubelake.catalog.eras import Mark, contradicts, mark_at
-from cubelake.catalog.ranking import Ranking
-from cubelake.catalog.roster import Roster
-from cubelake.catalog.runs import AT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
-from cubelake.catalog.stream import EXPIRED, Stream
-from cubelake.catalog.tables import Restarted, Simulation, Tables, Volume, Writer
+from cubelake.catalog.records import STAGED_FIELD
+from cubelake.catalog.state import checkpoints
+from cubelake.catalog.state.ranking import Ranking
+from cubelake.catalog.state.roster import Roster
+from cubelake.catalog.state.runs import AT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
+from cubelake.catalog.state.stream import EXPIRED, Stream
+from cubelake.catalog.state.tables import Restarted, Simulation, Tables, Volume, Writer
 from cubelake.model.arrays import Ints, ramps
 from cubelake.model.field import Identity, Variable
 from cubelake.model.moments import Moment
@@ -100,9 +101,9 @@ class State:
         return mark.entry <= self.index and not contradicts(self.tables.eras, mark)
 
     def disowns(self, vitals: Vitals) -> bool:
-        """Whether the node has witnessed entries of a history that parted from this one."""
-        # Its last entry may never have been shown. Those before it were.
-        reached = min(vitals.witnessed - 1, self.index)
+        """Whether the node has logged entries of a history that parted from this one."""
+        # Its last entry may never have been committed. Those before it were.
+        reached = min(vitals.logged - 1, self.index)
         comparable = reached >= max(vitals.era_seen, self.tables.rescued)
         return comparable and not self.has_passed(Mark(reached, vitals.era))
 
@@ -267,11 +268,14 @@ class State:
     def staged_in(self, number: int) -> Ints:
         """The column and position of each field that a volume holds of an unfinished step."""
         fields = self.staged_fields()
-        return fields[fields[:, 1] == number, 2:4]
+        own = fields[fields["volume"] == number]
+        return np.column_stack([own["column"], own["position"]])
 
-    def staged_fields(self) -> Ints:
+    def staged_fields(self) -> np.ndarray:
+        """Rows of STAGED_FIELD."""
         steps = self.tables.staged.values()
-        return table_of(b"".join(part.fields for step in steps for part in step.parts.values()), 5)
+        packed = b"".join(part.fields for step in steps for part in step.parts.values())
+        return np.frombuffer(packed, STAGED_FIELD)
 
     def _steps(self, streams: Streams, moment: Moment) -> list[tuple[Stream, int]]:
         """Remembered, because a step's many variables ask the same of the same many streams."""

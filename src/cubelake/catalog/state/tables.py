@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.eras import Era
 from cubelake.catalog.records import Restart, Stage
-from cubelake.catalog.stream import Stream
+from cubelake.catalog.state.stream import Stream
 from cubelake.membership.register import Enrolled
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.formats import OLDEST_FORMAT

@@ -5,9 +5,9 @@ from itertools import pairwise
 import numpy as np
 
 from cubelake.catalog.records import Relabelling
-from cubelake.catalog.roster import Roster
-from cubelake.catalog.runs import AT, IN_COLUMN, IN_VOLUME, LENGTH, RUN, sequences_of
-from cubelake.catalog.stream import Stream
+from cubelake.catalog.state.roster import Roster
+from cubelake.catalog.state.runs import AT, IN_COLUMN, IN_VOLUME, LENGTH, RUN, sequences_of
+from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Ints, ramps, run_starts
 from cubelake.model.pieces import table_of
 

@@ -6,18 +6,18 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Container
 from typing import NamedTuple
 
-from cubelake.catalog.belief import Standing, doubt
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.state import State
+from cubelake.catalog.log.belief import Standing, doubt
+from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.errors import Conflict, Unavailable
 from cubelake.layout.placement import spread
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
-from cubelake.node.calls import Recall, Testify, Testimony, Trim, Witness
+from cubelake.node.calls import DumpLog, LogDump, Recall, SaveLog, Trim
 
 SAVE_WAIT = 10.0
-TESTIFY_WAIT = 30.0
+DUMP_WAIT = 30.0
 ENTRIES_A_TURN = 4096  # then other nodes take over
 WAY_ON = "If the catalog and those records are lost for good, see `cubelake rescue`"
 WAY_ON_WITHOUT = "To go on without a node that is lost for good, take it out of the config"
@@ -31,7 +31,7 @@ class History(NamedTuple):
     dissent: int  # the most nodes that hold some other entry in the place of one of these
 
 
-class Witnesses:
+class LogReplicas:
     def __init__(
         self, nodes: Nodes, draining: Callable[[], Container[str]], patience: float = 0.0
     ) -> None:
@@ -48,7 +48,7 @@ class Witnesses:
     def highest(self) -> int:
         """An index that the store must have reached, unless it has lost entries."""
         heard = [node.vitals for node in self._nodes.up() if node.vitals]
-        return max((max(vitals.witnessed, vitals.told) for vitals in heard), default=0)
+        return max((max(vitals.logged, vitals.told) for vitals in heard), default=0)
 
     def common_format(self) -> int:
         """The newest that every node reads."""
@@ -61,11 +61,11 @@ class Witnesses:
 
     async def save_entry(self, generation: int, before: Mark, entry: bytes) -> None:
         """Raises Conflict if a node has another entry after that mark."""
-        await self._spread(Witness(generation, before.entry + 1, era=before.era), entry)
+        await self._spread(SaveLog(generation, before.entry + 1, era=before.era), entry)
 
     async def save_checkpoint(self, checkpoint: Checkpoint, before: Mark) -> None:
         """`before`: the mark of the last entry but one that it covers."""
-        call = Witness(checkpoint.generation, checkpoint.index, checkpoint=True, era=before.era)
+        call = SaveLog(checkpoint.generation, checkpoint.index, checkpoint=True, era=before.era)
         await self._spread(call, checkpoint.state)
         trim = Trim(checkpoint.index, before.era)
         trims = [node.control.ask(trim, SAVE_WAIT) for node in self._nodes.up()]
@@ -74,12 +74,12 @@ class Witnesses:
     async def recover(self) -> tuple[Checkpoint, list[bytes]]:
         """The longest history that the nodes hold, if too few are silent to hide a longer one."""
         await self._nodes.look_for_restarts()
-        reached, heard = self.highest(), await self.testimonies()
+        reached, heard = self.highest(), await self.dumps()
         self._require_enough(len(heard))
         if not any(t.floor or t.checkpoints or t.entries or t.volumes for t in heard.values()):
             self._require_enough(len(heard), len(self._nodes.all))  # or the site may not be new
             return Checkpoint(0, 0, b""), []
-        self._require_enough(sum(not testimony.is_blank for testimony in heard.values()))
+        self._require_enough(sum(not dump.is_blank for dump in heard.values()))
         if reason := self._doubt(heard, replicated=False):
             raise Unavailable(reason)
         history = longest_history(list(heard.values()))
@@ -105,21 +105,21 @@ class Witnesses:
         """The nodes that answer and hold entries of another history."""
         return [n.name for n in self._nodes.up() if n.vitals and state.disowns(n.vitals)]
 
-    async def testimonies(self) -> dict[NodeLink, Testimony]:
+    async def dumps(self) -> dict[NodeLink, LogDump]:
         nodes = self._nodes.up()
-        asked = [node.writes.ask(Testify(), TESTIFY_WAIT) for node in nodes]
+        asked = [node.writes.ask(DumpLog(), DUMP_WAIT) for node in nodes]
         answers = await asyncio.gather(*asked, return_exceptions=True)
-        return {n: a for n, a in zip(nodes, answers, strict=True) if isinstance(a, Testimony)}
+        return {n: a for n, a in zip(nodes, answers, strict=True) if isinstance(a, LogDump)}
 
-    async def recall(self, heard: dict[NodeLink, Testimony], history: History) -> Checkpoint:
+    async def recall(self, heard: dict[NodeLink, LogDump], history: History) -> Checkpoint:
         """The checkpoint that the history starts from."""
         if not history.generation:
             return Checkpoint(0, 0, b"")
         name = history.generation, history.start
-        for node, testimony in heard.items():
-            if name in testimony.checkpoints:
+        for node, dump in heard.items():
+            if name in dump.checkpoints:
                 with contextlib.suppress(Unavailable):
-                    reply = await node.writes.call(Recall(*name), timeout=TESTIFY_WAIT)
+                    reply = await node.writes.call(Recall(*name), timeout=DUMP_WAIT)
                     return Checkpoint(*name, bytes(reply.body))
         raise Unavailable("no node gave up the catalog's checkpoint")
 
@@ -136,7 +136,7 @@ class Witnesses:
         return Standing(
             node.name,
             up=True,
-            witnessed=vitals.witnessed,
+            logged=vitals.logged,
             restored=vitals.restored,
             confirmed=vitals.told > 0,
         )
@@ -149,7 +149,7 @@ class Witnesses:
                 f" catalog can be trusted. {WAY_ON}"
             )
 
-    async def _spread(self, call: Witness, body: bytes) -> None:
+    async def _spread(self, call: SaveLog, body: bytes) -> None:
         """Onto `log_copies` nodes, or all that answer, but never fewer than the quorum."""
         await self._nodes.recheck()
         saved: list[NodeLink] = []
@@ -157,7 +157,7 @@ class Witnesses:
         wanted = self._nodes.log_copies
         while chosen := spread(self._best_first(candidates), saved, wanted - len(saved)):
             finishes: list[float] = []
-            calls = [n.race(n.witness.call(call, [body], SAVE_WAIT), finishes) for n in chosen]
+            calls = [n.race(n.log.call(call, [body], SAVE_WAIT), finishes) for n in chosen]
             results = await asyncio.gather(*calls, return_exceptions=True)
             for node, result in zip(chosen, results, strict=True):
                 candidates.remove(node)
@@ -171,26 +171,26 @@ class Witnesses:
     def _best_first(self, candidates: list[NodeLink]) -> list[NodeLink]:
         """Nodes of one machine fail or slow down together, and each would cost its own wait."""
         slow = {node.domain for node in self._nodes.all.values() if node.lagging}
-        draining = self._draining()  # about to leave, with whatever only they have witnessed
+        draining = self._draining()  # about to leave, with whatever only they have logged
         return sorted(
             (node for node in candidates if node.up),
             key=lambda node: (node.name in draining, node.domain in slow, node.lagging),
         )
 
 
-def longest_history(testimonies: list[Testimony]) -> History:
+def longest_history(dumps: list[LogDump]) -> History:
     """Where a store that was set back gave one index out twice, the commoner entry is taken."""
     logs: defaultdict[int, dict[int, Counter[bytes]]] = defaultdict(dict)
-    for testimony in testimonies:
-        for generation, index, entry in testimony.entries:
+    for dump in dumps:
+        for generation, index, entry in dump.entries:
             logs[generation].setdefault(index, Counter())[entry] += 1
     histories = []
-    for generation, start in {found for t in testimonies for found in t.checkpoints}:
+    for generation, start in {found for t in dumps for found in t.checkpoints}:
         end = start
         while end + 1 in logs[generation]:
             end += 1
         histories.append((end, end > start, start, generation))
-    known = max([t.floor for t in testimonies] + [max(log, default=0) for log in logs.values()])
+    known = max([t.floor for t in dumps] + [max(log, default=0) for log in logs.values()])
     end, _, start, generation = max(histories, default=(-1, False, 0, 0))
     ranked = [logs[generation][index].most_common(2) for index in range(start + 1, end + 1)]
     dissent = max((holders for versions in ranked for _, holders in versions[1:]), default=0)

@@ -9,8 +9,8 @@ from sys import intern
 from msgspec.structs import replace
 
 from cubelake.catalog import records as r
-from cubelake.catalog.state import State
-from cubelake.catalog.tables import Stripe, Volume
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.tables import Stripe, Volume
 
 
 def begin(state: State, record: r.BeginStripe) -> int:

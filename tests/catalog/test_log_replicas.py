@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.witnesses import Witnesses
+from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
 from cubelake.membership.nodes import Nodes
@@ -36,5 +36,5 @@ def test_the_nodes_of_one_machine_are_not_awaited_one_after_another(monkeypatch,
 
     monkeypatch.setattr(Peer, "call", call)
     for index in (1, 2):
-        asyncio.run(Witnesses(nodes, set).save_entry(1, Mark(index - 1, 0), b"entry"))
+        asyncio.run(LogReplicas(nodes, set).save_entry(1, Mark(index - 1, 0), b"entry"))
     assert asked == ["a0", "b0", "c0", "d0", "b0", "c0", "d0"]

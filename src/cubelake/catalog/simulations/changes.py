@@ -4,9 +4,9 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
-from cubelake.catalog.simulations import LOG_ROW, Kind, Logged, read_log
-from cubelake.catalog.stream import EXPIRED, Hiding, Stream
-from cubelake.catalog.tables import Simulation, Tables
+from cubelake.catalog.simulations.numbering import LOG_ROW, Kind, Logged, read_log
+from cubelake.catalog.state.stream import EXPIRED, Hiding, Stream
+from cubelake.catalog.state.tables import Simulation, Tables
 from cubelake.model.arrays import Ints
 from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import Moment, Moments, time_key

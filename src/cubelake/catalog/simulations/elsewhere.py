@@ -1,7 +1,7 @@
 """What a site notes of other sites: which write its simulations too, and which hold rival bytes."""
 
 from cubelake.catalog.records import NoteRivals, NoteWriter
-from cubelake.catalog.tables import Tables
+from cubelake.catalog.state.tables import Tables
 from cubelake.model.moments import Moments
 
 WRITERS_KEPT = 4096  # An older one has long been known by its steps.

@@ -3,10 +3,10 @@
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog import simulations
 from cubelake.catalog.records import Owner, Ownership
-from cubelake.catalog.state import State
-from cubelake.catalog.tables import VARIABLES_A_PAGE, Tables
+from cubelake.catalog.simulations import numbering as simulations
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Tables
 
 SCOPES_KEPT = 256
 

@@ -5,8 +5,8 @@ import zlib
 import msgspec
 import numpy as np
 
-from cubelake.catalog.runs import LENGTH, sequences_of
-from cubelake.catalog.stream import EXPIRED, Stream
+from cubelake.catalog.state.runs import LENGTH, sequences_of
+from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.pieces import table_of

@@ -5,11 +5,10 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from cubelake.catalog.stream import Stream
+from cubelake.catalog.state.stream import STRETCH_ROW, Stream
 from cubelake.catalog.view import View
 from cubelake.model.api import StreamListing
 from cubelake.model.moments import time_key
-from cubelake.model.pieces import table_of
 
 Shape = tuple[dict[str, list[str]], dict[str, str]]
 
@@ -83,6 +82,6 @@ def _readable_fields(stream: Stream) -> int:
 
 def _longest_lead(stream: Stream) -> int:
     """Leads are evenly spaced within a stretch, so the longest is at the end of one."""
-    firsts = table_of(stream.stretches, 5)[:, 0]
+    firsts = np.frombuffer(stream.stretches, STRETCH_ROW)["first"]
     ends = np.concatenate([firsts, firsts[1:] - 1, [stream.last]])
     return int(stream.moments(ends).lead.max())

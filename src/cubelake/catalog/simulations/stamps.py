@@ -4,7 +4,7 @@ import struct
 
 from msgspec.structs import replace
 
-from cubelake.catalog.state import State
+from cubelake.catalog.state.indexed import State
 
 # The first and last changes of one entry, the site's time, and whether it was behind another site.
 STAMP = struct.Struct("<iid?")

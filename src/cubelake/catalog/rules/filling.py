@@ -5,9 +5,9 @@ from collections import Counter
 
 import numpy as np
 
-from cubelake.catalog.state import State
-from cubelake.catalog.stream import EXPIRED
-from cubelake.catalog.tables import Tables
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.stream import EXPIRED
+from cubelake.catalog.state.tables import Tables
 
 HOUR = 3600
 WINDOW_HOURS = 7 * 24  # Centres work by the week.

@@ -1,0 +1,1 @@
+"""How each record changes the state. `apply.py` is the way in."""

@@ -1,0 +1,129 @@
+"""How each record changes the state. Deterministic: every gateway must come to the same result."""
+
+import functools
+
+from msgspec.structs import replace
+
+from cubelake.catalog import records as r
+from cubelake.catalog.entries import decode_entry
+from cubelake.catalog.eras import ERAS_KEPT, Era
+from cubelake.catalog.rules import commits, revising, stripes, volumes
+from cubelake.catalog.rules.forgetting import forget
+from cubelake.catalog.simulations import cursors, elsewhere, hiding, projects
+from cubelake.catalog.simulations import numbering as simulations
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known
+from cubelake.errors import CubelakeError
+from cubelake.query import Cadence
+from cubelake.query.completeness.schedule import Schedule
+
+
+class HalfApplied(CubelakeError):
+    """A rule raised. The state may hold part of the entry, and must never be used again."""
+
+    def __init__(self, index: int) -> None:
+        super().__init__(f"entry {index} of the catalog cannot be applied")
+        self.index = index
+
+
+def apply_entry(state: State, entry: bytes) -> list[int]:
+    """The outcome of each record: 0 if it was turned down, any new volume's number, else 1."""
+    records = decode_entry(entry)
+    state.index += 1
+    try:
+        return [int(apply(state, record)) for record in records]
+    except Exception as error:
+        raise HalfApplied(state.index) from error
+
+
+def apply(state: State, record: r.AnyRecord) -> int:
+    tables = state.tables
+    match record:
+        case r.Commit():
+            return commits.commit(state, record)
+        case r.Restart():
+            return hiding.apply_restart(state, record)
+        case r.Withdraw():
+            hiding.apply_withdrawal(state, record)
+        case r.Publish():
+            projects.publish(state, record.simulations)
+        case r.SetQuota():
+            projects.set_quota(tables, record.project, record.bytes)
+        case r.NoteWriter():
+            elsewhere.note_writer(tables, record)
+        case r.NoteRivals():
+            elsewhere.note_rivals(tables, record)
+        case r.Relabel():
+            return revising.apply_relabel(state, record)
+        case r.Stage():
+            return commits.stage(state, record)
+        case r.Open():
+            return volumes.open_volume(state, record)
+        case r.Place():
+            return volumes.place(state, record)
+        case r.BeginStripe():
+            return stripes.begin(state, record)
+        case r.Seal():
+            return stripes.seal(state, record)
+        case r.Drop():
+            return volumes.drop(state, record.volume)
+        case r.Abandon():
+            return commits.abandon(state, record)
+        case r.Identify():
+            return volumes.identify(state, record)
+        case r.Enrol():
+            return volumes.enrol(state, record)
+        case r.Define():
+            _define(state, record)
+        case r.Declare():
+            _declare(state, record)
+        case r.Expire():
+            commits.expire(state, record.now)
+        case r.Forget():
+            forget(state, record.streams)
+        case r.Close():
+            volumes.close(state, record.volumes)
+        case r.Lengthen():
+            return commits.lengthen(state, record)
+        case r.MoveCursor():
+            return cursors.move(tables, record)
+        case r.DropCursor():
+            return cursors.drop(tables, record)
+        case r.Drain():
+            (tables.draining.add if record.drain else tables.draining.discard)(record.node)
+        case r.Revoke():
+            for name, when in record.tokens.items():
+                tables.revoked[name] = max(tables.revoked.get(name, 0.0), when)
+        case r.Anchor():
+            tables.anchored = record.generation
+        case r.BeginEra():
+            tables.eras = [*tables.eras[1 - ERAS_KEPT :], Era(state.index, record.name)]
+        case r.Upgrade():
+            if record.format > tables.format:
+                revising.begin(tables)
+                simulations.begin(state)
+            tables.format = max(tables.format, record.format)
+            cursors.drop_useless(tables)
+    return True
+
+
+def _define(state: State, record: r.Define) -> None:
+    for grid in record.grids:
+        state.tables.grids.setdefault(grid.name, grid)
+    for variable in record.variables:
+        number = state.numbers.get(variable.identity)
+        if number is None:
+            state.tables.variables.append(Known(variable.with_shared_texts()))
+            state.index_variable(variable)
+        else:
+            revising.redescribe(state, number, variable)
+
+
+def _declare(state: State, record: r.Declare) -> None:
+    schedule, variables = Schedule.unpack(record.schedule), state.tables.variables
+    declared = functools.cache(lambda cadence: Cadence.unpack(cadence).declaring(schedule).pack())
+    for number in record.variables:
+        variables[number] = replace(variables[number], cadence=declared(variables[number].cadence))
+        state.tables.reshaped[number // VARIABLES_A_PAGE] = state.index
+    for stream in {s.name: s for n in record.variables for s in state.streams_of[n][-1:]}.values():
+        state.note_change(stream)  # Other sites hear of a page only with a stream.

@@ -1,0 +1,235 @@
+"""The rules by which steps are staged, committed, lengthened and expired."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from sys import intern
+
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.catalog import records as r
+from cubelake.catalog.rules import filling, revising
+from cubelake.catalog.rules.forgetting import forgotten_steps
+from cubelake.catalog.rules.volumes import close
+from cubelake.catalog.simulations import hiding, projects, stamps
+from cubelake.catalog.simulations import numbering as simulations
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.runs import FIRST, IN_VOLUME, LENGTH, SPACING
+from cubelake.catalog.state.stream import SAVING, Stream
+from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Staged
+from cubelake.model.moments import Moment, Moments
+from cubelake.query import Cadence
+
+
+def stage(state: State, record: r.Stage) -> bool:
+    fields = np.frombuffer(record.fields, r.STAGED_FIELD)
+    if not state.open_volumes.issuperset(set(fields["volume"].tolist()) - {0}):
+        return False
+    variables = fields["variable"].tolist()
+    if not all(state.tables.variables[number].variable.key for number in variables):
+        return False  # One was forgotten during the upload.
+    staged = state.tables.staged.setdefault(record.step, Staged(record.at, {}))
+    if record.part in staged.parts or any(p.of != record.of for p in staged.parts.values()):
+        return False
+    staged.parts[record.part] = record
+    return True
+
+
+def _unstage(state: State, step: str, begun: float) -> list[int] | None:
+    """The volumes that its parts are in, or None if that step is no longer staged."""
+    staged = state.tables.staged.get(step)
+    if staged is None or staged.begun != begun:
+        return None
+    del state.tables.staged[step]
+    fields = np.frombuffer(b"".join(part.fields for part in staged.parts.values()), r.STAGED_FIELD)
+    volumes = np.unique(fields["volume"]).tolist()
+    state.note_shrunk(set(volumes) - state.open_volumes)
+    return volumes
+
+
+def abandon(state: State, record: r.Abandon) -> bool:
+    touched = _unstage(state, record.step, record.begun)
+    close(state, touched or [])  # Only a closed volume gives up fields that no commit named.
+    return touched is not None
+
+
+def lengthen(state: State, record: r.Lengthen) -> bool:
+    stream = state.tables.streams.get(record.stream)
+    if stream is None:  # Proposed before a rescue that lost the stream.
+        return False
+    sequences = np.arange(max(record.first, stream.first_kept), min(record.last, stream.last) + 1)
+    stream.lengthen(sequences, record.expires)
+    state.note_change(stream)
+    if state.tables.format >= 2:
+        simulations.share_expiry(state, stream, sequences)
+    return True
+
+
+def expire(state: State, now: float) -> None:
+    for _, name in state.live_streams.up_to(now):
+        stream = state.tables.streams[name]
+        state.note_shrunk(stream.expire(now))
+        if state.tables.format >= 2:
+            stream.expired_at = state.index
+        state.note_change(stream)
+
+
+def commit(state: State, record: r.Commit) -> bool:
+    # Staged parts are kept through a volume's closing. Anything else in it may be gone.
+    if not record.completes and not state.open_volumes.issuperset(record.sizes):
+        return False
+    tables = state.tables
+    if record.restarts_seen not in (None, len(tables.restarts)):
+        return False
+    if not all(_may_append(state, append, record.restarts) for append in record.appends):
+        return False
+    ownership = record.ownership or r.Ownership()
+    if not projects.allows(state, ownership, [append.stream for append in record.appends]):
+        return False
+    completed = [record.completes, *record.also_completes] if record.completes else []
+    if any(step not in tables.staged or tables.staged[step].begun != at for step, at in completed):
+        return False
+    for step, begun in completed:
+        _unstage(state, step, begun)
+    for restart in record.restarts:
+        hiding.apply_restart(state, restart)
+    for append in record.appends:
+        _append(state, append)
+    _fill_volumes(state, record)
+    if tables.format >= 2:
+        _log_steps(state, record)
+        for append in record.appends:
+            simulation = tables.streams[append.stream].simulation
+            projects.give(state, simulation, ownership.of_stream(append.stream))
+    if record.at and record.appends:
+        size = sum(record.sizes.values())
+        filling.note_intake(tables, record.at, record.appends[0].expires[0], size)
+    for step, _ in completed:
+        revising.finish_staged(tables, step, [append.stream for append in record.appends])
+    for lengthening in record.lengthen:
+        lengthen(state, lengthening)
+    return True
+
+
+def _log_steps(state: State, record: r.Commit) -> None:
+    steps: defaultdict[str, list[tuple[Moment, Stream, int]]] = defaultdict(list)
+    for append in record.appends:
+        stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
+        stream.savings += np.array((append.after + 1, state.index), SAVING).tobytes()
+        numbered = enumerate(moments.pairs(), append.after + 1)
+        steps[stream.simulation] += [(moment, stream, sequence) for sequence, moment in numbered]
+        simulations.share_expiry(state, stream, np.arange(append.after + 1, stream.last + 1))
+    for name, own in steps.items():
+        before = state.tables.simulations[name].last
+        simulations.log_saved(state, name, own)
+        stamps.stamp(state, name, before, record.at, behind=record.behind)
+
+
+def _may_append(state: State, append: r.Append, restarts: list[r.Restart]) -> bool:
+    """The stream has not moved on, and no stream of the site holds any of these keys."""
+    stream = state.tables.streams.get(append.stream)
+    if (stream.last if stream else 0) != append.after:
+        return False
+    steps = Moments.unpack(append.moments).pairs()
+    for variable, first, length, spacing in _extents(append):
+        known = state.tables.variables[variable]
+        if not known.variable.key:  # forgotten during the upload
+            return False
+        latest, start = known.latest, first - append.after - 1
+        if latest is not None and steps[start] <= latest:
+            for moment in steps[start : start + length * spacing : spacing]:
+                replaces = any(hiding.supersedes(one, known.variable, moment) for one in restarts)
+                if not replaces and state.locate(variable, moment):
+                    return False
+    return True
+
+
+def _extents(append: r.Append) -> Iterator[tuple[int, int, int, int]]:
+    """Each run's variable, first sequence, length and spacing, without a list for each."""
+    rows = np.frombuffer(append.runs, r.APPENDED_RUN)
+    first, length, spacing = rows["run"].T[[FIRST, LENGTH, SPACING]].tolist()
+    return zip(rows["variable"].tolist(), first, length, spacing, strict=True)
+
+
+def _append(state: State, append: r.Append) -> None:
+    if append.stream not in state.tables.streams:
+        state.tables.streams[append.stream] = new = Stream(intern(append.stream))
+        if state.tables.format >= 2:
+            new.born = state.index
+            simulations.enter(state, new, forgotten_steps(state.tables, new.name))
+    stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
+    stream.add_steps(moments, append.expires)
+    state.note_change(stream)
+    state.note_new_steps()
+    rows = np.frombuffer(append.runs, r.APPENDED_RUN)
+    if newcomers := stream.add_runs(rows["variable"], rows["run"]):
+        _introduce(state, stream, newcomers)
+    if newcomers or stream.last.bit_length() > append.after.bit_length():
+        pages = np.unique(stream.roster.variables // VARIABLES_A_PAGE).tolist()
+        state.tables.reshaped |= dict.fromkeys(pages, state.index)
+    _widen_cadences(state.tables.variables, append, moments)
+
+
+def _widen_cadences(variables: list[Known], append: r.Append, moments: Moments) -> None:
+    summaries: dict[tuple[object, ...], tuple[Moment, bytes]] = {}
+    for number, first, length, spacing in _extents(append):
+        known = variables[number]
+        alike = (known.latest, known.cadence, first, length, spacing)  # true of most in a step
+        if alike not in summaries:
+            start = first - append.after - 1
+            own = moments[start : start + length * spacing : spacing]
+            cadence = Cadence.unpack(known.cadence).merge(Cadence.of(own))
+            latest = int(own.base[-1]), int(own.lead[-1])
+            summaries[alike] = max(known.latest or latest, latest), cadence.pack()
+        variables[number] = Known(known.variable, *summaries[alike])
+
+
+def _introduce(state: State, stream: Stream, newcomers: list[int]) -> None:
+    knowns = [state.tables.variables[number] for number in newcomers]
+    if len(newcomers) == len(stream.roster.variables):
+        stream.key, stream.axes = knowns[0].variable.key, knowns[0].variable.axes
+    pairs = zip(newcomers, knowns, strict=True)
+    state.searchable.add_all({n: known.variable for n, known in pairs if known.latest is None})
+    for known in knowns:
+        key, axes = known.variable.key, known.variable.axes
+        if not stream.key.items() <= key.items():
+            stream.key = {
+                name: value for name, value in stream.key.items() if key.get(name) == value
+            }
+        if stream.axes != axes:
+            stream.axes = tuple(axis for axis in stream.axes if axis in axes)
+    state.enrol((stream,), newcomers)
+    if state.tables.format >= 2:
+        simulations.learn_names(state, stream, (known.variable for known in knowns))
+
+
+def _fill_volumes(state: State, record: r.Commit) -> None:
+    """Counts the new fields and bytes, for each volume and each stream."""
+    volumes, streams = state.tables.volumes, state.tables.streams
+    added = [(append, _fields_by_volume(append)) for append in record.appends]
+    totals: Counter[int] = Counter()
+    for _, counts in added:
+        totals.update(counts)
+    for append, counts in added:
+        stream = streams[append.stream]
+        for number, count in counts.items():
+            volume, size = volumes[number], record.sizes[number] * count // totals[number]
+            first = next(
+                (f for name, f, _ in volume.spans if name == stream.name), append.after + 1
+            )
+            others = [span for span in volume.spans if span[0] != stream.name]
+            volumes[number] = replace(
+                volume,
+                spans=(*others, (stream.name, first, stream.last)),
+                fields=volume.fields + count,
+                bytes=volume.bytes + size,
+            )
+            stream.live_fields += count
+            stream.live_bytes += size
+
+
+def _fields_by_volume(append: r.Append) -> dict[int, int]:
+    runs = np.frombuffer(append.runs, r.APPENDED_RUN)["run"]
+    numbers, which = np.unique(runs[:, IN_VOLUME], return_inverse=True)
+    counts = np.bincount(which, runs[:, LENGTH]).astype(np.int64)
+    return dict(zip(numbers.tolist(), counts.tolist(), strict=True))
