@@ -10,7 +10,7 @@ from cubelake import sealed
 from cubelake.grib.messages.skimming import header_of
 from cubelake.grib.synthetic import climate_field
 from cubelake.model.pieces import expand
-from cubelake.sealed import planning, writing
+from cubelake.sealed import building, planning, scratch, writing
 from tests import gribs
 from tests.kernel.fields import encode, patchwork, random_field, random_ranges, with_holes
 from tests.sealed.volumes import NUMBER, Site, field_of
@@ -31,6 +31,9 @@ def test_packings_and_grids_that_change_along_a_column(tmp_path, monkeypatch, se
     rng = np.random.default_rng(seed)
     monkeypatch.setattr(writing, "SLAB_BYTES", int(rng.choice([1, 20_000, 1 << 20])))
     monkeypatch.setattr(planning, "CHUNK_BYTES", int(rng.choice([1, 2048])))
+    monkeypatch.setattr(building, "UNCACHED_FROM", seed % 2 << 30)
+    monkeypatch.setattr(scratch, "LEAST_DIRECT", 5000)
+    monkeypatch.setattr(scratch, "MOST_DIRECT", 8192)
     if seed % 3 == 0:  # the smallest pieces, which a block may straddle
         monkeypatch.setattr(planning, "_record_bytes", lambda *_: 0)
     addresses = [(3 * int(n % 2), int(n // 2)) for n in rng.permutation(50)[:40]]

@@ -24,6 +24,7 @@ from cubelake.sealed.scratch import Scattered, Scratch
 from cubelake.sealed.volume import Sealed
 from cubelake.sealed.writing import SheetWriter, Written, write_sheet
 
+UNCACHED_FROM = 1 << 30  # bytes of fields, whose scratch file would flush the page cache
 DIGESTS_A_NOTE = 512
 FRAMES_A_NOTE = 128
 FRAME_NOTE_BYTES = 1 << 18  # at which a note ends early
@@ -73,7 +74,11 @@ def build(
     """
     if not len(addresses):
         raise ValueError("there is nothing to seal")
-    scratch, digests = Scratch(scratch_fd, go_on), np.ascontiguousarray(digests, np.int64)
+    is_large = bool(fields.message_lengths.sum() >= UNCACHED_FROM)
+    scratch, digests = (
+        Scratch(scratch_fd, go_on, uncached=is_large),
+        np.ascontiguousarray(digests, np.int64),
+    )
     headers, status = sheets.read_headers(fields)
     if (status == kernel.DAMAGED).any():
         raise Unsealable(np.flatnonzero(status == kernel.DAMAGED))
@@ -146,7 +151,7 @@ class _Builder:
         offsets = [writer.chunk_offsets for writer in writers]
         offsets += [np.array(writer.table_offsets, np.int64) for writer in writers]
         scattered = Scattered(
-            self._scratch.fd,
+            self._scratch,
             np.concatenate([body.chunk_starts, body.table_starts, body.note_starts[:-1]]),
             np.concatenate([*offsets, self._note_offsets]),
             np.concatenate([chunk_lengths, body.table_lengths, np.diff(body.note_starts)]),

@@ -1,38 +1,86 @@
 """The file in which a body's parts are made, in whatever order suits the making."""
 
+import contextlib
+import io
+import os
 from collections.abc import Callable
 
 import numpy as np
 
-from cubelake.kernel.sheets import new_workspace, read_ranges
+from cubelake import buffers
+from cubelake.kernel.sheets import PAGE, address_of, new_workspace, read_ranges, take_pages
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Ints, aranges
 from cubelake.runtime import runtime
 
+LEAST_DIRECT = 1 << 18  # bytes that are worth a transfer past the page cache
+MOST_DIRECT = 4 << 20  # in one read
+
 
 class Scratch:
-    def __init__(self, fd: int, go_on: Callable[[], object]) -> None:
+    """If `uncached`, large transfers go past the page cache, where the file system allows it."""
+
+    def __init__(self, fd: int, go_on: Callable[[], object], *, uncached: bool) -> None:
         self.fd, self.go_on, self._end = fd, go_on, 0
         self.workspace = new_workspace()
+        self._direct: io.FileIO | None = None
+        with contextlib.suppress(OSError, AttributeError):
+            if uncached:
+                self._direct = io.FileIO(
+                    os.open(f"/proc/self/fd/{fd}", os.O_RDWR | os.O_DIRECT), "r+"
+                )
+
+    def __del__(self) -> None:
+        if self._direct:
+            self._direct.close()
 
     def append(self, data: Buffer) -> int:
         """Returns where it starts."""
-        start, view = self._end, memoryview(data)
-        while view:
-            written = runtime().pwrite(self.fd, view, self._end)
-            view, self._end = view[written:], self._end + written
+        start, view, done = self._end, memoryview(data), 0
+        if self._direct and len(view) >= LEAST_DIRECT and not address_of(view) % PAGE:
+            start += -start % PAGE
+            with contextlib.suppress(
+                OSError
+            ):  # The plain write then says what is wrong, if anything.
+                done = runtime().pwrite(
+                    self._direct.fileno(), view[: len(view) // PAGE * PAGE], start
+                )
+        while done < len(view):
+            done += runtime().pwrite(self.fd, view[done:], start + done)
+        self._end = start + done
         return start
+
+    def read(self, offsets: Ints, lengths: Ints) -> memoryview:
+        """End to end."""
+        firsts = np.flatnonzero(offsets != np.append(-1, offsets + lengths)[:-1])
+        ranges = np.column_stack([offsets[firsts], np.add.reduceat(lengths, firsts)])
+        if self._direct and lengths.sum() >= LEAST_DIRECT * len(ranges):
+            with contextlib.suppress(OSError):
+                return self._read_directly(self._direct.fileno(), ranges)
+        return read_ranges(self.fd, ranges)
+
+    def _read_directly(self, fd: int, ranges: Ints) -> memoryview:
+        out, done = buffers.take(int(ranges[:, 1].sum())), 0
+        pages = take_pages(MOST_DIRECT + PAGE)
+        for offset, length in ranges.tolist():
+            for start in range(offset, offset + length, MOST_DIRECT):
+                skipped, size = start % PAGE, min(MOST_DIRECT, offset + length - start)
+                stop = skipped + size
+                if runtime().preadv(fd, [pages[: stop + -stop % PAGE]], start - skipped) < stop:
+                    raise OSError("the read fell short")
+                out[done : done + size], done = pages[skipped:stop], done + size
+        return out
 
 
 class Scattered:
-    """A body whose parts lie at `offsets` of a file."""
+    """A body whose parts lie at `offsets` of the scratch file."""
 
-    def __init__(self, fd: int, starts: Ints, offsets: Ints, lengths: Ints) -> None:
+    def __init__(self, scratch: Scratch, starts: Ints, offsets: Ints, lengths: Ints) -> None:
         order = np.flatnonzero(lengths)
         order = order[starts[order].argsort()]
         shifts = (offsets - starts)[order]
         firsts = np.flatnonzero(np.diff(shifts, prepend=shifts[:1] - 1))
-        self._fd, self._shifts = fd, shifts[firsts]
+        self._scratch, self._shifts = scratch, shifts[firsts]
         self._edges = np.append(starts[order][firsts], lengths.sum())
 
     def read(self, ranges: Ints) -> memoryview:
@@ -43,4 +91,4 @@ class Scattered:
         part = aranges(first, counts)
         low = np.maximum(self._edges[part], start.repeat(counts))
         high = np.minimum(self._edges[part + 1], stop.repeat(counts))
-        return read_ranges(self._fd, np.column_stack([low + self._shifts[part], high - low]))
+        return self._scratch.read(low + self._shifts[part], high - low)

@@ -3,6 +3,7 @@
 #include "sheet_read.h"
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <sys/uio.h>
 
 #include "pieces.h"
@@ -122,6 +123,10 @@ static void announce(Announcer *announcer, int64_t start, int64_t length) {
     announcer->stop = MAX(announcer->stop, start + length);
 }
 
+/* Consecutive fields share pages, and threads that bring in the same ones at once spin on a lock. */
+#define MANY_RANGES 1024
+static pthread_mutex_t announcing_many = PTHREAD_MUTEX_INITIALIZER;
+
 /* False unless the page cache has all of it. Until then, announcing would only cost time. */
 static bool read_cached(int fd, int64_t offset, size_t length, void *to) {
 #ifdef RWF_NOWAIT
@@ -135,9 +140,11 @@ bool read_ranges(int fd, const int64_t *ranges, size_t count, uint8_t *out) {
     for (; count > 1 && read_cached(fd, ranges[0], ranges[1], out); ranges += 2, count--)
         out += ranges[1];
     Announcer announcer = {fd};
+    if (count > MANY_RANGES) pthread_mutex_lock(&announcing_many);
     for (size_t i = 0; count > 1 && i < count; i++)
         announce(&announcer, ranges[2 * i], ranges[2 * i + 1]);
     flush(&announcer);
+    if (count > MANY_RANGES) pthread_mutex_unlock(&announcing_many);
     for (size_t i = 0; i < count; out += ranges[2 * i++ + 1])
         if (!read_fully(fd, ranges[2 * i], ranges[2 * i + 1], out)) return false;
     return true;
@@ -172,6 +179,8 @@ static void require(Reading *reading, Job *job, Extent extent) {
 /* All that this job and the later ones will read of their own files. */
 static void announce_rest(Reading *reading, const Job *job, size_t first) {
     const Extent *extents = reading->extents.at;
+    bool many = job->stop_extent - first > MANY_RANGES;
+    if (many) pthread_mutex_lock(&announcing_many);
     for (; job < (Job *)reading->jobs.at + COUNT_OF(reading->jobs, Job); job++) {
         Announcer announcer = {job->held->fd};
         for (size_t i = MAX(first, job->first_extent); !job->waiting && i < job->stop_extent; i++)
@@ -179,6 +188,7 @@ static void announce_rest(Reading *reading, const Job *job, size_t first) {
                 announce(&announcer, offset_of(job->held, extents[i]), extents[i].length);
         flush(&announcer);
     }
+    if (many) pthread_mutex_unlock(&announcing_many);
     reading->announced = true;
 }
 

@@ -6,6 +6,7 @@
 
 #define RECORD_START 32 /* more than a record has beside its mask and its values */
 #define SMALL_SOURCE (120 << 10)
+#define LARGE_SOURCE (8 << 20)
 
 typedef enum { MADE, NO_ROOM, BAD_SOURCE } Made;
 
@@ -212,13 +213,16 @@ VECTORISED static Made add_row(Slab *slab, Source *source, size_t row, Cursor *c
     return MADE;
 }
 
-/* A slab takes a little of every message, which no disk would see coming. */
+/* A slab takes a little of every message, which no disk would see coming. What it has passed of
+ * a large one is dropped, or that would push everything else out of the page cache. */
 static void announce(const Slab *slab, const Batch *batch, const IndexHeader *headers,
                      const Cursor *cursors) {
 #ifdef POSIX_FADV_WILLNEED
     double share = MIN(1, 1.25 * slab->pieces * slab->sheet->piece_cells / slab->sheet->cells);
     for (size_t row = 0; row < batch->fields; row++) {
         uint64_t length = headers[row].data_length, done = cursors[row].bits / 8;
+        if (length >= LARGE_SOURCE && done)
+            posix_fadvise(batch->fds[row], batch->offsets[row], done, POSIX_FADV_DONTNEED);
         /* Small ones are read whole at first, as are their indexes. */
         bool small = length < SMALL_SOURCE;
         if (!small || !slab->first_piece)
