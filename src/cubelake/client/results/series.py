@@ -3,8 +3,8 @@
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
-from itertools import pairwise, repeat
-from operator import itemgetter
+from itertools import pairwise
+from operator import attrgetter, itemgetter
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -44,6 +44,7 @@ class Series:
         self, pieces: list[Piece], path: "Trajectory | None" = None, reduced: Reduced | None = None
     ) -> None:
         self._path = path
+        self._values: Floats | None = None
         self.reduced = reduced
         self.region = reduced.region if reduced else None
         self.share = reduced.share if reduced else None  # [time, region] of it that had values
@@ -118,9 +119,18 @@ class Series:
     def _dating(self) -> Dating:
         return Dating() if self.reduced and self.reduced.bounds is not None else self.meaning.dating
 
-    @cached_property
+    @property
     def values(self) -> Floats:
         """A view of the answer where its rows lie in order; else a copy."""
+        if self._values is None:  # not a cached_property, whose lock costs more than the view
+            self._values = self._read_all()
+        return self._values
+
+    @values.setter
+    def values(self, values: Floats) -> None:
+        self._values = values
+
+    def _read_all(self) -> Floats:
         piece = self.pieces[0]
         is_as_sent = self._path is None and self._blender is None
         if len(self.pieces) == 1 and is_as_sent and _order_of(piece.cells) is None:
@@ -290,26 +300,37 @@ def _rank(identity: Identity, first: Piece) -> tuple:
     return (*filter(None, map(_rank_of_pair, identity[0])),), _moment(first, 0), identity
 
 
-def _told_apart(variables: list[Variable]) -> list[Identity]:
-    """Their identities, less the keys on which all agree if all have the same keys."""
+def _places(variables: list[Variable]) -> list[tuple[int, ...]] | None:
+    """For each, numbers that sort as its key does. Thousands are ranked a column at a time.
+
+    None unless all have the same keys and axes, and agree on the soft keys.
+    """
     keys = [variable.key for variable in variables]
-    if not keys or set(map(len, keys)) != {len(keys[0])} or len(keys[0]) < 2:
-        return [variable.identity for variable in variables]
-    names = sorted(keys[0])
+    if len({(len(one.key), one.axes) for one in variables}) != 1 or len(keys[0]) < 2:
+        return None
+    names, places = sorted(keys[0]), [[0] * len(keys)]
     try:
-        columns = zip(names, zip(*map(itemgetter(*names), keys), strict=True), strict=True)
+        columns = zip(*map(itemgetter(*names), keys), strict=True)
     except KeyError:
-        return [variable.identity for variable in variables]
-    varying = [zip(repeat(name), own) for name, own in columns if own.count(own[0]) < len(own)]
-    pairs = zip(*varying, strict=True) if varying else repeat(())
-    return list(zip(pairs, [variable.axes for variable in variables], strict=False))
+        return None
+    for name, column in zip(names, columns, strict=True):
+        if column.count(column[0]) < len(column):
+            if name in SOFT_KEYS:
+                return None
+            order = {value: at for at, value in enumerate(sorted(set(column), key=natural))}
+            places.append(list(map(order.__getitem__, column)))
+    return list(zip(*places, strict=True))
 
 
 def merge(pieces: Iterable[Piece], path: "Trajectory | None" = None) -> list[Series]:
     """One Series for each variable, in key order."""
     pieces = list(pieces)
-    groups: dict[Identity, list[Piece]] = {}
-    for identity, piece in zip(_told_apart([p.variable for p in pieces]), pieces, strict=True):
-        groups.setdefault(identity, []).append(piece)
-    series = {identity: Series(own, path) for identity, own in groups.items()}
-    return [series[key] for key in sorted(series, key=lambda i: _rank(i, series[i].pieces[0]))]
+    variables = [piece.variable for piece in pieces]
+    places = _places(variables)
+    groups: dict[tuple, list[Piece]] = {}
+    labels: Iterable[tuple] = places or (variable.identity for variable in variables)
+    for label, piece in zip(labels, pieces, strict=True):
+        groups.setdefault(label, []).append(piece)
+    if places:
+        return [Series(groups[place], path) for place in sorted(groups)]
+    return sorted((Series(own, path) for own in groups.values()), key=attrgetter("rank"))
