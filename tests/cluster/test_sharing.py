@@ -9,8 +9,8 @@ import uvloop
 
 import cubelake
 from cubelake.client.read.assembly import assemble
+from cubelake.gateway.coordinator.admission import OPENING, WAITING_EACH, Admission, Places
 from cubelake.gateway.http.listening import listen
-from cubelake.gateway.reading.admission import OPENING, WAITING_EACH, Admission, Places
 from tests.lake import BOX, Simulation, eventually
 
 WHOLE = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}

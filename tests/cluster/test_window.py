@@ -1,6 +1,6 @@
 import pytest
 
-from cubelake.gateway.reading.window import HALF_LIFE, WIDEST_WINDOW, Window
+from cubelake.gateway.coordinator.window import HALF_LIFE, WIDEST_WINDOW, Window
 from cubelake.runtime import Runtime
 
 

@@ -10,7 +10,7 @@ from cubelake.errors import Conflict, Unavailable
 from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
 from cubelake.transport import Call, Credentials, Peer, Reply, Server
-from cubelake.transport.freight import CARRIERS, LEAST_BYTES
+from cubelake.transport.bulk_channel import CARRIERS, LEAST_BYTES
 
 CREDENTIALS = Credentials(b"secret")
 LARGE = bytes(LEAST_BYTES)

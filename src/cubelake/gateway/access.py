@@ -7,8 +7,8 @@ import math
 
 from cubelake.catalog.records import Revoke
 from cubelake.errors import Unauthorized, Unavailable
-from cubelake.gateway.doors import ask_site
 from cubelake.gateway.site import Site
+from cubelake.gateway.site_routes import ask_site
 from cubelake.security import tokens
 from cubelake.security.tokens import Identity
 from cubelake.transport import Call

@@ -4,13 +4,13 @@ import asyncio
 from pathlib import Path
 
 from cubelake.gateway.access import Access
+from cubelake.gateway.coordinator.admission import Admission
+from cubelake.gateway.coordinator.judging import Judge
 from cubelake.gateway.federation import Federation
 from cubelake.gateway.following.logs import Logs
 from cubelake.gateway.freshness import Freshness
 from cubelake.gateway.listing.directory import Directory
-from cubelake.gateway.reading.admission import Admission
-from cubelake.gateway.reading.judging import Judge
-from cubelake.gateway.reading.shares import Shares
+from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.gateway.simulations.amending import Amender
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.simulations.reconciling import Reconciler
@@ -46,7 +46,7 @@ class Gateway:
         self.amender = Amender(site)
         self.ingest = Ingest(site, self.comparer, self.federation)
         self._reconciler = Reconciler(site, self.comparer)
-        self._shares = Shares(site, freshness)
+        self._reads = SiteReads(site, freshness)
         self._logs = Logs(site, freshness)
         self._janitor = Janitor(site)
         self._reporter = Reporter(site)

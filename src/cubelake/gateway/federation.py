@@ -27,9 +27,9 @@ from cubelake.catalog.summaries.listing import Shape, describe_shape, list_strea
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import all_of
-from cubelake.gateway.doors import ask_site
 from cubelake.gateway.freshness import Freshness
 from cubelake.gateway.site import Site
+from cubelake.gateway.site_routes import ask_site
 from cubelake.grib.naming.streams import is_operational_forecast
 from cubelake.model.api import Listing, Sighting, SiteListing, StreamListing
 from cubelake.process import Pacer, until_tick

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-from collections import defaultdict
 from collections.abc import Callable, Container, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
@@ -13,7 +12,6 @@ from cubelake.catalog.stores import open_store
 from cubelake.catalog.view import View
 from cubelake.config import load_config
 from cubelake.errors import BadRequest
-from cubelake.flow.hedging import HedgeBudget, Pace
 from cubelake.gateway.metrics import Metrics
 from cubelake.layout import Layout, Replicated, Sealed
 from cubelake.membership.belonging import Owner
@@ -52,9 +50,6 @@ class Site:
         self.gateways = Gateways(
             gateway, self.credentials, self.background, lambda: Greet(gateway, self.view.index)
         )
-        self.node_hedges, self.gateway_hedges = HedgeBudget(), HedgeBudget()
-        # By kind of read. The series copy and the page cache move it a hundredfold.
-        self.read_paces: defaultdict[tuple[str, bool], Pace] = defaultdict(Pace)
         self.handlers: dict[type, Handler] = {}  # for calls from gateways, this one included
         self._threads = runtime().thread_pool(self.settings.threads, "work")
         # Apart, since an upload may wait long for ecCodes, and reads must not queue behind it.

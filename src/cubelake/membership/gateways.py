@@ -7,6 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from cubelake.config import GatewayConfig, LakeConfig, Settings
+from cubelake.flow.hedging import HedgeBudget
 from cubelake.membership.link import Link
 from cubelake.model.formats import OLDEST_FORMAT
 from cubelake.model.status import Losses
@@ -104,6 +105,7 @@ class Gateways:
     ) -> None:
         self.by_site: dict[str, list[GatewayLink]] = {}
         self.siblings: list[GatewayLink] = []
+        self.hedges = HedgeBudget()
         self._seniors: list[GatewayLink] = []
         self._name = name
         self._credentials = credentials

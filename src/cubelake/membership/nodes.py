@@ -4,12 +4,14 @@ import asyncio
 import functools
 import math
 import statistics
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 
 from msgspec.structs import replace
 
 from cubelake.config import NodeConfig, Settings, SiteConfig
 from cubelake.errors import Unavailable
+from cubelake.flow.hedging import HedgeBudget, Pace
 from cubelake.layout import DiskHealth, Health
 from cubelake.membership.link import look_for_restarts
 from cubelake.membership.node_link import NodeLink
@@ -34,6 +36,9 @@ class Nodes:
         background: Background,
         register: Register | None = None,
     ) -> None:
+        self.hedges = HedgeBudget()
+        # By kind of read. Sealing and the page cache move it a hundredfold.
+        self.read_paces: defaultdict[tuple[str, bool], Pace] = defaultdict(Pace)
         self.all: dict[str, NodeLink] = {}
         self.copies = self.least_copies = 1  # of a field
         self.log_copies = self.log_quorum = 1  # of an entry of the catalog's log

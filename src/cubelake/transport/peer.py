@@ -9,9 +9,9 @@ import msgspec
 
 from cubelake.errors import CubelakeError, PeerBug, Problem, Unavailable
 from cubelake.model.answer import Buffer
+from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Destination
 from cubelake.transport.call import Call, Credentials, Reply, encode_call, reply_decoder
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Kind, Outcome
-from cubelake.transport.freight import LEAST_BYTES, Destination, Freight
 
 R = TypeVar("R")
 NOT_UNDERSTOOD = "ValidationError"  # begins the reply to a call that could not be decoded
@@ -68,7 +68,7 @@ class Peer:
         self._distant, self._widen = distant, distant and widen
         self._lines = [Line() for _ in range(lines)]
         self._destination = Destination(name, host, port, credentials, self._certified_as)
-        self._freight = Freight(self._destination)
+        self._bulk_channel = BulkChannel(self._destination)
         self._ids = itertools.count()
         self.refused = False  # the last dial found the machine up and nothing listening
 
@@ -103,7 +103,7 @@ class Peer:
         """From now on it reaches only a server that also goes by that name."""
         self.close()
         self._destination = self._destination._replace(name=addressee)
-        self._freight = Freight(self._destination)
+        self._bulk_channel = BulkChannel(self._destination)
 
     def warm(self) -> None:
         """Connect every line now, so that no call pays for a handshake."""
@@ -118,14 +118,14 @@ class Peer:
 
     def close(self) -> None:
         """Fail every running call, and drop the connections. A later call dials again."""
-        self._freight.close()
+        self._bulk_channel.close()
         for line in self._lines:
             if line.connection:
                 line.connection.abort()
 
     async def _exchange(self, line: Line, head: bytes, body: Sequence[Buffer]) -> Outcome:
         if sum(map(len, body)) >= LEAST_BYTES:
-            return await self._freight.exchange(head, body)
+            return await self._bulk_channel.exchange(head, body)
         connection = line.connection
         if not (connection and connection.transport):
             connection = await asyncio.shield(self._dial(line))

@@ -45,7 +45,7 @@ def spoil_large_fields():
 def read_a_stale_catalog():
     """A request trusts what its gateway last heard, and does not ask the catalog."""
     from cubelake.catalog.log.replica import Replica
-    from cubelake.gateway.reading.shares import Shares
+    from cubelake.gateway.reading.site_reads import Shares
 
     reading = contextvars.ContextVar("reading", default=False)
     open_share, sync = Shares._open, Replica.sync

@@ -7,6 +7,9 @@ import re
 from aiohttp import web
 
 from cubelake.errors import CubelakeError, Unavailable
+from cubelake.gateway.coordinator.answer import Answer
+from cubelake.gateway.coordinator.reduced_answer import ReducedAnswer
+from cubelake.gateway.coordinator.site_stream import Order
 from cubelake.gateway.http.common import (
     GATEWAY,
     MOST_JSON_BYTES,
@@ -17,10 +20,7 @@ from cubelake.gateway.http.common import (
     reply,
 )
 from cubelake.gateway.http.outlet import ResponseOutlet
-from cubelake.gateway.reading.answer import Answer
 from cubelake.gateway.reading.calls import Want
-from cubelake.gateway.reading.feed import Order
-from cubelake.gateway.reading.reduced_answer import ReducedAnswer
 from cubelake.model.answer import CONTENT_TYPE, Failure, frame_head
 from cubelake.model.api import Query
 from cubelake.model.tiles import FIRST_TILES, NEWEST_TILES, TILES_HEADER

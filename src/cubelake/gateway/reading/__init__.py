@@ -1,1 +1,1 @@
-"""A request's path: answer (all sites) > feed (one site) > shares > plan > batches > fanout."""
+"""A site's side of a request: it plans on one snapshot, and reads from the nodes."""

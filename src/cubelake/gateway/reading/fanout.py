@@ -62,7 +62,7 @@ class Fanout:
     def __init__(self, site: Site, call: Read, cost: float, bulk: bool = False) -> None:
         self._site = site
         self._call = call
-        self._pace = site.read_paces[call.want, bulk]
+        self._pace = site.nodes.read_paces[call.want, bulk]
         self._cost = cost
         self._bulk = bulk
 
@@ -144,7 +144,7 @@ class Fanout:
         ask = functools.partial(self._ask, node, pieces, asked, cost)
         delay = LEAST_HEDGE_DELAY + 3 * self._pace.ratio * (cost + node.reading)
         try:
-            return await first_of([ask, elsewhere], Hedging(delay), self._site.node_hedges)
+            return await first_of([ask, elsewhere], Hedging(delay), self._site.nodes.hedges)
         except Unavailable as error:
             if isinstance(error, PeerBug) or not short:
                 raise

@@ -21,7 +21,7 @@ from cubelake.sealed.head import WHOLE_GRID
 
 PORTION = 0.05  # seconds of work that a node gets before other copies share it
 CALL = 0.02  # as Fanout estimates. With this much in flight, a node is half as attractive.
-WHIM = 0.1  # parts equal copies, so that each serves, and caches, some of a series' cells
+JITTER = 0.1  # parts equal copies, so that each serves, and caches, some of a series' cells
 
 
 @dataclass(slots=True, eq=False)
@@ -141,9 +141,11 @@ def _cover(
     shares: defaultdict[NodeLink, list[int]] = defaultdict(list)
     nodes, bids = list(held), []
     loads = [CALL + node.reading for node in nodes]
-    whims = [1 + WHIM * xxhash.xxh32_intdigest(node.name.encode(), seed) / 2**32 for node in nodes]
+    jitters = [
+        1 + JITTER * xxhash.xxh32_intdigest(node.name.encode(), seed) / 2**32 for node in nodes
+    ]
     # Squared, since a slow node holds up the whole answer, however many calls it saves.
-    dislikes = [whim * node.slowness() ** 2 for node, whim in zip(nodes, whims, strict=True)]
+    dislikes = [jitter * node.slowness() ** 2 for node, jitter in zip(nodes, jitters, strict=True)]
     for at, node in enumerate(nodes):
         bids.append((-_offer(held[node], portion)[1] / (loads[at] * dislikes[at]), at))
     heapq.heapify(bids)

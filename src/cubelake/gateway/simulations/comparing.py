@@ -14,7 +14,6 @@ from cubelake.catalog.simulations.hiding import end_of
 from cubelake.catalog.simulations.numbering import latest_step
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.gateway.doors import ask_site
 from cubelake.gateway.freshness import Freshness
 from cubelake.gateway.reading.fanout import read_digests
 from cubelake.gateway.simulations.calls import (
@@ -31,6 +30,7 @@ from cubelake.gateway.simulations.calls import (
     Tell,
 )
 from cubelake.gateway.site import Site
+from cubelake.gateway.site_routes import ask_site
 from cubelake.model.moments import Moment, Moments
 from cubelake.runtime import runtime
 from cubelake.transport import Call

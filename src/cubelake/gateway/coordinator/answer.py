@@ -12,15 +12,15 @@ from cubelake.catalog.records import Restart
 from cubelake.errors import BadRequest, Conflict, NodesSilent, PeerBug, Unavailable
 from cubelake.flow.fair_queue import Turn
 from cubelake.flow.tasks import all_of
-from cubelake.gateway.doors import ask_site
-from cubelake.gateway.reading.admission import Admission
+from cubelake.gateway.coordinator.admission import Admission
+from cubelake.gateway.coordinator.histories import snapshot_of, unheard_restarts
+from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
+from cubelake.gateway.coordinator.site_stream import Order, Outlet, SiteStream
 from cubelake.gateway.reading.calls import Digests
-from cubelake.gateway.reading.feed import Feed, Order, Outlet
-from cubelake.gateway.reading.histories import snapshot_of, unheard_restarts
-from cubelake.gateway.reading.judging import Evidence, Judge, Ruling
 from cubelake.gateway.simulations.calls import Tell
 from cubelake.gateway.simulations.reconciling import note_rivals
 from cubelake.gateway.site import Site
+from cubelake.gateway.site_routes import ask_site
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.answer import Buffer, End, frame_head
 from cubelake.model.api import Cost, SiteCost
@@ -58,7 +58,7 @@ class Answer:
         if request.as_of:  # A site that has joined the lake since then held nothing.
             then = [*map(site.check_site, request.as_of)]
             self._names = [name for name in self._names if name in then]
-        self._feeds: dict[str, Feed] = {}
+        self._streams: dict[str, SiteStream] = {}
         self._ruling = Ruling()
         self._ruled_on: Evidence | None = None
         self._place: Turn | None = None  # among the large answers
@@ -68,7 +68,7 @@ class Answer:
             self._place = self._admission.large_answers.take_if_free(self._order.analyst)
         try:
             try:
-                await all_of([self._open_feed(name) for name in self._names])
+                await all_of([self._open_stream(name) for name in self._names])
             except BadRequest:
                 await self._refuse_if_ambiguous()
                 raise
@@ -80,7 +80,7 @@ class Answer:
             raise
 
     def cost(self) -> Cost:
-        shares = {name: feed.opened.cost for name, feed in self._feeds_in_order().items()}
+        shares = {name: stream.opened.cost for name, stream in self._streams_in_order().items()}
         total = SiteCost(*map(sum, zip(*map(astuple, [SiteCost(), *shares.values()]), strict=True)))
         return Cost(total, shares, self._ruling.missing)
 
@@ -89,13 +89,16 @@ class Answer:
 
     def whole(self) -> list[Buffer] | None:
         """All its frames, if they came with the shares."""
-        feeds = self._feeds_in_order().values()
-        if any(feed.opened.batches for feed in feeds):
+        streams = self._streams_in_order().values()
+        if any(stream.opened.batches for stream in streams):
             return None
-        return [*(part for feed in feeds for part in feed.first_frames()), frame_head(self.end())]
+        return [
+            *(part for stream in streams for part in stream.first_frames()),
+            frame_head(self.end()),
+        ]
 
     async def wait_for_place(self) -> None:
-        cells = [c.count for feed in self._feeds.values() for c in feed.share.cells.values()]
+        cells = [c.count for stream in self._streams.values() for c in stream.share.cells.values()]
         weight, places = 1 + sum(cells) // CELLS_A_LARGE_ANSWER, self._admission.large_answers
         if not (self._place and self._place.weight == weight):
             places.leave(self._place)
@@ -105,33 +108,35 @@ class Answer:
         if self._place:
             self._admission.large_answers.send_to(self._place, outlet)
         # With every Share first, the client can put a series' rows together.
-        for feed in self._feeds_in_order().values():
-            feed.announce(outlet)
-        await self._relay_feeds(outlet)
+        for stream in self._streams_in_order().values():
+            stream.announce(outlet)
+        await self._relay_streams(outlet)
         await self._settle()
         outlet.write([frame_head(self.end())])
 
     def end(self) -> End:
-        feeds, ruling = self._feeds_in_order(), self._ruling
-        site_bytes = sum(feed.site_bytes for feed in feeds.values())
-        read_bytes = sum(feed.read_bytes for feed in feeds.values())
+        streams, ruling = self._streams_in_order(), self._ruling
+        site_bytes = sum(stream.site_bytes for stream in streams.values())
+        read_bytes = sum(stream.read_bytes for stream in streams.values())
         sites = list(self._order.request.as_of or self._site.config.sites)
-        snapshot = snapshot_of(sites, {name: feed.opened.history for name, feed in feeds.items()})
-        return End(list(feeds), ruling.missing, ruling.omitted, site_bytes, read_bytes, snapshot)
+        snapshot = snapshot_of(
+            sites, {name: stream.opened.history for name, stream in streams.items()}
+        )
+        return End(list(streams), ruling.missing, ruling.omitted, site_bytes, read_bytes, snapshot)
 
     def close(self) -> None:
-        for feed in self._feeds.values():
-            feed.close()
+        for stream in self._streams.values():
+            stream.close()
         self._admission.large_answers.leave(self._place)
         self._place = None
 
-    async def _open_feed(self, name: str, *, last_try: bool = False) -> None:
+    async def _open_stream(self, name: str, *, last_try: bool = False) -> None:
         """Fields on silent nodes are given up last, since another gateway may reach them."""
         if (self._order.request.as_of or {}).get(name) == NOT_HEARD:
             return
         tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try
         try:
-            self._feeds[name] = await Feed.open(
+            self._streams[name] = await SiteStream.open(
                 self._site, name, self._order, self._admission, tolerated, eager=bool(self._place)
             )
         except PeerBug:
@@ -140,13 +145,13 @@ class Answer:
             if last_try:
                 log.warning("%s is left out of an answer: %s", name, error)
             else:
-                await self._open_feed(name, last_try=True)
+                await self._open_stream(name, last_try=True)
         except Unavailable as error:
             log.warning("%s is left out of an answer: %s", name, error)
 
     def _unheard_restarts(self) -> dict[str, list[Restart]]:
         return unheard_restarts(
-            {name: feed.opened for name, feed in self._feeds_in_order().items()}
+            {name: stream.opened for name, stream in self._streams_in_order().items()}
         )
 
     async def _tell_and_reopen(self, name: str, restarts: list[Restart]) -> None:
@@ -158,63 +163,65 @@ class Answer:
         self._withdraw(name)
         with contextlib.suppress(Unavailable):
             await ask_site(self._site, name, Tell(restarts), expected=1.0)
-            await self._open_feed(name)
+            await self._open_stream(name)
 
     async def _refuse_if_ambiguous(self) -> None:
         """A grid that cannot be cut is beside the point if it may not be meant."""
         self.close()
-        self._feeds, self._order = {}, replace(self._order, want="keys")
-        await all_of([self._open_feed(name) for name in self._names])
-        if len(self._feeds) == len(self._names):
-            query.judge(self._order.request, [f.share for f in self._feeds_in_order().values()], {})
+        self._streams, self._order = {}, replace(self._order, want="keys")
+        await all_of([self._open_stream(name) for name in self._names])
+        if len(self._streams) == len(self._names):
+            query.judge(
+                self._order.request, [f.share for f in self._streams_in_order().values()], {}
+            )
 
-    async def _relay_feeds(self, outlet: Outlet) -> None:
-        await all_of([self._relay_feed(name, outlet) for name in self._feeds_in_order()])
+    async def _relay_streams(self, outlet: Outlet) -> None:
+        await all_of([self._relay_stream(name, outlet) for name in self._streams_in_order()])
 
-    async def _relay_feed(self, name: str, outlet: Outlet) -> None:
+    async def _relay_stream(self, name: str, outlet: Outlet) -> None:
         for restarts in range(RESTARTS + 1):
-            if name not in self._feeds:
+            if name not in self._streams:
                 break
-            if await self._draw_feed(name, outlet, again=restarts < RESTARTS):
+            if await self._draw_stream(name, outlet, again=restarts < RESTARTS):
                 break
-        if name not in self._feeds or self._feeds[name].gaps:
+        if name not in self._streams or self._streams[name].gaps:
             await self._settle()  # Refuse now, not after the other sites' values.
 
-    async def _draw_feed(self, name: str, outlet: Outlet, *, again: bool) -> bool:
+    async def _draw_stream(self, name: str, outlet: Outlet, *, again: bool) -> bool:
         """False if it broke off. With `again`, the site is then asked anew."""
         try:
-            await self._feeds[name].relay(outlet)
+            await self._streams[name].relay(outlet)
         except PeerBug:
             raise
         except Unavailable as error:
             log.warning("the share of %s broke off: %s", name, error)
             self._withdraw(name)
             if again:
-                await self._open_feed(name, last_try=isinstance(error, NodesSilent))
+                await self._open_stream(name, last_try=isinstance(error, NodesSilent))
             return False
         return True
 
-    def _feeds_in_order(self) -> dict[str, Feed]:
-        return {name: self._feeds[name] for name in self._names if name in self._feeds}
+    def _streams_in_order(self) -> dict[str, SiteStream]:
+        return {name: self._streams[name] for name in self._names if name in self._streams}
 
     def _withdraw(self, name: str) -> None:
-        if feed := self._feeds.pop(name, None):
-            feed.close()
+        if stream := self._streams.pop(name, None):
+            stream.close()
 
     def _evidence(self) -> Evidence:
-        feeds = self._feeds_in_order()
+        streams = self._streams_in_order()
         return Evidence(
             self._order.request,
             self._order.want == "keys",
-            [feed.share for feed in feeds.values()],
-            [name for name in self._names if name not in feeds],
-            {name: list(feed.gaps) for name, feed in feeds.items()},
-            {name: feed.opened.history for name, feed in feeds.items()},
+            [stream.share for stream in streams.values()],
+            [name for name in self._names if name not in streams],
+            {name: list(stream.gaps) for name, stream in streams.items()},
+            {name: stream.opened.history for name, stream in streams.items()},
             self._order.projects,
         )
 
     async def _settle(self) -> None:
-        """Gets a ruling on the feeds as they stand, and acts on it. Raises if it is a refusal."""
+        """Gets a ruling on the streams as they stand, and acts on it. Raises if it is a refusal."""
         while (evidence := self._evidence()) != self._ruled_on:
             if behind := self._unheard_restarts():  # One that came while shares were being sent.
                 for name in behind:

@@ -8,8 +8,8 @@ from typing import Protocol
 
 from cubelake import geometry
 from cubelake.flow.tasks import abandon
-from cubelake.gateway.doors import Door, through_any
-from cubelake.gateway.reading.admission import Admission, Client, Quota
+from cubelake.gateway.coordinator.admission import Admission, Client, Quota
+from cubelake.gateway.coordinator.window import FIRST_WINDOW, WIDEST_WINDOW, Window
 from cubelake.gateway.reading.calls import (
     HoldShare,
     Opened,
@@ -19,8 +19,8 @@ from cubelake.gateway.reading.calls import (
     ShortBatch,
     Want,
 )
-from cubelake.gateway.reading.window import FIRST_WINDOW, WIDEST_WINDOW, Window
 from cubelake.gateway.site import Site
+from cubelake.gateway.site_routes import Route, through_any
 from cubelake.model.answer import Buffer, Share, frame_head
 from cubelake.model.tiles import FIRST_TILES
 from cubelake.process import request_id
@@ -64,12 +64,12 @@ class Order:
         return self.want == "messages" or (self.want == "values" and held)
 
 
-class Feed:
-    def __init__(self, door: Door, order: Order, read_ahead: Quota, window: Window) -> None:
+class SiteStream:
+    def __init__(self, route: Route, order: Order, read_ahead: Quota, window: Window) -> None:
         self.gaps: list[Gap] = []
         self.read_bytes = 0
         self.site_bytes = 0
-        self._door = door
+        self._route = route
         self._order = order
         self._read_ahead = read_ahead  # for every batch in flight but the first
         self._window = window
@@ -93,29 +93,29 @@ class Feed:
         tolerated: list[str],
         *,
         eager: bool,
-    ) -> "Feed":
+    ) -> "SiteStream":
         """`tolerated` are the reasons for which fields may be left out, as `gaps`.
 
         With `eager`, the first batches are asked for at once, which saves a round trip.
         """
-        feeds: list[Feed] = []
+        streams: list[SiteStream] = []
 
-        async def attempt(door: Door) -> Feed:
-            feed = cls(door, order, admission.read_ahead, admission.windows[name])
-            feeds.append(feed)
+        async def attempt(route: Route) -> SiteStream:
+            stream = cls(route, order, admission.read_ahead, admission.windows[name])
+            streams.append(stream)
             if eager and not order.request.reduce:
-                feed._ask_ahead(FIRST_WINDOW)
-            await feed._open(tolerated)
-            return feed
+                stream._ask_ahead(FIRST_WINDOW)
+            await stream._open(tolerated)
+            return stream
 
         winner = None
         try:
             winner = await through_any(site, name, attempt)
             return winner
         finally:
-            for feed in feeds:
-                if feed is not winner:
-                    feed.close()
+            for stream in streams:
+                if stream is not winner:
+                    stream.close()
 
     @property
     def opened(self) -> Opened:
@@ -185,13 +185,13 @@ class Feed:
             order.projects,
             order.newest_tiles,
         )
-        self._opened = await self._door.call(call)
+        self._opened = await self._route.call(call)
         self.gaps += self.opened.gaps
         self._count = self.opened.batches
         plain = order.want == "values" and not order.request.reduce
         self._short = plain and self._count <= FIRST_WINDOW
         if self.opened.batches:
-            self._hold.append(asyncio.create_task(self._door.call(HoldShare(self._ticket))))
+            self._hold.append(asyncio.create_task(self._route.call(HoldShare(self._ticket))))
         else:
             self.close()
 
@@ -209,7 +209,7 @@ class Feed:
 
     async def _draw(self, call: ReadBatch | ReduceBatch) -> Drawn:
         began = runtime().monotonic()
-        batch = await self._door.call(call, bulk=True)
+        batch = await self._route.call(call, bulk=True)
         if self._short and batch.body:
             self._window.note_short_answer(runtime().monotonic() - began)
         return batch
@@ -225,6 +225,6 @@ class Feed:
 
     def _counted(self, read_bytes: int, frames: list[Buffer]) -> list[Buffer]:
         self.read_bytes += read_bytes
-        if self.share.site != self._door.site.name:
+        if self.share.site != self._route.site.name:
             self.site_bytes += sum(map(len, frames))
         return frames

@@ -17,7 +17,7 @@ LEAST_HEDGE_DELAY = 0.15
 
 
 @dataclass(frozen=True, slots=True)
-class Door:
+class Route:
     site: Site
     link: GatewayLink | None  # None for this gateway itself
 
@@ -33,24 +33,24 @@ class Door:
 
 
 async def through_any(
-    site: Site, name: str, attempt: Callable[[Door], Awaitable[R]], expected: float = 0.0
+    site: Site, name: str, attempt: Callable[[Route], Awaitable[R]], expected: float = 0.0
 ) -> R:
     """Tries a second gateway once the first has taken well over the `expected` seconds."""
     links = site.gateways.partners(name)
     if name == site.name:
-        doors = [Door(site, None), *(Door(site, link) for link in links[:1])]
+        routes = [Route(site, None), *(Route(site, link) for link in links[:1])]
     else:
         if not links:
             await look_for_restarts(site.gateways.by_site[name])
             links = site.gateways.partners(name)
-        doors = [Door(site, link) for link in links]
-    if not doors:
+        routes = [Route(site, link) for link in links]
+    if not routes:
         raise Unavailable(f"the site {name} cannot be reached")
     delay = LEAST_HEDGE_DELAY + expected + 2 * min((link.round_trip for link in links), default=0)
-    attempts = [functools.partial(attempt, door) for door in doors]
-    return await first_of(attempts, Hedging(delay), site.gateway_hedges)
+    attempts = [functools.partial(attempt, route) for route in routes]
+    return await first_of(attempts, Hedging(delay), site.gateways.hedges)
 
 
 async def ask_site(site: Site, name: str, call: Call[R], expected: float = 0.0) -> R:
     """For calls that are safe to make twice."""
-    return (await through_any(site, name, lambda door: door.call(call), expected)).value
+    return (await through_any(site, name, lambda route: route.call(call), expected)).value

@@ -51,7 +51,7 @@ class Snapshot:
     reducer: Reducer | None = None
 
 
-class Shares:
+class SiteReads:
     def __init__(self, site: Site, freshness: Freshness) -> None:
         self._site, self._freshness = site, freshness
         self._held: dict[str, Snapshot] = {}

@@ -9,7 +9,7 @@ from typing import Protocol
 
 from cubelake.errors import Overloaded
 from cubelake.flow.fair_queue import FairQueue, Turn
-from cubelake.gateway.reading.window import Window
+from cubelake.gateway.coordinator.window import Window
 
 OPENING, OPENING_EACH = 32, 4
 LONGEST_TURN = 0.5  # A request that takes longer is waiting for a site, and not using the gateway.

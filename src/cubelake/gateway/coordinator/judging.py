@@ -8,9 +8,9 @@ from cachetools import LRUCache
 
 from cubelake import query
 from cubelake.errors import BadRequest, Missing
+from cubelake.gateway.coordinator.histories import doubts
 from cubelake.gateway.federation import Federation
 from cubelake.gateway.reading.calls import History
-from cubelake.gateway.reading.histories import doubts
 from cubelake.gateway.reading.plans import selection_key
 from cubelake.gateway.site import Site
 from cubelake.model.answer import Omission, Share

@@ -12,10 +12,10 @@ import msgspec
 from cubelake import query
 from cubelake.errors import BadRequest, Missing, Unavailable
 from cubelake.flow.tasks import all_of
-from cubelake.gateway.reading.answer import RESTARTS, Answer
+from cubelake.gateway.coordinator.answer import RESTARTS, Answer
+from cubelake.gateway.coordinator.judging import Evidence, Ruling
+from cubelake.gateway.coordinator.site_stream import Outlet
 from cubelake.gateway.reading.calls import Brief
-from cubelake.gateway.reading.feed import Outlet
-from cubelake.gateway.reading.judging import Evidence, Ruling
 from cubelake.gateway.reading.masks import Collector, pack_ranges
 from cubelake.geometry import is_points
 from cubelake.model.answer import Basis, frame_head
@@ -53,7 +53,7 @@ class ReducedAnswer(Answer):
             await super().open()
         except _Reworded as reworded:
             self.close()
-            self._feeds, self._order = {}, replace(self._order, request=reworded.request)
+            self._streams, self._order = {}, replace(self._order, request=reworded.request)
             await super().open()
         self._masks = {}
         try:
@@ -63,9 +63,9 @@ class ReducedAnswer(Answer):
             raise
 
     def cost(self) -> Cost:
-        for name, feed in self._feeds.items():
-            labels = len(frame_head(feed.share))
-            feed.opened.cost.answer_bytes = self._round.answer_bytes[name] + labels
+        for name, stream in self._streams.items():
+            labels = len(frame_head(stream.share))
+            stream.opened.cost.answer_bytes = self._round.answer_bytes[name] + labels
         return super().cost()
 
     def whole(self) -> None:
@@ -82,11 +82,11 @@ class ReducedAnswer(Answer):
         self._round = await self._site.compute(_plan_round, request, basis, settled)
         return replace(ruling, missing=ruling.missing + self._round.missing)
 
-    async def _relay_feeds(self, outlet: Outlet) -> None:
+    async def _relay_streams(self, outlet: Outlet) -> None:
         failures = Counter[str]()
 
         async def draw(name: str) -> None:
-            if not await self._draw_feed(name, outlet, again=failures[name] < RESTARTS):
+            if not await self._draw_stream(name, outlet, again=failures[name] < RESTARTS):
                 failures[name] += 1
 
         for _ in range(ROUNDS):
@@ -94,11 +94,11 @@ class ReducedAnswer(Answer):
             before = self._ruled_on, failures.total()
             await self._read_masks()
             brief = msgspec.msgpack.encode(Brief(self._round.basis, self._masks))
-            for name, feed in self._feeds.items():
-                feed.announce(outlet)
-                feed.start_round(brief, self._round.batches[name])
+            for name, stream in self._streams.items():
+                stream.announce(outlet)
+                stream.start_round(brief, self._round.batches[name])
             outlet.write([frame_head(self._round.basis)])
-            await all_of([draw(name) for name in list(self._feeds)])
+            await all_of([draw(name) for name in list(self._streams)])
             if (self._evidence(), failures.total()) == before:
                 return
         raise Unavailable("sites or fields kept being lost during the reduction")

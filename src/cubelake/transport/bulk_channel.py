@@ -97,12 +97,12 @@ class Carrier:
         return whole
 
 
-class Freight:
+class BulkChannel:
     """The carriers to one peer."""
 
     def __init__(self, destination: Destination) -> None:
         self._destination = destination
-        self._threads = runtime().thread_pool(CARRIERS, "freight")
+        self._threads = runtime().thread_pool(CARRIERS, "bulk")
         self._turns = asyncio.Semaphore(CARRIERS)
         self._idle: list[Carrier] = []
         self._busy: set[Carrier] = set()
