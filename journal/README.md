@@ -21,7 +21,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Catalog at scale](catalog-at-scale.md) | The layout that holds 100 million fields |
 | [Scaling out](scaling-out.md) | What power loss, long links and 300 nodes showed on separate machines |
 | [Long links](long-links.md) | BBR starts afresh before each small answer, which saves a round trip |
-| [etcd reads](etcd-reads.md) | Reads go through the Raft log, so none is stale |
+| [etcd reads](etcd-reads.md) | Reads of etcd go through its Raft log, so none is stale |
 | [etcd supervisor](etcd-supervisor.md) | Every member's directory is doubted at start |
 | [Key identity](key-identity.md) | MARS keys, and more only where they would not tell two fields apart |
 | [Header cache](header-cache.md) | ecCodes is asked only about the first field of a variable |
@@ -36,8 +36,11 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Fair sharing](fair-sharing.md) | Queues ordered by each analyst's cost so far, in place of rate limits |
 | [Format gate](format-gate.md) | One number, raised when every process reads it, and marks that stop the older release |
 | [Believing a catalog](believing-a-catalog.md) | Evidence that a witness is current or a copy, and eras that show a fork |
+| [Read cost](read-cost.md) | Where a gateway's CPU goes, what was cut, and why a third of it was not reached |
+| [Fresh reads](fresh-reads.md) | A read asks the sibling gateways, and writes nothing to etcd |
+| [Flow control](flow-control.md) | Fair queues whose turns lapse, in place of feedback from the event loop |
 | [Lost fields](lost-fields.md) | Loss is found by reading, and a disk is hung when its reader uses no processor |
-| [Tail latency](tail-latency.md) | A gateway that falls behind reads less ahead, and refuses basins first |
+| [Tail latency](tail-latency.md) | The release's p99 under load, and long answers that give way on a full link |
 | [Tokens](tokens.md) | Signed tokens that a site can check while it is cut off |
 | [Front ends](front-ends.md) | Other formats are written by worker processes that are ordinary clients |
 | [Valid times](valid-times.md) | A request key, judged like any other, in place of EDR's own judge |

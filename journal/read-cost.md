@@ -1,0 +1,74 @@
+# What a read costs the gateways
+
+The aim was a third of the release's CPU a request. It is missed: see [where it ended](#where-it-ended). All machines
+are 32-vCPU AMD EPYC VMs. "Busy" figures are from one that ran other work, and compare only with their neighbours.
+
+## The roofline
+
+An average request of the mix is 3.6 MB. Each byte is relayed by its site's gateway, and two in three by the entry
+gateway too: 6 MB of relaying. `read-cost/relay.py` relays batches between two loopback sockets (busy, two runs):
+
+| CPU seconds a GB relayed | Plain | TLS, AES-256 | TLS 1.2, AES-128 |
+| --- | --- | --- | --- |
+| The event loop, as it was | 0.97, 0.93 | | |
+| The event loop, with freed memory kept | 0.54, 0.49 | 1.95, 1.95 | 1.70, 1.49 |
+| The same, writing 256 KiB at a time | | 1.93, 1.37 | 1.74, 1.45 |
+| A thread on blocking sockets | 0.54, 0.37 | 2.24, 2.28 | 1.56, 1.67 |
+| `splice`, with no copy | 0.45, 0.50 | | |
+
+So bytes alone cost the gateways 3 ms a request, and 11 with TLS. We expected the event loop to be the price of
+relaying. It was page faults: glibc gave each batch's memory back to the kernel, and a full basin took 26,600 faults
+against 140 now. With that mended, neither threads nor `splice` gain anything that shows, so neither was built.
+AES-128 would need TLS 1.2, since Python cannot order the suites of 1.3, and a sixth was not worth that. The kernel
+here has no TLS module.
+
+## A point, piece by piece
+
+Gateways' CPU for one point of 87,656 fields, with etcd, in a closed loop (busy). It was 13.5 ms, and etcd took 14 more.
+
+| Part | Was, ms | What was done |
+| --- | --- | --- |
+| Three reads through etcd's log | 2.2 | [Ask the sibling gateways](fresh-reads.md) |
+| Three plans | 2.0 | Kept, for as long as their streams are unchanged |
+| The verdict | 1.3 | Whole verdicts are kept, by their evidence |
+| Tasks, timers and writes | about 4 | A first attempt runs in the caller's task. A small answer is one write. No trailer within a machine |
+| Calls to nodes | | A read was split between copies by an estimate up to 50 times too high. It now uses the learnt pace |
+
+That left 6.5 ms, and 1.0 for etcd. **Half the gain needs a request that repeats its keys and dates**, as the mix does
+and as a loop over places does. With new dates each time a point cost 9.6 ms against 12.7. Later features made planning
+and judging dearer, and on the last commit new dates cost 7 ms more than repeated ones (busy).
+
+What is left is flat: 3,400 Python calls a point over three gateways, none above 8%. The largest are socket writes, finding
+the cell three times, routing, and three log lines. Under `perf`, two thirds of the mix is the interpreter and 9% is
+copying. The same code costs a third more at 55 requests a second than at saturation, probably since each wake-up starts cold.
+
+## Drawing large answers straight from each site
+
+Tried by asking each site for its part through its own gateway (busy, two runs, kernel time only, since the
+partial answers cost other work):
+
+| Gateways' kernel ms | Through the entry | Straight |
+| --- | --- | --- |
+| 125 cells | 19, 20 | 12, 12 |
+| 1,000 cells | 123, 138 | 84, 75 |
+
+That is 1.2 ms of an average request, or an estimated 4 with TLS. But a client's connections to other sites are cold, where
+the gateways' are warm and wide, and a handshake and slow start would take a small basin past its 0.4 s. For full
+basins alone it saves 0.5 ms, for tickets, a second path and a fallback. Not built.
+
+## A thousand series
+
+An ensemble's profiles spent 45 of 62 ms in the client (busy), sorting 14 keys for each series and building its rows.
+Series are now ranked a column at a time, on the keys that differ, and a lone piece is sliced directly. What remains
+is that every series travels with its whole key, which is encoded twice and decoded once or twice. Sending keys as
+columns would need a new version of the frames.
+
+## An idle lake
+
+With everything else paused, nine etcd members still took 0.13 cores (busy): their ticks. So heartbeats went from 100 to
+250 ms, and elections from 0.7 to 1.25 s, which reads no longer wait for. Besides: the loop's probe runs at 4 Hz and not 100, summaries are
+fetched only when a heartbeat shows a change, the janitor reuses the gateway's last look at the log, a supervisor waits
+on a pidfd and probes every 3 s, and a process's chores share one wake-up.
+
+## Where it ended
+
