@@ -39,3 +39,26 @@ the worst packed row is no larger than its floats. Gateways relay tiles without 
 - R travels as float32 when that is exact, which saves 4 of the 18 bytes.
 - The first byte names the encoding, so that a time-ordered copy can send its own blocks nearly as
   they are stored.
+
+## Later: points as series
+
+Points did prove to be bound by the link: three in ten 475 kB answers lost a packet. A value is
+`X * 2^E + R`, with a new float32 R at each step, so sending X and R takes 6 bytes. But their sum is a
+multiple of R's last bit, and one cell's values span far less than a float64 can. Encoding 4 sends 128
+of them as offsets on that scale. A decimal scale fills all 53 bits, so the writer divides it out, and keeps
+the result only if every bit comes back. It works from the floats alone, so one call in the site's
+gateway serves every way of reading them.
+
+| Synthetic series, nside 64 | Bytes a value |
+| --- | --- |
+| Rain; cloud | 1.9; 2.1 |
+| Pressure; temperatures | 2.4; 2.6 |
+| Winds | 3.1 |
+
+A point over 87,656 fields now moves 155 kB between sites, where it moved 473. It takes 3 to 5 ns a
+value to write, and as long to read. zstd on the floats gave 3.3 bytes. A field whose least value is small but not zero
+has a finer last bit: cloud on a grid of 192 cells took 3.7 bytes, and humidity is likely to take more.
+
+A warm point took 10 ms on a busy machine, and omfiles in-process 6.0 to 6.5 in alternating runs (9 on
+one thread). Decoding tiles is 0.25 to 0.5 ms of that and the nodes' kernel 2.4. The rest is Python in
+the gateways, the nodes and the client.

@@ -99,7 +99,15 @@ def write_plane(slab: Slab, integers: NDArray[np.uint32]) -> Chunks:
     return Chunks(data[:-SLACK], own[-1])
 
 
-open_volume = _native.open_volume
+def open_volume(
+    fd: int,
+    seed: int,
+    span: tuple[int, int, int],
+    tables: tuple[Records, Records, Records, Ints, NDArray[np.uint32]],
+) -> object:
+    """`span` is the body's part in the file: start, stop and offset. The result keeps `tables`."""
+    start, stop, offset = span
+    return _native.open_volume(fd, seed, start, stop, offset, *tables)
 
 
 class Opened(Protocol):

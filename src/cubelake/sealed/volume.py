@@ -25,7 +25,7 @@ class Sealed:
         self.length = int(body.note_starts[-1])
         self.memory = sum(table.nbytes for table in (*own[1:], body.chunk_starts))
         tables = own.stretches, own.sheets, own.rows, body.chunk_starts, own.chunk_lengths
-        self.handle = sheets.open_volume(fd, own.seed, start, stop, offset, *tables)
+        self.handle = sheets.open_volume(fd, own.seed, (start, stop, offset), tables)
 
     def pieces(self, number: int) -> Ints:
         """Of all its fields, by address."""

@@ -9,7 +9,8 @@
 #define WIDE_BLOCK 32
 
 INLINE bool suits_wide(const CcsdsOptions *options) {
-    return options->block_size == WIDE_BLOCK && options->predicted && options->bits <= WIDEST_IN_LANE;
+    return options->block_size == WIDE_BLOCK && options->predicted &&
+           options->bits <= WIDEST_IN_LANE;
 }
 
 WIDE INLINE __m512i lane_numbers(void) {
@@ -25,7 +26,8 @@ WIDE INLINE __m512i byte_numbers(void) {
  * one, from the left, is put right with all that follow it. False if a sample is too large. */
 WIDE INLINE bool add_sixteen_steps(__m512i samples, __m512i largest, __m512i *last, uint32_t *out) {
     __m512i zero = _mm512_setzero_si512();
-    __m512i steps = _mm512_srli_epi32(samples, 1) ^ _mm512_srai_epi32(_mm512_slli_epi32(samples, 31), 31);
+    __m512i steps =
+        _mm512_srli_epi32(samples, 1) ^ _mm512_srai_epi32(_mm512_slli_epi32(samples, 31), 31);
     __m512i sums = _mm512_add_epi32(steps, _mm512_slli_epi64(steps, 32));
     sums = _mm512_add_epi32(sums, _mm512_maskz_shuffle_epi32(0xCCCC, sums, 0x55));
     __m512i quarters = _mm512_shuffle_epi32(sums, 0xFF);
@@ -36,7 +38,8 @@ WIDE INLINE bool add_sixteen_steps(__m512i samples, __m512i largest, __m512i *la
     for (__mmask16 unchecked = 0xFFFF;;) {
         __m512i before = _mm512_sub_epi32(values, steps);
         __m512i room = _mm512_min_epu32(before, _mm512_sub_epi32(largest, before));
-        unsigned wrong = _mm512_mask_cmpgt_epu32_mask(unchecked, samples, _mm512_add_epi32(room, room));
+        unsigned wrong =
+            _mm512_mask_cmpgt_epu32_mask(unchecked, samples, _mm512_add_epi32(room, room));
         if (__builtin_expect(!wrong, 1)) break;
         if (_mm512_cmpgt_epu32_mask(samples, largest)) return false;
         __m512i right = _mm512_mask_sub_epi32(samples, _mm512_cmpneq_epu32_mask(room, before),
@@ -102,12 +105,16 @@ WIDE INLINE bool take_wide_block(const CcsdsOptions *options, const uint8_t *dat
     __m512i ends = _mm512_mask_expand_epi8(_mm512_mask_compress_epi8(numbers, split.first, numbers),
                                            ~_bzhi_u64(-1, split.in_first),
                                            _mm512_mask_compress_epi8(later, split.second, later));
-    __m512i before = _mm512_maskz_permutexvar_epi8(~1ull, _mm512_sub_epi8(numbers, _mm512_set1_epi8(2)), ends);
+    __m512i before =
+        _mm512_maskz_permutexvar_epi8(~1ull, _mm512_sub_epi8(numbers, _mm512_set1_epi8(2)), ends);
     __m512i highs = _mm512_sub_epi8(_mm512_sub_epi8(ends, _mm512_set1_epi8(1)), before);
 
-    __m512i width = _mm512_set1_epi32(split.low_bits), largest = _mm512_set1_epi32((1u << options->bits) - 1);
-    __m512i starts = _mm512_add_epi32(_mm512_mullo_epi16(lane_numbers(), width), _mm512_set1_epi32(split.lows % 8));
-    __m512i firsts = _mm512_shuffle_epi8(_mm512_srli_epi32(starts, 3), _mm512_set4_epi32(0x0C0C0C0C, 0x08080808, 0x04040404, 0));
+    __m512i width = _mm512_set1_epi32(split.low_bits),
+            largest = _mm512_set1_epi32((1u << options->bits) - 1);
+    __m512i starts = _mm512_add_epi32(_mm512_mullo_epi16(lane_numbers(), width),
+                                      _mm512_set1_epi32(split.lows % 8));
+    __m512i firsts = _mm512_shuffle_epi8(_mm512_srli_epi32(starts, 3),
+                                         _mm512_set4_epi32(0x0C0C0C0C, 0x08080808, 0x04040404, 0));
     __m512i picks = _mm512_add_epi32(firsts, _mm512_set1_epi32(0x00010203));
     __m512i phases = starts & _mm512_set1_epi32(7), value = *last;
 #pragma GCC unroll 2
@@ -116,7 +123,8 @@ WIDE INLINE bool take_wide_block(const CcsdsOptions *options, const uint8_t *dat
         __m512i low = _mm512_sllv_epi32(_mm512_permutexvar_epi8(picks, bytes), phases);
         __m512i high = _mm512_cvtepu8_epi32(half ? _mm512_extracti32x4_epi32(highs, 1)
                                                  : _mm512_castsi512_si128(highs));
-        if (!add_sixteen_steps(_mm512_shldv_epi32(high, low, width), largest, &value, out + 16 * half))
+        if (!add_sixteen_steps(_mm512_shldv_epi32(high, low, width), largest, &value,
+                               out + 16 * half))
             return false;
     }
     *bit = split.stop, *last = value;
@@ -125,7 +133,8 @@ WIDE INLINE bool take_wide_block(const CcsdsOptions *options, const uint8_t *dat
 
 /* As ccsds_decode(), for options that suit. */
 WIDE INLINE bool ccsds_decode_wide(const CcsdsOptions *options, CcsdsState *state,
-                                   const uint8_t *data, size_t length, size_t blocks, uint32_t *out) {
+                                   const uint8_t *data, size_t length, size_t blocks,
+                                   uint32_t *out) {
     __m512i last = _mm512_set1_epi32(state->last_value);
     uint64_t bit = state->bit;
     unsigned block = state->block, zero_blocks = state->zero_blocks;

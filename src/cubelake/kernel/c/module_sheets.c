@@ -59,17 +59,19 @@ static PyObject *py_write_fields(PyObject *module, PyObject *args) {
     unsigned seed;
     PyObject *take;
     if (!PyArg_ParseTuple(args, BATCH_FORMAT "y*w*w*O&y*Innw*O", BATCH_BUFFERS(held), &headers,
-                          &cursors, &sums, workspace_in, &records, &sheet, &seed, &first, &pieces, &run_ends, &take))
+                          &cursors, &sums, workspace_in, &records, &sheet, &seed, &first, &pieces,
+                          &run_ends, &take))
         return NULL;
     Batch batch = batch_of(&held);
-    Slab slab = {sheet.buf, seed, first, pieces, run_ends.buf, sums.len ? sums.buf : NULL, *records};
+    Slab slab = {sheet.buf, seed, first, pieces, run_ends.buf, sums.len ? sums.buf : NULL,
+                 *records};
     bool made;
     Py_BEGIN_ALLOW_THREADS
     made = slab_of_fields(&slab, &batch, headers.buf, cursors.buf);
-    Py_END_ALLOW_THREADS
-    PyObject *chunks = !made                                                  ? PyErr_NoMemory()
-                       : memchr(batch.statuses, STATUS_DAMAGED, batch.fields) ? Py_NewRef(Py_None)
-                                                                              : chunks_of(&slab, take);
+    Py_END_ALLOW_THREADS PyObject *chunks = !made ? PyErr_NoMemory()
+                                            : memchr(batch.statuses, STATUS_DAMAGED, batch.fields)
+                                                ? Py_NewRef(Py_None)
+                                                : chunks_of(&slab, take);
     *records = slab.records;
     slab_free(&slab);
     release_batch(&held);
@@ -138,7 +140,8 @@ static PyObject *find_parts(Reading *reading, PyObject *volumes, const Py_buffer
         if (piece == pieces->buf || *piece != piece[-PIECE_WIDTH]) {
             PyObject *number = PyLong_FromLongLong(*piece);
             PyObject *volume = number ? PyDict_GetItemWithError(volumes, number) : NULL;
-            PyObject *handle = volume && !PyList_Append(kept, volume) ? PyObject_GetAttr(volume, name) : NULL;
+            PyObject *handle =
+                volume && !PyList_Append(kept, volume) ? PyObject_GetAttr(volume, name) : NULL;
             held = handle ? PyCapsule_GetPointer(handle, NULL) : NULL;
             Py_XDECREF(number);
             Py_XDECREF(handle);
@@ -171,10 +174,11 @@ static PyObject *outcome_of(const Reading *reading, PyObject *first) {
             room = push(&spans, span, sizeof span);
     }
     const Growing *wanted = &reading->wanted;
-    PyObject *outcome = !room ? PyErr_NoMemory()
-                              : Py_BuildValue("Oy#y#y#K", first, spans.at, spans.length, others.at,
-                                              others.length, wanted->length ? wanted->at : "",
-                                              wanted->length, (unsigned long long)reading->read_bytes);
+    PyObject *outcome =
+        !room ? PyErr_NoMemory()
+              : Py_BuildValue("Oy#y#y#K", first, spans.at, spans.length, others.at, others.length,
+                              wanted->length ? wanted->at : "", wanted->length,
+                              (unsigned long long)reading->read_bytes);
     free(spans.at);
     free(others.at);
     Py_DECREF(first);

@@ -18,15 +18,18 @@ extern PairPacking pair_packings[WIDEST_WIDE_RECORD + 1];
 
 WIDE INLINE uint8_t *write_wide_record(const uint32_t *integers, CellSet wanted, uint8_t *to) {
     __mmask16 lanes = _mm256_test_epi16_mask(
-        _mm256_set1_epi16(wanted),
-        _mm256_setr_epi16(INT16_MIN, 16384, 8192, 4096, 2048, 1024, 512, 256, 128, 64, 32, 16, 8, 4, 2, 1));
+        _mm256_set1_epi16(wanted), _mm256_setr_epi16(INT16_MIN, 16384, 8192, 4096, 2048, 1024, 512,
+                                                     256, 128, 64, 32, 16, 8, 4, 2, 1));
     __m512i values = _mm512_loadu_si512(integers), ones = _mm512_set1_epi32(-1);
     /* One search finds the least value and the least of the complements. */
     __m512i lows = _mm512_mask_mov_epi32(ones, lanes, values);
     __m512i highs = _mm512_mask_xor_epi32(ones, lanes, values, ones);
-    __m512i both = _mm512_min_epu32(_mm512_unpacklo_epi32(lows, highs), _mm512_unpackhi_epi32(lows, highs));
-    __m256i half = _mm256_min_epu32(_mm512_castsi512_si256(both), _mm512_extracti64x4_epi64(both, 1));
-    __m128i quarter = _mm_min_epu32(_mm256_castsi256_si128(half), _mm256_extracti128_si256(half, 1));
+    __m512i both =
+        _mm512_min_epu32(_mm512_unpacklo_epi32(lows, highs), _mm512_unpackhi_epi32(lows, highs));
+    __m256i half =
+        _mm256_min_epu32(_mm512_castsi512_si256(both), _mm512_extracti64x4_epi64(both, 1));
+    __m128i quarter =
+        _mm_min_epu32(_mm256_castsi256_si128(half), _mm256_extracti128_si256(half, 1));
     uint64_t found = _mm_min_epu32(quarter, _mm_unpackhi_epi64(quarter, quarter))[0];
     uint32_t base = found, most = ~(found >> 32);
 

@@ -67,7 +67,8 @@ INLINE Scaling row_scaling(const SheetRow *row) {
 INLINE void copy_bits(BitWriter *writer, const uint8_t *data, uint64_t start, uint64_t stop) {
     BitWriter own = *writer;
     for (; start + 56 <= stop; start += 56) write_bits(&own, bits_from(data, start) >> 8, 56);
-    if (start < stop) write_bits(&own, bits_from(data, start) >> (64 - (stop - start)), stop - start);
+    if (start < stop)
+        write_bits(&own, bits_from(data, start) >> (64 - (stop - start)), stop - start);
     *writer = own;
 }
 

@@ -40,7 +40,8 @@ VECTORISED static void add_records(PieceCut *cut) {
         size_t cell = cut->places[n];
         rank = mask ? rank + count_present(mask + counted / 8, cell - counted) : cell;
         CellSet present = mask ? mask[cell / 8] << 8 | mask[cell / 8 + 1] : UINT16_MAX;
-        cut->ends[n] = add_record(cut->decoder->integers + rank, present, cut->wanted[n], cut->ends[n]);
+        cut->ends[n] =
+            add_record(cut->decoder->integers + rank, present, cut->wanted[n], cut->ends[n]);
         counted = cell;
     }
 }
@@ -72,7 +73,8 @@ WIDE static bool take_wide_row(PieceCut *cut, size_t i) {
 static size_t count_alike(const PieceCut *cut, size_t i) {
     size_t count = 1, most = MIN(BATCH_ROWS, cut->row_count - i);
     Coding coding = cut->decoder->coding;
-    while (count < most && !memcmp(&cut->table[cut->rows[i + count]].coding, &coding, sizeof coding))
+    while (count < most &&
+           !memcmp(&cut->table[cut->rows[i + count]].coding, &coding, sizeof coding))
         count++;
     return count;
 }
@@ -85,7 +87,8 @@ bool cut_piece(PieceCut *cut) {
         if (has_wide() && is_usual(cut->decoder)) {
             size_t alike = cut->decoder->coding.bits <= 16 ? count_alike(cut, i) : 1;
             if (alike < WORTH_A_BATCH) alike = 1;
-            if (!(alike > 1 ? cut_batch_of_rows(cut, i, alike) : take_wide_row(cut, i))) return false;
+            if (!(alike > 1 ? cut_batch_of_rows(cut, i, alike) : take_wide_row(cut, i)))
+                return false;
             i += alike;
             continue;
         }

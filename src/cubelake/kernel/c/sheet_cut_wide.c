@@ -28,20 +28,23 @@ typedef struct {
     __m512i samples[BATCH_ROWS]; /* by row */
     __m512i values[WIDE_BLOCK];  /* by cell */
     uint16_t last[BATCH_ROWS];
-    uint8_t ends[BATCH_ROWS][128] __attribute__((aligned(64))); /* of unary codes, from byte 32 on */
+    uint8_t ends[BATCH_ROWS][128]
+        __attribute__((aligned(64))); /* of unary codes, from byte 32 on */
     const uint8_t *data[BATCH_ROWS];
     uint32_t bit[BATCH_ROWS], limit[BATCH_ROWS];
     uint8_t zero_blocks[BATCH_ROWS];
     uint32_t in_runs; /* a bit for each row that is owed zero blocks */
 } Rows;
 
-WIDE static bool take_unusual(Rows *rows, unsigned row, const CcsdsOptions *options, unsigned block) {
+WIDE static bool take_unusual(Rows *rows, unsigned row, const CcsdsOptions *options,
+                              unsigned block) {
     uint32_t samples[WIDE_BLOCK + SLACK / 4];
     uint16_t *last = rows->last + row;
     CcsdsState state = {rows->bit[row], *last, 0, block};
     if (!ccsds_take_samples(options, &state, rows->data[row], rows->limit[row] / 8, samples))
         return false;
-    rows->bit[row] = state.bit, rows->zero_blocks[row] = state.zero_blocks, *last = state.last_value;
+    rows->bit[row] = state.bit, rows->zero_blocks[row] = state.zero_blocks,
+    *last = state.last_value;
     rows->in_runs |= (uint32_t)(state.zero_blocks > 0) << row;
     rows->samples[row] = _mm512_inserti64x4(
         _mm512_castsi256_si512(_mm512_cvtepi32_epi16(_mm512_loadu_si512(samples))),
@@ -53,10 +56,12 @@ WIDE static bool take_unusual(Rows *rows, unsigned row, const CcsdsOptions *opti
     for (uint32_t left = set, row; row = _tzcnt_u32(left), left; left &= left - 1)
 
 /* Two short loops, since the processor overlaps their turns far better than those of a long one. */
-WIDE INLINE bool take_samples(Rows *rows, uint32_t all, const CcsdsOptions *options, unsigned block) {
+WIDE INLINE bool take_samples(Rows *rows, uint32_t all, const CcsdsOptions *options,
+                              unsigned block) {
     const unsigned option_bits = options->option_bits, splits = block ? split_options(options) : 0;
     const __m512i numbers = _mm512_add_epi8(byte_numbers(), _mm512_set1_epi8(1));
-    const __m512i later = _mm512_add_epi8(numbers, _mm512_set1_epi8(64)), none = _mm512_set1_epi8(-1);
+    const __m512i later = _mm512_add_epi8(numbers, _mm512_set1_epi8(64)),
+                  none = _mm512_set1_epi8(-1);
     uint32_t coded = all & ~rows->in_runs, unusual = 0;
     EACH_ROW(row, rows->in_runs) {
         rows->samples[row] = _mm512_setzero_si512();
@@ -130,7 +135,8 @@ WIDE INLINE void undo_prediction(Rows *rows, unsigned bits, size_t cells) {
             __mmask32 low = _mm512_cmplt_epu16_mask(value, size);
             __mmask32 high = _mm512_cmpgt_epu16_mask(value, _mm512_sub_epi16(largest, size));
             value = _mm512_mask_sub_epi16(_mm512_add_epi16(value, size), down, value, size);
-            value = _mm512_mask_sub_epi16(_mm512_mask_mov_epi16(value, low, sample), high, largest, sample);
+            value = _mm512_mask_sub_epi16(_mm512_mask_mov_epi16(value, low, sample), high, largest,
+                                          sample);
             rows->values[first + cell] = value;
         }
     }
@@ -153,11 +159,13 @@ WIDE INLINE __m512i close_up(__m512i values, __m512i widths32, __m512i widths64)
     __m512i lower = _mm512_unpacklo_epi64(values, values);
     values = _mm512_mask_sllv_epi64(values | _mm512_srlv_epi64(lower, four), 0x55, lower,
                                     _mm512_sub_epi64(_mm512_set1_epi64(64), four));
-    return _mm512_shuffle_epi8(values, _mm512_set4_epi32(0x00010203, 0x04050607, 0x08090A0B, 0x0C0D0E0F));
+    return _mm512_shuffle_epi8(values,
+                               _mm512_set4_epi32(0x00010203, 0x04050607, 0x08090A0B, 0x0C0D0E0F));
 }
 
 /* A record for each of `count` rows, of the `wanted` among 16 cells. */
-WIDE INLINE uint8_t *write_records(const __m512i *values, CellSet wanted, size_t count, uint8_t *to) {
+WIDE INLINE uint8_t *write_records(const __m512i *values, CellSet wanted, size_t count,
+                                   uint8_t *to) {
     const __m512i *chosen[STRIP_CELLS];
     __m512i base = _mm512_set1_epi16(-1), most = _mm512_setzero_si512(), packed[2][8];
     unsigned cells = 0;
@@ -167,7 +175,8 @@ WIDE INLINE uint8_t *write_records(const __m512i *values, CellSet wanted, size_t
         chosen[cells] = values + cell;
         base = _mm512_min_epu16(base, values[cell]), most = _mm512_max_epu16(most, values[cell]);
     }
-    __m512i width = bit_lengths(_mm512_sub_epi16(most, base)), rounded = base & _mm512_set1_epi16(0xFF00);
+    __m512i width = bit_lengths(_mm512_sub_epi16(most, base)),
+            rounded = base & _mm512_set1_epi16(0xFF00);
     __m512i beyond = _mm512_srlv_epi16(_mm512_sub_epi16(most, rounded), width);
     __mmask32 fine = _mm512_test_epi16_mask(beyond, beyond); /* The base needs its low byte. */
     base = _mm512_mask_mov_epi16(rounded, fine, base);
@@ -189,10 +198,13 @@ WIDE INLINE uint8_t *write_records(const __m512i *values, CellSet wanted, size_t
     }
     if (cells <= 8) memcpy(packed[1], packed[0], sizeof packed[0]); /* written, then written over */
 
-    uint16_t firsts[BATCH_ROWS], bases[BATCH_ROWS], starts[BATCH_ROWS], seconds[BATCH_ROWS], ends[BATCH_ROWS];
+    uint16_t firsts[BATCH_ROWS], bases[BATCH_ROWS], starts[BATCH_ROWS], seconds[BATCH_ROWS],
+        ends[BATCH_ROWS];
     __m512i start = _mm512_mask_mov_epi16(_mm512_set1_epi16(2), fine, _mm512_set1_epi16(3));
-    __m512i bits = _mm512_add_epi16(_mm512_mullo_epi16(width, _mm512_set1_epi16(cells)), _mm512_set1_epi16(7));
-    _mm512_storeu_si512(firsts, _mm512_mask_add_epi16(width, fine, width, _mm512_set1_epi16(SHORT_BASE << 6)));
+    __m512i bits =
+        _mm512_add_epi16(_mm512_mullo_epi16(width, _mm512_set1_epi16(cells)), _mm512_set1_epi16(7));
+    _mm512_storeu_si512(
+        firsts, _mm512_mask_add_epi16(width, fine, width, _mm512_set1_epi16(SHORT_BASE << 6)));
     _mm512_storeu_si512(bases, _mm512_mask_mov_epi16(_mm512_srli_epi16(base, 8), fine, base));
     _mm512_storeu_si512(starts, start);
     _mm512_storeu_si512(seconds, _mm512_add_epi16(start, width));
@@ -235,7 +247,8 @@ WIDE bool cut_batch_of_rows(PieceCut *cut, size_t first, size_t count) {
             }
             uint32_t *to = cut->integers + n * CUT_ROWS + first;
             _mm512_storeu_si512(to, _mm512_cvtepu16_epi32(_mm512_castsi512_si256(*values)));
-            _mm512_storeu_si512(to + 16, _mm512_cvtepu16_epi32(_mm512_extracti64x4_epi64(*values, 1)));
+            _mm512_storeu_si512(to + 16,
+                                _mm512_cvtepu16_epi32(_mm512_extracti64x4_epi64(*values, 1)));
         }
     }
     return true;

@@ -47,7 +47,8 @@ void add_parts(Reading *reading, const int64_t *piece, const SealedVolume *held)
             const Sheet *sheet = held->sheets + stretch->sheet;
             if (inside && reading->plane <= sheet->planes) {
                 part.sheet = sheet;
-                part.first_field = sheet->first_row + stretch->row + rest.position - stretch->position;
+                part.first_field =
+                    sheet->first_row + stretch->row + rest.position - stretch->position;
                 part.fate = sheet->cells ? WAITING : ONLY_WHOLE;
             }
         }
@@ -123,7 +124,8 @@ static void announce(Announcer *announcer, int64_t start, int64_t length) {
     announcer->stop = MAX(announcer->stop, start + length);
 }
 
-/* Consecutive fields share pages, and threads that bring in the same ones at once spin on a lock. */
+/* Consecutive fields share pages, and threads that bring in the same ones at once spin on a lock.
+ */
 #define MANY_RANGES 1024
 static pthread_mutex_t announcing_many = PTHREAD_MUTEX_INITIALIZER;
 
@@ -212,11 +214,13 @@ static Extent chunk_of(const Job *job, size_t piece) {
     return (Extent){job->held->chunk_starts[chunk], job->held->chunk_lengths[chunk], piece, 1};
 }
 
-/* Where a run starts in each chunk of a piece's band. Empty for the first run, and past the last. */
+/* Where a run starts in each chunk of a piece's band. Empty for the first run, and past the last.
+ */
 static Extent table_of(const Job *job, size_t piece, size_t run) {
     const Sheet *sheet = job->sheet;
     size_t first = piece - piece % sheet->band_pieces;
-    size_t count = MIN((size_t)sheet->band_pieces, divide_up(sheet->cells, sheet->piece_cells) - first);
+    size_t count =
+        MIN((size_t)sheet->band_pieces, divide_up(sheet->cells, sheet->piece_cells) - first);
     Extent last = chunk_of(job, first + count - 1);
     int64_t length = run && run < runs_in(sheet) ? count * sizeof(uint32_t) : 0;
     return (Extent){last.start + last.length + ((int64_t)run - 1) * length, length, first, count};
@@ -252,7 +256,8 @@ static void plan_runs(Reading *reading, Job *job, const size_t *pieces, size_t c
             if (!sound) continue;
             Extent extent = chunk_of(job, pieces[i]);
             int64_t start = one.length ? starts[pieces[i] - one.first_piece] : 0;
-            int64_t stop = other.length ? starts[band + pieces[i] - one.first_piece] : extent.length;
+            int64_t stop =
+                other.length ? starts[band + pieces[i] - one.first_piece] : extent.length;
             if (!(sound = start < stop && stop <= extent.length))
                 distrust_tables(reading, job, pieces[i]);
             extent.start += start, extent.length = stop - start;
@@ -350,7 +355,8 @@ static void execute(Reading *reading, Job *job, const Taker *taker) {
         }
         if (!load(reading, job, extent, i, bytes)) continue;
         Bytes chunk = {bytes, 0};
-        for (size_t piece = extent.first_piece; piece < extent.first_piece + extent.pieces; piece++) {
+        for (size_t piece = extent.first_piece; piece < extent.first_piece + extent.pieces;
+             piece++) {
             chunk.at += chunk.length;
             chunk.length = job->by_table ? extent.length : chunk_of(job, piece).length;
             start_piece(reading->decoder, job->sheet, piece);

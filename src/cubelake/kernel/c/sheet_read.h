@@ -52,7 +52,8 @@ typedef struct Reading Reading;
 
 /* What a kind of read does with each job. The records are indexed by the sheet's rows. */
 typedef struct {
-    /* The first piece of the sheet that it wants from `piece` on, or SIZE_MAX. `*hint` starts at 0. */
+    /* The first piece of the sheet that it wants from `piece` on, or SIZE_MAX. `*hint` starts at 0.
+     */
     size_t (*next_piece)(Reading *reading, const Sheet *sheet, size_t piece, size_t *hint);
     void (*open)(Reading *reading, const Job *job);
     bool (*take)(Reading *reading, const Job *job, size_t piece, const Bytes *records);

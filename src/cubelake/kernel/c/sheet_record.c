@@ -43,7 +43,8 @@ INLINE size_t present_among(const Decoder *decoder, size_t cells) {
 }
 
 /* `skipped` values of its first block belong to earlier pieces. */
-INLINE bool open_blocks(const Decoder *decoder, Bytes record, CcsdsState *state, unsigned *skipped) {
+INLINE bool open_blocks(const Decoder *decoder, Bytes record, CcsdsState *state,
+                        unsigned *skipped) {
     unsigned bit = 0, block = decoder->block;
     *skipped = decoder->skipped;
     if (decoder->coding.has_bitmap)
@@ -60,7 +61,8 @@ static bool take_groups(Bytes record, unsigned bits, size_t count, size_t wanted
         unsigned width = read_bits(record.at, bit, size);
         unsigned base_bits = read_bits(record.at, bit + size, size);
         uint64_t start = bit + 2 * size + base_bits, now = MIN(GROUP_VALUES, count - done);
-        if (width > bits || base_bits > bits || start + now * width > 8 * record.length) return false;
+        if (width > bits || base_bits > bits || start + now * width > 8 * record.length)
+            return false;
         uint32_t base = read_bits(record.at, bit + 2 * size, base_bits);
         unpack_bits(record.at, start, width, now, out);
         for (size_t i = 0; i < GROUP_VALUES; i++) out[i] += base;
@@ -92,7 +94,8 @@ VECTORISED bool restore_piece(Decoder *decoder, Bytes record, BitWriter *writer,
     if (decoder->coding.kind != KIND_CCSDS || !bits) {
         if (!decode_piece(decoder, record, decoder->cells)) return false;
         size_t count = bits ? present_among(decoder, decoder->cells) : 0;
-        if ((ptrdiff_t)((writer->pending_bits + count * bits) / 8) > limit - writer->at) return false;
+        if ((ptrdiff_t)((writer->pending_bits + count * bits) / 8) > limit - writer->at)
+            return false;
         if (!writer->pending_bits && count * bits % 8 == 0)
             writer->at = pack_bits(decoder->integers, count, 0, bits, writer->at);
         else
@@ -105,7 +108,8 @@ VECTORISED bool restore_piece(Decoder *decoder, Bytes record, BitWriter *writer,
     unsigned skipped, last = record.at[record.length - 1];
     if (!last || !open_blocks(decoder, record, &state, &skipped)) return false;
     /* An earlier piece has given the block that this one starts within. */
-    if (skipped && !ccsds_decode(&decoder->ccsds, &state, record.at, record.length, 1, decoder->room))
+    if (skipped &&
+        !ccsds_decode(&decoder->ccsds, &state, record.at, record.length, 1, decoder->room))
         return false;
     uint64_t stop = 8 * record.length - 1 - __builtin_ctz(last);
     if (stop < state.bit ||

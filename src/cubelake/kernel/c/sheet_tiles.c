@@ -40,7 +40,8 @@ size_t plan_tile(Tiling *tiling) {
     size_t capacity = sizeof(TileHeader) + table + STRIPS_PADDING + SLACK;
     Job *jobs = tiling->reading.jobs.at;
     for (size_t i = 0; i < COUNT_OF(tiling->reading.jobs, Job); i++) {
-        jobs[i].waiting = strips && stop_of(strips_of(tiling) + strips - 1) > (size_t)jobs[i].sheet->cells;
+        jobs[i].waiting =
+            strips && stop_of(strips_of(tiling) + strips - 1) > (size_t)jobs[i].sheet->cells;
         for (size_t n = 0; jobs[i].waiting && n < jobs[i].part_count; n++)
             jobs[i].parts[n].fate = tiling->reading.plane ? ABSENT : ONLY_WHOLE;
         capacity += table + jobs[i].row_count * row;
@@ -90,7 +91,9 @@ static void scale_column(const PieceCut *cut, const uint32_t *integers, const bo
         uint64_t biased = row->binary_scale + 1023, power = biased << 52;
         Factors factors = {0, row->reference, decimal};
         memcpy(&factors.binary, &power, sizeof power);
-        if (__builtin_expect((row->decimal_scale != decimal_scale) | !row->coding.bits | (biased - 1 > 2045), 0)) {
+        if (__builtin_expect((row->decimal_scale != decimal_scale) | !row->coding.bits |
+                                 (biased - 1 > 2045),
+                             0)) {
             Scaling scaling = row_scaling(row);
             factors = factors_of(&scaling);
             if (!scaling.constant) decimal_scale = row->decimal_scale, decimal = factors.decimal;
@@ -107,7 +110,8 @@ static bool add_floats(Tiling *tiling, PieceCut *cut, const WantedStrip *strips,
     for (const WantedStrip *strip = strips; strip < strips + count; strip++)
         for (unsigned cell = 0; cell < STRIP_CELLS; cell++)
             if (has_cell(strip->cells, cell))
-                cut->places[cut->count++] = strip->number * STRIP_CELLS + cell - cut->decoder->first_cell;
+                cut->places[cut->count++] =
+                    strip->number * STRIP_CELLS + cell - cut->decoder->first_cell;
     for (size_t n = 0; n < cut->count; n++) memset(missing + n * CUT_ROWS, 0, cut->row_count);
     if (!cut_piece(cut)) return false;
 
@@ -165,7 +169,8 @@ size_t make_tile(Tiling *tiling, uint8_t *tile) {
             *tiling->at++ = __builtin_popcount(strips_of(tiling)[i].cells);
     }
     run_jobs(&tiling->reading, &(Taker){next_piece, open_job, take_piece, close_job});
-    if (!as_floats(tiling)) tiling->at = (uint8_t *)memset(tiling->at, 0, STRIPS_PADDING) + STRIPS_PADDING;
+    if (!as_floats(tiling))
+        tiling->at = (uint8_t *)memset(tiling->at, 0, STRIPS_PADDING) + STRIPS_PADDING;
     TileHeader header = {as_floats(tiling) ? TILE_FLOAT : TILE_STRIPS, tiling->rows, tiling->cells};
     append(tile, &header, sizeof header);
     return tiling->at - tile;

@@ -74,7 +74,8 @@ VECTORISED static void add_sums(const uint32_t *values, const uint8_t *mask, siz
         size_t present = mask ? count_present(mask + first / 8, now) : now;
         uint32_t sum = 0;
         if (values) {
-            for (size_t i = 0; i < present; i++) sum += values[i], greatest = MAX(greatest, values[i]);
+            for (size_t i = 0; i < present; i++)
+                sum += values[i], greatest = MAX(greatest, values[i]);
             values += present;
         }
         *sums++ = sum, *missing++ = now - present;
@@ -125,8 +126,9 @@ static Made open_source(Slab *slab, int fd, uint64_t offset, const Cursor *curso
         stop = divide_up(mark >> CCSDS_RUN_BITS, 8);
         source->first_bit = cursor->block_bit / 8 * 8;
         source->skipped = cursor->rank % layout->ccsds.block_size;
-        source->state = (CcsdsState){cursor->block_bit % 8, cursor->last_value, cursor->zero_blocks,
-                                     cursor->rank / layout->ccsds.block_size % layout->ccsds.interval};
+        source->state =
+            (CcsdsState){cursor->block_bit % 8, cursor->last_value, cursor->zero_blocks,
+                         cursor->rank / layout->ccsds.block_size % layout->ccsds.interval};
     } else {
         stop = divide_up(stop_rank * header->bits, 8);
         source->first_bit = cursor->bits / 8 * 8;
@@ -175,7 +177,8 @@ VECTORISED static Made add_row(Slab *slab, Source *source, size_t row, Cursor *c
     size_t rest = sheet->cells - slab->first_piece * sheet->piece_cells;
     size_t blocks = divide_up(MIN(rest, slab->pieces * sheet->piece_cells), SUMMED_CELLS);
     for (size_t piece = 0; piece < slab->pieces; piece++) {
-        size_t first = piece * sheet->piece_cells, cells = cells_in(sheet, slab->first_piece + piece);
+        size_t first = piece * sheet->piece_cells,
+               cells = cells_in(sheet, slab->first_piece + piece);
         const uint8_t *mask = source->mask ? source->mask + first / 8 : NULL;
         size_t present = mask ? count_present(mask, cells) : cells;
         const uint32_t *values = NULL;
@@ -258,8 +261,9 @@ bool slab_of_integers(Slab *slab, const uint32_t *integers, size_t cells) {
             size_t count = cells_in(sheet, slab->first_piece + piece);
             uint8_t *start = open_record(slab, most_group_bytes(count));
             if (!start) return false;
-            close_record(slab, start, add_groups(start, integers + piece * sheet->piece_cells, count,
-                                                 PLANE_CODING.bits));
+            close_record(
+                slab, start,
+                add_groups(start, integers + piece * sheet->piece_cells, count, PLANE_CODING.bits));
         }
     }
     return true;
@@ -280,9 +284,11 @@ VECTORISED void write_chunks(Slab *slab, uint8_t *out) {
             out += sizeof(RunHeader);
             for (int64_t row = first; row < MIN(sheet->rows, first + sheet->run_rows); row++) {
                 const uint8_t *record = records + slab->row_starts[row];
-                size_t length = *record < LONG_RECORD ? 1u + *record : 5 + load_little(record + 1, 4);
+                size_t length =
+                    *record < LONG_RECORD ? 1u + *record : 5 + load_little(record + 1, 4);
                 __builtin_prefetch(record + length + 64);
-                for (size_t done = 0; done < length; done += 64) memcpy(out + done, record + done, 64);
+                for (size_t done = 0; done < length; done += 64)
+                    memcpy(out + done, record + done, 64);
                 out += length, slab->row_starts[row] += length;
             }
             RunHeader header = {0, out - run - sizeof header};

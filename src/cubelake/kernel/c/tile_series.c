@@ -62,7 +62,8 @@ VECTORISED static BlockHeader fit(const double *values, size_t count) {
 static bool unscale(const double *values, size_t count, int decimal_scale, double *unscaled) {
     double decimal = factors_of(&(Scaling){0, 0, decimal_scale}).decimal;
     for (size_t i = 0; i < count; i++) {
-        unscaled[i] = isnan(values[i]) ? values[i] : double_of((bits_of(values[i] / decimal) + 128) & ~255ull);
+        unscaled[i] = isnan(values[i]) ? values[i]
+                                       : double_of((bits_of(values[i] / decimal) + 128) & ~255ull);
         if (!isnan(values[i]) && bits_of(unscaled[i] * decimal) != bits_of(values[i])) return false;
     }
     return true;
@@ -84,7 +85,10 @@ static uint8_t *add_block(const double *values, size_t count, uint8_t *to) {
     BitWriter writer = {append(to, &header, sizeof header), 0, 0};
     double inverse = ldexp(1, -header.binary_scale);
     for (size_t i = 0; width && i < count; i++)
-        write_bits(&writer, isnan(values[i]) ? (1ll << width) - 1 : (int64_t)((values[i] - header.reference) * inverse), width);
+        write_bits(&writer,
+                   isnan(values[i]) ? (1ll << width) - 1
+                                    : (int64_t)((values[i] - header.reference) * inverse),
+                   width);
     return writer.at + (writer.pending_bits > 0);
 }
 
@@ -103,7 +107,8 @@ size_t write_series(const uint8_t *floats, uint8_t *tile) {
         for (size_t first = 0; first < header.rows; first += BLOCK_ROWS) {
             size_t count = MIN(BLOCK_ROWS, header.rows - first);
             for (size_t i = 0; i < count; i++)
-                memcpy(values + i, floats + sizeof header + ((first + i) * header.cells + cell) * 8, 8);
+                memcpy(values + i, floats + sizeof header + ((first + i) * header.cells + cell) * 8,
+                       8);
             to = add_block(values, count, to);
         }
     return (uint8_t *)memset(to, 0, PADDING) + PADDING - tile;
