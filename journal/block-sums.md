@@ -30,3 +30,29 @@ shrink with it, and have the same checksums and the same reader.
 Only the node knows whether a field has usable sums. If it fell back by itself, a slice planned for
 10 ms could take a minute, and pass `most_values` unseen. So it hands those rows back, and the
 gateway slices them again by the full cost and counts them against the limit.
+
+## Measured
+
+128 fields at nside 1024 on one node of an idle 32-core VM, the first release beside sealed fields.
+Each figure is the middle of two or three medians; the release's globe is one run.
+
+| Area | Seconds | Node's CPU, ms | All CPU, ms | To the client, kB |
+| --- | --- | --- | --- | --- |
+| Nile | 0.118 → 0.050 | 80 → 22 | 133 → 52 | 2,425 → 2.7 |
+| Africa-sized | 0.79 → 0.060 | 1,502 → 64 | 1,867 → 87 | 24,215 → 2.7 |
+| Globe | 30.1 → 0.031 | 41,251 → 11 | 70,424 → 34 | 402,665 → 2.7 |
+
+The aims were a tenth of the CPU for the Nile, and a hundredth of the time for a continent or the
+globe. Only the globe meets its aim, and the estimate beforehand had said as much for the continent.
+
+- The Nile's edge cells and blocks are 8,950 numbers of 75,700, so 8.5 times is the limit for
+  blocks of 64. Sealed pieces are decoded from their start, which adds to the edge.
+- About 30 ms does not depend on the fields: 13 to parse 19,000 vertices from JSON, 5 to select, and
+  the rest in calls. A hundredth of the continent's time is 8 ms.
+- Chunks of 2^18 to 2^20 values made no difference that the noise did not hide.
+
+**Extrapolated, not measured:** at nside 2048 the outline doubles and a value has 22 bits, so a field
+takes about 0.47 ms and 105 kB. For 80,000 fields that is 38 s of CPU and 8.4 GB. If a place's
+series lie on 8 to 24 of the 100 nodes, with 4 threads each, it takes 0.4 to 1.2 s, and disks of
+1 GB/s about as long. If they lie on one node a site, it takes 3.2 s of CPU and 2.8 s of disk,
+which overlap only in part. The goal is 5 s.

@@ -20,7 +20,8 @@ from its own fields: another site may hold the rest of the day, or twins of all 
 
 None but the last was built. Its price is one round trip, 60 ms on the design's links, and about
 10 ms of planning at the entry and again at a site for 44,000 fields. A reduction of a small area
-is therefore slower than it was. The plain extraction, which is the main job, is untouched.
+is therefore slower than it was: over 87,656 fields and 1,001 cells, 0.11 to 0.14 s against 0.07 to
+0.09, for the same CPU on the nodes. The plain extraction, which is the main job, is untouched.
 
 If the verdict changes in the middle, every site starts again with the new plan. That replaced the
 client's spool, its check for half-omitted runs and its retry.
@@ -62,4 +63,26 @@ the time-ordered runs for each step.
 - *The cost of a read through the byte index would do to size slices.* It is twenty times too high
   for 200 points in time order. Tropical nights went as 90 calls of 480 fields, and took 236 ms of a
   node's CPU where four calls take 90.
-- *Fair turns at the gateway would protect others.* See below.
+- *Fair turns at the gateway would protect others.* With eight heavy statistics in flight, small
+  basins' p99 went from 0.11 s to 3.07 s: they queued on the nodes behind slices that ran many times
+  their estimate. With turns and threads of their own, and an estimate for each statistic, it was
+  0.10 s, and points' 0.082 s against 0.038 (one run of 25 s each, on a shared machine at a load of
+  15, with 20 to 36 basins, so these are maxima). `benchmarks/heavy_statistics.py` makes the load.
+
+## Beside the usual tools
+
+The aim was ten times faster than exactextract, xagg and xclim on a rechunked Icechunk copy. On 8
+cores of an idle VM it is five times for the sub-basins, and three for the tropical nights.
+
+| Seconds (CPU) | Chunks of 10 years × 20 × 20 | 30 years × 4 × 4 | cubelake |
+| --- | --- | --- | --- |
+| exactextract | 1.32 (1.65) | 1.44 (1.90) | 0.25 (0.86) |
+| xagg | 1.29 (1.85) | 1.55 (2.27) | |
+| xclim | 1.76 (5.2) | 1.90 (2.7) | 0.26 (1.43) |
+| xclim with dask | 2.09 (5.2) | 0.83 (1.5) | |
+
+The peers got their best order: months first, only the basin's box, and plain arrays for
+exactextract, which had not finished after two minutes when given the DataArray. More than half of
+the sub-basins' time is the polygons: parsed from JSON in the client and in the gateway, and cut
+against the grid at each site, one after the other. Half of the nights' is decoding sealed pieces
+up to each city's cell.
