@@ -182,7 +182,7 @@ class History:
             step = self.step(extension.stream, sequence)
             step.longest_lifetime = max(step.longest_lifetime, extension.lifetime)
             was_alive = not extension.expired or not step.may_have_expired(extension.end)
-            if not extension.error and was_alive:
+            if extension.error in (None, "incomplete") and was_alive:
                 step.promise(extension.end, extension.start + extension.lifetime)
 
     def _note_sighting(self, step: Step | None, at: float) -> None:

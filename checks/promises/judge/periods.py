@@ -13,7 +13,7 @@ from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.gaps import Gap
 from checks.promises.judge.history import History
 from checks.promises.judge.oracle import Floats
-from checks.promises.record import FIRST_DATE, Period, Summary, digest_values
+from checks.promises.record import FIRST_DATE, Key, Period, Summary, digest_values
 
 
 def judge_periods(history: History) -> Iterator[Finding]:
@@ -32,7 +32,8 @@ def judge_periods(history: History) -> Iterator[Finding]:
 def _cadence_is_known(history: History, summary: Summary) -> list[bool]:
     """One step alone shows none, so its day is not whole. A second may or may not have counted."""
     if len(summary.selection.days or ()) != 1:
-        return [True]
+        days = {key.day for key in _reachable(history, summary)}
+        return [False, True] if len(days) == 1 else [True]
     series = history.asked(replace(summary.selection, days=None))
     asked = {step.stream.id for step in history.asked(summary.selection).values()}
     others = [step for key, step in series.items() if [key.day] != summary.selection.days]
@@ -44,10 +45,10 @@ def _cadence_is_known(history: History, summary: Summary) -> list[bool]:
 def _breaches(
     history: History, summary: Summary, has_cadence: bool
 ) -> Iterator[tuple[Promise, str]]:
-    silent = [Gap.of(missing) for missing in summary.missing if missing.reason == "unreachable"]
-    right = _right_periods(history, summary, silent)
+    silent = any(missing.reason == "unreachable" for missing in summary.missing)
+    right = _right_periods(history, summary)
     right = [period._replace(whole=period.whole and has_cadence) for period in right]
-    short = bool(silent) or not all(period.whole for period in right)
+    short = silent or not all(period.whole for period in right)
     if summary.error:
         if summary.allow_partial or not (short and summary.missing):
             yield Promise.NEVER_SILENT, "a reduction is refused without ground"
@@ -61,15 +62,19 @@ def _breaches(
         yield Promise.NEVER_SILENT, "a reduction's partial mark is wrong"
 
 
-def _right_periods(history: History, summary: Summary, silent: list[Gap]) -> list[Period]:
+def _reachable(history: History, summary: Summary) -> list[Key]:
+    gaps = list(map(Gap.of, summary.missing))
+    return [
+        key
+        for key, step in history.asked(summary.selection).items()
+        if not any(gap.covers(key) and gap.names_silent(step.stream.site) for gap in gaps)
+    ]
+
+
+def _right_periods(history: History, summary: Summary) -> list[Period]:
     *area, over_time = summary.request["reduce"].split("/")
     every, statistic = over_time.split("-")
-    asked = history.asked(summary.selection)
-    keys = [
-        key
-        for key, step in asked.items()
-        if not any(gap.covers(key) and gap.names_silent(step.stream.site) for gap in silent)
-    ]
+    keys = _reachable(history, summary)
     messages = [history.genuine[key].grib for key in keys]
     rows: dict[tuple[int, str, int, int], list[Floats]] = defaultdict(list)
     cuts = history.oracle.cuts(messages, summary.request["feature"], *area)

@@ -101,6 +101,8 @@ def only_site(history: History, call: Call) -> str | None:
 
 def _is_judged_refusal(history: History, call: Call) -> bool:
     """Other rules say whether it was right."""
+    if isinstance(call, Extend):
+        return call.error == "incomplete"
     if isinstance(call, Knock):
         return call.error == "unauthorized"
     if isinstance(call, Read) and call.front_end == "EDR":

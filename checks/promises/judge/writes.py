@@ -16,13 +16,16 @@ def judge_writes(history: History) -> Iterator[Finding]:
             yield Finding(promise, rule, str(write), write.start)
     for extension in history.all(Extend):
         steps = [history.step(extension.stream, sequence) for sequence in extension.sequences]
-        if extension.error:
+        if extension.error not in (None, "incomplete"):
             continue
+        if bool(extension.error) != bool(extension.expired):
+            rule = "an extension fails without an expired step, or succeeds with one"
+            yield Finding(Promise.NEVER_SILENT, rule, str(extension), extension.start)
         if extension.expired > sum(step.may_have_expired(extension.end) for step in steps):
             rule = "an extension calls a live step expired"
             yield Finding(Promise.SAVED, rule, str(extension), extension.start)
         wanted = extension.start + extension.lifetime - CLOCK_TOLERANCE
-        if extension.expired < len(steps) and history.from_wall(extension.expires) < wanted:
+        if not extension.error and history.from_wall(extension.expires) < wanted:
             rule = "an extension is shorter than asked"
             yield Finding(Promise.SAVED, rule, str(extension), extension.start)
     yield from _commits(history)

@@ -17,7 +17,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 import cubelake
-from checks.promises.record import Call, Read, Recorder, Stream
+from checks.promises.record import Call, Extend, Read, Recorder, Stream
 from cubelake.client import Lake
 from cubelake.errors import Problem
 
@@ -118,6 +118,8 @@ class Clients:
             call.error, call.message = error.code, str(error)[:1000]
             if isinstance(call, Read):
                 call.missing = error.missing
+            elif isinstance(call, Extend):
+                call.expired = sum(missing.count or 0 for missing in error.missing)
         except Exception as error:
             call.error, call.message = type(error).__name__, traceback.format_exc()
         call.end = time.monotonic()

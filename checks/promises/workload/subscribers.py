@@ -109,7 +109,7 @@ def _server_sent(lines: Iterable[bytes]) -> Iterator[tuple[int, dict[str, Any]]]
                 continue
             if event.get(b"event") == b"error":
                 raise error_of(event[b"data"])
-            if b"data" in event:
+            if b"data" in event and event.get(b"event") not in (b"notice", b"waiting"):
                 yield int(event[b"id"]), json.loads(event[b"data"])
             event = {}
 

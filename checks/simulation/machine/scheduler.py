@@ -171,7 +171,7 @@ def numbered_hash(self: Any) -> int:
     try:
         return self._number
     except AttributeError:
-        self._number = next(world.numbers)
+        object.__setattr__(self, "_number", next(world.numbers))  # It may be frozen.
         return self._number
 
 
