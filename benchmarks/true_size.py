@@ -1,10 +1,10 @@
-"""Sustained ingest of 100 MB fields at one site, with expiry, the series copy and checked reads.
+"""Sustained ingest of 100 MB fields at one site, with expiry, sealing and checked reads.
 
 Making such a field takes longer than saving it. So a few are made once, and each field that is
 sent is one of them, drawn by its key, with a date, a level and a reference value of its own.
 
 A writer starts a new simulation every `--run-steps`, as if its volumes had filled. Thus a short
-trial on small disks builds each field's series copy once, as a site with a long window does.
+trial on small disks seals each field once, as a site with a long window does.
 """
 
 import itertools
@@ -33,7 +33,6 @@ from cubelake.files import write_whole
 from cubelake.grib import decode, describe
 from cubelake.grib.messages.sections import only_field
 from cubelake.grib.synthetic import climate_field
-from cubelake.node.series.building import FEWEST_STEPS
 
 FIRST_DAY = datetime(2020, 1, 1)
 PLACES = [[48.86, 2.35], [-33.9, 151.2], [64.1, -21.9], [1.3, 103.8], [-54.8, -68.3], [30.0, 31.2]]
@@ -171,9 +170,9 @@ class Observer:
         self.answers.append(Answer(expver, level, cell, days, values, due, time.time()))
 
     def watch(self, every: float) -> None:
-        """`builds` is for each field written so far, and `from copy` of the fields lately read."""
+        """`sealed` is of the fields lately read."""
         click.echo("      | MB/s         | the site's nodes")
-        click.echo("    s | here    site | fullest  fields GB  copy GB  backlog  builds  from copy")
+        click.echo("    s | here    site | fullest  used GB  unsealed GB  sealing MB/s  sealed")
         sleep_until(self._trial.start)
         self._first = before = self._totals()
         for tick in itertools.count(1):
@@ -183,42 +182,32 @@ class Observer:
             totals = self._totals()
             new = totals - before
             own = sum(step.size for step in self.saved if now - every < step.acknowledged <= now)
-            read = new["series_fields"] + new["indexed_fields"]
+            read = new["sealed_fields"] + new["indexed_fields"]
             click.echo(
                 f"{tick * every:5.0f} | {own / every / 1e6:4.0f}"
                 f" {new['written_bytes'] / totals['copies'] / every / 1e6:7.0f} |"
-                f" {totals['fullest']:6}% {(totals['used'] - totals['series_bytes']) / 1e9:10.1f}"
-                f" {totals['series_bytes'] / 1e9:8.1f} {totals['series_backlog']:8}"
-                f" {self._builds(totals):7.2f}"
-                f" {new['series_fields'] / max(read, 1):10.0%}"
+                f" {totals['fullest']:6}% {totals['used'] / 1e9:8.1f}"
+                f" {totals['unsealed'] / 1e9:12.1f}"
+                f" {new['sealed_bytes'] / every / 1e6:13.0f}"
+                f" {new['sealed_fields'] / max(read, 1):7.0%}"
             )
             before = totals
 
-    def await_series_copy(self) -> None:
-        deadline = time.time() + self._trial.window
-        while (totals := self._totals())["series_backlog"] and time.time() < deadline:
-            time.sleep(0.5)
-        runs = Counter(step.expver for step in self.saved)
-        short = sum(steps for steps in runs.values() if steps < FEWEST_STEPS)
+    def await_sealing(self) -> None:
+        self._lake.seal(self._lake.site)
+        new = self._totals() - self._first
+        ingested = new["written_bytes"] / self._first["copies"]
         click.echo(
-            f"Series copy: a backlog of {totals['series_backlog']},"
-            f" {time.time() - self._trial.end:.0f} s after the end;"
-            f" {self._builds(totals):.2f} builds for each field written, and"
-            f" {(totals - self._first)['series_given_up']} segments given up for room."
-            f" {short / max(len(self.saved), 1):.0%} of the steps here were in too short a run."
+            f"All was sealed {time.time() - self._trial.end:.0f} s after the end;"
+            f" each byte {new['sealed_bytes'] / max(1, ingested):.2f} times."
         )
-
-    def _builds(self, totals: Counter[str]) -> float:
-        new = totals - self._first
-        written = new["written_bytes"] / self._trial.files[0].stat().st_size
-        return new["series_built_fields"] / max(written, 1)
 
     def _totals(self) -> Counter[str]:
         status = self._lake.status()
-        totals = Counter(copies=status["copies"])
+        totals = Counter(copies=status["copies"], unsealed=status["unsealed_bytes"])
         for node in status["nodes"]:
             totals.update(node["counters"], used=node["used_bytes"])
-            room = node["used_bytes"] + node["free_bytes"] - node["counters"].get("series_bytes", 0)
+            room = node["used_bytes"] + node["free_bytes"]
             totals["fullest"] = max(totals["fullest"], 100 * node["used_bytes"] // max(room, 1))
         return totals
 
@@ -264,7 +253,7 @@ def spread(waits: list[float]) -> str:
 @click.option("--rate", default=0.0, help="MB/s of all these writers; 0 for as fast as they can.")
 @click.option("--seconds", default=120.0, help="0 only makes the fields.")
 @click.option("--window", default=60.0, help="Seconds after which a step expires.")
-@click.option("--run-steps", default=20, help="Under 16 get no series copy.")
+@click.option("--run-steps", default=20, help="Of one simulation.")
 @click.option("--reads", default=5.0, help="Point series a second.")
 @click.option("--distinct", default=3, help="Fields that are made.")
 @click.option("--keep", type=Path, default=Path(tempfile.gettempdir()) / "cubelake-true-size")
@@ -302,7 +291,7 @@ def main(address: str, token: str, ca: str, **options: Any) -> None:
     observer.follow(events, writers)
     for thread in threads:
         thread.join()
-    observer.await_series_copy()
+    observer.await_sealing()
 
     saved, answers = observer.saved, observer.answers
     for name, since in (("whole trial", 0), ("second half", seconds / 2)):

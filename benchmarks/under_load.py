@@ -22,7 +22,7 @@ import click
 import numpy as np
 
 from cubelake.bench.classes import CLASSES, MISSION_RATE
-from cubelake.bench.load import await_series_copy
+from cubelake.bench.load import await_sealing
 from cubelake.bench.machine import Meter, evict_page_cache, warm_page_cache
 from cubelake.bench.records import Run, merge_runs
 from cubelake.bench.summary import Summary, summarise
@@ -236,7 +236,7 @@ def main(
         trials = Trials(cluster, seconds, rates, ingest)
         if not (folder / "bench").exists():
             bench("load", folder, "--nside", nside, *(["--keep", keep] if keep else []))
-        await_series_copy(Target(str(folder)))
+        await_sealing(Target(str(folder)))
         for name in names:
             for trial in GROUPS.get(name, [name]):
                 trials.run(trial)

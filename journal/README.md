@@ -7,7 +7,8 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | --- | --- |
 | [Baseline](baseline.md) | The first working version, with one read a field, timed beside its peers |
 | [Byte index](byte-index.md) | A decoder that resumes at a checksummed mark every 256 values |
-| [Series copy](series-copy.md) | Each node derives its own time-ordered copy, in strips of 16 cells |
+| [Sealing](sealing.md) | A stripe is a volume of shards that other volumes point into, so merging, widening and freeing dead bytes are one operation |
+| [Series copy](series-copy.md) | Replaced by sealing. Each node derived its own time-ordered copy, in strips of 16 cells |
 | [Sealed form](sealed-form.md) | One copy in time order, of the messages' own coded bits, decoded 32 steps at a time |
 | [Wire tiles](wire-tiles.md) | Values travel as packed integers with their scaling |
 | [Volumes](volumes.md) | A field's address is a volume, a column and a position, and is written once |

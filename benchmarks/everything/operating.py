@@ -24,7 +24,7 @@ def operations(rig: Rig) -> None:
     gateway = cluster.names(SITE, "gateway")[0]
     cluster.kill(gateway)
     once("Restart a gateway", partial(cluster.start, gateway))
-    rig.await_series_copy()
+    rig.await_sealing()
     fullest = max(nodes().values(), key=lambda node: node["volumes"])
     name, kept = fullest["name"], cluster.data(fullest["name"])
 

@@ -28,7 +28,7 @@ def long_stream(rig: Rig) -> None:
     grib = run.fields(STEPS)
     save = partial(rig.lake.ingest, grib, stream="hourly", set={"case": "hourly"})
     once("Ingest an hourly stream", save, STEPS)
-    once("Its series copy is ready", rig.await_series_copy)
+    once("Sealing it", rig.await_sealing)
     request = {"case": "hourly", "param": "2t", "date": run.dates(STEPS), "time": "all"}
     extractions(rig, run, request)
     formats(rig, run, request)

@@ -44,13 +44,8 @@ class Rig:
         check(response.status == 200, f"{path}: {content[:300]!r}")
         return content
 
-    def await_series_copy(self) -> None:
-        time.sleep(1)
-        wait_until(lambda: not any(map(self._backlog, self.lake.sites)))
-
-    def _backlog(self, site: str) -> int:
-        nodes = self.lake.status(site)["nodes"]
-        return sum(node["counters"].get("series_backlog", 0) for node in nodes)
+    def await_sealing(self) -> None:
+        self.lake.seal()
 
 
 def wait_until(holds: Callable[[], bool]) -> None:

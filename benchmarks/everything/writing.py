@@ -156,5 +156,5 @@ def packings(rig: Rig) -> None:
         run = samples.lat_lon(edition, packing)
         save = partial(rig.lake.ingest, run.fields(count), set={"case": label}, stream=label)
         once(f"Ingest {label}", save, count)
-        once(f"The series copy of {label} is ready", rig.await_series_copy)
+        once(f"Sealing {label}", rig.await_sealing)
         read_back(rig, label, label, run, count)

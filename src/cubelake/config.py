@@ -96,10 +96,10 @@ class Settings(Section):
     threads: int = 4  # of each process, for work that releases the GIL
     volume_bytes: Annotated[int, msgspec.Meta(gt=0)] = 32 << 30  # at which a volume closes
     lane_step_bytes: Annotated[int, msgspec.Meta(gt=0)] = 64 << 20  # of a step, in one volume
-    sealing: bool = False  # closed volumes are rewritten in time order, with parity for copies
+    sealing: bool = True  # closed volumes are rewritten in time order, with parity for copies
     seal_after: Annotated[float, msgspec.Meta(gt=0)] = 5.0  # a writer's pause that closes a volume
-    series_copy: bool = True  # nodes keep each variable again in time order, for fast series
-    series_params: list[str | int] | None = None  # if set, only for these ids or short names
+    series_copy: bool = True  # These two are the first release's. They load, and do nothing.
+    series_params: list[str | int] | None = None
     format_workers: int = 4  # processes of a gateway that write CoverageJSON and other formats
     spool_bytes: int = 16 << 30  # of such answers, on a gateway's disk
     result_lifetime: float = 3600.0  # a Polytope result can be fetched for this long

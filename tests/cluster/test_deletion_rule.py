@@ -7,7 +7,7 @@ from urllib.request import Request, urlopen
 from tests.lake import Simulation, eventually, is_mended, volume_files
 
 RUN = Simulation(nside=32)
-QUIET = {"scrub_rate": 1.0, "series_copy": False, "abandon_after": 0.5, "repair_after": 1.0}
+QUIET = {"scrub_rate": 1.0, "sealing": False, "abandon_after": 0.5, "repair_after": 1.0}
 
 
 def nodes_of(lake):

@@ -131,7 +131,7 @@ def test_another_lake_s_catalog_is_refused_and_deletes_nothing(make_cluster, oth
 
 
 def test_a_copy_of_a_disk_does_not_count_as_another(make_cluster, run_cli):
-    cluster = make_cluster()
+    cluster = make_cluster(settings={"sealing": False})
     lake = cluster.connect()
     lake.ingest(RUNS[0].steps([0]))
     cluster.stop(ONE, THREE)

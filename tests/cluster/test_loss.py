@@ -68,7 +68,7 @@ def test_lost_fields_are_listed_withhold_nothing_and_can_be_sent_again(make_clus
 
 
 def test_unnoticed_damage_is_no_replay_and_only_the_same_bytes_restore_it(make_cluster):
-    cluster = make_cluster(settings={"scrub_pause": 3600, "series_copy": False})
+    cluster = make_cluster(settings={"scrub_pause": 3600, "sealing": False})
     lake, run, days = cluster.connect(), Simulation(nside=64), range(40)
     lake.ingest(run.steps(days))
     for node in cluster.names(role="node"):
@@ -100,7 +100,7 @@ def test_fields_on_silent_nodes_withhold_no_others(make_cluster):
 
 
 def test_a_node_whose_disk_hangs_is_marked_and_its_copies_are_made_anew(make_cluster):
-    cluster = make_cluster(nodes=4, settings={"series_copy": False})
+    cluster = make_cluster(nodes=4, settings={"sealing": False})
     lake, run = cluster.connect(), Simulation()
     lake.ingest(run.steps([0]))
     nodes = cluster.names(role="node")

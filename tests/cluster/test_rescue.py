@@ -49,7 +49,7 @@ def settled_index(lake):
 def test_lost_steps_are_handed_over_and_their_numbers_are_not_used_again(
     make_cluster, rescue, tmp_path, catalog
 ):
-    cluster, other = make_cluster(catalog=catalog), Simulation("0002")
+    cluster, other = make_cluster(catalog=catalog, settings={"sealing": False}), Simulation("0002")
     lake = cluster.connect()
     lake.ingest(RUN.steps(range(3)), stream="run")
     index = settled_index(lake)
@@ -177,3 +177,26 @@ def test_an_entry_that_cannot_be_applied_stops_the_gateway(make_cluster, rescue,
     cluster.up()
     assert lake.ls().sites[0].streams[0].sequence == 1
     RUN.check_readable(lake, [0])
+
+
+def test_a_stripe_that_only_lost_entries_named_is_found_again(make_cluster, rescue, tmp_path):
+    cluster = make_cluster(nodes=4, settings={"seal_after": 3600})
+    lake, nodes = cluster.connect(), cluster.names(role="node")
+    lake.ingest(RUN.steps(range(3)), stream="run")
+    index = settled_index(lake)
+    lake.ingest(RUN.steps([3]), stream="run")
+    lake.seal()
+    cluster.kill(*cluster.names())
+    forget_catalog(cluster)
+    for node in nodes:
+        forget_entries(cluster, node, index)
+    lose_disks(cluster, ONE, TWO)
+    cluster.start(*nodes[2:], GATEWAY, wait=False)
+    eventually(lambda: "2 fields" in rescue(cluster, check=False).stdout)
+    assert "Saved 2 fields" in rescue(cluster, "--accept-loss", tmp_path / "found").stdout
+    assert [path.read_bytes() for path in (tmp_path / "found").iterdir()] == [RUN.steps([3])]
+    cluster.up()
+    RUN.check_readable(lake, range(3))
+    eventually(lambda: is_mended(lake))
+    cluster.kill(*nodes[2:])
+    RUN.check_readable(lake, range(3))

@@ -44,7 +44,10 @@ async def until(condition):
 
 
 def test_a_disk_lost_between_an_append_and_its_commit_is_refilled(make_cluster):
-    cluster, run = make_cluster(), Simulation(nside=512)  # A field fills a batch.
+    cluster, run = (
+        make_cluster(settings={"sealing": False}),
+        Simulation(nside=512),
+    )  # A field fills a batch.
     lake = cluster.connect()
     with lake.step() as step:
         step.put(field := run.field(0))

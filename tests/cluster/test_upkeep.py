@@ -14,7 +14,7 @@ from tests.lake import Simulation, eventually, is_mended, stored_bytes, volume_f
 
 RUN = Simulation(nside=64)
 GATEWAY = "kestrel-gateway-1"
-QUICK = {"abandon_after": 0.5, "scrub_pause": 0.2, "series_copy": False}
+QUICK = {"abandon_after": 0.5, "scrub_pause": 0.2, "sealing": False}
 
 
 async def mended(gateway):

@@ -102,11 +102,15 @@ def check_writing_goes_on(lake):
     RUN.check_readable(lake, [29])
 
 
-def test_it_reads_back_and_its_series_copy_is_used(cluster):
+def test_it_reads_back_before_and_after_it_is_sealed_in_the_background(cluster):
     lake = cluster.up().connect()
     check_contents(cluster, lake)
-    eventually(lambda: total(cluster, lake, "series_fields"))
-    for name in ("series_damaged", "damaged_fields", "repaired_bytes"):
+    eventually(lambda: list(cluster.folder.glob("data/*/v1/volumes/*.shard")))
+    lake.seal()
+    check_contents(cluster, lake)
+    eventually(lambda: total(cluster, lake, "sealed_fields"))
+    assert not list(cluster.folder.glob("data/*/v1/series"))
+    for name in ("damaged_fields", "damaged_blocks", "repaired_bytes"):
         assert total(cluster, lake, name) == 0
     assert "rebuilt the catalog" not in cluster.processes.log(f"{SITE}-gateway-1").read_text()
     check_writing_goes_on(lake)
@@ -114,7 +118,7 @@ def test_it_reads_back_and_its_series_copy_is_used(cluster):
 
 def test_it_is_rebuilt_from_the_nodes_and_read_through_the_byte_indexes(cluster):
     shutil.rmtree(cluster.folder / "data" / f"{SITE}-catalog")
-    lake = cluster.up(settings={"series_copy": False}).connect()
+    lake = cluster.up(settings={"sealing": False}).connect()
     assert "rebuilt the catalog" in cluster.processes.log(f"{SITE}-gateway-1").read_text()
     check_contents(cluster, lake)
     check_writing_goes_on(lake)

@@ -26,8 +26,6 @@ MAY_DESTROY = {
     "node/disk.py": "moves in a finished shard, and what removal.py kept aside",
     "node/shards/store.py": "drafts of shards, which nothing depends on",
     "node/journal.py": "a damaged copy of the catalog's log, and ballast",
-    "node/series/shelf.py": "the series copy, which is made again from the fields",
-    "node/series/building.py": "a draft of the series copy",
     "catalog/supervisor/directory.py": "etcd's folder, which the other members or nodes rebuild",
     "catalog/stores/sqlite.py": "a damaged embedded catalog, which is renamed and kept",
     "frontends/conversion/converter.py": "answers that were spooled",

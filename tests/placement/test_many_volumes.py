@@ -11,7 +11,7 @@ from cubelake.node.reading import Reading
 from cubelake.node.recent import Recent
 from cubelake.node.volume import volume_files
 from tests.kernel.fields import cut
-from tests.series.nodes import varied_fields
+from tests.node.bench import varied_fields
 
 RANGES = np.array([[3, 40], [500, 501]])
 

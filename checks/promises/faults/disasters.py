@@ -68,7 +68,12 @@ def _destroy(blow: Blow, writer: Writer) -> None:
     }
     doomed, began = blow.dice.choice(list(keys)), time.monotonic()
     (cluster.pause if how == "overwrite" else cluster.kill)(*blow.victims)
-    for path, found in [each for each in _stored(blow) if each[1].digest == doomed]:
+    stored = list(_stored(blow))
+    aims = [(path, found) for path, found in stored if found.digest == doomed]
+    # All of a stripe goes, even while the copies that it has replaced are still there.
+    shards = {path for path, _ in aims if path.suffix == SUFFIX}
+    with_stripe = {found.digest for path, found in stored if path in shards}
+    for path, found in aims:
         if how == "overwrite":
             with path.open("r+b") as file:
                 file.seek(found.start)
@@ -78,7 +83,7 @@ def _destroy(blow: Blow, writer: Writer) -> None:
         else:
             for sibling in sorted(path.parent.glob(f"{path.stem}.*")):
                 sibling.unlink(missing_ok=True)
-    left = {found.digest for _, found in _stored(blow)}
+    left = {found.digest for _, found in _stored(blow)} - with_stripe
     blow.clients.recorder.add(Loss(began, [key for d, key in keys.items() if d not in left]))
     (cluster.resume if how == "overwrite" else blow.rig.start)(*blow.victims)
 

@@ -54,7 +54,10 @@ def rotate(folders: list[Path], spare: Path) -> None:
 
 def flip_bytes(folder: Path, dice: random.Random, count: int) -> None:
     """One bit in each of `count` bytes, never among the zeros with which files are padded."""
-    paths = sorted(path for path in folder.rglob("*") if path.is_file())
+    _flip_in(sorted(path for path in folder.rglob("*") if path.is_file()), dice, count)
+
+
+def _flip_in(paths: list[Path], dice: random.Random, count: int) -> None:
     for path in dice.choices(paths, k=count) if paths else []:
         try:
             with path.open("r+b", buffering=0) as file:
@@ -67,16 +70,15 @@ def flip_bytes(folder: Path, dice: random.Random, count: int) -> None:
             continue
 
 
-def spoil(folder: Path, dice: random.Random) -> None:
+def spoil(paths: list[Path], dice: random.Random) -> None:
     """Delete some files and cut some short, then flip about two bits in each that is left."""
-    paths = sorted(folder.iterdir())
     for path in paths:
         with contextlib.suppress(FileNotFoundError):  # its owner is running
             if (fate := dice.random()) < 0.2:
                 path.unlink()
             elif fate < 0.4:
                 os.truncate(path, int(path.stat().st_size * dice.random()))
-    flip_bytes(folder, dice, 2 * len(paths))
+    _flip_in(paths, dice, 2 * len(paths))
 
 
 def mount(folder: Path) -> None:

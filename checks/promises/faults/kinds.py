@@ -88,12 +88,12 @@ def flip_bytes(blow: Blow) -> None:
     time.sleep(3 * blow.rig.cluster.config.settings.scrub_pause)  # no status shows it before
 
 
-def spoil_series(blow: Blow) -> None:
-    """The series copy is derived, so all of a site's may be lost or damaged at once."""
+def spoil_shards(blow: Blow) -> None:
+    """Of as many nodes as may be lost, under the running processes."""
     for name in blow.victims:
-        for folder in blow.rig.disk(name).glob("*/series"):
-            disks.spoil(folder, blow.dice)
+        disks.spoil(sorted(blow.rig.disk(name).glob("*/volumes/*.shard")), blow.dice)
     blow.hold()
+    time.sleep(3 * blow.rig.cluster.config.settings.scrub_pause)  # no status shows it before
 
 
 def full_disk(blow: Blow) -> None:
@@ -223,7 +223,7 @@ SITE_FAULTS = [
     ),
     Kind("old-disk", old_disk, [NODE, MEMBER], destroys=True),
     Kind("flip-bytes", flip_bytes, [NODE, NODE, MEMBER], destroys=True),
-    Kind("spoil-series", spoil_series, [NODES]),
+    Kind("spoil-shards", spoil_shards, [NODE, TWO_NODES], destroys=True),
     Kind("clock-skew", clock_skew, ANY_ONE, needs_processes=True),
     Kind("add-node", add_node, [NODE], destroys=True),
     Kind("drain", drain, [NODE], destroys=True),

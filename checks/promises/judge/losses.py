@@ -32,7 +32,7 @@ def judge_losses(history: History) -> Iterator[Finding]:
 
 
 def _read(history: History, read: Read, loss: Loss) -> Iterator[Breach]:
-    """The site is otherwise well. A field may still be delivered, from its series copy."""
+    """The site is otherwise well. A field may still be delivered, if it was being sealed."""
     delivered = {key for key, _ in history.delivered(read)}
     gaps = list(map(Gap.of, read.missing))
     for key in history.asked(read.selection).keys() - delivered:

@@ -37,7 +37,7 @@ def ingest_files(clients: Clients, dice: random.Random, pace: float, site: str) 
         writer = Writer(clients, progress, dice, _any_lifetime(dice))
         for _ in range(dice.randint(1, 5)):
             first = max(1, progress.saved + 1 - dice.randint(0, 2) * progress.kept)
-            added = dice.choice([1, 2, 3, 5, 24])  # the last is enough for a series copy
+            added = dice.choice([1, 2, 3, 5, 24])
             sequences = list(range(first, progress.saved + added + 1))
             if not writer.save_files(sequences) or not clients.rest(dice, 6 * pace):
                 return

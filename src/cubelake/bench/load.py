@@ -14,16 +14,16 @@ import msgspec
 from cubelake.bench.oracle import SUFFIX, Part
 from cubelake.bench.target import Target, process_pool
 from cubelake.demo.archive import Archive, Year, load
+from cubelake.errors import BadRequest, Forbidden
 
 EXPIRES = "365d"
-HEARTBEATS = 2.0  # seconds, by when every node has reported on the last steps
 
 
 class Loaded(msgspec.Struct):
     fields: int = 0
     bytes: int = 0
     seconds: float = 0.0
-    copying_seconds: float = 0.0  # after that, until the nodes had built the series copy
+    copying_seconds: float = 0.0  # after that, until all was sealed
 
 
 def numbered_archives(count: int, *, years: int, nside: int, seed: int) -> list[Archive]:
@@ -56,21 +56,20 @@ def load_archives(
             report.fields += days * len(archive.params)
     report.seconds = time.perf_counter() - began
     if target:
-        await_series_copy(target, sites)
+        await_sealing(target, sites)
         report.copying_seconds = time.perf_counter() - began - report.seconds
     return report
 
 
-def await_series_copy(target: Target, sites: Sequence[str] = ()) -> None:
-    """Until no node of these sites, or of any, has more of it to build."""
-    time.sleep(HEARTBEATS)
+def await_sealing(target: Target, sites: Sequence[str] = ()) -> None:
+    """Of all that these sites have, or any. Only an admin can hurry it."""
     with target.connect() as lake:
-        while any(
-            node["counters"].get("series_backlog")
-            for site in sites or lake.sites
-            for node in lake.status(site)["nodes"]
-        ):
-            time.sleep(0.5)
+        for site in sites or lake.sites:
+            try:
+                lake.seal(site)
+            except (Forbidden, BadRequest):
+                while (seen := lake.status(site))["code"] and seen["unsealed_bytes"]:
+                    time.sleep(0.5)
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -17,7 +17,7 @@ from cubelake.bench.summary import Summary, Waits
 def loaded(report: Loaded) -> Iterator[str]:
     yield f"{report.fields:,} fields, {_size(report.bytes)}, in {report.seconds:.1f} s"
     if report.copying_seconds:
-        yield f"The series copy was whole {report.copying_seconds:.0f} s later"
+        yield f"All was sealed {report.copying_seconds:.0f} s later"
 
 
 def timings(report: Timings) -> Iterator[str]:

@@ -20,7 +20,6 @@ from cubelake.model.status import SiteStatus
 REQUEST_BUCKETS = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 5, 10, 30, 120, 900)
 STALL_BUCKETS = (0.002, 0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1, 5)
 FAN_OUT_BUCKETS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 64, 128)
-NODE_GAUGES = ("series_backlog", "series_bytes")  # the rest of a node's counters only rise
 
 
 class Metrics:
@@ -130,8 +129,9 @@ class SiteCollector:
         refused = {(node.name,): node.refused is not None for node in nodes}
         yield _gauge("node_refused", "Whether its disk is foreign or a copy", ["node"], refused)
         for name in sorted({name for node in nodes for name in node.counters}):
-            kind = GaugeMetricFamily if name in NODE_GAUGES else CounterMetricFamily
-            family = kind(f"cubelake_node_{name}", "As the node counts it", labels=["node"])
+            family = CounterMetricFamily(
+                f"cubelake_node_{name}", "As the node counts it", labels=["node"]
+            )
             for node in nodes:
                 family.add_metric([node.name], node.counters.get(name, 0))
             yield family

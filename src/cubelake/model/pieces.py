@@ -13,8 +13,6 @@ from cubelake.model.arrays import Ints, aranges, ramps, run_starts
 
 VOLUME, COLUMN, POSITION, COUNT, STRIDE, ROW = range(6)
 Address = tuple[int, int, int]
-# Set in the number of a column that gets no series copy, so that every copy of it knows.
-PLAIN_COLUMN = 1 << 30
 SLOT_POSITIONS = 1 << 13  # of each column of a stripe, for each volume that is sealed into it
 
 

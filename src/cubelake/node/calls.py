@@ -205,6 +205,9 @@ class FinishShard(Call[None]):
     info: ShardInfo
 
 
+STRIPE, OFFSET, LENGTH = range(3)  # the columns of a table of ranges of shards
+
+
 class ReadShards(Call[bytes]):
     """The body is the ranges end to end. The reply has a byte for each: 1 if it is sound."""
 

@@ -5,7 +5,7 @@ import errno
 import logging
 import weakref
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import numpy as np
@@ -16,7 +16,6 @@ from cubelake.model.formats import NEWEST_FORMAT, OLDEST_FORMAT
 from cubelake.node.calls import digest_volumes
 from cubelake.node.files import lock_folder, sync_folder
 from cubelake.node.recent import Recent, announce
-from cubelake.node.series.shelf import Shelf
 from cubelake.node.shards.file import Shard
 from cubelake.node.table import OFFSET
 from cubelake.node.volume import Volume, address_keys, volume_files
@@ -26,8 +25,16 @@ log = logging.getLogger(__name__)
 
 LAYOUT = "v1"  # Each later format adds an empty folder beside it, which older releases refuse.
 RESERVE_BYTES = 32 << 20  # left for the journal, so that a full disk can still record expiry
-MOST_HEADROOM = 2 << 30
 SHARD_MEMORY = 2 << 30  # for the heads of open shards
+
+
+@contextlib.contextmanager
+def writing() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        kind = StorageFull if error.errno in (errno.ENOSPC, errno.EDQUOT) else Unavailable
+        raise kind(f"the node cannot write: {error.strerror}") from error
 
 
 def shard_file(folder: Path, stripe: int) -> Path:
@@ -67,12 +74,6 @@ class Disk:
         self.field_bytes = sum(self._sizes.values())
         self.aside_bytes = 0
         self.counters: Counter[str] = Counter()
-        self.series = Shelf(self.root / "series", self.counters)
-        # The series copy leaves this much spare, so that appends seldom have to displace it.
-        self.headroom = min(
-            MOST_HEADROOM, (capacity or runtime().disk_space(self.root).total) // 20
-        )
-        self.on_append: Callable[[int, Ints], None] = lambda number, entries: None
         self.damage: dict[int, set[int]] = {}  # address keys by volume
         self.finished: set[int] = set()  # volumes that a late writer must not add to
         self.whole: set[int] = set()  # closed volumes in which a Fill left nothing lacking
@@ -102,7 +103,7 @@ class Disk:
 
     @property
     def used(self) -> int:
-        return self.field_bytes + self.aside_bytes + self.series.bytes
+        return self.field_bytes + self.aside_bytes
 
     def spare(self) -> int:
         """Bytes that nothing takes. Negative on a disk that is overfull."""
@@ -110,8 +111,8 @@ class Disk:
         return spare if self._capacity is None else min(spare, self._capacity - self.used)
 
     def free(self) -> int:
-        """Bytes that fields may still take, since the series copy gives way to them."""
-        return max(0, self.spare() + self.series.bytes)
+        """Bytes that fields may still take."""
+        return max(0, self.spare())
 
     def volume(self, number: int) -> Volume | None:
         with self._lock:
@@ -158,26 +159,17 @@ class Disk:
         announce([volume_files(self.folder, number)[1] for number in closed])
 
     def append(self, number: int, entries: Ints, records: memoryview) -> None:
-        if (short := len(records) - self.spare()) > 0:
-            if short > self.series.bytes:
-                raise StorageFull("the node's disk is full")
-            self.series.give_up(short)
-        try:
+        if len(records) > self.spare():
+            raise StorageFull("the node's disk is full")
+        with writing():
             with self._lock:
                 volume = self._load(number)
                 if number not in self._sizes:
                     self._sizes[number] = 0
                     self.holdings ^= digest_volumes([number])
             volume.append(entries, records)
-        except OSError as error:
-            kind = StorageFull if error.errno in (errno.ENOSPC, errno.EDQUOT) else Unavailable
-            if kind is StorageFull and self.series.bytes:
-                self.series.give_up(self.series.bytes)
-                return self.append(number, entries, records)
-            raise kind(f"the node cannot write: {error.strerror}") from error
         self.recount(volume)
         self.counters["written_bytes"] += len(records)
-        self.on_append(number, entries)
 
     def recount(self, volume: Volume) -> None:
         with self._lock:
@@ -221,7 +213,6 @@ class Disk:
             self._open.pop(number, None)
             last_reference = self._recent.pop(number), self._open_shards.pop(number)
         del last_reference  # Closing frees the blocks, which is too slow to do under the lock.
-        self.series.remove_volume(number)
 
     def report_damage(self, volume: Volume, entries: Ints) -> None:
         """Those that were released or replaced since they were looked up are no damage."""

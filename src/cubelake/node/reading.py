@@ -13,7 +13,6 @@ from cubelake.model.arrays import Flags, Ints, aranges
 from cubelake.model.pieces import COUNT, VOLUME, expand, gather, spans_of, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.disk import Disk
-from cubelake.node.series.reading import SeriesReading
 from cubelake.node.shards.file import Shard
 from cubelake.node.shards.reading import Steps, read_sealed, run_alone
 from cubelake.node.shards.store import ShardStore
@@ -70,8 +69,6 @@ class Reading:
             yield from self._sealed(shards, pieces[is_sealed])
             pieces = pieces[:0] if is_sealed is ... else pieces[~is_sealed]
         self._disk.announce(filter(self._disk.holds, set(pieces[:, VOLUME].tolist())))
-        if self._call.want == "values" and self._disk.series.bytes and len(pieces):
-            pieces = self._from_series_copy(pieces)
         for found in self._find(pieces):
             read[self._call.want](found)
         self._answer.lacking = b"".join(pieces.tobytes() for pieces in self._lacking)
@@ -117,15 +114,6 @@ class Reading:
         except OSError:  # Repair tries it next, and moves the volume if that fails too.
             self._disk.damage.setdefault(number, set())
             raise
-
-    def _from_series_copy(self, pieces: Ints) -> Ints:
-        """Returns the pieces that are left."""
-        served = SeriesReading(self._disk, self._call.ranges).run(pieces)
-        self._answer.read_bytes += served.read_bytes
-        if served.spans:
-            self._answer.tiles.append(Tile(served.spans, len(served.tile)))
-            self._buffers.append(served.tile)
-        return served.left
 
     def _values(self, found: Found) -> None:
         entries, ranges = found.entries, table_of(self._call.ranges, 2)

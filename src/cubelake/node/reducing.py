@@ -25,7 +25,6 @@ from cubelake.model.regions import in_cells, ranges_between
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.disk import Disk
 from cubelake.node.reading import Reading
-from cubelake.node.series.summing import Summing
 from cubelake.node.shards.reading import Steps, run_alone
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.shards.summing import sealed_sums
@@ -80,22 +79,20 @@ class Reducing:
         cascade.ground, regions = replace(ground, runs=split.edges), len(ground.areas)
         if not len(split.inner):
             return (yield from self._feed_edges(cascade, split, pieces, rows, {}))
-        summing, served, lacking = Summing(self._disk, split), [rows[:0]], [rows[:0]]
+        served, lacking = [rows[:0]], [rows[:0]]
         widest = max(split.small.size + split.large.size + len(split.inner), regions)
         most, store = max(1, CHUNK_VALUES // widest), ShardStore(self._disk)
         for chunk in _chunks(pieces, rows, most):
-            found = list(summing.run(chunk))
-            if self._call.holders and (shards := store.open_all(set(chunk[:, VOLUME].tolist()))):
-                found.append((yield from sealed_sums(shards, chunk, split)))
-                self._disk.counters["summed_fields"] += len(found[-1].rows)
-            for summed in found:
-                self._answer.read_bytes += summed.read_bytes
-                if not len(own := summed.rows):
-                    continue
+            shards = store.open_all(set(chunk[:, VOLUME].tolist()))
+            if not (shards and self._call.holders):
+                continue
+            summed = yield from sealed_sums(shards, chunk, split)
+            self._disk.counters["summed_fields"] += len(summed.rows)
+            self._answer.read_bytes += summed.read_bytes
+            if len(own := summed.rows):
                 states = fold_blocks(split.inner, regions, summed)
                 lacking.append((yield from self._feed_edges(cascade, split, pieces, own, states)))
                 served.append(own)
-        self._answer.read_bytes += summing.read_bytes
         self._unsummed = np.setdiff1d(rows, np.concatenate(served))
         return np.unique(np.concatenate(lacking))
 
@@ -118,7 +115,7 @@ class Reducing:
         self, cascade: Cascade, pieces: Ints, rows: Ints, ranges: Ints, first: int
     ) -> Steps[Ints]:
         cells, lacking = _count(ranges), [rows[:0]]
-        # The series copy is read in runs of steps, so a chunk is cut by cells before rows.
+        # Sealed fields are read in runs of steps, so a chunk is cut by cells before rows.
         most = max(1, CHUNK_VALUES // len(cascade.ground.areas)) if cascade.ground else len(rows)
         band = min(cells, CHUNK_VALUES // max(1, min(len(rows), most, RUN_STEPS)))
         buffer = np.empty(min(CHUNK_VALUES, len(rows) * band))
@@ -155,7 +152,7 @@ def _count(ranges: Ints) -> int:
 
 
 def _chunks(pieces: Ints, rows: Ints, most: int) -> Iterator[Ints]:
-    """The pieces of at most so many rows at a time, cut where the series copy's runs are."""
+    """The pieces of at most so many rows at a time, cut between runs of steps."""
     if len(rows) <= most:
         yield from [picked(pieces, rows)] if len(rows) else []
         return

@@ -131,6 +131,10 @@ class Remover:
         self.held.discard(number)
         return True
 
+    def clear_series_copy(self) -> None:
+        """What the first release derived from the volumes. It would make it again."""
+        shutil.rmtree(self._disk.root / "series", ignore_errors=True)
+
     def go_on(self) -> None:
         """Nothing goes yet: the janitor checks the other copies again, and asks again."""
         log.warning("an operator lets the clean-up go on")

@@ -21,7 +21,6 @@ from cubelake.node.mending import Mender, restore, serve_fetch
 from cubelake.node.reading import Reading
 from cubelake.node.reducing import Reducing
 from cubelake.node.removal import Remover
-from cubelake.node.series.keeper import TICK, Keeper
 from cubelake.node.shards.building import Builder
 from cubelake.node.shards.gathering import BULK_BYTES, Gatherer, Peers
 from cubelake.node.shards.reading import drive, fetch_sealed
@@ -64,7 +63,6 @@ class Node:
         self._opening_journal = runtime().lock()
         self.credentials = Credentials.of(config, section.name)
         self.mender = Mender(self.disk, self.credentials, config.settings)
-        self.keeper = Keeper(self.disk, config.settings)
         self._incarnation = runtime().random.getrandbits(48)
         self._told = self._restorations = 0
         # Apart, so that neither reads nor commits wait behind the other's disk work.
@@ -130,8 +128,7 @@ class Node:
         await self.accepted.wait()
         self.background.repeat(self.discard_drafts, self._settings.abandon_after)
         self.background.repeat(self.scrub, self._settings.scrub_pause)
-        self.background.spawn(self.keeper.catch_up())
-        self.background.repeat(self.keeper.tick, TICK)
+        self.background.spawn(asyncio.to_thread(self.remover.clear_series_copy))
         self.background.repeat(self.probe_disk, PROBE_PAUSE)
         self.background.repeat(self.free_aside, min(ASIDE_PAUSE, self._settings.scrub_pause))
 
@@ -154,7 +151,6 @@ class Node:
         for number in numbers[start:] + numbers[:start]:
             scrubber = self._shard_repairer if self.disk.has_shard(number) else self.mender
             await scrubber.scrub(number, rate)
-        await self.keeper.scrub()
 
     async def _pulse(self, call: calls.Pulse, body: memoryview) -> calls.Vitals:
         self.watchdog.check()
@@ -174,14 +170,14 @@ class Node:
             used=self.disk.used,
             logged=logged,
             damaged=list(self.disk.damage),
-            counters=dict(self.disk.counters) | self.keeper.gauges(),
+            counters=dict(self.disk.counters),
             holdings=self.disk.holdings,
             reads_format=NEWEST_FORMAT,
             told=self._told,
             restored=self.journal.restored,
             era=era,
             era_seen=era_seen,
-            failures=self.background.failures.current() | self.keeper.failures.current(),
+            failures=self.background.failures.current(),
             serial=self.label.serial,
             lake=self.label.lake,
             aside=self.disk.aside_bytes,
@@ -217,7 +213,7 @@ class Node:
         return reply
 
     async def _read_shards(self, call: calls.ReadShards) -> Reply[bytes]:
-        is_bulk = table_of(call.ranges, 3)[:, 2].sum() >= BULK_BYTES
+        is_bulk = table_of(call.ranges, 3)[:, calls.LENGTH].sum() >= BULK_BYTES
         pool = self._bulk_readers if is_bulk else self._readers
         return await asyncio.get_running_loop().run_in_executor(pool, self.shards.serve, call)
 
@@ -260,12 +256,10 @@ class Node:
         if call.others:
             self.disk.finished.add(call.volume)
         self.remover.release(call)
-        self.keeper.review(call.volume)
 
     def _delete(self, call: calls.Delete, body: memoryview) -> None:
         for number in call.volumes:
             if self.journal.fence(number) <= call.index and self.remover.delete(number, call):
-                self.keeper.forget(number)
                 self.shards.discard_drafts(number)
                 self.journal.drop_fence(number, call.index)
 
@@ -313,5 +307,4 @@ async def serve(config_path: Path, name: str) -> None:
     if node.watchdog.trouble:  # Python would wait for the hung thread.
         halt(node.watchdog.trouble)
     node.background.cancel()
-    node.keeper.close()
     server.close()

@@ -4,7 +4,6 @@ The file is a run of int64 rows, appended and never changed. A later row for an
 address replaces an earlier one, and a row of length 0 erases it.
 """
 
-import itertools
 import struct
 
 import numpy as np
@@ -19,7 +18,6 @@ ENTRY_WIDTH = 9
 AT_COLUMN, AT_POSITION, OFFSET, LENGTH, INDEX_LENGTH, SEAL, INDEX_CHECK, DIGEST = range(8)
 ROW_BYTES = (ENTRY_WIDTH + 1) * 8
 _MIXERS = np.arange(1, 2 * ENTRY_WIDTH, 2, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
-_versions = itertools.count(1)
 
 
 def digest(message: Buffer) -> bytes:
@@ -63,7 +61,6 @@ class Table:
 
     def __init__(self) -> None:
         self.columns: dict[int, Ints] = {}
-        self.versions: dict[int, int] = {}  # new at each change of a column, and never reused
 
     def put(self, entries: Ints) -> None:
         if not len(entries):
@@ -77,7 +74,6 @@ class Table:
                 column = np.concatenate([column, room])
             column[group[:, AT_POSITION]] = group
             self.columns[number] = column
-            self.versions[number] = next(_versions)
 
     def look_up(self, pieces: Ints) -> Ints:
         """An entry for each field of the pieces, all zero where there is none."""

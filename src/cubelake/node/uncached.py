@@ -11,14 +11,12 @@ import os
 
 import numpy as np
 
-from cubelake.kernel import StoredFields
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Ints
 from cubelake.node.files import PAGE, write_at
 
 LARGE_BYTES = 8 << 20  # of a field
 WRITE_BYTES = 4 << 20
-DROP_BYTES = 64 << 20  # at a time, of all the fields of a sweep together
 
 
 def are_large(lengths: Ints) -> bool:
@@ -72,22 +70,3 @@ class DirectWriter:
             self._direct = False
             return self._flush()
         self._offset, self._filled = self._offset + len(pages), 0
-
-
-class Sweep:
-    """Follows a pass through many fields side by side, and drops the pages that it has left."""
-
-    def __init__(self, fields: StoredFields) -> None:
-        self._fields = fields
-        self._stride = DROP_BYTES / max(1, int(fields.message_lengths.sum()))
-        self._dropped = 0.0
-
-    def reach(self, share: float) -> None:
-        """That share of the cells is about as far into each message, and into each index."""
-        if share < min(1, self._dropped + self._stride):
-            return
-        self._dropped = share
-        for fd, offset, length, index_length, _ in np.array(self._fields).T.tolist():
-            for start, size in ((offset, length), (offset + length, index_length)):
-                if passed := int(size * share):
-                    os.posix_fadvise(fd, start, passed, os.POSIX_FADV_DONTNEED)

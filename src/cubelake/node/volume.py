@@ -76,14 +76,6 @@ class Volume:
         with self._lock:
             return self._table.entries()
 
-    def version(self, column: int) -> int:
-        return self._table.versions.get(column, 0)
-
-    def column_lengths(self) -> dict[int, int]:
-        """Each is past the column's last position."""
-        with self._lock:
-            return {number: len(column) for number, column in self._table.columns.items()}
-
     def stored_fields(self, entries: Ints) -> StoredFields:
         columns = entries.T[[OFFSET, LENGTH, INDEX_LENGTH, SEAL]]
         return StoredFields.of(np.full(len(entries), self.fd), *columns)

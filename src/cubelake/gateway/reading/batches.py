@@ -39,7 +39,7 @@ SERIES_FROM, SERIES_GAIN = (
     8,
 )  # Pieces of so many steps are read that much faster, in time order.
 A_HEADER = 3e-5
-A_SUMMED_VALUE = 6e-9  # on an outline or in a block, from the series copy
+A_SUMMED_VALUE = 6e-9  # on an outline or in a block, of sealed fields
 
 
 @dataclass(frozen=True, slots=True)

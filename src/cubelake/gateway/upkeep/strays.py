@@ -94,6 +94,16 @@ class Strays:
         numbers = {number for disk in up for number in self._on_disk[disk] if number < before}
         return self._deletions + sum(n in volumes and volumes[n].sealed_in > 0 for n in numbers)
 
+    async def adopt_copies(self, number: int) -> None:
+        """Of a sealed volume whose stripe has lost fields, if any are not freed yet."""
+        volume = self._site.view.volumes.get(number)
+        disks = list(self._site.nodes.answering(self.disks_with(number)))
+        if not volume or volume.disks or not disks:
+            return
+        if await self._site.catalog.propose(Place(number, volume.placed, disks)):
+            log.warning("volume %d needs its copies again, since its stripe is damaged", number)
+            self._on_adoption(number)
+
     async def _check_stripe(self, number: int) -> list[bool | None]:
         async with self._rereading.setdefault(number, asyncio.Lock()):
             read_back = self._read_back.get(number)
@@ -129,8 +139,7 @@ class Strays:
             pairs = zip(layout.disks if layout else (), sound, strict=False)
             hopeful = [d for d, one in pairs if one or (one is None and not health.is_gone(d))]
             if layout and layout.margin(hopeful) < 0:
-                disk, node = next(iter(nodes.items()))
-                await self._adopt(node, Place(number, volume.placed, [disk]))
+                await self.adopt_copies(number)
             elif False in sound:
                 self._on_adoption(volume.sealed_in)
             return False

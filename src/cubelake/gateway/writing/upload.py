@@ -18,7 +18,7 @@ from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.gateway.writing.volumes import OpenVolume, Volumes
 from cubelake.membership.node_link import NodeLink
 from cubelake.model.answer import Buffer
-from cubelake.model.field import FieldHeader, Identity, Variable
+from cubelake.model.field import FieldHeader, Identity
 from cubelake.model.pieces import Address
 from cubelake.node import table
 from cubelake.node.calls import Append
@@ -176,7 +176,7 @@ class Upload:
                 volume = await self._volumes.volume_for(source, variable, size)
                 volume.uploads += volume not in self._used
                 self._used.add(volume)
-                address = volume.allot(variable, size, plain=self._is_plain(header.variable))
+                address = volume.allot(variable, size)
                 seal, checks = kernel.seal(one.index), table.checks(one.digest, one.index)
                 entries[volume].append((*address[1:], 0, size, len(one.index), seal, *checks))
                 bodies[volume] += [one.message, one.index]
@@ -193,12 +193,6 @@ class Upload:
             if len(parts) > MANY_PARTS:
                 bodies[volume] = [b"".join(parts)]
         await all_of([self._append_copies(v, calls[v], bodies[v]) for v in calls])
-
-    def _is_plain(self, variable: Variable) -> bool:
-        chosen = self._site.settings.series_params
-        if chosen is None:
-            return False
-        return {variable.key["param"], variable.short_name}.isdisjoint(map(str, chosen))
 
     async def _are_saved(self, prepared: list[Prepared]) -> list[bool]:
         """A key counts only if a node has just read a sound copy. A restart needs every field."""

@@ -12,7 +12,7 @@ from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.layout.placement import Predecessor
 from cubelake.membership.node_link import NodeLink
 from cubelake.model.field import Identity
-from cubelake.model.pieces import PLAIN_COLUMN, Address
+from cubelake.model.pieces import Address
 from cubelake.runtime import runtime
 
 VOLUME_STEPS = 4096
@@ -60,9 +60,8 @@ class OpenVolume:
         """It may have lost fields that are yet to commit, and repair sees those on closing."""
         return any(n.vitals and n.vitals.incarnation != at for n, at in self.incarnations.items())
 
-    def allot(self, variable: Identity, size: int, *, plain: bool = False) -> Address:
-        """A plain column gets no series copy."""
-        column = self.columns.setdefault(variable, [len(self.columns) + plain * PLAIN_COLUMN, 0])
+    def allot(self, variable: Identity, size: int) -> Address:
+        column = self.columns.setdefault(variable, [len(self.columns), 0])
         column[1] += 1
         self.depth = max(self.depth, column[1])
         self.bytes += size

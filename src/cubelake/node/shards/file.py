@@ -12,7 +12,7 @@ import xxhash
 from cubelake import buffers, sealed
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Flags, Ints, aranges
-from cubelake.node.calls import ShardInfo
+from cubelake.node.calls import LENGTH, OFFSET, ShardInfo
 from cubelake.node.files import read_into, write_at
 from cubelake.runtime import runtime
 
@@ -40,8 +40,8 @@ def count_blocks(info: ShardInfo) -> int:
 
 
 def block_ranges(info: ShardInfo, blocks: Ints) -> Ints:
-    """Rows of (offset, length)."""
-    return np.stack([blocks * BLOCK, np.minimum(BLOCK, info.length - blocks * BLOCK)], axis=1)
+    lengths = np.minimum(BLOCK, info.length - blocks * BLOCK)
+    return np.stack([np.full(len(blocks), info.stripe), blocks * BLOCK, lengths], axis=1)
 
 
 def in_batches(blocks: Ints) -> list[Ints]:
@@ -87,8 +87,8 @@ class Shard:
         return self._read_header()[1]
 
     def read(self, ranges: Ints) -> Buffer:
-        """Rows of (offset, length), unchecked. Raises OSError."""
-        return sealed.read_ranges(self.fd, ranges + np.array([self._body_at, 0]))
+        """Unchecked. Raises OSError."""
+        return sealed.read_ranges(self.fd, ranges[:, OFFSET:] + (self._body_at, 0))
 
     def damaged_among(self, blocks: Ints) -> Ints:
         """Rereads these ascending blocks."""
@@ -101,9 +101,8 @@ class Shard:
     def mend(self, blocks: Ints, data: Buffer) -> None:
         """In place: they are damaged already, so a crash meanwhile makes nothing worse."""
         view = memoryview(data).cast("B")
-        for block, (_, length) in zip(
-            blocks.tolist(), block_ranges(self.info, blocks).tolist(), strict=True
-        ):
+        lengths = block_ranges(self.info, blocks)[:, LENGTH].tolist()
+        for block, length in zip(blocks.tolist(), lengths, strict=True):
             own, view = view[:length], view[length:]
             sums = checksums(self.info, block, own)
             write_blocks(self.fd, self._body_at, self.info, block, own, sums)
@@ -141,6 +140,6 @@ class Shard:
 
 
 def blocks_of(ranges: Ints) -> tuple[Ints, Ints]:
-    """The blocks that each (offset, length) touches, end to end, and whose each is."""
-    first, last = ranges[:, 0] // BLOCK, (ranges.sum(axis=1) - 1) // BLOCK
+    """The blocks that each range touches, end to end, and whose each is."""
+    first, last = ranges[:, OFFSET] // BLOCK, (ranges[:, OFFSET] + ranges[:, LENGTH] - 1) // BLOCK
     return aranges(first, last + 1 - first), np.arange(len(ranges)).repeat(last + 1 - first)

@@ -1,8 +1,7 @@
 """Gets ranges of a stripe from the nodes that hold them, or rebuilds just those from the others."""
 
 import asyncio
-from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from functools import cache, cached_property
 from typing import NamedTuple
 
@@ -11,18 +10,20 @@ import numpy as np
 
 from cubelake import sealed
 from cubelake.errors import Unavailable
-from cubelake.flow.hedging import Hedging, first_of
+from cubelake.flow.hedging import HedgeBudget, Hedging, first_of
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Flags, Ints, aranges
-from cubelake.node.calls import Holders, ReadShards, ShardInfo, Source
-from cubelake.node.shards.file import BLOCK, blocks_of
+from cubelake.node.calls import LENGTH, OFFSET, STRIPE, Holders, ReadShards, ShardInfo, Source
+from cubelake.node.shards.file import BLOCK
+from cubelake.sealed.fetching import FAILURES
 from cubelake.transport import Credentials, Peer, Reply
 
 HEDGE_DELAY, HEDGE_RATE = 0.03, 100e6  # seconds, and bytes a second on top
 HEDGE_RANGE = 1e-4  # seconds for each range, as a whole field has 100,000 on a cold disk
 CALL_WAIT, LEAST_RATE = 10.0, 5e6
 BULK_BYTES = 1 << 20  # from which a call takes a connection that small ones do not wait on
+MOST_SHARDS = 256
 code_of = cache(sealed.Code)
 _decode_holders = msgspec.msgpack.Decoder(list[Holders]).decode
 
@@ -37,6 +38,7 @@ class Peers:
         read_own: Callable[[ReadShards], Awaitable[Reply[bytes]]],
     ) -> None:
         self.own_name = own_name
+        self.hedges = HedgeBudget()  # A rebuild costs many calls, which a busy site cannot spare.
         self._credentials, self._read_own = credentials, read_own
         self._peers: dict[tuple[str, str, int, bool], Peer] = {}
 
@@ -65,7 +67,7 @@ class Got(NamedTuple):
 
 
 class Group:
-    """Stripes with the same code and holders. Ranges are rows of (stripe, offset, length)."""
+    """Stripes with the same code and holders."""
 
     def __init__(self, peers: Peers, holders: Holders, info: ShardInfo, *, verify: bool) -> None:
         self.unreached = False  # A node did not answer, so what is lacking may yet exist.
@@ -90,13 +92,13 @@ class Group:
 
         ways = [from_others, directly] if index in self._holders.slow else [directly, from_others]
         try:
-            return await first_of(ways, Hedging(_hedge_delay(ranges)))
+            return await first_of(ways, Hedging(_hedge_delay(ranges)), self._peers.hedges)
         except Unavailable:
             return partial[0]
 
     async def rebuild(self, index: int, ranges: Ints) -> Got:
         """Asks as few as will do, and one more whenever one is slow or falls short."""
-        waiting, answers = self._helpers(index, int(ranges[0, 0])), dict[int, Got]()
+        waiting, answers = self._helpers(index, int(ranges[0, STRIPE])), dict[int, Got]()
         running: dict[asyncio.Future[Got], int] = {}
         short, extra = self._needed, 0
         try:
@@ -116,7 +118,7 @@ class Group:
                     short = self._needed - np.sum([a.sound for a in answers.values()], 0).min()
         finally:
             abandon(running)
-        if ranges[:, 2].sum() < BULK_BYTES // 16:
+        if ranges[:, LENGTH].sum() < BULK_BYTES // 16:
             return self._decode(index, ranges, answers)
         return await asyncio.to_thread(self._decode, index, ranges, answers)
 
@@ -135,7 +137,7 @@ class Group:
             raise Unavailable("that shard's node is down")
         call = ReadShards(index, ranges.tobytes(), self._verify)
         try:
-            reply = await self._peers.read(source, call, int(ranges[:, 2].sum()))
+            reply = await self._peers.read(source, call, int(ranges[:, LENGTH].sum()))
         except Unavailable:
             self.unreached = True
             raise
@@ -148,7 +150,7 @@ class Group:
             data = self._code.rebuild({helper: answers[helper].data for helper in whole}, index)
             return Got(data, np.ones(len(ranges), bool))
         parts, sound, start = [], np.zeros(len(ranges), bool), 0
-        for row, length in enumerate(ranges[:, 2].tolist()):
+        for row, length in enumerate(ranges[:, LENGTH].tolist()):
             helpers = [helper for helper, got in answers.items() if got.sound[row]][: self._needed]
             sound[row] = len(helpers) == self._needed
             own = {one: memoryview(answers[one].data)[start : start + length] for one in helpers}
@@ -177,17 +179,19 @@ class Gatherer:
 
     async def get(self, wanted: Wanted) -> Buffer:
         """One call for each shard, however many stripes."""
-        asked: defaultdict[tuple[Group, int], list[Ints]] = defaultdict(list)
-        order = []
-        for group, index, ranges in self._by_shard(wanted):
-            asked[group, index].append(ranges)
-            order.append(((group, index), int(ranges[:, 2].sum())))
-        got = await all_of([g.get(index, np.concatenate(own)) for (g, index), own in asked.items()])
+        ranges, keys = self._by_shard(wanted)
+        edges = [0, *(np.flatnonzero(np.diff(keys)) + 1).tolist(), len(keys)]
+        order, sizes = keys[edges[:-1]].tolist(), np.add.reduceat(ranges[:, LENGTH], edges[:-1])
+        asked = {key: divmod(key, MOST_SHARDS) for key in order}
+        groups = list(self._groups.values())
+        got = await all_of(
+            [groups[g].get(at, ranges[keys == key]) for key, (g, at) in asked.items()]
+        )
         if len(got) == 1:
             return got[0].data
         left = {key: memoryview(one.data) for key, one in zip(asked, got, strict=True)}
         parts = []
-        for key, size in order:
+        for key, size in zip(order, sizes.tolist(), strict=True):
             parts.append(left[key][:size])
             left[key] = left[key][size:]
         return b"".join(parts)
@@ -196,35 +200,53 @@ class Gatherer:
     def _holders(self) -> dict[int, Holders]:
         return {n: one for one in _decode_holders(self._packed) for n in one.stripes}
 
-    def _by_shard(self, wanted: Wanted) -> Iterator[tuple[Group, int, Ints]]:
-        """Bytes that were bad are asked for again, checked, so that their node learns of it."""
-        for own in _runs(wanted.ranges, 2 * wanted.ranges[:, 0] + (wanted.ranges[:, 3] > 0)):
-            stripe, verify = int(own[0, 0]), bool(own[0, 3])
-            info, holders = wanted.stripes[stripe], self._holders[stripe]
-            key = holders.stripes[0], info.data_shards, verify
-            if key not in self._groups:
-                self._groups[key] = Group(self._peers, holders, info, verify=verify)
-            parts = sealed.split(own[:, 1:3], info.length)
-            for part in _runs(parts, parts[:, 0]):
-                ranges = _within_blocks(part[:, 1:]) if verify else part[:, 1:]
-                index = info.index if info.data_shards == 1 else int(part[0, 0])
-                yield self._groups[key], index, np.insert(ranges, 0, stripe, axis=1)
+    def _by_shard(self, wanted: Wanted) -> tuple[Ints, Ints]:
+        """The same bytes in the same order as ranges of shards, and a key of group and shard."""
+        wants = wanted.ranges
+        kinds, which = np.unique(
+            2 * wants[:, STRIPE] + (wants[:, FAILURES] > 0), return_inverse=True
+        )
+        facts = [self._facts(wanted.stripes[kind // 2], bool(kind % 2)) for kind in kinds.tolist()]
+        first_keys, lengths = np.array(facts)[which].T
+        ranges, shards, whose = _cut(wants[:, :FAILURES], lengths)
+        ranges[:, OFFSET] -= shards * lengths[whose]
+        keys = first_keys[whose] + shards
+        if wants[:, FAILURES].any():  # One damaged block must spoil no more than itself.
+            ranges, _, whose = _cut(ranges, np.full(len(ranges), BLOCK))
+            keys = keys[whose]
+        return ranges, keys
+
+    def _facts(self, info: ShardInfo, verify: bool) -> tuple[int, int]:
+        """The key of the stripe's first data shard, and the length of each.
+
+        Bytes that were bad are asked for again, checked, so that their node learns of it.
+        """
+        holders = self._holders[info.stripe]
+        key = holders.stripes[0], info.data_shards, verify
+        if key not in self._groups:
+            self._groups[key] = Group(self._peers, holders, info, verify=verify)
+        first = info.index if info.data_shards == 1 else 0  # Any whole copy will do.
+        return list(self._groups).index(key) * MOST_SHARDS + first, info.length
 
 
-def _runs(rows: Ints, keys: Ints) -> list[Ints]:
-    return np.split(rows, np.flatnonzero(np.diff(keys)) + 1) if len(rows) else []
-
-
-def _within_blocks(ranges: Ints) -> Ints:
-    """Cut so that one damaged block spoils no more than itself."""
-    blocks, whose = blocks_of(ranges)
-    starts = np.maximum(ranges[whose, 0], blocks * BLOCK)
-    stops = np.minimum(ranges[whose].sum(axis=1), (blocks + 1) * BLOCK)
-    return np.stack([starts, stops - starts], axis=1)
+def _cut(ranges: Ints, units: Ints) -> tuple[Ints, Ints, Ints]:
+    """At each multiple of its unit. For each part also the unit that it is in, and its range."""
+    stops = ranges[:, OFFSET] + ranges[:, LENGTH]
+    first = ranges[:, OFFSET] // units
+    counts = (stops - 1) // units + 1 - first
+    numbers, whose = aranges(first, counts), np.arange(len(ranges)).repeat(counts)
+    parts, units = ranges[whose], units[whose]
+    parts[:, OFFSET] = np.maximum(parts[:, OFFSET], numbers * units)
+    parts[:, LENGTH] = np.minimum(stops[whose], (numbers + 1) * units) - parts[:, OFFSET]
+    return parts, numbers, whose
 
 
 def _patched(got: Got, ranges: Ints, rest: Got) -> Got:
-    data, sound, lengths = np.frombuffer(got.data, np.uint8).copy(), got.sound.copy(), ranges[:, 2]
+    data, sound, lengths = (
+        np.frombuffer(got.data, np.uint8).copy(),
+        got.sound.copy(),
+        ranges[:, LENGTH],
+    )
     starts = lengths.cumsum() - lengths
     data[aranges(starts[~sound], lengths[~sound])] = np.frombuffer(rest.data, np.uint8)
     sound[~got.sound] = rest.sound
@@ -232,4 +254,4 @@ def _patched(got: Got, ranges: Ints, rest: Got) -> Got:
 
 
 def _hedge_delay(ranges: Ints) -> float:
-    return HEDGE_DELAY + HEDGE_RANGE * len(ranges) + int(ranges[:, 2].sum()) / HEDGE_RATE
+    return HEDGE_DELAY + HEDGE_RANGE * len(ranges) + int(ranges[:, LENGTH].sum()) / HEDGE_RATE

@@ -10,9 +10,9 @@ import numpy as np
 from cubelake import kernel, sealed
 from cubelake.errors import BadGrib
 from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Ints, aranges
 from cubelake.model.field import Packing
-from cubelake.model.pieces import COUNT, ROW, expand, picked, rows_of, table_of
+from cubelake.model.pieces import ROW, expand, picked, rows_of, table_of
 from cubelake.node import table
 from cubelake.node.calls import Read
 from cubelake.node.shards.file import Shard
@@ -50,15 +50,19 @@ def _step(steps: Steps[T], got: Buffer | None) -> Wanted | T:
 def read_sealed(shards: Mapping[int, Shard], pieces: Ints, call: Read) -> Steps[sealed.Served]:
     forms = {stripe: shard.sealed for stripe, shard in shards.items()}
     if call.want == "values":
-        task = sealed.values(forms, pieces, table_of(call.ranges, 2))
-    elif call.want == "digests" and call.verify:
-        served = yield from read_sealed(shards, pieces, Read("messages", b""))
+        ranges = table_of(call.ranges, 2)
+        try:
+            return (yield from fetching(sealed.values(forms, pieces, ranges), shards))
+        except ValueError:  # Indexed by a release that took its grid for a smaller one.
+            served = yield from fetching(sealed.messages(forms, pieces), shards)
+            served.parts = [_values_of(part, ranges) for part in served.parts]
+            return served
+    if call.want == "digests" and call.verify:
+        served = yield from fetching(sealed.messages(forms, pieces), shards)
         served.parts = list(map(_digests_of, served.parts))
         return served
-    else:
-        read = {"messages": sealed.messages, "digests": sealed.digests, "headers": sealed.headers}
-        task = read[call.want](forms, pieces)
-    return (yield from fetching(task, shards))
+    read = {"messages": sealed.messages, "digests": sealed.digests, "headers": sealed.headers}
+    return (yield from fetching(read[call.want](forms, pieces), shards))
 
 
 def fetching(task: sealed.Task[sealed.Served], shards: Mapping[int, Shard]) -> Steps[sealed.Served]:
@@ -75,14 +79,16 @@ def fetching(task: sealed.Task[sealed.Served], shards: Mapping[int, Shard]) -> S
 def fetch_sealed(shard: Shard, pieces: Ints) -> Steps[Reply[bytes]]:
     """The first few sound fields, as a volume would give them: each with its byte index."""
     info, pieces = shard.info, pieces[pieces[:, ROW].argsort()]
-    fields, most = expand(pieces), max(1, FETCH_BYTES * info.fields // max(1, info.bytes))
+    _, columns, positions, rows = expand(pieces)
+    addresses = np.stack([columns, positions], axis=1)
+    most = max(1, FETCH_BYTES * info.fields // max(1, info.bytes))
     entries: list[tuple[int, ...]] = []
     records: list[Buffer] = []
-    for start in range(0, int(pieces[:, COUNT].sum()), most):
-        some = picked(pieces, fields[3, start : start + most])
+    for start in range(0, len(rows), most):
+        some = picked(pieces, rows[start : start + most])
         served = yield from read_sealed({info.stripe: shard}, some, Read("messages", b""))
         for part in served.parts:
-            places = fields[1:3, fields[3].searchsorted(rows_of(part.spans))].T.tolist()
+            places = addresses[rows.searchsorted(rows_of(part.spans))].tolist()
             for place, message in zip(places, _messages_of(part), strict=True):
                 index = _index_of(message)
                 checks = table.checks(table.digest(message), index)
@@ -102,6 +108,14 @@ def _messages_of(part: sealed.Part) -> list[memoryview]:
 
 def _digests_of(part: sealed.Part) -> sealed.Part:
     return sealed.Part(part.spans, [b"".join(map(table.digest, _messages_of(part)))], b"")
+
+
+def _values_of(part: sealed.Part, ranges: Ints) -> sealed.Part:
+    from cubelake.grib import decode
+
+    starts, stops = ranges.T
+    cut = [decode(message)[aranges(starts, stops - starts)] for message in _messages_of(part)]
+    return sealed.Part(part.spans, [kernel.float_tile(np.array(cut))])
 
 
 def _index_of(message: Buffer) -> bytes:

@@ -11,12 +11,12 @@ from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Ints
-from cubelake.node.calls import FetchHead, FillShard, InspectShard, ShardInfo, ShardReport
-from cubelake.node.disk import Disk
+from cubelake.node.calls import LENGTH, FetchHead, FillShard, InspectShard, ShardInfo, ShardReport
+from cubelake.node.disk import Disk, writing
 from cubelake.node.shards import file
 from cubelake.node.shards.file import BLOCK, SUM_BYTES, Shard
 from cubelake.node.shards.gathering import CALL_WAIT, Got, Group, Peers
-from cubelake.node.shards.store import ShardStore, writing
+from cubelake.node.shards.store import ShardStore
 from cubelake.runtime import runtime
 
 
@@ -68,7 +68,7 @@ class ShardRepairer:
         group, lost = Group(self._peers, call.holders, info, verify=True), set[int]()
         body_at = len(file.header_of(info, head))
         for batch in _all_blocks(info):
-            got = await group.get(info.index, _ranges(info, batch))
+            got = await group.get(info.index, file.block_ranges(info, batch))
             if not got.sound.all() and group.unreached:
                 raise Unavailable(f"too few shards of stripe {call.stripe} answer")
             lost.update(batch[~got.sound].tolist())
@@ -85,7 +85,7 @@ class ShardRepairer:
         info, damage = shard.info, self._disk.damage.get(call.stripe, set())
         group = Group(self._peers, call.holders, info, verify=True)
         for batch in file.in_batches(np.array(sorted(damage), np.int64)):
-            got = await group.get(info.index, _ranges(info, batch))
+            got = await group.get(info.index, file.block_ranges(info, batch))
             await asyncio.to_thread(self._overwrite, shard, batch, got)
             damage.difference_update(batch[got.sound].tolist())
             await self._count(len(got.data))
@@ -122,9 +122,5 @@ def _all_blocks(info: ShardInfo) -> list[Ints]:
     return file.in_batches(np.arange(file.count_blocks(info)))
 
 
-def _ranges(info: ShardInfo, blocks: Ints) -> Ints:
-    return np.insert(file.block_ranges(info, blocks), 0, info.stripe, axis=1)
-
-
 def _size(info: ShardInfo, blocks: Ints) -> int:
-    return int(file.block_ranges(info, blocks)[:, 1].sum())
+    return int(file.block_ranges(info, blocks)[:, LENGTH].sum())

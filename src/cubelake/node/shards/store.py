@@ -1,11 +1,11 @@
 """The shards on a disk, and the drafts of those that are being written."""
 
 import contextlib
-import errno
 import io
 import logging
 import os
 from collections.abc import Iterable, Iterator
+from itertools import groupby
 from pathlib import Path
 
 import numpy as np
@@ -15,8 +15,8 @@ from cubelake.errors import Conflict, StorageFull, Unavailable
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.pieces import table_of
-from cubelake.node.calls import ReadShards, ShardInfo, ShardReport
-from cubelake.node.disk import Disk, shard_file
+from cubelake.node.calls import LENGTH, STRIPE, ReadShards, ShardInfo, ShardReport
+from cubelake.node.disk import Disk, shard_file, writing
 from cubelake.node.files import sync_folder, write_at
 from cubelake.node.recent import announce
 from cubelake.node.shards import file
@@ -26,15 +26,6 @@ from cubelake.transport import Reply
 
 log = logging.getLogger(__name__)
 SYNC_BYTES = 32 << 20  # of a draft, so that no one sync takes long
-
-
-@contextlib.contextmanager
-def writing() -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        kind = StorageFull if error.errno in (errno.ENOSPC, errno.EDQUOT) else Unavailable
-        raise kind(f"the node cannot write: {error.strerror}") from error
 
 
 class ShardStore:
@@ -92,15 +83,15 @@ class ShardStore:
         return ShardReport(found[0].info if found else None, damaged)
 
     def serve(self, call: ReadShards) -> Reply[bytes]:
-        rows = table_of(call.ranges, 3)
-        shards = self.open_all(set(rows[:, 0].tolist()))
-        sound, parts = [], []
-        for own in np.split(rows, np.flatnonzero(np.diff(rows[:, 0])) + 1):
-            flags, data = self._read(shards.get(int(own[0, 0])), own[:, 1:], call)
-            sound.append(flags)
-            parts.append(data)
+        ranges = table_of(call.ranges, 3)
+        runs = [(stripe, len([*own])) for stripe, own in groupby(ranges[:, STRIPE].tolist())]
+        shards = self.open_all(stripe for stripe, _ in runs)
+        sound, parts, start = np.ones(len(ranges), bool), [], 0
+        for stripe, count in runs:
+            own, start = slice(start, start + count), start + count
+            parts.append(self._read(shards.get(stripe), ranges[own], call, sound[own]))
         self._disk.counters["shard_read_bytes"] += sum(map(len, parts))
-        return Reply(np.concatenate(sound).tobytes(), parts)
+        return Reply(sound.tobytes(), parts)
 
     def put(self, info: ShardInfo, body_at: int, first: int, data: Buffer, sums: Buffer) -> None:
         """Blocks of a draft, in any order."""
@@ -130,7 +121,7 @@ class ShardStore:
         with writing():
             self._disk.attach_shard(info.stripe, self._draft_path(info), damaged)
             sync_folder(self._disk.folder)
-        self._disk.counters["written_bytes"] += info.length
+        self._disk.counters["shard_written_bytes"] += info.length
         self.get(info.stripe)
 
     def discard_drafts(self, stripe: int | None = None) -> None:
@@ -147,19 +138,21 @@ class ShardStore:
             return now - seen
         return seen
 
-    def _read(self, shard: Shard | None, ranges: Ints, call: ReadShards) -> tuple[Flags, Buffer]:
-        sound = np.full(len(ranges), bool(shard and shard.info.index == call.index))
-        if shard and sound.all():
-            blocks, whose = file.blocks_of(ranges) if call.verify else (ranges[:0, 0],) * 2
-            sound[whose[np.isin(blocks, self.check(shard, np.unique(blocks)))]] = False
+    def _read(self, shard: Shard | None, ranges: Ints, call: ReadShards, sound: Flags) -> Buffer:
+        """Clears the flags of those that it cannot give."""
+        if shard and shard.info.index == call.index:
             with contextlib.suppress(OSError):
-                if sound.all():
-                    return sound, shard.read(ranges)
-                data = np.zeros(ranges[:, 1].sum(), np.uint8)
-                data[sound.repeat(ranges[:, 1])] = np.frombuffer(shard.read(ranges[sound]), "u1")
-                return sound, data.data
+                if call.verify:
+                    blocks, whose = file.blocks_of(ranges)
+                    sound[whose[np.isin(blocks, self.check(shard, np.unique(blocks)))]] = False
+                if not call.verify or sound.all():
+                    return shard.read(ranges)
+                data, held = np.zeros(ranges[:, LENGTH].sum(), np.uint8), shard.read(ranges[sound])
+                data[sound.repeat(ranges[:, LENGTH])] = np.frombuffer(held, np.uint8)
+                return data.data
             self.check(shard, np.unique(file.blocks_of(ranges)[0]))
-        return np.zeros(len(ranges), bool), bytes(int(ranges[:, 1].sum()))
+        sound[:] = False
+        return bytes(int(ranges[:, LENGTH].sum()))
 
     @contextlib.contextmanager
     def _draft(self, info: ShardInfo) -> Iterator[int]:

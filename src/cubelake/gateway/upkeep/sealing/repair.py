@@ -119,6 +119,7 @@ class StripeRepairer:
         all_asked = all(node.up for node in site.nodes.holding(layout.disks))
         if all_asked and site.knows_all(layout) and self._counted.get(number) != (faults, enough):
             for member in inside:
+                await self._strays.adopt_copies(member)
                 self._losses.note_lost(member, number, await count_lost(site, member))
             self._counted[number] = faults, enough
 

@@ -1,4 +1,4 @@
-"""One node's disk and series copy, driven without a process or a clock."""
+"""One node's disk, driven without a process or a clock."""
 
 import numpy as np
 
@@ -8,8 +8,6 @@ from cubelake.node import table
 from cubelake.node.calls import Read
 from cubelake.node.disk import Disk
 from cubelake.node.reading import Reading
-from cubelake.node.series.building import build, is_outdated
-from cubelake.node.series.segment import SEGMENT_STEPS, Slot
 from tests.kernel.fields import cut, decode_by_both, encode, patchwork, with_holes
 
 VOLUME = 7
@@ -54,22 +52,9 @@ class Bench:
         for position in range(first, first + count):
             self.held.pop((0, position), None)
 
-    def build(self):
-        """Returns how many segments were out of date."""
-        volume = self.disk.volume(VOLUME)
-        slots = {Slot(VOLUME, column, at // SEGMENT_STEPS) for column, at in self.held}
-        slots |= set(self.disk.series.slots(VOLUME))
-        outdated = [slot for slot in slots if is_outdated(self.disk, volume, slot)]
-        for slot in outdated:
-            build(self.disk, volume, slot)
-        return len(outdated)
-
-    def files(self):
-        return sorted((self.disk.root / "series").glob("*"))
-
     def check(self, ranges, first, count, stride=1, column=0):
-        """Asserts ecCodes' bytes for all held fields. Returns how many the series copy served."""
-        ranges, before = np.array(ranges), self.disk.counters["series_fields"]
+        """Asserts ecCodes' bytes for all held fields."""
+        ranges = np.array(ranges)
         piece = np.array([VOLUME, column, first, count, stride, 0])
         reply = Reading(self.disk, Read("values", piece.tobytes(), ranges.tobytes())).run()
         values = np.full((count, int(np.diff(ranges).sum())), -1.0)
@@ -82,5 +67,3 @@ class Bench:
         assert sorted(rows_of(b"".join(tile.spans for tile in reply.value.tiles))) == rows
         assert table_of(reply.value.lacking)[:, 3].sum() == count - len(rows)
         assert values.tobytes() == expected.tobytes()
-        self.tiles = reply.buffers
-        return self.disk.counters["series_fields"] - before

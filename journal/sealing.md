@@ -1,0 +1,78 @@
+# Sealing on a cluster
+
+## The problem
+
+On real ECMWF fields the first release took 7.5 bytes of disk a byte: three copies, and three series copies that each
+node derived alone. A series across forecast runs got no series copy at all, since each run is a small volume.
+[The sealed form](sealed-form.md) is one time-ordered body that also gives the messages back. This page is about where its
+bytes go, who makes them, and when copies may be freed.
+
+## What a stripe is
+
+| Option | Verdict |
+| --- | --- |
+| A volume changes its layout in place, and keeps its number | No. A disk would hold a copy and a shard under one number, and a second sealing (dead bytes, a wider code) a second shard. Every rule about strays would need a generation. And a forecast's runs could never merge |
+| Share volumes between runs at ingest | No. It helps only runs that come through one gateway within minutes, and ties their expiry and their failures together |
+| A table of stripes beside the volumes | No. Holdings digests, inventories, drains, fences and status would each be written twice |
+| **A stripe is a volume with a number of its own, and sealed volumes point into it** | Chosen |
+
+A field's address never changes, so streams, plans and snapshots know nothing of sealing. The gateway moves an address
+into its stripe as it routes: the same column, and the position plus 8,192 for each slot. So a node sees one more volume,
+and the runs of a forecast lie side by side in each column. Merging, dropping dead bytes, widening, narrowing and
+restoring a lost field are then all one operation: seal these volumes into a new stripe.
+
+The price is one catalog entry more for each stripe, and a dictionary look-up more for each volume of a read.
+
+## The code
+
+The targets leave little choice, with a form of about 1.09 times the GRIB. Six nodes at 1.8 need 4+2, so they have no
+spare. I first kept one spare everywhere, but 3+2 is 1.82. Where there is no spare, a lost node is repaired by sealing
+again with a narrower code. That rewrites everything, but so did the first release's repair on a site that small.
+Ten data shards is the cap, since a repair reads ten bytes for each that it makes.
+
+## Who waits for whom
+
+A read that needs another node's bytes could block its thread on the call. Four reader threads and one paused peer would
+then stop a healthy node, and its watchdog would take that for a hung disk. So reads are generators, stepped on a thread,
+and a healthy local read never yields.
+
+The gateway sends a stripe's holders with every read, packed, and the node unpacks them only if it needs a peer.
+Caching them on nodes would save 400 bytes a call, and would need invalidating.
+
+Hedged rebuilds have a budget. One costs ten calls, so without it a busy site would multiply its own load.
+
+## The order of a move
+
+A copy's new disk goes into the catalog first, and is filled afterwards. For shards it is the other way round, as a
+position has one disk: placing first would lower the margin for as long as a drain lasts. Repair begins by asking each disk
+which shard it has, and goes by that. Swapped or renamed disks then need no case of their own, and a stray shard is a source.
+
+## Freeing
+
+Copies are freed at once, not kept aside, or an upgrade would need its size again and trip the clean-up stop. In exchange
+each node reads its shard back before it answers, the janitor asks all of them again just before the deletion, and
+after a minute they must reread every byte. A rescue finds stripes by their headers, and drops drafts so that they go aside.
+
+One race needed its own rule. A stripe leaves out what has expired, but an older request may still be reading that from the
+copies. So a job with expired fields waits for those requests before its entry, and not only before the freeing.
+
+## When to seal
+
+Sealing only full volumes leaves up to 4,096 steps slow for an hour. Sealing at every pause makes a volume of each step of a
+live simulation. A volume therefore closes once its writer is four of its own gaps late, or at 256 steps if it is slow, and
+small stripes merge four at a time. In a model of 1,000 equal runs that leaves under 16 stripes, for under 6 rewrites a byte.
+A fast writer's bytes are sealed once.
+
+Dead bytes are rewritten at a quarter, unless the rest expires within the hour. In a rolling window of true-size fields
+a volume's steps expire within minutes of each other, so nothing is rewritten.
+
+## What the simulator found
+
+- A stripe was destroyed in the seconds between its entry and the freeing of its copies, while a long request ran. Reads called
+  the fields lost though the copies were still there, because adopting them waited behind that request. Repair now adopts them at once.
+  For about a second a read can still say `lost`.
+- Nothing else in the first 19 seeds. The two bugs before that were found by cluster tests: an argument evaluated after the `pop`
+  that it depended on, and a count of lost fields that outlived its stripe.
+
+The census gives a stripe the number of copies that would survive the same losses, and counts a shard only if it equals the
+encoding of the decoded body.

@@ -1,1 +1,0 @@
-"""The series copy: each column again in time order, derived by its node and never trusted."""
