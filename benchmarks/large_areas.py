@@ -15,11 +15,10 @@ import click
 import numpy as np
 import psutil
 
-from cubelake.config import Settings
 from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
 
-FIELDS, DISTINCT = 128, 4
+DISTINCT = 4
 REQUEST = {"param": "2t", "date": "all", "reduce": "area-mean"}
 # Latitude, longitude, half-height, half-width and vertices, for about the area of each.
 OUTLINES = {
@@ -52,7 +51,7 @@ def moved(shape: dict, by: float) -> dict:
     )
 
 
-def load(cluster: LocalCluster, nside: int) -> None:
+def load(cluster: LocalCluster, nside: int, fields: int) -> None:
     lake, first = cluster.connect(), datetime(2001, 1, 1)
     made = [
         climate_field("icon", "2t", first + timedelta(90 * n), nside=nside) for n in range(DISTINCT)
@@ -63,14 +62,14 @@ def load(cluster: LocalCluster, nside: int) -> None:
         pack_into(">H2B", message, 28, *(first + timedelta(day)).timetuple()[:3])
         return bytes(message)
 
-    lake.ingest(map(dated, range(FIELDS)))
+    lake.ingest(map(dated, range(fields)))
     if hasattr(lake, "seal"):
         return lake.seal()
     while True:  # The first release has a series copy instead.
         time.sleep(2)
         [node] = lake.status()["nodes"]
         counters = node["counters"]
-        if counters.get("series_built_fields", 0) >= FIELDS and not counters["series_backlog"]:
+        if counters.get("series_built_fields", 0) >= fields and not counters["series_backlog"]:
             return
 
 
@@ -95,7 +94,7 @@ def measure(cluster: LocalCluster, name: str, shape: dict, runs: int) -> None:
         began, own = time.perf_counter(), time.process_time()
         result = lake.extract(REQUEST, feature=feature)
         [series] = result.series()
-        assert series.values.shape == (FIELDS, 1)
+        assert series.values.shape == (len(series), 1)
         times = time.perf_counter() - began, time.process_time() - own
         cpu = [
             cpu_seconds(cluster, role) - t
@@ -105,7 +104,7 @@ def measure(cluster: LocalCluster, name: str, shape: dict, runs: int) -> None:
         if times[0] > 20:
             break
     wall, client, node, gateway = zip(*(rows[1:] or rows), strict=True)
-    cells = lake.cost(REQUEST, feature=feature).total.values // FIELDS
+    cells = lake.cost(REQUEST, feature=feature).total.values // len(series)
     cpu_text = " | ".join(f"{median(own) * 1e3:.1f}" for own in (node, gateway, client))
     print(
         f"| {name} | {cells:,} | {median(wall):.4f} [{min(wall):.4f}-{max(wall):.4f}] | {cpu_text}"
@@ -122,21 +121,21 @@ def measure(cluster: LocalCluster, name: str, shape: dict, runs: int) -> None:
 @click.argument("folder", type=Path)
 @click.argument("shapes", nargs=-1, type=Path)
 @click.option("--nside", default=1024)
+@click.option("--fields", default=128)
 @click.option("--runs", default=7, help="0 only loads the lake.")
 @click.option("--globe/--no-globe", default=True)
-def main(folder: Path, shapes: tuple[Path], nside: int, runs: int, globe: bool) -> None:
+def main(
+    folder: Path, shapes: tuple[Path], nside: int, fields: int, runs: int, globe: bool
+) -> None:
     named = {path.stem: json.loads(path.read_text()) for path in shapes}
     named |= {name: outline(*facts) for name, facts in OUTLINES.items()}
     if globe:
         corners = [[-180.0, -90], [180.0, -90], [180.0, 90], [-180.0, 90]]
         named["globe"] = {"type": "Polygon", "coordinates": [corners]}
     fresh = not folder.exists()
-    settings = {"sealing": True} if "sealing" in Settings.__struct_fields__ else {}
-    with LocalCluster(folder).up(
-        sites=["a"], nodes=1, gateways=1, copies=1, settings=settings
-    ) as cluster:
+    with LocalCluster(folder).up(sites=["a"], nodes=1, gateways=1, copies=1) as cluster:
         if fresh:
-            load(cluster, nside)
+            load(cluster, nside, fields)
         print(
             "| Area | Cells | Seconds | CPU, ms: node | gateway | client | Read, MB | Moved, kB |"
         )

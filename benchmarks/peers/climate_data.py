@@ -96,9 +96,7 @@ def main(folder: Path) -> None:
     )
     cities = np.random.default_rng(2).uniform([36, 1], [59, 39], (200, 2)).round(4)
     np.savetxt(folder / "cities.csv", cities, "%.4f", ",", header="latitude,longitude", comments="")
-    with LocalCluster(folder / "lake").up(
-        sites=SITES, nodes=3, copies=1, settings={"sealing": True}
-    ) as cluster:
+    with LocalCluster(folder / "lake").up(sites=SITES, nodes=3, copies=1) as cluster:
         with ProcessPoolExecutor() as pool:
             work = []
             for param, (_, hours) in PARAMS.items():

@@ -15,7 +15,7 @@ AFRICA = {"type": "polygon", "shape": [[-35, 20], [5, 8], [15, -17], [37, 0], [3
 
 
 def test_sealed_fields_give_the_same_bits_with_a_shard_gone(make_cluster):
-    cluster = make_cluster(nodes=5, settings={"sealing": True})
+    cluster = make_cluster(nodes=5)
     lake, request = cluster.connect(), {"param": "2t", "date": "all", "feature": AFRICA}
     lake.ingest(climate_field("icon", "2t", day, nside=256) for day in DAYS[:4])
     north = request | {"feature": {"type": "boundingbox", "points": [[-10, -180], [90, 180]]}}

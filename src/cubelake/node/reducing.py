@@ -7,7 +7,7 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 
-from cubelake import kernel
+from cubelake import buffers, kernel
 from cubelake.kernel.segments import RUN_STEPS
 from cubelake.model.arrays import Ints, aranges
 from cubelake.model.pieces import (
@@ -62,11 +62,11 @@ class Reducing:
         while len(lacking := (yield from feed(cascade, pieces, rows))):
             self._answer.lacking += picked(pieces, lacking).tobytes()
             rows, cascade = np.setdiff1d(rows, lacking), wire.cascade_for(self._job)
-        heads, buffers = wire.encode(cascade.drain())
-        self._answer.tiles.append(Tile(msgspec.msgpack.encode(heads), sum(map(len, buffers))))
+        heads, body = wire.encode(cascade.drain())
+        self._answer.tiles.append(Tile(msgspec.msgpack.encode(heads), sum(map(len, body))))
         if len(self._unsummed):
             self._answer.tiles.append(Tile(spans_of(self._unsummed), 0))
-        return Reply(self._answer, buffers)
+        return Reply(self._answer, body)
 
     def _feed_cells(self, cascade: Cascade, pieces: Ints, rows: Ints) -> Steps[Ints]:
         """Returns the rows that could not be read in full."""
@@ -115,10 +115,12 @@ class Reducing:
         self, cascade: Cascade, pieces: Ints, rows: Ints, ranges: Ints, first: int
     ) -> Steps[Ints]:
         cells, lacking = _count(ranges), [rows[:0]]
-        # Sealed fields are read in runs of steps, so a chunk is cut by cells before rows.
         most = max(1, CHUNK_VALUES // len(cascade.ground.areas)) if cascade.ground else len(rows)
-        band = min(cells, CHUNK_VALUES // max(1, min(len(rows), most, RUN_STEPS)))
-        buffer = np.empty(min(CHUNK_VALUES, len(rows) * band))
+        # Sealed fields are read in runs of steps, so they are cut by cells before rows. Others
+        # are not, since some packings can only be decoded whole.
+        steps = min(len(rows), most, RUN_STEPS if self._call.holders else 1)
+        band = min(cells, CHUNK_VALUES // max(steps, 1))
+        buffer = np.frombuffer(buffers.take(8 * min(CHUNK_VALUES, len(rows) * band)))
         for chunk in _chunks(pieces, rows, min(most, CHUNK_VALUES // band)):
             for start, stop in pairwise([*range(0, cells, band), cells]):
                 part = ranges_between(ranges, start, stop).tobytes()

@@ -22,7 +22,7 @@ from cubelake.model.answer import Buffer, Cells, Reach, Share
 from cubelake.model.api import SiteCost
 from cubelake.model.arrays import Ints
 from cubelake.model.field import GridSpec
-from cubelake.model.pieces import COUNT, ROW
+from cubelake.model.pieces import COUNT, ROW, VOLUME
 from cubelake.model.reduction import UNCOVERED, Reduction
 from cubelake.node.calls import Read
 from cubelake.query.gaps import Gap
@@ -34,10 +34,7 @@ log = logging.getLogger(__name__)
 BATCH_BYTES = 2 << 20
 # About the seconds that a node takes, through its byte index.
 A_FIELD, A_RANGE, A_CELL, A_MESSAGE_BYTE = 4e-6, 1e-6, 1e-8, 2e-9
-SERIES_FROM, SERIES_GAIN = (
-    64,
-    8,
-)  # Pieces of so many steps are read that much faster, in time order.
+SEALED_GAIN = 6  # times as fast, at which many steps of sealed fields are read
 A_HEADER = 3e-5
 A_SUMMED_VALUE = 6e-9  # on an outline or in a block, of sealed fields
 
@@ -50,12 +47,18 @@ class GridRead:
     seconds: float
     sent_bytes: int
     values: int
+    sealed: float = 0.0  # the share of a reduction's fields that are
     regions: Regions | None = None  # of a reduction over an area
     by_blocks: "GridRead | None" = None  # what is left to read where there are block sums
 
     @property
     def expected(self) -> "GridRead":
-        return self.by_blocks or self
+        """For the average field. Those that are not sealed have no block sums."""
+        if not (summed := self.by_blocks):
+            return self
+        seconds = summed.seconds + (1 - self.sealed) * self.seconds
+        values = summed.values + round((1 - self.sealed) * self.values)
+        return replace(self, seconds=seconds, values=values)
 
 
 @dataclass(frozen=True, slots=True)
@@ -133,10 +136,10 @@ class Batcher:
             if call.request.format == "headers":
                 return GridRead(Read("headers", b"", request=call.request_id), A_HEADER, 1024, 0)
             return _whole_fields(grid, share, call.request_id)
-        in_series = share.rows[grid.name] >= SERIES_FROM * len(plan.pieces[grid.name])
+        sealed = _sealed_share(self._site, plan.pieces[grid.name]) if reduction else 0.0
         if reduction and reduction.area:
             coordinates = await self._grid_files.coordinates(grid)
-            facts = grid, feature, coordinates, reduction, call.request_id, in_series
+            facts = grid, feature, coordinates, reduction, call.request_id, sealed
             read, share.reach[grid.name] = await self._site.compute(_over_area, *facts)
             return read
         if how := call.request.interpolation:
@@ -148,7 +151,7 @@ class Batcher:
         selection, share.cells[grid.name] = found
         read = _values(selection.ranges, call.request_id)
         if reduction:
-            read = _reduced(read, reduction, 0, in_series)
+            read = _reduced(read, reduction, 0, sealed)
             share.reach[grid.name] = Reach(read.values, read.seconds)
         return read
 
@@ -189,15 +192,22 @@ def _values(ranges: Ints, request_id: str) -> GridRead:
     return GridRead(Read("values", b"", ranges.tobytes(), request_id), seconds, size, cells)
 
 
-def _reduced(read: GridRead, reduction: Reduction, regions: int, in_series: bool) -> GridRead:
+def _sealed_share(site: Site, pieces: Ints) -> float:
+    numbers, which = np.unique(pieces[:, VOLUME], return_inverse=True)
+    volumes = map(site.view.volumes.get, numbers.tolist())
+    are_sealed = np.array([bool(volume and volume.sealed_in) for volume in volumes])
+    return float(np.average(are_sealed[which], weights=pieces[:, COUNT]))
+
+
+def _reduced(read: GridRead, reduction: Reduction, regions: int, sealed: float) -> GridRead:
     """Its work is cut into slices by this estimate, so a far too high one costs many calls."""
-    seconds, width = read.seconds / (SERIES_GAIN if in_series else 1), read.values
+    seconds, width = read.seconds * (1 - sealed + sealed / SEALED_GAIN), read.values
     for stage in reduction.stages:
         seconds += width * seconds_a_value(stage)
         width = (width * regions // read.values if stage.over == "area" else width) * len(
             stage.statistics
         )
-    return replace(read, seconds=seconds)
+    return replace(read, seconds=seconds, sealed=sealed)
 
 
 def _over_area(
@@ -206,13 +216,13 @@ def _over_area(
     coordinates: Coordinates | None,
     reduction: Reduction,
     request_id: str,
-    in_series: bool,
+    sealed: float,
 ) -> tuple[GridRead, Reach]:
     assert reduction.area
     regions = select_regions(grid, feature, coordinates, reduction.area)
     read = _values(in_columns(regions.runs)[0], request_id)
-    read = replace(_reduced(read, reduction, len(regions.areas), in_series), regions=regions)
-    if may_use_blocks(reduction, grid.size):
+    read = replace(_reduced(read, reduction, len(regions.areas), sealed), regions=regions)
+    if sealed and may_use_blocks(reduction, grid.size):
         split = split_runs(regions.runs)
         if 2 * split.values < read.values:
             seconds = A_FIELD + A_SUMMED_VALUE * split.values

@@ -107,7 +107,7 @@ class Reducer:
         most = min(max(most, SHORTEST_SLICE), SLICE_SECONDS)
 
         async def reduce_all(part: Portion, way: GridRead) -> None:
-            slices = _slices(part, way.seconds / flow.columns, most)
+            slices = _slices(part, way.seconds / flow.columns, most, by_cells=read.sealed > 0.5)
             await all_of([reduce_slice(own, way) for own in slices])
 
         async def reduce_slice(part: Portion, way: GridRead) -> None:
@@ -122,7 +122,7 @@ class Reducer:
             if left := self._without_sums(part, fetched):
                 await reduce_all(left, read)
 
-        await reduce_all(portion, read.expected)
+        await reduce_all(portion, read.by_blocks or read)
         batch.frames += await self._site.compute(merger.frames, portion)
 
     def _without_sums(self, part: Portion, fetched: Fetched) -> Portion | None:
@@ -143,11 +143,15 @@ class Reducer:
         return call, picked(self._plan.pieces[flow.grid], distinct(part.rows))
 
 
-def _slices(portion: Portion, a_value: float, most: float) -> Iterator[Portion]:
-    """Each is about `most` seconds of work. Wide rows are cut by cells, to keep runs of steps."""
+def _slices(portion: Portion, a_value: float, most: float, *, by_cells: bool) -> Iterator[Portion]:
+    """Each is about `most` seconds of work.
+
+    Sealed fields are cut by cells, since they are read in runs of steps. Others are cut by rows,
+    since some packings can only be decoded whole.
+    """
     (start, stop), count = portion.columns, len(portion.rows)
     values = most / a_value
-    band = max(1, min(portion.band, int(values / min(count, 2 * RUN_STEPS))))
+    band = max(1, min(portion.band, int(values / min(count, 2 * RUN_STEPS if by_cells else 1))))
     edges = np.linspace(start, stop, math.ceil((stop - start) / band) + 1).astype(int).tolist()
     parts = math.ceil(count / max(1, values // (edges[1] - edges[0])))
     for columns in pairwise(edges):

@@ -15,7 +15,7 @@ BATCH_BYTES = 2 << 20  # of results
 BATCH_SECONDS = 4.0  # of nodes' work
 LARGEST_GROUP = 8  # batches of work. A result that takes more is sent in parts
 MOST_HELD = 1 << 23  # values that wait for the rest of their groups
-BAND = 1 << 14  # cells that are reduced over time together
+BAND = 1 << 17  # cells that are reduced over time together
 
 
 class Portion(NamedTuple):
