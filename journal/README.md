@@ -40,6 +40,8 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Read cost](read-cost.md) | Where a gateway's CPU goes, what was cut, and why a third of it was not reached |
 | [Fresh reads](fresh-reads.md) | A read asks the sibling gateways, and writes nothing to etcd |
 | [Flow control](flow-control.md) | Fair queues whose turns lapse, in place of feedback from the event loop |
+| [Simulations](simulations.md) | A log above the streams, hidden fields in place of deleted ones, and restarts that spread without agreement |
+| [Forgetting](forgetting.md) | All but the last thousand expired streams leave 16 bytes each |
 | [Lost fields](lost-fields.md) | Loss is found by reading, and a disk is hung when its reader uses no processor |
 | [Tail latency](tail-latency.md) | The release's p99 under load, and long answers that give way on a full link |
 | [Tokens](tokens.md) | Signed tokens that a site can check while it is cut off |

@@ -1,0 +1,84 @@
+# Simulations, restarts and snapshots
+
+## The problem
+
+The promises were kept for one stream at one site. A backfill or a second variable opened a side
+stream, which subscribers and `extend` never saw: nine steps saved and six announced, 15 of 20 fields
+expired after `extend`. Expiry was the only way for a key to go, so a run that restarted from a
+checkpoint could not be saved, and at another site both copies were saved and neither could be read.
+
+## Keeping streams, and numbering above them
+
+| Option | Why not |
+| --- | --- |
+| Let a stream take steps in any order | Planning rests on sequence order being time order: a request is a bisection and a few runs. |
+| Merge side streams in the background | It renumbers steps that subscribers have heard. |
+| A log of changes for each simulation, pointing into its streams | Chosen. A run written in order has one 20-byte row, and its numbers are the old sequences, so cursors and `after=N` mean what they did. |
+
+A side stream's old steps join that log as backfills when the site is upgraded, which took 0.7 s for
+100 million fields. Its own name still gives its own numbers.
+
+Variables added to an announced step are announced, as a backfill. The other choice was silence,
+which keeps "each step once" literal but leaves a consumer of the new variable waiting for ever.
+
+## Hiding, in place of a second kind of expiry
+
+A withdrawal or restart adds a `Hiding` to a stream: steps, variables, and the entry that did it. Each
+commit adds 16 bytes that say which entry saved which steps. A snapshot is then one place in each site's
+log, and nothing is pinned or copied for it. Keeping old states was not an option: a paper's snapshot is
+months old, and etcd's revisions are compacted in seconds.
+
+The planner is given copies of streams in which hidden steps have expired, so the cutter and the judge
+did not change. The reasons are told apart afterwards, by judging again for each. That happens only for
+an answer that is short anyway. The first design taught the judge three kinds of absence, and would
+have touched every rule in it.
+
+`date=all` under an old snapshot would have got shorter as steps expired, with no mark. A stream keeps
+the entry of its last expiry, and that turns such an answer into a refusal. It can refuse needlessly,
+if the steps asked for expired before the snapshot and others after it.
+
+## Where a restart begins
+
+"From the upload's first step" was the first rule, and fails on ordinary use. With a file for each
+variable, the second file hides the first. With `supersede` on every step, a retry hides the steps
+after it. So a restart begins only where a variable already has a field at or after a new one with other
+bytes, and it then takes every variable, or a request would mix the runs. Ensemble members restart
+apart. Files sent newest first with `supersede` do hide each other, since that cannot be told from a
+second restart further back.
+
+Two cases were missed at first. A restart on another grid shares no variable with the old run. And the
+replaced job could save a superseded step again, as its key had become free. It is now refused by the
+digests of the hidden fields, or because it would leap over the new run. An old job that is exactly
+level with the new one is still taken for it.
+
+## Across sites, with no agreement
+
+| Option | Why not |
+| --- | --- |
+| Hide at the old site first, then commit | A failed commit leaves the run hidden. |
+| Refuse while a site is cut off | Sites must go on alone, and a lost site is why runs move. |
+| Commit, then spread it | Chosen. |
+
+Between the commit and the news, one site has the new run and the other still shows the old. Each share
+lists the restarts that it has applied. If they differ, the entry gateway tells the site that is behind
+and asks it again, so a mixture is never judged. Two restarts made on either side of a cut are ordered by
+time, and late news spares what was saved since the later one.
+
+In one minute of 68 restarts hopping between three sites, with links cut at random, 4,061 answers for
+the whole run held no mixture and no half step. All 204 snapshots that were kept gave the same bytes later.
+
+## Rival bytes
+
+Asking every site about every step would put a long round trip into all ingest. Summaries are free, but two
+seconds stale, and the likely rival comes just after a move. So a site asks once, and the site that is asked notes
+in its log that the other writes this simulation. Only then do both ask at every step. On a busy machine with a
+35 ms round trip, a step took 23 ms alone and 48 ms with the simulation at both sites.
+
+Steps saved during a cut are compared afterwards, each site going through its own new ones. Marking
+unchecked steps in the log was the first idea, but misses two commits that cross. The comparison keeps its
+place only in memory, so a new janitor goes through overlapping simulations again.
+
+## Expired keys
+
+Nodes forget a field's digest with its bytes, so a rerun cannot be told from a replay. Both are saved.
+The price: a retry that comes after its step has expired is announced a second time.
