@@ -16,4 +16,7 @@ Resident memory of one gateway, 25 s after each thousand streams of one step had
 | Streams | Before | After |
 | --- | --- | --- |
 | Of the same variable: 1,000, then 4,000 | 86, 103 MB | 87, 91 MB, and still 91 at 5,000 |
-| Each with a variable of its own | 96, 143 MB | 96, 114 MB, and 117 at 5,000 |
+| Each with a variable of its own | 96, 143 MB | 96, 114 MB, and 177 at 16,800 |
+
+What still grows in the second row is the cache of GRIB headers, which takes 4.7 kB for each new kind and
+holds at most 32,768. Naming as many headers with no catalog at all costs the same.

@@ -2,6 +2,7 @@
 
 import json
 import time
+import urllib.request
 
 import pytest
 import xarray
@@ -160,6 +161,22 @@ def test_a_snapshot_is_refused_once_its_fields_expire_or_if_it_is_none(lake):
         lake.download(everything(run), as_of="yesterday")
     with pytest.raises(cubelake.Conflict, match="another lake"):
         lake.download(everything(run), as_of="orca:99999999.1")
+
+
+def test_a_format_without_attributes_has_its_snapshot_in_a_header(lake, shared_cluster):
+    run = Simulation("s010")
+    lake.ingest(run.steps([0]))
+
+    def ask(**more):
+        body = json.dumps({"request": everything(run) | more}).encode()
+        headers = {"Authorization": f"Bearer {shared_cluster.token}"}
+        url = f"{lake.sites['orca'][0]}/v1/download?format=grib"
+        with urllib.request.urlopen(urllib.request.Request(url, body, headers)) as answer:
+            return answer.headers["X-Snapshot"], answer.read()
+
+    first = ask()
+    lake.ingest(run.steps([1]))
+    assert ask(as_of=first[0]) == first != ask()
 
 
 def test_rivals_and_restarts_made_during_a_cut_are_known_once_it_heals(make_cluster):

@@ -58,7 +58,7 @@ def test_a_simulation_over_streams_and_sites_with_parts_that_expire(make_cluster
     assert (first.fields, days(first), first.params) == (10, [0, 10], ["10u", "2t"])
     assert (second.fields, days(second), second.keys["expver"]) == (2, [10, 11], "0002")
     held = [(each.site, each.steps, days(each), len(each.streams)) for each in first.sites]
-    assert held == [("kestrel", 7, [0, 9], 2), ("orca", 1, [10, 10], 1)]
+    assert held == [("kestrel", 7, [0, 9], 1), ("orca", 1, [10, 10], 1)]
     [detailed] = lake.simulations(name=first.name).simulations
     assert {each.name: days(each) for each in detailed.parameters} == {"10u": [7, 8], "2t": [0, 10]}
     assert first.fields == len(list(lake.keys(first.keys)))

@@ -100,6 +100,8 @@ def _headers(product: Product) -> dict[str, str]:
         "X-Site-Bytes": str(product.site_bytes),
         "X-Read-Bytes": str(product.read_bytes),
     }
+    if product.snapshot:
+        headers["X-Snapshot"] = product.snapshot
     if product.missing:  # GRIB has no place of its own for them.
         listed = json.dumps(msgspec.to_builtins(product.missing))
         headers["X-Missing"] = listed if len(listed) <= MOST_HEADER_BYTES else '"too many to list"'

@@ -51,3 +51,4 @@ class Product(msgspec.Struct):
     whole_bytes: int = 0
     site_bytes: int = 0
     read_bytes: int = 0
+    snapshot: str | None = None

@@ -31,7 +31,8 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
         if form == "grib":
             saved = lake.download(query, path)
             assert isinstance(saved, Download)
-            return Product(str(path), form, saved.bytes, saved.fields, saved.missing, saved.bytes)
+            facts = saved.bytes, saved.fields, saved.missing, saved.bytes
+            return Product(str(path), form, *facts, snapshot=saved.snapshot)
         result = lake.extract(query, most_values=assignment.most_bytes // BYTES_A_VALUE)
         _write(result, form, assignment.order, path)
     except (OSError, BadRequest) as error:
@@ -39,7 +40,7 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
         if isinstance(cause, OSError) and cause.errno in (errno.ENOSPC, errno.EDQUOT):
             raise StorageFull("the gateway's disk has no room for this answer") from error
         raise
-    moved = result.whole_bytes, result.site_bytes, result.read_bytes
+    moved = result.whole_bytes, result.site_bytes, result.read_bytes, result.snapshot
     fields = sum(len(s) if s.steps is None else int(s.steps.sum()) for s in result.series())
     return Product(str(path), form, path.stat().st_size, fields, result.missing, *moved)
 
