@@ -18,7 +18,7 @@ from tests.lake import Simulation
 
 PROJECT = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
 PLAIN = """
-import os, select, sys
+import os, psutil, select, sys  # psutil has code of its own for each system
 
 for module, names in ((os, "pread pwrite posix_fallocate"), (select, "poll")):
     for name in names.split():
@@ -77,7 +77,7 @@ def asked(shared_cluster):
         'feature={"type":"timeseries","points":[[48.86,2.35]]}',
         "area=60/10/10/80",
         "area=60/10/10/80,grid=5/5",
-        "area=60/10/10/80,reduce=monthly-max/area-mean",
+        "area=60/10/10/80,reduce=daily-max/area-mean",
     ],
 )
 def test_it_extracts_what_a_full_install_does(plain, run_cli, asked, where):
