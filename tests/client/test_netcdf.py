@@ -62,6 +62,7 @@ CASES = {
     "runs that overlap": lambda: numbered(
         *crossed(runs([0, 1], [0, 24, 48]), FORECAST, number=MEMBERS, levelist=LEVELS)
     ),
+    "uneven runs": lambda: numbered(*crossed(runs([0, 1, 2, 5, 6, 9], [0, 1, 3]), FORECAST)),
     "instant and mean": lambda: numbered((variable(), days(0, 1)), (RATE, days(0, 1))),
     "instant and total": lambda: numbered(
         (variable(axes=FORECAST), runs([0, 1], [0, 6])), (RAIN, runs([0, 1], [6]))
@@ -141,6 +142,14 @@ def test_xarray_finds_the_dataset(saved):
     with xr.open_dataset(path, decode_times=SECONDS, decode_timedelta=True) as file:
         for name, expected in result.to_xarray().items():
             xr.testing.assert_equal(file[name], expected, check_dim_order=False)
+
+
+def test_each_value_is_stored_once(tmp_path):
+    values = np.zeros((20_000, 2))
+    held = [(variable(model=f"m{n}"), days(*range(20_000)), values + n) for n in range(8)]
+    size = result_of(held).save(tmp_path / "out.nc").stat().st_size
+    assert size < 1.2 * 8 * values.nbytes
+    assert set(cdo("output", "-timmean", "-selname,2t_m5", tmp_path / "out.nc").split()) == {"5"}
 
 
 def test_cdo_selects_a_model_member_and_pressure(tmp_path):

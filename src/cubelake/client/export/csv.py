@@ -60,7 +60,10 @@ def _spelled(values: NDArray, kind: Kind) -> NDArray:
     """Floats get the shortest digits that read back the same. NaN and NaT are empty."""
     if kind == "text":
         return np.array(list(map(_quoted, values)), object)
-    if kind == "time":
+    if kind == "time" and not np.isnat(values).any():
+        text = orjson.dumps(np.ascontiguousarray(values), option=orjson.OPT_SERIALIZE_NUMPY)
+        text = text[2:-2].replace(b'","', b",").replace(b"T", b" ")
+    elif kind == "time":  # several times as slow
         text = (
             b",".join(values.astype("S").tolist()).replace(b"NaT", b"").replace(b"T", b" ") + b","
         )

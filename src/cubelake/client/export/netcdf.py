@@ -1,7 +1,7 @@
 """A Dataset as a NetCDF file that both xarray and CDO read whole.
 
 CDO knows one time, one vertical and one horizontal axis. A variable with more is hidden from it,
-and written again as a variable for each model, member and so on.
+and shown again, without a second copy, as a variable for each model, member and so on.
 """
 
 import itertools
@@ -9,17 +9,16 @@ import math
 import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
 
 import netCDF4
 import numpy as np
 import xarray as xr
 
+from cubelake.client.export.aliases import Alias, Index, add_aliases, evenly_spaced
 from cubelake.client.export.dataset import A_TIME, TIME_ENCODING, chunk_shape, for_saving
 from cubelake.client.export.places import HORIZONTAL
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
-from cubelake.model.arrays import Ints
 from cubelake.model.moments import duration_text
 
 BLOCK_VALUES = 1 << 21
@@ -31,41 +30,23 @@ _PLACE = ("latitude", "longitude")
 _FOR_CF = (*_PLACE, "station", "time", *RUNS_AND_STEPS)
 
 
-class _Stored(NamedTuple):
-    """A variable of the file. Its values are read from `source` a block at a time."""
-
-    name: str
-    source: xr.Variable
-    attributes: dict[str, str]
-    rows: Ints | None = None  # for each valid time, its place in runs times steps, or -1
-
-    @property
-    def dimensions(self) -> tuple:
-        return self.source.dims if self.rows is None else (VALID, *self.source.dims[2:])
-
-    def block(self, some: slice) -> np.ndarray:
-        if self.rows is None:
-            return self.source.values[some]
-        rows = self.rows[some]
-        block = self.source.values[np.divmod(rows, self.source.shape[1])]
-        block[rows < 0] = np.nan
-        return block
-
-
 def write_netcdf(result: Extraction, path: Path, progress: Progress | None) -> None:
     dataset = for_saving(result, progress)
     times = RUNS_AND_STEPS if "step" in dataset.dims else ("time",)
     dataset = dataset.transpose(*times, ..., missing_dims="ignore")
     if times == RUNS_AND_STEPS:
         dataset = _with_valid_times(dataset)
-    stored = [each for name in dataset.data_vars for each in _stored(dataset, str(name))]
+    parts = {str(name): list(_parts(dataset, str(name))) for name in dataset.data_vars}
     _write_coordinates(dataset, path)
     with netCDF4.Dataset(path, "a") as file:
         for name, size in dataset.sizes.items():
             if name not in file.dimensions:
                 file.createDimension(str(name), size)
-        for each in stored:
-            _write_values(file, each)
+        for name, own in parts.items():
+            _write_values(file, dataset[name], hidden=bool(own))
+    if any(parts.values()):
+        sizes = {str(name): size for name, size in dataset.sizes.items()}
+        add_aliases(path, itertools.chain(*parts.values()), sizes)
 
 
 def _with_valid_times(dataset: xr.Dataset) -> xr.Dataset:
@@ -82,7 +63,8 @@ def _with_valid_times(dataset: xr.Dataset) -> xr.Dataset:
     return dataset.assign_coords(added)
 
 
-def _stored(dataset: xr.Dataset, name: str) -> Iterator[_Stored]:
+def _parts(dataset: xr.Dataset, name: str) -> Iterator[Alias]:
+    """None, if CDO can read the variable as it is."""
     whole = dataset[name]
     plain = {"time", *RUNS_AND_STEPS, *HORIZONTAL}
     plain |= {str(axis) for axis in whole.dims if whole[axis].attrs.get("axis") == "Z"}
@@ -90,11 +72,8 @@ def _stored(dataset: xr.Dataset, name: str) -> Iterator[_Stored]:
     by_valid_time = VALID in dataset.dims
     if by_valid_time and dataset.sizes[VALID] < dataset["time"].size:  # the runs overlap
         further.append(min(RUNS_AND_STEPS, key=dataset.sizes.__getitem__))
-    labels = whole.attrs | {"coordinates": _coordinates_of(whole, name)}
     if not further and not by_valid_time:
-        yield _Stored(name, whole.variable, labels)
         return
-    yield _Stored(name, whole.variable, labels | HIDDEN)
     taken = set(map(str, dataset.variables))
     for places in itertools.product(*(range(dataset.sizes[axis]) for axis in further)):
         chosen = dict(zip(further, places, strict=True))
@@ -111,13 +90,33 @@ def _stored(dataset: xr.Dataset, name: str) -> Iterator[_Stored]:
         taken.add(own)
         located = [each for each in _PLACE if each in part.coords and each not in part.dims]
         labels = whole.attrs | keys | {"part_of": name, "coordinates": " ".join(located)}
-        rows = None
+        there: Index = tuple(chosen.get(str(axis), slice(None)) for axis in whole.dims)
+        dimensions, pieces = tuple(map(str, part.dims)), [(slice(None), there)]
         if by_valid_time:
             labels["cell_methods"] = labels.get("cell_methods", "").replace("time:", f"{VALID}:")
-            rows = np.full(dataset.sizes[VALID], -1)
-            valid = part["time"].values.ravel()
-            rows[dataset[VALID].values.searchsorted(valid)] = np.arange(len(valid))
-        yield _Stored(own, part.variable, labels, rows)
+            dimensions, pieces = (VALID, *dimensions[2:]), list(_by_valid_time(dataset, there))
+        yield Alias(own, name, dimensions, labels, pieces)
+
+
+def _by_valid_time(dataset: xr.Dataset, there: Index) -> Iterator[tuple[slice, Index]]:
+    """Of the runs and steps that `there` takes, a line at a time along whichever are more."""
+    places = dataset[VALID].values.searchsorted(dataset["time"].values)
+    runs, steps = (
+        np.atleast_1d(np.arange(size)[taken]).tolist()
+        for size, taken in zip(places.shape, there, strict=False)
+    )
+    if len(runs) <= len(steps):
+        for run in runs:
+            for here, some in evenly_spaced(places[run, steps]):
+                yield here, (run, _shifted(some, steps[0]), *there[2:])
+    else:
+        for step in steps:
+            for here, some in evenly_spaced(places[runs, step]):
+                yield here, (_shifted(some, runs[0]), step, *there[2:])
+
+
+def _shifted(some: slice, by: int) -> slice:
+    return slice(some.start + by, some.stop + by)
 
 
 def _coordinates_of(whole: xr.DataArray, name: str) -> str:
@@ -161,16 +160,17 @@ def _chunks(shape: Sequence[int]) -> tuple[int, ...]:
     return chunk_shape(shape, CHUNK_VALUES)
 
 
-def _write_values(file: netCDF4.Dataset, stored: _Stored) -> None:
-    length, *rest = (len(file.dimensions[axis]) for axis in stored.dimensions)
-    row = math.prod(rest)
-    chunks = _chunks((length, *rest))
+def _write_values(file: netCDF4.Dataset, whole: xr.DataArray, hidden: bool) -> None:
+    name, chunks = str(whole.name), _chunks(whole.shape)
     variable = file.createVariable(
-        stored.name, "f8", stored.dimensions, fill_value=np.nan, chunksizes=chunks
+        name, "f8", tuple(map(str, whole.dims)), fill_value=np.nan, chunksizes=chunks
     )
     variable.set_auto_maskandscale(False)
-    variable.setncatts({name: text for name, text in stored.attributes.items() if text})
-    stride = chunks[0] * max(1, BLOCK_VALUES // (row * chunks[0]))
-    for start in range(0, length, stride):
-        some = slice(start, min(start + stride, length))
-        variable[some] = stored.block(some)
+    labels = (
+        whole.attrs | {"coordinates": _coordinates_of(whole, name)} | (HIDDEN if hidden else {})
+    )
+    variable.setncatts({key: text for key, text in labels.items() if text})
+    stride = chunks[0] * max(1, BLOCK_VALUES // (math.prod(whole.shape[1:]) * chunks[0]))
+    for start in range(0, len(whole), stride):
+        some = slice(start, min(start + stride, len(whole)))
+        variable[some] = whole.values[some]
