@@ -1,5 +1,6 @@
 """How a command reaches its LAKE."""
 
+import gc
 import socket
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -44,7 +45,11 @@ def open_lake(
     even_if_down: bool = False,
 ) -> "cubelake.Lake":
     given = click.get_current_context().meta
-    connected = cubelake.connect(lake, site, given["token"], given["ca"], timeouts=timeouts)
+    gc.disable()  # Modules are no garbage, and looking through them takes a tenth of a short run.
+    connect = cubelake.connect
+    gc.freeze()
+    gc.enable()
+    connected = connect(lake, site, given["token"], given["ca"], timeouts=timeouts)
     # The client would keep trying for a while, as it should when a gateway restarts.
     if not even_if_down and Path(lake, "run", "lock").exists() and not _listens(connected):
         cluster = local_cluster(lake)

@@ -8,8 +8,6 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-import psutil
-
 PROCESS = Path("/proc/self")
 ON_DISK = "/var/tmp"  # by convention it outlasts a restart, so it is not in memory
 _LIMIT_FILES = ("memory.max", "memory.high", "memory.limit_in_bytes")
@@ -23,6 +21,8 @@ class _Mount(NamedTuple):
 
 def memory_allowed() -> int:
     """Bytes: the least that the machine, any control group above this process, or Slurm gives."""
+    import psutil
+
     limits = [psutil.virtual_memory().total, *_control_group_limits(), *_slurm_limits(os.environ)]
     if hasattr(psutil, "RLIMIT_DATA"):
         limits.append(psutil.Process().rlimit(psutil.RLIMIT_DATA)[0])

@@ -32,8 +32,8 @@ class Cells(msgspec.Struct, array_like=True):
     latitude: bytes  # float64 for each column
     longitude: bytes
     order: bytes | None = None  # int64 columns in the order asked, duplicates kept
-    grid: GridSpec | None = None  # for an area, and in a listing of keys
     areas: bytes | None = None  # on an unstructured grid, float64 m² for each column
+    grid: GridSpec | None = None  # for an area, and in a listing of keys
     rim: bytes | None = None  # there, float64 latitudes and then longitudes of the cells around
     blend: "Blend | None" = None
 

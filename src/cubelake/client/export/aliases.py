@@ -46,7 +46,7 @@ def evenly_spaced(places: Ints) -> Iterator[tuple[slice, slice]]:
     bends = np.append(np.flatnonzero(np.diff(steps)) + 1, len(places) - 1)
     start = 0
     while start < len(places):
-        last = int(bends[min(bends.searchsorted(start, "right"), len(bends) - 1)])
+        last = int(bends[min(int(bends.searchsorted(start, "right")), len(bends) - 1)])
         step = int(steps[start]) if last > start else 1
         yield slice(int(places[start]), int(places[last]) + 1, step), slice(start, last + 1)
         start = last + 1

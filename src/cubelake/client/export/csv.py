@@ -1,5 +1,6 @@
 """The table of a Result as CSV. A label is spelled once, however many rows repeat it."""
 
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -12,22 +13,24 @@ from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import natural
 
 ALWAYS = ("model", "experiment", "levelist", "number")  # CSV has no place for attributes.
+FIRST_TIME, LAST_TIME = np.array(["0001", "9999"], "M8[s]")  # of those that orjson writes
+ROWS_AT_ONCE = 1024  # whose text stays in the processor's cache
 
 
 def write_csv(result: Extraction, path: Path, progress: Progress | None) -> None:
     """A partial result has two more columns, and ends with a row for each missing range."""
     table = Table(result, ALWAYS)
     marks = ["partial", "missing"] * result.partial
-    with path.open("wb") as file:
-        file.write(b",".join(map(_quoted, [*table.columns, *marks])) + b"\n")
+    with path.open("w", encoding="utf-8", newline="") as file:
+        file.write(",".join(map(_quoted, [*table.columns, *marks])) + "\n")
         for block in table.blocks(progress):
-            file.write(_rows(block, table.columns, b",true,\n" if marks else b"\n"))
+            file.writelines(_rows(block, table.columns, ",true,\n" if marks else "\n"))
         for missing in result.missing:
-            file.write(b"," * len(table.columns) + b"true," + _quoted(str(missing)) + b"\n")
+            file.write("," * len(table.columns) + f"true,{_quoted(str(missing))}\n")
 
 
-def _rows(block: Block, columns: dict[str, Kind], end: bytes) -> bytes:
-    """Each column is an array of bytes objects, which broadcasts to [time, place]."""
+def _rows(block: Block, columns: dict[str, Kind], end: str) -> Iterator[str]:
+    """Each column is an array of texts, which broadcasts to [time, place]."""
     shape = block.by_value["value"].shape
     parts: list[NDArray] = []
     for name, kind in columns.items():
@@ -38,21 +41,23 @@ def _rows(block: Block, columns: dict[str, Kind], end: bytes) -> bytes:
         elif name in block.by_place:
             own = _spelled(block.by_place[name], kind)[None]
         else:
-            own = _constant(_quoted(block.same[name]) if name in block.same else b"")
-        parts += [own, _constant(b",")]
+            own = _constant(_quoted(block.same[name]) if name in block.same else "")
+        parts += [own, _constant(",")]
     parts[-1] = _constant(end)
     joined = parts[:1]
-    for part in parts[1:]:
+    for part in parts[1:]:  # Neighbours are joined once where they repeat together.
         together = np.broadcast_shapes(joined[-1].shape, part.shape)
         if together != shape or joined[-1].size == part.size == 1:
             joined[-1] = joined[-1] + part
         else:
             joined.append(part)
     rows = np.stack(np.broadcast_arrays(*joined), axis=-1).reshape(-1, len(joined))
-    return b"".join((rows if block.kept is None else rows[block.kept]).ravel().tolist())
+    rows = rows if block.kept is None else rows[block.kept]
+    for start in range(0, len(rows), ROWS_AT_ONCE):
+        yield "".join(rows[start : start + ROWS_AT_ONCE].ravel().tolist())
 
 
-def _constant(text: bytes) -> NDArray:
+def _constant(text: str) -> NDArray:
     return np.array([[text]], object)
 
 
@@ -60,24 +65,33 @@ def _spelled(values: NDArray, kind: Kind) -> NDArray:
     """Floats get the shortest digits that read back the same. NaN and NaT are empty."""
     if kind == "text":
         return np.array(list(map(_quoted, values)), object)
-    if kind == "time" and not np.isnat(values).any():
-        text = orjson.dumps(np.ascontiguousarray(values), option=orjson.OPT_SERIALIZE_NUMPY)
-        text = text[2:-2].replace(b'","', b",").replace(b"T", b" ")
-    elif kind == "time":  # several times as slow
-        text = (
-            b",".join(values.astype("S").tolist()).replace(b"NaT", b"").replace(b"T", b" ") + b","
-        )
-    else:
-        text = orjson.dumps(np.ascontiguousarray(values), option=orjson.OPT_SERIALIZE_NUMPY)
-        text = (text[1:-1] + b",").replace(b".0,", b",").replace(b"null", b"")
-    spelled = np.fromiter(text.split(b","), object, len(values))
+    if kind == "time":
+        rare = (values < FIRST_TIME) | (values >= LAST_TIME)
+        times = np.where(rare | np.isnat(values), FIRST_TIME, values)
+        spelled = _array(_listed(times)[1:-1].replace("T", " ").split('","'))
+        spelled[rare] = [str(own).replace("T", " ") for own in values[rare]]
+        spelled[np.isnat(values)] = ""
+        return spelled
+    spelled = _array(_listed(values).split(","))
     if kind == "float":
-        spelled[np.isposinf(values)], spelled[np.isneginf(values)] = b"inf", b"-inf"
+        whole = (values == np.rint(values)) & (np.abs(values) < 1e15) & (values != 0)
+        spelled[whole] = _array(_listed(values[whole].astype(np.int64)).split(","))
+        spelled[(values == 0) & ~np.signbit(values)], spelled[np.isnan(values)] = "0", ""
+        spelled[np.isposinf(values)], spelled[np.isneginf(values)] = "inf", "-inf"
     return spelled
 
 
-def _quoted(text: str) -> bytes:
+def _listed(values: NDArray) -> str:
+    text = orjson.dumps(np.ascontiguousarray(values), option=orjson.OPT_SERIALIZE_NUMPY)
+    return text.decode()[1:-1]
+
+
+def _array(texts: list[str]) -> NDArray:
+    return np.fromiter(texts, object, len(texts))
+
+
+def _quoted(text: str) -> str:
     """A spreadsheet would run text that starts like a formula. An apostrophe keeps it text."""
     formula = text.lstrip().startswith(("=", "+", "-", "@")) or text.startswith(("\t", "\r"))
     text = f"'{text}" if formula and natural(text)[0] else text
-    return b'"' + text.replace('"', '""').encode() + b'"'
+    return '"' + text.replace('"', '""') + '"'

@@ -12,6 +12,7 @@ from cubelake.client.scratch import memory_allowed, scratch_folder
 from cubelake.errors import TooLarge
 
 MEMORY_SHARE = 0.25
+SURELY_ALLOWED = 4 << 20  # bytes, for which nobody need look the limit up
 
 
 @functools.cache
@@ -23,12 +24,12 @@ class Budget:
     """The bytes of one answer that may still be put in memory."""
 
     def __init__(self, limit: int | None) -> None:
-        self._left = default_memory_limit() if limit is None else limit
+        self._limit, self._used = limit, 0
 
     def matrix(self, rows: int, cells: int) -> NDArray[np.float64]:
         size = rows * cells * 8
-        if size <= max(self._left, 0):
-            self._left -= size
+        if not size or self._allows(self._used + size):
+            self._used += size
             return np.empty((rows, cells))  # NumPy asks for huge pages from 4 MB up
         folder = scratch_folder()
         with tempfile.TemporaryFile(prefix="cubelake-", dir=folder) as file:
@@ -40,6 +41,11 @@ class Budget:
                     f"({error.strerror}); point TMPDIR at a larger disk, or ask for less"
                 ) from error
             return np.ndarray((rows, cells), np.float64, mmap.mmap(file.fileno(), size))
+
+    def _allows(self, size: int) -> bool:
+        if self._limit is not None:
+            return size <= self._limit
+        return size <= SURELY_ALLOWED or size <= default_memory_limit()
 
 
 def _reserve(descriptor: int, size: int) -> None:
