@@ -125,7 +125,9 @@ def test_netcdf_and_zarr_read_back_the_same(partial, tmp_path, suffix):
         with xr.open_dataset(path, decode_times=SECONDS, decode_timedelta=True) as saved:
             dataset = result.to_xarray()
             parts = [name for name, own in saved.items() if "part_of" in own.attrs]
-            xr.testing.assert_equal(saved.drop_vars(parts).load(), dataset, check_dim_order=False)
+            order = list(dataset.dims)
+            found = saved.drop_vars(parts).load().transpose(*order)
+            xr.testing.assert_equal(found, dataset.transpose(*order))
             assert saved.attrs == result.to_xarray().attrs
     assert [path.name for path in tmp_path.iterdir()] == [f"out.{suffix}"]
 
