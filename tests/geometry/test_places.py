@@ -67,7 +67,9 @@ def test_halving_the_cells_quarters_the_error():
     latitude, longitude = random.uniform(-80, 80, 5000), random.uniform(0, 360, 5000)
     for nside in (16, 32):
         spec, *centres = healpix(nside, "nested")
-        _, corners, weights = stencil_of(grids.get(spec), Found(latitude, latitude, longitude), "linear")
+        _, corners, weights = stencil_of(
+            grids.get(spec), Found(latitude, latitude, longitude), "linear"
+        )
         blended = (to_vectors(*centres)[corners, 0] * weights).sum(axis=1)
         errors.append(np.abs(blended - to_vectors(latitude, longitude)[:, 0]).mean())
     assert errors[0] / errors[1] == pytest.approx(4, rel=0.1)

@@ -66,6 +66,7 @@ def test_codes_directions_and_missing_cells_are_not_taken_for_numbers(lake, tmp_
     assert got.sst.sel(longitude=slice(None, 2.9)).notnull().all()
     assert got.sst.sel(longitude=slice(3.1, None)).isnull().all()
     assert abs(got.sst - smooth(got.latitude, got.longitude)).max() < 0.2
+    assert result.plot(tmp_path / "a.png").stat().st_size
     table = pd.read_csv(result.save(tmp_path / "a.csv"))
     assert set(table.interpolation[table.variable == "sst"]) == {"linear"}
 

@@ -10,6 +10,7 @@ import cubelake
 from cubelake import grib
 from cubelake.client.lazy.fields import Source
 from cubelake.grib.synthetic import climate_field
+from tests import gribs
 from tests.frontends import holdings as ensemble
 from tests.gridded.holdings import BOX, DAYS, EVERY, daily, field, request
 
@@ -94,8 +95,8 @@ def test_members_levels_and_models_are_dimensions(lake, answers):
     expected = [grib.decode(ensemble.forecast(6, z, 2))[4 * 36 + 1] for z in ensemble.LEVELS]
     assert np.array_equal(profile, expected, equal_nan=True) and answers == [3]
     with pytest.raises(cubelake.BadRequest, match="h4-nested"):
-        lake.open_dataset({"class": "d1", "param": "2t"})
-    both = lake.open_dataset({"class": "d1", "param": "2t"}, feature=POINT)["2t"]
+        lake.open_dataset({"class": "d1", "expver": 1, "param": "2t"})
+    both = lake.open_dataset({"class": "d1", "expver": 1, "param": "2t"}, feature=POINT)["2t"]
     assert both.count("time").values.tolist() == [[730], [5]]
 
 
@@ -138,17 +139,42 @@ def test_the_engine_opens_a_url_and_a_simulation_by_name(cluster, lake):
     assert list(view) == ["2t"] and np.array_equal(view["2t"].sel(**PARIS), paris(lake))
 
 
+def test_runs_months_and_joined_experiments_read_as_they_extract(lake):
+    runs = [
+        {"expver": "0030", "dataDate": day, "step": step}
+        for day in (20200101, 20200103)
+        for step in (0, 6, 24)
+    ]
+    lake.ingest([gribs.message(keys, grid="global_ll", seed=n) for n, keys in enumerate(runs)])
+    months = [DAYS[day] for day in (0, 31, 59)]
+    keys = {"stream": "clmn", "expver": "0031"}
+    lake.ingest([climate_field("ifs-fesom", "avg_2t", m, nside=4, keys=keys) for m in months])
+    for day, more in enumerate([{"activity": "baseline", "experiment": "hist"}] * 2 + [{}] * 2):
+        keys = {"expver": "0032"} | more
+        lake.ingest(climate_field("ifs-fesom", "2t", DAYS[day], nside=4, keys=keys))
+    joined = {"experiment": "hist/ssp3-7.0", "join": "experiment"}
+    for selector in (
+        {"expver": "0030", "date": "all", "step": "all"},
+        {"expver": "0031", "year": "all", "month": "all"},
+        {"expver": "0032", "date": "all"} | joined,
+    ):
+        [eager] = lake.extract(selector | {"area": "global"}).to_xarray().values()
+        [view] = lake.open_dataset(selector).values()
+        for part in ({}, {eager.dims[0]: -1}, dict.fromkeys(eager.dims, slice(1, None))):
+            xr.testing.assert_equal(view.isel(part).variable, eager.isel(part).variable)
+
+
 def test_a_view_stays_on_its_snapshot(lake):
     def fields(seed, days):
         return [climate_field("ifs-fesom", "msl", DAYS[d], nside=4, seed=seed) for d in days]
 
     lake.ingest(fields(1, range(3)))
-    before = lake.open_dataset({"model": "ifs-fesom"}, chunks={})
+    before = lake.open_dataset({"model": "ifs-fesom", "expver": 1}, chunks={})
     lake.ingest(fields(2, range(3)), supersede=True)
-    after = lake.open_dataset({"model": "ifs-fesom"}, chunks={})
+    after = lake.open_dataset({"model": "ifs-fesom", "expver": 1}, chunks={})
     old, new = (np.array(list(map(grib.decode, fields(seed, range(3))))) for seed in (1, 2))
     assert np.array_equal(after.msl - before.msl, new - old) and (new != old).any()
-    again = lake.open_dataset({"model": "ifs-fesom"}, as_of=before.attrs["snapshot"])
+    again = lake.open_dataset({"model": "ifs-fesom", "expver": 1}, as_of=before.attrs["snapshot"])
     assert np.array_equal(again.msl, old)
 
 
