@@ -66,3 +66,6 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [The simulator](simulator.md) | Greenlets under a simulated machine, so that the real client, faults and judge run unchanged |
 | [Following](following.md) | A subscriber holds a number for each site's log, and its gateway merges them |
 | [Projects](projects.md) | The holding site narrows its view, so that a hidden run is as if never saved |
+| [A light install](light-install.md) | NumPy and little else, with a second tile reader where there is no compiler |
+| [The lazy view](lazy-view.md) | One listing, then a request for each read, with tiles to bound what Dask wastes |
+| [Interpolation](interpolation.md) | The site picks cells and weights, and the client applies them |

@@ -42,6 +42,20 @@ runs overlap, they are also parted by run or by step, whichever are fewer.
 Zarr and `to_xarray()` have no parts. Values are written a block at a time, since xarray would copy a
 transposed array whole, and the array may be a file larger than memory.
 
+## Storing it once
+
+Twice the bytes was not needed after all. HDF5 has virtual datasets, which show a selection of another dataset,
+even in the same file, and the NetCDF library reads them as ordinary variables. It cannot write them, so h5py adds
+them afterwards. The whole variable is the real one, so that a reader without them loses only CDO's parts.
+
+| Two models, four variables, 10,957 days | Values | Copied parts | Virtual parts |
+| --- | --- | --- | --- |
+| A point | 0.7 MB | 1.9 MB | 1.1 MB |
+| 108 cells | 75.7 MB | 157.5 MB | 77.9 MB |
+
+CDO 2.1.1 took 1.3 s over one part's mean, and 2.2 s on its own plain copy. netCDF4 and h5netcdf read the parts from
+disk and from memory. netCDF-Java, and so Panoply, could not be fetched and is untried.
+
 ## What is still warned of
 
 The checker finds no error. Three of its recommendations are declined: `2t` starts with a digit (renaming

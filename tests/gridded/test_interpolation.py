@@ -19,7 +19,7 @@ KINDS = {"class": "od", "expver": "0010", "area": "52/-3/48/5", "grid": "0.25/1"
 
 @pytest.mark.parametrize("name", EVERY)
 def test_a_box_is_interpolated_from_the_cells_around_it(lake, name):
-    result = lake.extract(request(name, grid="0.5/0.25") | BOX)
+    result = lake.extract(request(name) | BOX, grid=(0.5, 0.25))
     got = result.to_xarray()["2t"]
     assert got.latitude.values.tolist() == np.arange(56, 43.9, -0.25).tolist()
     assert got.longitude.values.tolist() == np.arange(-8, 12.1, 0.5).tolist()

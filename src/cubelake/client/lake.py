@@ -144,15 +144,20 @@ class Lake:
         most_values: int | None = None,
         as_of: str | None = None,
         join: str | None = None,
+        grid: Any = None,
+        interpolation: str | None = None,
     ) -> Result:
         """Cut a feature out of every field that the request names.
 
         An answer of more than `most_values` raises TooLarge before its values arrive.
         With the `snapshot` of an earlier result as `as_of`, the lake is read as it was then.
         `join` names a key whose listed values make one series through time.
+        `grid` and `interpolation` are as in the request.
         """
         began = time.perf_counter()
-        query = encode_query(request, partial, feature, reduce, as_of, join)
+        query = encode_query(
+            request, partial, feature, reduce, as_of, join, grid=grid, interpolation=interpolation
+        )
         with reporting(progress, "extracting") as report:
             result = self._ask(
                 "/v1/extract",

@@ -25,6 +25,7 @@ def encode_query(
     reduce: Any = None,
     as_of: str | None = None,
     join: str | None = None,
+    **further: Any,
 ) -> bytes:
     """From a mapping, from MARS, JSON or YAML text, or from a Path to such text."""
     if isinstance(request, Query):  # Someone else's, so no file that it names is opened.
@@ -40,7 +41,7 @@ def encode_query(
     keys = jsonable(given)
     if reduce is not None and keys.setdefault("reduce", reduce) is not reduce:
         raise BadRequest("the request has a `reduce` already; give only one")
-    for name, value in (("as_of", as_of), ("join", join)):
+    for name, value in (("as_of", as_of), ("join", join), *further.items()):
         if value is not None and keys.setdefault(name, value) != value:
             raise BadRequest(f"the request has another `{name}` already; give only one")
     if feature is not None:

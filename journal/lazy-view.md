@@ -1,0 +1,38 @@
+# The lazy view
+
+## The problem
+
+Analysts' tools take a Dataset, and select afterwards. A 30-year simulation at nside 1024 is 1.1 TB a daily variable.
+
+## Choices
+
+| Question | Chosen | Otherwise |
+| --- | --- | --- |
+| What opening reads | One listing of keys, as ranges, with each grid's description | A Zarr store would fix the chunks, and so never read just one cell |
+| Labels | The code of `to_xarray`, given arrays that read later | A second set of rules, which would drift |
+| Coordinates | Worked out from a cell's index when read | 300 MB at nside 1024, in every Dask task |
+| Asking for cells | Their centres as points, or a box past 20,000; the indices that come back are checked | A new feature by index, which older sites would refuse |
+| Absent combinations | Every read is partial, and the view checks that what it listed arrived | A request is a cross product and a view need not be, so whole answers would be refused |
+
+Cells that share a centre, as at a pole, cannot be told apart by a point. The check on indices notices, and the
+read is repeated as a box. Plans were not kept for requests with `as_of`, which every read of a view is. They now are.
+
+## Dask
+
+The guess was that Dask passes any selection down. It passes slices and integers, and only along a straight chain of
+tasks. Two stations from chunks of `{"time": 365}` read every cell: 560,640 values for 1,460. So does a time slice
+that covers whole chunks, if it comes before the point.
+
+| Option | Outcome |
+| --- | --- |
+| A subclass of Dask's array that selects first | xarray refuses to mix array types in one computation |
+| A wrapper that turns into a Dask array when used | The Dataset would have no `chunks` |
+| **Tiles of 1,024 cells or more, at most 768 a grid, as preferred chunks** | The waste is bounded by a tile, and a whole map is that many requests |
+
+Without `chunks`, or with `.chunk` after selecting, every selection is exact.
+
+Two views of one simulation at different snapshots had the same Dask names, since xarray derives those from the
+arguments. `lake.open_dataset` therefore takes its snapshot first. Through `engine="cubelake"` give `as_of` to tell
+two such views apart.
+
+xclim walks `Dataset.indexes`, which fails for an index that has no pandas form, so the index of cells offers a range.
