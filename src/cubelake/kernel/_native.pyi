@@ -42,53 +42,6 @@ def series_tile(floats: Buffer, /) -> bytes: ...
 def decode_tile(
     tile: Buffer, out: NDArray[np.float64], rows: int, cells: int, spans: NDArray[np.int64], /
 ) -> None: ...
-def survey(
-    fds: NDArray[np.int32],
-    offsets: NDArray[np.int64],
-    message_lengths: NDArray[np.int64],
-    index_lengths: NDArray[np.int64],
-    seals: NDArray[np.uint32],
-    status: NDArray[np.uint8],
-    scalings: NDArray[np.void],
-    cells: NDArray[np.int64],
-    /,
-) -> None: ...
-def band_capacity(steps: int, cells: int, /) -> int: ...
-def write_band(
-    fds: NDArray[np.int32],
-    offsets: NDArray[np.int64],
-    message_lengths: NDArray[np.int64],
-    index_lengths: NDArray[np.int64],
-    seals: NDArray[np.uint32],
-    status: NDArray[np.uint8],
-    start: int,
-    stop: int,
-    seed: int,
-    offset: int,
-    room: NDArray[np.uint8],
-    entries: NDArray[np.void],
-    blocks: NDArray[np.uint32],
-    /,
-) -> int: ...
-def write_integers(
-    integers: NDArray[np.uint32],
-    steps: int,
-    cells: int,
-    start: int,
-    seed: int,
-    offset: int,
-    room: NDArray[np.uint8],
-    entries: NDArray[np.void],
-    /,
-) -> int: ...
-def gather(
-    slices: tuple[tuple[tuple[int, int, int, bytes], int, int, int], ...],
-    strips: NDArray[np.int64],
-    cells: int,
-    status: NDArray[np.uint8],
-    /,
-) -> tuple[bytes, int, int]: ...
-def runs_are_intact(seed: int, place: int, entries: NDArray[np.void], runs: Buffer, /) -> bool: ...
 def run_sums(
     values: NDArray[np.float64],
     width: int,

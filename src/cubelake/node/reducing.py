@@ -8,7 +8,6 @@ import msgspec
 import numpy as np
 
 from cubelake import buffers, kernel
-from cubelake.kernel.segments import RUN_STEPS
 from cubelake.model.arrays import Ints, aranges
 from cubelake.model.pieces import (
     COUNT,
@@ -32,7 +31,7 @@ from cubelake.reductions import wire
 from cubelake.reductions.aggregator import VALUES, States
 from cubelake.reductions.area import within
 from cubelake.reductions.blocks import Split, fold_blocks, split_runs
-from cubelake.reductions.cascade import Cascade, Partial
+from cubelake.reductions.cascade import RUN_STEPS, Cascade, Partial
 from cubelake.transport import Reply
 
 CHUNK_VALUES = 1 << 20  # decoded at once

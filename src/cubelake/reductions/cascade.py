@@ -15,6 +15,8 @@ from cubelake.reductions.aggregator import COVER, VALUES, Aggregator, Factors, S
 from cubelake.reductions.area import entries_of, fold_cells
 from cubelake.reductions.exact import rounded
 
+RUN_STEPS = 256  # Sealed fields are read for about this many steps at a time.
+
 Columns = tuple[int, int]  # [start, stop) of the cells that are read, or of the regions
 
 

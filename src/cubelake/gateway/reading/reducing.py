@@ -18,7 +18,6 @@ from cubelake.gateway.reading.masks import unpack_ranges
 from cubelake.gateway.reading.plan import Plan
 from cubelake.gateway.site import Site
 from cubelake.geometry.regions.selection import in_columns, only_within
-from cubelake.kernel.segments import RUN_STEPS
 from cubelake.model.answer import Buffer, Partials, frame_head
 from cubelake.model.arrays import Ints
 from cubelake.model.job import PartialHead
@@ -27,7 +26,7 @@ from cubelake.model.regions import ranges_between
 from cubelake.node.calls import Read
 from cubelake.query.selection import distinct
 from cubelake.reductions import wire
-from cubelake.reductions.cascade import Cascade, Ground, Program
+from cubelake.reductions.cascade import RUN_STEPS, Cascade, Ground, Program
 from cubelake.reductions.planning import plan_reduction
 from cubelake.reductions.planning.portions import Portion, work_of
 

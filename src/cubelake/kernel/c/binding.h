@@ -6,7 +6,6 @@
 
 #include "extract.h"
 
-extern PyMethodDef segment_methods[];
 extern PyMethodDef sheet_methods[];
 
 static inline PyObject *fail(const char *cause) {

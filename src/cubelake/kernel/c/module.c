@@ -178,7 +178,6 @@ PyMODINIT_FUNC PyInit__native(void) {
     ccsds_init();
     strips_init();
     PyObject *module = PyModule_Create(&definition);
-    if (module && PyModule_AddFunctions(module, segment_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, sheet_methods) < 0) Py_CLEAR(module);
     return module;
 }

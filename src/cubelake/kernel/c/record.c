@@ -48,18 +48,3 @@ VECTORISED uint8_t *write_record(const uint32_t *integers, CellSet present, unsi
     if (present == UINT16_MAX) return encode_record(integers, UINT16_MAX, STRIP_CELLS, to);
     return encode_record(integers, present, cells, to);
 }
-
-uint8_t *write_some_cells(const Record *record, CellSet wanted, uint8_t *to) {
-    uint32_t integers[STRIP_CELLS];
-    unsigned cells = 0, count = 0;
-    CellSet present = 0;
-    for (unsigned cell = 0; cell < STRIP_CELLS; cell++) {
-        if (!has_cell(wanted, cell)) continue;
-        if (has_cell(record->present, cell)) {
-            integers[count++] = record_integer(record, cell);
-            present |= 0x8000 >> cells;
-        }
-        cells++;
-    }
-    return write_record(integers, present, cells, to);
-}

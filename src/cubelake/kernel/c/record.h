@@ -1,6 +1,5 @@
-/* A record: up to 16 neighbouring cells of one field, as offsets from a base. The series copy
- * stores records, and tiles carry them unchanged. docs/series-copy.md describes the format.
- * All buffers need SLACK. */
+/* A record: up to 16 neighbouring cells of one field, as offsets from a base. Tiles of strips
+ * carry them. All buffers need SLACK. */
 #pragma once
 
 #include "bitpack.h"
@@ -44,18 +43,7 @@ INLINE Record parse_record(const uint8_t *at, unsigned cells) {
     return record;
 }
 
-/* `integers` are those of the present cells. These two return where the new record ends. */
+/* `integers` are those of the present cells. Returns where the new record ends. */
 uint8_t *write_record(const uint32_t *integers, CellSet present, unsigned cells, uint8_t *to);
-
-/* Writes the record of the `wanted` cells alone, in whichever form suits them. */
-uint8_t *write_some_cells(const Record *record, CellSet wanted, uint8_t *to);
-
-/* The integer of a present cell. */
-INLINE uint32_t record_integer(const Record *record, unsigned cell) {
-    unsigned rank = record->present == first_cells(STRIP_CELLS)
-                        ? cell
-                        : (unsigned)__builtin_popcount(record->present & first_cells(cell));
-    return record->base + read_bits(record->offsets, rank * record->width, record->width);
-}
 
 INLINE bool has_cell(CellSet set, unsigned cell) { return set & 0x8000 >> cell; }

@@ -26,12 +26,6 @@ INLINE double scale_value(const Factors *factors, uint32_t integer) {
     return SCALED(factors, (double)integer);
 }
 
-/* Whether their factors differ only in the reference. */
-INLINE bool same_scales(const Scaling *one, const Scaling *other) {
-    return one->binary_scale == other->binary_scale &&
-           one->decimal_scale == other->decimal_scale && one->constant == other->constant;
-}
-
 void scale_values(const Scaling *scaling, uint32_t base, const uint32_t *integers, size_t count,
                   double *out);
 
