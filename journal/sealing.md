@@ -71,8 +71,9 @@ a volume's steps expire within minutes of each other, so nothing is rewritten.
 - A stripe was destroyed in the seconds between its entry and the freeing of its copies, while a long request ran. Reads called
   the fields lost though the copies were still there, because adopting them waited behind that request. Repair now adopts them at once.
   For about a second a read can still say `lost`.
-- Nothing else in the first 19 seeds. The two bugs before that were found by cluster tests: an argument evaluated after the `pop`
-  that it depended on, and a count of lost fields that outlived its stripe.
+- Nothing else of sealing in the first 25 seeds. Cluster tests found three more: an argument evaluated after the `pop` that it
+  depended on, a count of lost fields that outlived its stripe, and a stripe that was sealed again because one pass of repair had
+  fallen short. That would have rewritten a site for a swapped disk, so it now takes `repair_after` of failing.
 
 The census gives a stripe the number of copies that would survive the same losses, and counts a shard only if it equals the
 encoding of the decoded body.

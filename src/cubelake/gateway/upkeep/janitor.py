@@ -63,7 +63,7 @@ class Janitor:
         self._open: set[int] = set()  # volumes, at the last look
         self._unchecked: set[int] = set()  # volumes that have closed since
         self._lake = ""
-        self._was_idle = False
+        self._was_idle, self._next_rebalance = False, 0.0
         self._replica_changes = 0
         self._checkpoint_bytes = 0
         self._next_checkpoint = 0.0
@@ -109,9 +109,12 @@ class Janitor:
             repairer.stripes.moves or len(repairer.worklist) or len(self.strays.worklist)
         )
         was_idle, self._was_idle = self._was_idle, is_idle  # Heartbeats have brought the new sizes.
-        if is_idle and was_idle and self._view is site.view and site.siblings_agree():
+        is_due = was_idle and runtime().monotonic() >= self._next_rebalance
+        if is_idle and is_due and self._view is site.view and site.siblings_agree():
+            self._next_rebalance = runtime().monotonic() + site.settings.scrub_pause
             for number, giver, taker in balance.moves(site.view, site.nodes.health()):
                 repairer.stripes.moves[number], self._was_idle = (giver, taker), False
+                self._next_rebalance = 0.0
             repairer.worklist.add(list(repairer.stripes.moves))
 
     async def checkpoint(self) -> None:
@@ -210,6 +213,7 @@ class Janitor:
             if standing == before:
                 continue
             self._replica_changes += 1
+            self._next_rebalance = 0.0
             # A disk that has only just fallen silent calls for nothing yet.
             if standing.leaving or (before and standing.session):
                 repairs.add(view.volumes_on[disk], urgent=standing.leaving)

@@ -8,6 +8,7 @@ from cubelake.layout import Health, Sealed
 from cubelake.layout.sealed import underfilled
 
 MOVES_A_DISK = 8  # onto it, in one round
+GIVERS = 4  # the fullest disks, whose stripes are looked through
 LEAST_GAP = 1 << 20  # bytes between two disks. Their journals alone differ by less.
 
 
@@ -26,7 +27,7 @@ def moves(view: View, health: Health) -> Iterator[tuple[int, str, str]]:
 
     for taker in underfilled(disks):
         left = MOVES_A_DISK
-        for giver in sorted(disks, key=lambda disk: -fill(disk.name)):
+        for giver in sorted(disks, key=lambda disk: -fill(disk.name))[:GIVERS]:
             if not left or giver.used - taker.used < LEAST_GAP:
                 break
             for _, number, size, layout in sorted(_stripes_on(view, giver.name)):

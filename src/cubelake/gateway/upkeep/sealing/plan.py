@@ -67,7 +67,11 @@ class Decay(NamedTuple):
     lives_for: float  # until the last of the others expires
 
 
+def is_decayed(dead: float, size: int) -> bool:
+    return dead >= MOST_DEAD or (dead > 0 and size < CHEAP_BYTES)
+
+
 def is_worth_rewriting(decay: Decay, pause: float, grace: float) -> bool:
     """Not if all of it will be gone within `grace` anyway."""
-    cheap = decay.bytes < CHEAP_BYTES and decay.dead_for >= pause
-    return decay.lives_for > grace and (decay.dead >= MOST_DEAD or cheap)
+    has_waited = decay.dead >= MOST_DEAD or decay.dead_for >= pause
+    return is_decayed(decay.dead, decay.bytes) and has_waited and decay.lives_for > grace

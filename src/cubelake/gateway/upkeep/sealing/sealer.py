@@ -4,7 +4,7 @@ import itertools
 import logging
 import math
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from cubelake.errors import Conflict, CubelakeError, PeerBug
@@ -16,12 +16,14 @@ from cubelake.gateway.upkeep.sealing.plan import Decay, Unit
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.layout import Health, Sealed
 from cubelake.layout.sealed import Code, choose_shard_disks, site_code
+from cubelake.membership.node_link import NodeLink
 from cubelake.model.status import SealProgress
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
 JOBS_A_NODE = 2
-VOLUMES_A_LOOK, STRIPES_A_LOOK, FAMILIES_A_LOOK = 2048, 256, 64
+VOLUMES_A_LOOK, STRIPES_A_LOOK, FAMILIES_A_LOOK = 1024, 64, 16
+LOOK_GAP = 0.05  # The end of a job brings a look forward, but no closer to the last than this.
 ALONE_FROM, STUCK_FROM = 2, 4  # failures of a volume
 LONGEST_REST = 600.0
 HURRY_LASTS = 5.0
@@ -48,12 +50,13 @@ class Sealer:
         self._repair = repair
         self._site, self._strays, self._reclaim = site, strays, reclaim
         self._jobs: list[Job] = []
+        self._loads: Counter[NodeLink] = Counter()  # jobs, by builder
         self._busy: set[int] = set()  # volumes
         self._setbacks: dict[int, Setback] = {}  # by volume
         self._families: dict[int, int] = {}  # of volumes that wait
         self._live: dict[int, int] = {}  # fields, of volumes with expired ones
         self._dead_since: dict[int, float] = {}  # by stripe
-        self._broken: set[int] = set()  # stripes that repair cannot make whole
+        self._broken: dict[int, float] = {}  # since when repair cannot make a stripe whole
         self._to_review: OrderedDict[int, None] = OrderedDict()  # stripes
         self._to_merge: OrderedDict[int, None] = OrderedDict()  # families
         self._code: Code | None = None
@@ -61,6 +64,9 @@ class Sealer:
         self._obstacle: str | None = None
         self._unstarted: list[int] = []  # the oldest volume of each job that the last look left
         self._on_duty = False
+        self._looked = -math.inf
+        self._order = 0  # the last that hurried it
+        self._unseen = 0.0  # looks, until each stripe has had one since that order
 
     def take_over(self) -> None:
         self._on_duty, self._code = True, None
@@ -84,19 +90,27 @@ class Sealer:
 
     def review(self, stripe: int, *, broken: bool | None = None) -> None:
         self._to_review[stripe] = None
-        if broken is not None:
-            (self._broken.add if broken else self._broken.discard)(stripe)
+        if broken:
+            self._broken.setdefault(stripe, runtime().monotonic())
+        elif broken is not None:
+            self._broken.pop(stripe, None)
 
     def forget(self, number: int) -> None:
         for known in (self._live, self._dead_since, self._setbacks, self._families):
             known.pop(number, None)
-        self._broken.discard(number)
+        self._broken.pop(number, None)
 
     def hurry(self, before: int) -> SealProgress:
         """What is left to do for the volumes that are older than that one."""
         view, now = self._site.view, runtime().monotonic()
-        if now > self._hurried_until:
+        if before > self._order:  # All that failed gets another try.
             self._to_merge |= dict.fromkeys(view.stripes_of)
+            for number, (failures, _, why) in self._setbacks.items():
+                self._setbacks[number] = Setback(min(failures, STUCK_FROM - 1), now, why)
+            self._order = before
+            self._unseen = max(
+                len(self._to_review) / STRIPES_A_LOOK, len(self._to_merge) / FAMILIES_A_LOOK
+            )
         self._hurried_until = now + HURRY_LASTS
         self.look()
         unsealed = {number for number in view.unsealed if number < before} - view.staging()
@@ -104,18 +118,18 @@ class Sealer:
         oldest = [*self._unstarted, *(job.volumes[0] for job in self._jobs)]
         emptied = [n for n in view.empty_stripes() if not self.is_using(n)]
         waiting = len(unsealed.union(n for n in oldest if n < before).difference(stuck))
-        waiting += self._strays.count_replaced(before) + len(emptied)
+        waiting += self._strays.count_replaced(before) + len(emptied) + math.ceil(self._unseen)
         reasons = [f"volume {number}: {one.why}" for number, one in stuck.items()]
         return SealProgress(
             before, waiting, len(stuck), self._obstacle or next(iter(reasons), None)
         )
 
     def look(self) -> None:
-        site, self._unstarted = self._site, []
-        self._obstacle = self._why_not()
+        site, self._unstarted, self._looked = self._site, [], runtime().monotonic()
+        self._unseen = max(0, self._unseen - 1)
+        self._obstacle = self._why_not(health := site.nodes.health())
         if self._obstacle:
             return
-        health = site.nodes.health()
         if (code := site_code(health, site.nodes.copies)) != self._code:
             self._code = code
             self._to_review |= dict.fromkeys(itertools.chain(*site.view.stripes_of.values()))
@@ -127,13 +141,13 @@ class Sealer:
         for family in _in_turn(self._to_merge, FAMILIES_A_LOOK):
             self._merge(family, health)
 
-    def _why_not(self) -> str | None:
+    def _why_not(self, health: Health) -> str | None:
         site = self._site
         if not site.settings.sealing:
             return "the setting `sealing` is off"
         if site.catalog.format < 2:
             return "the site's upgrade is not finished"
-        if not (self._on_duty and site.siblings_agree()) or site.nodes.health().awaiting_disks:
+        if not (self._on_duty and site.siblings_agree()) or health.awaiting_disks:
             return "the gateways have yet to agree on the site's disks"
         return None
 
@@ -163,18 +177,23 @@ class Sealer:
                 del self._to_review[number]
                 continue
             outgrown = code.data > layout.data_shards or code.parity > layout.code.parity
-            if unit.fields < volume.fields:
+            if plan.is_decayed(1 - unit.fields / volume.fields, unit.bytes):
                 self._dead_since.setdefault(number, now)
             elif not (outgrown or number in self._broken):
                 del self._to_review[number]
                 continue
-            if outgrown or number in self._broken or self._has_decayed(unit, volume.fields):
+            # Unless the site has shrunk, repair may yet succeed, and is far cheaper.
+            patience = 0 if code.shards < len(layout.disks) else site.settings.repair_after
+            beyond_repair = self._broken.get(number, math.inf) + patience <= now
+            if outgrown or beyond_repair or self._has_decayed(unit, volume.fields):
                 free = tuple(filter(self._is_free, unit.volumes))
                 if free and self._busy.isdisjoint(unit.volumes):
                     yield volume.stripe.family, self._unit(number, free)
 
     def _has_decayed(self, unit: Unit, fields: int) -> bool:
         site, now = self._site, runtime().monotonic()
+        if unit.number not in self._dead_since:
+            return False
         lives_for = max(map(site.view.last_expiry, unit.volumes)) - site.nodes.now()
         decay = Decay(
             1 - unit.fields / fields, unit.bytes, now - self._dead_since[unit.number], lives_for
@@ -223,26 +242,32 @@ class Sealer:
         volumes = sorted(number for unit in units for number in unit.volumes)
         is_full = len(self._jobs) >= JOBS_A_NODE * len(health.disks)
         waits = is_small and any(job.is_small and job.family == family for job in self._jobs)
-        if is_full or waits or not (job := self._job_for(family, units, health)):
+        if is_full or waits or self._obstacle or not (job := self._job_for(family, units, health)):
             self._unstarted.append(volumes[0])
             return
         job.volumes, job.is_small = volumes, is_small
         self._jobs.append(job)
+        self._loads[job.builder] += 1
         self._busy.update(volumes)
         site.background.spawn(self._seal(job))
 
     def _job_for(self, family: int, units: list[Unit], health: Health) -> Job | None:
         """The node that builds is one that has the most of it already, unless those are busy."""
         site, size = self._site, sum(unit.bytes for unit in units)
-        view, loads = site.view, Counter(job.builder for job in self._jobs)
+        view, loads = site.view, self._loads
         held: Counter[str] = Counter()
         for unit in units:
             volume = view.volumes[unit.number]
             held.update(
                 dict.fromkeys(volume.disks or view.volumes[volume.sealed_in].disks, unit.bytes)
             )
-        roomy = {d.name for d in health.up() if d.writable and d.free > ROOM_A_BYTE * size}
-        nodes = site.nodes.answering(sorted(roomy.intersection(held) or roomy))
+
+        def roomy(names: Iterable[str]) -> dict[str, NodeLink]:
+            disks = (health.disks[name] for name in names if name in health.disks)
+            fit = (disk.name for disk in disks if disk.writable and disk.free > ROOM_A_BYTE * size)
+            return site.nodes.answering(fit)
+
+        nodes = roomy(held) or roomy(health.disks)
         idle = [disk for disk, node in nodes.items() if loads[node] < JOBS_A_NODE]
         if nodes and not idle:
             return None
@@ -274,9 +299,10 @@ class Sealer:
             self._note_failure(job, error)
         finally:
             self._jobs.remove(job)
+            self._loads -= Counter([job.builder])
             self._busy.difference_update(job.volumes)
         self._reclaim(job.stripe)
-        if job.stripe and self._on_duty:
+        if job.stripe and runtime().monotonic() > self._looked + LOOK_GAP:
             self.look()
 
     def _note_failure(self, job: Job, error: CubelakeError) -> None:
