@@ -7,7 +7,7 @@ import uvloop
 
 from cubelake.local.ports import reserve_port
 from cubelake.transport import Call, Credentials, Peer, Reply, Server
-from cubelake.transport.congestion import FILLER_BYTES, LongLink
+from cubelake.transport.congestion import FILLER_BYTES, LongLink, stop_pacing
 from cubelake.transport.connection import TRAILER_DELAY
 
 
@@ -96,3 +96,10 @@ def test_filler_crosses_only_a_long_link_and_neither_it_nor_a_trailer_is_a_reply
             assert peer.received // FILLER_BYTES == fillers
 
     uvloop.run(scenario())
+
+
+@pytest.mark.parametrize(("in_use", "asked"), [(b"bbr", [b"reno"]), (b"cubic", []), (b"dctcp", [])])
+def test_bulk_within_a_site_leaves_only_bbr(sender, in_use, asked):
+    sender.getsockopt = lambda *_: in_use.ljust(16, b"\0")
+    stop_pacing(sender)
+    assert sender.granted == asked

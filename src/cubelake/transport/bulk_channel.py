@@ -12,6 +12,7 @@ from typing import NamedTuple
 from cubelake.model.answer import Buffer
 from cubelake.runtime import runtime
 from cubelake.transport.call import Credentials
+from cubelake.transport.congestion import stop_pacing
 from cubelake.transport.connection import CONNECT_WAIT, PREFIX, Kind, Outcome
 
 LEAST_BYTES = 1 << 20
@@ -24,6 +25,7 @@ class Destination(NamedTuple):
     port: int
     credentials: Credentials
     certified_as: str
+    distant: bool
 
 
 class Carrier:
@@ -68,6 +70,8 @@ class Carrier:
         self._handle = runtime().connect((to.host, to.port), CONNECT_WAIT)
         if self._aborted:
             raise ConnectionAbortedError
+        if not to.distant:
+            stop_pacing(self._handle)
         self._socket = self._handle.dup()
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if context := to.credentials.client_tls:

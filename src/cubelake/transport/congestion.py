@@ -1,4 +1,4 @@
-"""Congestion control for replies that cross a long, lossy link."""
+"""Congestion control for replies that cross a long, lossy link, and for bulk within a site."""
 
 import asyncio
 import contextlib
@@ -16,6 +16,16 @@ LOOPBACK = ("127.", "::1")
 def leaves_machine(transport: asyncio.BaseTransport) -> bool:
     peer = transport.get_extra_info("peername")
     return bool(peer) and not peer[0].startswith(LOOPBACK)
+
+
+def stop_pacing(sock: socket.socket) -> None:
+    """For bulk within a site, where BBR's timer for each packet costs as much as encrypting it.
+
+    Any other choice of the machine's stays. Reno is the one that every user may ask for.
+    """
+    with contextlib.suppress(OSError, AttributeError):
+        if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
 class LongLink:

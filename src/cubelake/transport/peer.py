@@ -67,7 +67,7 @@ class Peer:
         self._certified_as = certified_as or host
         self._distant, self._widen = distant, distant and widen
         self._lines = [Line() for _ in range(lines)]
-        self._destination = Destination(name, host, port, credentials, self._certified_as)
+        self._destination = Destination(name, host, port, credentials, self._certified_as, distant)
         self._bulk_channel = BulkChannel(self._destination)
         self._ids = itertools.count()
         self.refused = False  # the last dial found the machine up and nothing listening
