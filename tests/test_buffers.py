@@ -57,3 +57,12 @@ held = take(GRAIN)
 held[0] = 1
 """
     assert subprocess.check_output([sys.executable, "-c", program]) == b"1\n"
+
+
+@pytest.mark.parametrize("size", [GRAIN, 2 * GRAIN - 1, 2 * GRAIN])
+def test_a_page_starts_where_it_is_asked_for(size):
+    recycler = Recycler()
+    for page_at in (0, 1, 77, buffers.PAGE + 1, size):
+        view = recycler.take(size, page_at)
+        assert len(view) == size
+        assert not (address(view) + page_at) % buffers.PAGE

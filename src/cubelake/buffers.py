@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import mmap
 import threading
 import time
 import weakref
@@ -9,6 +10,7 @@ from collections import deque
 
 import numpy as np
 
+PAGE = mmap.PAGESIZE
 GRAIN = 8 << 20  # smaller buffers are left to malloc, which recycles them itself
 MOST_IDLE_BYTES = 512 << 20
 KEPT_FOR = 5.0
@@ -23,6 +25,15 @@ def keep_freed_memory() -> None:
         mallopt(M_TRIM_THRESHOLD, KEPT_BY_MALLOC)
 
 
+def to_next_page(view: memoryview) -> int:
+    """The bytes from its start to that of a page of memory: 0 if it starts on one."""
+    return -np.frombuffer(view, np.uint8).ctypes.data % PAGE
+
+
+def _whole_grains(size: int) -> memoryview:
+    return np.empty(-(-size // GRAIN) * GRAIN + PAGE, np.uint8).data
+
+
 class Recycler:
     """Thread-safe without a lock, since the collector may return a buffer at any moment."""
 
@@ -30,12 +41,15 @@ class Recycler:
         self._idle: deque[tuple[float, memoryview]] = deque()  # the latest last
         self._sweeper: threading.Thread | None = None
 
-    def take(self, size: int) -> memoryview:
-        """Holds anything at first. It comes back by itself, when no view of it is left."""
+    def take(self, size: int, page_at: int = 0) -> memoryview:
+        """Holds anything at first. It comes back by itself, when no view of it is left.
+
+        In a large one a page starts at `page_at`, so that a disk can take the rest without a copy.
+        """
         if size < GRAIN:
             return np.empty(size, np.uint8).data
-        block = self._reuse(size) or np.empty(-(-size // GRAIN) * GRAIN, np.uint8).data
-        lease = np.frombuffer(block, np.uint8, size)
+        block = self._reuse(size) or _whole_grains(size)
+        lease = np.frombuffer(block, np.uint8, size, (to_next_page(block) - page_at) % PAGE)
         # Otherwise it would come back at exit, when the program's own handlers may still use it.
         weakref.finalize(lease, self._give_back, block).atexit = False
         if not (self._sweeper and self._sweeper.is_alive()):
@@ -46,7 +60,7 @@ class Recycler:
     def _reuse(self, size: int) -> memoryview | None:
         unfit = []
         try:
-            while not size <= len((found := self._idle.pop())[1]) <= 2 * size:
+            while not size <= len((found := self._idle.pop())[1]) - PAGE <= 2 * size:
                 unfit.append(found)
             return found[1]
         except IndexError:
@@ -62,7 +76,7 @@ class Recycler:
         with contextlib.suppress(IndexError):
             while (
                 self._idle[0][0] < time.monotonic() - KEPT_FOR
-                or sum(len(block) for _, block in self._idle.copy()) > MOST_IDLE_BYTES
+                or sum(len(block) - PAGE for _, block in self._idle.copy()) > MOST_IDLE_BYTES
             ):
                 self._idle.popleft()
 
@@ -73,3 +87,9 @@ class Recycler:
 
 
 take = Recycler().take
+
+
+def take_pages(size: int) -> memoryview:
+    """Memory that starts a page, as reads and writes past the page cache need."""
+    room = take(size + PAGE)
+    return room[to_next_page(room) :][:size]

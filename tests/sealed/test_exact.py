@@ -33,7 +33,6 @@ def test_packings_and_grids_that_change_along_a_column(tmp_path, monkeypatch, se
     monkeypatch.setattr(planning, "CHUNK_BYTES", int(rng.choice([1, 2048])))
     monkeypatch.setattr(building, "UNCACHED_FROM", seed % 2 << 30)
     monkeypatch.setattr(scratch, "LEAST_DIRECT", 5000)
-    monkeypatch.setattr(scratch, "MOST_DIRECT", 8192)
     if seed % 3 == 0:  # the smallest pieces, which a block may straddle
         monkeypatch.setattr(planning, "_record_bytes", lambda *_: 0)
     addresses = [(3 * int(n % 2), int(n // 2)) for n in rng.permutation(50)[:40]]

@@ -13,7 +13,6 @@ from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Ints
 
 SLACK = 64  # bytes that the kernel may write past what it fills
-PAGE = 4096
 MOST_ROWS = 1024
 FEWEST_PIECE_CELLS, MOST_PIECE_CELLS = 32, 8192
 OPAQUE, SIMPLE, CCSDS = range(3)  # kinds
@@ -87,7 +86,7 @@ def write_fields(
     """Moves the cursors on, and fills `sums` unless it is empty. Statuses if any is damaged."""
     status, own = np.empty(len(headers), np.uint8), slab._arguments()
     data = _native.write_fields(
-        *fields, status, headers, cursors, sums, workspace, *own, take_pages
+        *fields, status, headers, cursors, sums, workspace, *own, buffers.take_pages
     )
     return status if data is None else Chunks(data[:-SLACK], own[-1])
 
@@ -95,7 +94,7 @@ def write_fields(
 def write_plane(slab: Slab, integers: NDArray[np.uint32]) -> Chunks:
     """`integers` is [row, cell of the slab]."""
     own, integers = slab._arguments(), np.ascontiguousarray(integers, np.uint32)
-    data = _native.write_plane(integers, integers.shape[1], *own, take_pages)
+    data = _native.write_plane(integers, integers.shape[1], *own, buffers.take_pages)
     return Chunks(data[:-SLACK], own[-1])
 
 
@@ -160,12 +159,6 @@ def restore(
 
 def _packed(table: Ints) -> Ints:
     return np.ascontiguousarray(table, np.int64)
-
-
-def take_pages(size: int) -> memoryview:
-    """Recycled memory that starts a page, as reads and writes past the page cache need."""
-    room = buffers.take(size + PAGE)
-    return room[-address_of(room) % PAGE :][:size]
 
 
 def address_of(buffer: Buffer) -> int:

@@ -1,19 +1,21 @@
-"""Keeps large fields out of the page cache.
+"""Keeps large fields and shards out of the page cache.
 
 They would push out everything that reads need, and filling fresh pages takes longer than the disk.
 """
 
+import contextlib
 import errno
 import fcntl
 import io
-import mmap
 import os
 
 import numpy as np
 
+from cubelake import buffers
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Ints
-from cubelake.node.files import PAGE, write_at
+from cubelake.node.files import PAGE, read_into, write_at
+from cubelake.sealed.scratch import read_pages
 
 LARGE_BYTES = 8 << 20  # of a field
 WRITE_BYTES = 4 << 20
@@ -27,6 +29,29 @@ def whole_pages(size: int) -> int:
     return -(-size // PAGE) * PAGE
 
 
+def read_range(fd: int, offset: int, size: int, *, direct: bool) -> memoryview | None:
+    """None if the file is too short or the disk cannot read it."""
+    if direct:
+        with (
+            contextlib.suppress(OSError),  # The plain read then says what is wrong, if anything.
+            io.FileIO(os.open(f"/proc/self/fd/{fd}", os.O_RDONLY | os.O_DIRECT)) as own,
+        ):
+            return read_pages(own.fileno(), offset, size)
+    data = buffers.take(size)
+    return data if read_into(fd, data, offset) else None
+
+
+def write_range(fd: int, data: Buffer, offset: int) -> None:
+    """Only pages that it shares with its neighbours go through the cache. The caller must sync."""
+    view = memoryview(data)
+    start = min(-offset % PAGE, len(view))
+    stop = start + (len(view) - start) // PAGE * PAGE
+    with DirectWriter(fd, offset + start) as writer:
+        writer.write(view[start:stop])
+    write_at(fd, view[:start], offset)
+    write_at(fd, view[stop:], offset + stop)
+
+
 class DirectWriter:
     """Writes on from the start of a page, and pads the last. The caller must still sync.
 
@@ -36,8 +61,7 @@ class DirectWriter:
     def __init__(self, fd: int, offset: int, *, direct: bool = True) -> None:
         self._file = io.FileIO(f"/proc/self/fd/{fd}", "r+")  # whose flags are its own
         self._offset = offset
-        memory = np.empty(WRITE_BYTES + mmap.PAGESIZE, np.uint8)
-        self._room = memory[-memory.ctypes.data % mmap.PAGESIZE :][:WRITE_BYTES]
+        self._room = np.frombuffer(buffers.take_pages(WRITE_BYTES), np.uint8)
         self._filled = 0
         self._direct = direct
 
@@ -53,6 +77,9 @@ class DirectWriter:
         rest = np.frombuffer(data, np.uint8)
         while len(rest):
             taken, rest = np.split(rest, [WRITE_BYTES - self._filled])
+            if len(taken) == WRITE_BYTES and not buffers.to_next_page(taken.data):
+                self._write_pages(taken.data)
+                continue
             self._room[self._filled : self._filled + len(taken)] = taken
             self._filled += len(taken)
             if self._filled == WRITE_BYTES:
@@ -61,12 +88,16 @@ class DirectWriter:
     def _flush(self) -> None:
         pages = self._room[: whole_pages(self._filled)]
         pages[self._filled :] = 0
+        self._write_pages(pages.data)
+        self._filled = 0
+
+    def _write_pages(self, pages: memoryview) -> None:
         try:
             fcntl.fcntl(self._file, fcntl.F_SETFL, os.O_DIRECT * self._direct)
-            write_at(self._file.fileno(), pages.data, self._offset)
+            write_at(self._file.fileno(), pages, self._offset)
         except OSError as error:
             if error.errno != errno.EINVAL or not self._direct:
                 raise
             self._direct = False
-            return self._flush()
-        self._offset, self._filled = self._offset + len(pages), 0
+            return self._write_pages(pages)
+        self._offset += len(pages)

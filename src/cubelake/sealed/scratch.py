@@ -8,13 +8,13 @@ from collections.abc import Callable
 import numpy as np
 
 from cubelake import buffers
-from cubelake.kernel.sheets import PAGE, address_of, new_workspace, read_ranges, take_pages
+from cubelake.buffers import PAGE, take_pages, to_next_page
+from cubelake.kernel.sheets import new_workspace, read_ranges
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Ints, aranges
 from cubelake.runtime import runtime
 
 LEAST_DIRECT = 1 << 18  # bytes that are worth a transfer past the page cache
-MOST_DIRECT = 4 << 20  # in one read
 
 
 class Scratch:
@@ -37,7 +37,7 @@ class Scratch:
     def append(self, data: Buffer) -> int:
         """Returns where it starts."""
         start, view, done = self._end, memoryview(data), 0
-        if self._direct and len(view) >= LEAST_DIRECT and not address_of(view) % PAGE:
+        if self._direct and len(view) >= LEAST_DIRECT and not to_next_page(view):
             start += -start % PAGE
             with contextlib.suppress(
                 OSError
@@ -56,20 +56,27 @@ class Scratch:
         ranges = np.column_stack([offsets[firsts], np.add.reduceat(lengths, firsts)])
         if self._direct and lengths.sum() >= LEAST_DIRECT * len(ranges):
             with contextlib.suppress(OSError):
-                return self._read_directly(self._direct.fileno(), ranges)
+                return _read_directly(self._direct.fileno(), ranges)
         return read_ranges(self.fd, ranges)
 
-    def _read_directly(self, fd: int, ranges: Ints) -> memoryview:
-        out, done = buffers.take(int(ranges[:, 1].sum())), 0
-        pages = take_pages(MOST_DIRECT + PAGE)
-        for offset, length in ranges.tolist():
-            for start in range(offset, offset + length, MOST_DIRECT):
-                skipped, size = start % PAGE, min(MOST_DIRECT, offset + length - start)
-                stop = skipped + size
-                if runtime().preadv(fd, [pages[: stop + -stop % PAGE]], start - skipped) < stop:
-                    raise OSError("the read fell short")
-                out[done : done + size], done = pages[skipped:stop], done + size
-        return out
+
+def _read_directly(fd: int, ranges: Ints) -> memoryview:
+    if len(ranges) == 1:
+        return read_pages(fd, *ranges[0].tolist())
+    out, done = buffers.take(int(ranges[:, 1].sum())), 0
+    for offset, length in ranges.tolist():
+        out[done : done + length], done = read_pages(fd, offset, length), done + length
+    return out
+
+
+def read_pages(fd: int, offset: int, length: int) -> memoryview:
+    """Any range of a file that is open for direct reads. Raises OSError."""
+    skipped = offset % PAGE
+    stop = skipped + length
+    pages = take_pages(stop + -stop % PAGE)
+    if runtime().preadv(fd, [pages], offset - skipped) < stop:
+        raise OSError("the read fell short")
+    return pages[skipped:stop]
 
 
 class Scattered:

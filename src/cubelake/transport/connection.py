@@ -157,7 +157,7 @@ class Connection(asyncio.BufferedProtocol):
             start = at + PREFIX.size
             at = min(start + head + body, self._staged)
             if at - start < head + body:
-                self._large = buffers.take(head + body)
+                self._large = buffers.take(head + body, page_at=head)
                 self._large[: at - start] = self._staging[start:at]
                 self._large_filled, self._large_prefix = at - start, (kind, call_id, head)
                 break

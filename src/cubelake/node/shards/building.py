@@ -187,7 +187,7 @@ class _Job:
         for offset, shards in parts:
             first = offset // file.BLOCK
             yield [
-                (PutShard(info, body_at, first, file.checksums(info, first, data)), bytes(data))
+                (PutShard(info, body_at, first, file.checksums(info, first, data)), data)
                 for info, data in zip(infos, shards, strict=True)
             ]
 

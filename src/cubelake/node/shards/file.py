@@ -9,11 +9,12 @@ import msgspec
 import numpy as np
 import xxhash
 
-from cubelake import buffers, sealed
+from cubelake import sealed
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Flags, Ints, aranges
 from cubelake.node.calls import LENGTH, OFFSET, ShardInfo
 from cubelake.node.files import read_into, write_at
+from cubelake.node.uncached import read_range, write_range
 from cubelake.runtime import runtime
 
 MAGIC = b"CLSHARD2"
@@ -58,9 +59,18 @@ def checksums(info: ShardInfo, first: int, data: Buffer) -> bytes:
 
 
 def write_blocks(
-    fd: int, body_at: int, info: ShardInfo, first: int, data: Buffer, sums: Buffer
+    fd: int,
+    body_at: int,
+    info: ShardInfo,
+    first: int,
+    data: Buffer,
+    sums: Buffer,
+    *,
+    draft: bool = False,
 ) -> None:
-    write_at(fd, data, body_at + first * BLOCK)
+    """Only a draft goes past the cache, which a reader might fill meanwhile with the old bytes."""
+    write = write_range if draft and info.length >= UNCACHED_FROM else write_at
+    write(fd, data, body_at + first * BLOCK)
     write_at(fd, sums, body_at + info.length + first * SUM_BYTES)
 
 
@@ -110,14 +120,16 @@ class Shard:
 
     def _are_sound(self, first: int, count: int) -> Flags:
         offset = self._body_at + first * BLOCK
-        data = buffers.take(min(count * BLOCK, self.info.length - first * BLOCK))
+        size = min(count * BLOCK, self.info.length - first * BLOCK)
+        is_large = self.info.length >= UNCACHED_FROM
+        data = read_range(self.fd, offset, size, direct=is_large)
         sums = memoryview(bytearray(count * SUM_BYTES))
         sums_at = self._body_at + self.info.length + first * SUM_BYTES
-        if not (read_into(self.fd, data, offset) and read_into(self.fd, sums, sums_at)):
+        if data is None or not read_into(self.fd, sums, sums_at):
             if count == 1:
                 return np.zeros(1, bool)
             return np.concatenate([self._are_sound(first + at, 1) for at in range(count)])
-        if self.info.length >= UNCACHED_FROM:
+        if is_large:  # Reads must then get what was checked, not a cached page that has gone bad.
             os.posix_fadvise(self.fd, offset, len(data), os.POSIX_FADV_DONTNEED)
         return np.frombuffer(checksums(self.info, first, data), "<i8") == np.frombuffer(sums, "<i8")
 

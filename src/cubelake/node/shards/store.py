@@ -98,11 +98,9 @@ class ShardStore:
         if len(data) > self._disk.spare():
             raise StorageFull("the node's disk is full")
         with self._draft(info) as fd:
-            file.write_blocks(fd, body_at, info, first, data, sums)
+            file.write_blocks(fd, body_at, info, first, data, sums, draft=True)
             if (first * BLOCK + len(data)) % SYNC_BYTES < len(data) < info.length:
                 runtime().fdatasync(fd)
-                if info.length >= file.UNCACHED_FROM:
-                    os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)
 
     def sync_draft(self, info: ShardInfo, head: Buffer) -> Shard:
         with self._draft(info) as fd:
