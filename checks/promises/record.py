@@ -210,6 +210,96 @@ class Ack(Call, kw_only=True):
     subject: str | None = None
 
 
+class Simulation(Entry):
+    """One that moves, restarts, and is backfilled and withdrawn. It has an `expver` of its own."""
+
+    id: int
+    expver: str
+    generation: int
+    realization: int
+    name: str | None  # None is the default name
+    project: str | None
+    moves: bool
+    restarts: bool
+
+    def selector(self) -> dict[str, Any]:
+        return {name: getattr(self, name) for name in ("expver", "generation", "realization")}
+
+
+class Change(Entry):
+    """What a simulation's one writer sends next, once the change before is acknowledged."""
+
+    simulation: int
+    number: int
+    kind: Literal["step", "backfill", "restart", "withdrawal"]
+    site: str
+    days: list[int]  # one, unless it is a withdrawal
+    at: float
+    messages: dict[int, bytes] = {}  # by parameter
+    supersede: bool = False
+    only_at_site: bool = False  # a withdrawal that does not wait for the others
+
+    @property
+    def reason(self) -> str:
+        return f"mistake {self.number}"
+
+
+class Send(Call, kw_only=True):
+    """A change is sent until it is acknowledged."""
+
+    simulation: int
+    change: int
+    name: str | None = None  # as the receipt gives it
+    conflicts: list[tuple[float, str]] = []
+
+
+class Fetch(Call, kw_only=True):
+    """An extraction or a download of a `Simulation`, which may be partial. None is `all`."""
+
+    simulation: int
+    entry: str
+    params: list[int] | None
+    days: list[int] | None
+    request: dict[str, Any]
+    as_of: str | None = None
+    snapshot: str | None = None
+    marked_partial: bool = False
+    missing: list[Missing] = []
+    fields: list[tuple[Key, int]] = []  # as in a Read
+
+
+class Told(msgspec.Struct, array_like=True):
+    at: float
+    sequence: int
+    kind: str
+    day: int
+    site: str
+    expired: bool
+    reason: str | None
+    position: str
+
+
+class Follow(Call, kw_only=True):
+    """One life of a subscriber to a `Simulation`. The next resumes from its last position."""
+
+    simulation: int
+    subscriber: str
+    entry: str
+    name: str | None  # None if it follows a selector
+    after: str | None
+    events: list[Told] = []
+
+
+class Pry(Call, kw_only=True):
+    """Someone outside a simulation's project asks about it."""
+
+    simulation: int
+    entry: str
+    question: str
+    answer: str = ""
+    found: int = 0  # fields or events, where the question fits nothing else
+
+
 class Grant(Call, kw_only=True):
     """A reader's token is issued."""
 
@@ -337,6 +427,12 @@ AnyEntry = (
     | Collections
     | Listen
     | Ack
+    | Simulation
+    | Change
+    | Send
+    | Fetch
+    | Follow
+    | Pry
     | Grant
     | Revoke
     | Knock

@@ -7,6 +7,7 @@ from typing import Any
 
 import xxhash
 
+from checks.promises import bugs
 from checks.simulation.machine.install import rebind
 from checks.simulation.machine.scheduler import current
 from cubelake.catalog.log import belief
@@ -54,4 +55,4 @@ def last_copy_deletion() -> None:
 BUGS: dict[str, Callable[[], None]] = {
     bug.__name__: bug
     for bug in (dropped_repairs, overlapping_repairs, rollback, last_copy_deletion)
-}
+} | bugs.BUGS

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from checks.promises import record
+from checks.promises.bugs import BUGS, RULES
 from checks.promises.judge import History, Promise, judge
 from checks.promises.local import add_censuses
 from checks.promises.workload import run_workload
@@ -14,13 +15,14 @@ from checks.promises.workload.clients import Target
 from checks.promises.workload.sweep import sweep
 
 SECONDS = 15
+ROOT = Path(__file__).parents[2]
 
 
 @pytest.fixture
 def check_with(make_cluster, tmp_path):
     def check(bug, *, sites=("kestrel",), cut_after=None, census=False, large=False, **shape):
         cluster = make_cluster(sites=sites, start=False, **shape)
-        paths = [str(Path(__file__).with_name("bugs")), os.environ.get("PYTHONPATH")]
+        paths = [str(Path(__file__).with_name("bugs")), str(ROOT), os.environ.get("PYTHONPATH")]
         environment = {"PLANTED_BUG": bug, "PYTHONPATH": os.pathsep.join(filter(None, paths))}
         cluster.start(*cluster.names(), env=environment)
         if cut_after:
@@ -70,6 +72,12 @@ def test_never_silently_incomplete(check_with):
 def test_two_grids_are_never_chosen_between(check_with):
     rule = "one of two fields that fit is chosen without a word"
     assert (Promise.NEVER_SILENT, rule) in check_with("prefer_the_first_grid")
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_simulations(check_with, bug):
+    found = check_with(bug, sites=("kestrel", "orca"))
+    assert RULES[BUGS[bug]] in {rule for _, rule in found}
 
 
 def test_space_comes_back(check_with):

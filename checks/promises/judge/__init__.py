@@ -14,10 +14,11 @@ from checks.promises.judge.losses import judge_losses
 from checks.promises.judge.periods import judge_periods
 from checks.promises.judge.progress import judge_progress, sort_of
 from checks.promises.judge.reads import judge_reads
+from checks.promises.judge.simulations import judge_simulations
 from checks.promises.judge.subscriptions import judge_subscriptions
 from checks.promises.judge.tokens import judge_tokens
 from checks.promises.judge.writes import judge_writes
-from checks.promises.record import Census, Counters, Fault, Listen, Read
+from checks.promises.record import Census, Change, Counters, Fault, Follow, Listen, Read
 
 EXAMPLES = 3
 
@@ -37,9 +38,10 @@ class Verdict:
     def _coverage(self) -> list[str]:
         history = self.history
         reads, calls = history.all(Read), history.calls()
-        tallies = {
+        tallies: dict[str, Counter] = {
             "faults": Counter(fault.kind for fault in history.all(Fault)),
             "requests": Counter(sort_of(history, call) for call in calls),
+            "changes": Counter(change.kind for change in history.all(Change)),
             "errors": Counter(call.error for call in calls if call.error),
             "gaps": Counter(r for read in reads for r in {m.reason for m in read.missing}),
         }
@@ -50,6 +52,7 @@ class Verdict:
         steps = sum(step.visible < float("inf") for step in history.steps.values())
         fields = sum(len(read.fields) for read in reads)
         events = sum(len(listen.events) for listen in history.all(Listen))
+        events += sum(len(follow.events) for follow in history.all(Follow))
         disks = len(history.all(Census))
         counted = sum((Counter(each.sums) for each in history.all(Counters)), Counter[str]())
         lines.append("nodes: " + ", ".join(f"{k} {n:,}" for k, n in sorted(counted.items())))
@@ -85,6 +88,7 @@ def judge(history: History) -> Verdict:
         *judge_losses(history),
         *judge_writes(history),
         *judge_subscriptions(history),
+        *judge_simulations(history),
         *judge_tokens(history),
         *judge_expiry(history),
         *judge_disks(history, history.all(Census)),

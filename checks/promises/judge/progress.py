@@ -11,9 +11,11 @@ from checks.promises.record import (
     Call,
     Extend,
     Fault,
+    Follow,
     Healed,
     Knock,
     Listen,
+    Pry,
     Read,
     Summary,
     Trouble,
@@ -77,6 +79,8 @@ def is_served(history: History, call: Call) -> bool:
         isinstance(call, Listen) and call.server_sent and call.events
     ):
         return True
+    if isinstance(call, Follow) and call.error == "unavailable":  # It must wait for a silent site.
+        return bool(call.events) or not history.is_undisturbed(call, AFTERSHOCK)
     if isinstance(call, Summary) and call.periods:
         return True
     if isinstance(call, Read) and not call.fields:
@@ -105,7 +109,7 @@ def _is_judged_refusal(history: History, call: Call) -> bool:
         return call.error == "incomplete"
     if isinstance(call, Knock):
         return call.error == "unauthorized"
-    if isinstance(call, Read) and call.front_end == "EDR":
+    if isinstance(call, Pry) or (isinstance(call, Read) and call.front_end == "EDR"):
         return call.error in ("not_found", "bad_request")
     return isinstance(call, Read) and call.error in REFUSALS and history.has_rivals(call.selection)
 

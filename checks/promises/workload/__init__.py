@@ -11,6 +11,8 @@ from pathlib import Path
 
 from checks.promises.record import Recorder, Run
 from checks.promises.workload import (
+    audience,
+    changes,
     front_ends,
     large,
     periods,
@@ -66,6 +68,14 @@ def run_workload(
     reading["tokens"] = tokens.issue_and_revoke
     reading["event-source"] = subscribers.follow_event_streams
     reading["namesakes"] = subscribers.share_cursor_names
+    board = changes.Board()
+    for name, project in {"open": None, "embargoed": f"project-{clients.expver}"}.items():
+        writing[f"changes-{name}"] = partial(changes.write_changes, board=board, project=project)
+    for name in ("first", "second"):
+        reading[f"fetcher-{name}"] = partial(audience.fetch_and_repeat, board=board)
+        reading[f"follower-{name}"] = partial(audience.follow, board=board, name=name)
+    reading["latecomer"] = partial(audience.follow_late, board=board)
+    reading["outsider"] = partial(audience.pry, board=board)
     if formats:
         reading["json"], reading["polytope"] = readers.read_json, front_ends.read_polytope
         reading["edr"] = front_ends.read_edr

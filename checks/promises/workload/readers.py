@@ -103,14 +103,14 @@ def read(
         answer: Any
         if verb == "extract":
             answer = lake.extract(asked, allow_partial, progress=linger)
-            call.fields = [(_key(f.key), digest_values(f.values)) for f in answer.fields()]
+            call.fields = [(key_of(f.key), digest_values(f.values)) for f in answer.fields()]
             call.gridspecs = sorted({field.key["gridspec"] for field in answer.fields()})
         elif verb == "download":
             answer = lake.download(asked, partial=allow_partial, progress=linger)
             call.fields = [(NO_KEY, digest(message)) for message in answer.messages()]
         else:
             answer = lake.keys(asked, allow_partial)
-            call.fields = [(_key(key), 0) for key in answer]
+            call.fields = [(key_of(key), 0) for key in answer]
         call.marked_partial, call.missing = answer.partial, answer.missing
 
 
@@ -118,13 +118,13 @@ def _note_json(call: Read, answer: dict[str, Any]) -> None:
     call.marked_partial = answer["partial"]
     call.missing = msgspec.convert(answer["missing"], list[Missing])
     call.fields = [
-        (_key(series["key"] | {"date": when[:10]}), digest_values(np.array(values, float)))
+        (key_of(series["key"] | {"date": when[:10]}), digest_values(np.array(values, float)))
         for series in answer["series"]
         for when, values in zip(series["times"], series["values"], strict=True)
     ]
 
 
-def _key(key: Mapping[str, str]) -> Key:
+def key_of(key: Mapping[str, str]) -> Key:
     return Key(
         int(key["generation"]), int(key["realization"]), int(key["param"]), day_of(key["date"])
     )

@@ -13,6 +13,7 @@ import msgspec
 
 from checks.promises import record
 from checks.promises.health import RECOVERY, await_no_complaint, site_complaint, site_status
+from checks.promises.workload.audience import sweep_simulations
 from checks.promises.workload.clients import Clients, Progress, Target
 from checks.promises.workload.fields import PARAMS
 from checks.promises.workload.readers import read, whole_stream
@@ -54,6 +55,7 @@ def sweep(target: Target, folder: Path) -> None:
 
     with ThreadPoolExecutor(4) as threads:
         list(threads.map(read_back, clients.streams))
+    sweep_simulations(clients, dice, entries)
     for entry in entries:
         if isinstance(entry, record.Revoke) and entry.token:
             for url in gateways(clients):

@@ -107,4 +107,9 @@ def keep_remains_of_deleted_files():
 
 
 if "serve" in sys.orig_argv:
-    globals()[os.environ["PLANTED_BUG"]]()
+    if (name := os.environ["PLANTED_BUG"]) in globals():
+        globals()[name]()
+    else:
+        from checks.promises.bugs import BUGS
+
+        BUGS[name]()

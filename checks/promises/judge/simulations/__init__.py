@@ -1,0 +1,37 @@
+"""Judges the simulations that move, restart, and are backfilled and withdrawn."""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+
+from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.history import AFTERSHOCK, History
+from checks.promises.judge.simulations.answers import judge_answers
+from checks.promises.judge.simulations.events import judge_subscriber
+from checks.promises.judge.simulations.timeline import timelines_of
+from checks.promises.record import Follow, Pry, Send, Simulation
+
+
+def judge_simulations(history: History) -> Iterator[Finding]:
+    timelines = timelines_of(history)
+    yield from judge_answers(history, timelines)
+    subscribers: dict[str, list[Follow]] = defaultdict(list)
+    for life in history.all(Follow):
+        subscribers[life.subscriber].append(life)
+    for lives in subscribers.values():
+        yield from judge_subscriber(timelines[lives[0].simulation], lives)
+    for send in history.all(Send):
+        if send.conflicts and (send.final or history.is_undisturbed(send, AFTERSHOCK)):
+            detail = f"{send}; {timelines[send.simulation]}"
+            yield Finding(Promise.PROGRESS, "a sound change is refused", detail, send.start)
+    for pry in history.all(Pry):
+        if pry.found or _secrets_in(pry, timelines[pry.simulation].simulation):
+            yield Finding(Promise.ACCESS, "an outsider learns of a project", str(pry), pry.start)
+
+
+def _secrets_in(pry: Pry, simulation: Simulation) -> bool:
+    """Every name of the project's simulations holds their `expver`."""
+    said = pry.answer + pry.message
+    secrets = [one for one in (simulation.expver, simulation.project) if one]
+    unasked = (secret for secret in secrets if secret not in pry.question)
+    return any(re.search(rf"(?<![^\W_]){secret}(?![^\W_])", said) for secret in unasked)

@@ -1,0 +1,134 @@
+"""Judges answers: one history, with all that was acknowledged, and the same again by `as_of`."""
+
+import itertools
+from collections import Counter
+from collections.abc import Iterator
+
+from checks.promises.judge.findings import Breach, Finding, Promise
+from checks.promises.judge.gaps import Gap
+from checks.promises.judge.history import AFTERSHOCK, History
+from checks.promises.judge.simulations.timeline import Timeline, Version
+from checks.promises.record import Call, Change, Fetch, Key, digest
+
+HIDDEN_AS = {"restart": "superseded", "withdrawal": "withdrawn"}
+
+
+def judge_answers(history: History, timelines: dict[int, Timeline]) -> Iterator[Finding]:
+    firsts = {(f.snapshot, str(f.request)): f for f in history.all(Fetch) if not f.as_of}
+    for fetch in history.all(Fetch):
+        timeline = timelines[fetch.simulation]
+        breaches: list[Breach]
+        if fetch.error == "conflict":
+            breaches = [(Promise.SNAPSHOT, "a request for one history is refused", fetch.message)]
+        elif fetch.error:
+            continue
+        elif fetch.as_of:
+            first = firsts.get((fetch.as_of, str(fetch.request)))
+            breaches = list(_repeated(first, fetch)) if first else []
+        else:
+            breaches = list(_Answer(history, timeline, fetch).breaches())
+        for promise, rule, what in {breach[1]: breach for breach in breaches}.values():
+            begun = sum(change.at < fetch.end for change in timeline.changes)
+            detail = (
+                f"{what}; through {fetch.entry} by change {begun}; days {fetch.days};"
+                f" missing {list(map(str, fetch.missing))}; {timeline}"
+            )
+            yield Finding(promise, rule, detail, fetch.start)
+
+
+def _repeated(first: Fetch, again: Fetch) -> Iterator[Breach]:
+    """Only a silent site or node excuses a difference, and only by leaving fields out."""
+    for one, other in (first, again), (again, first):
+        lacking = set(one.fields) - set(other.fields)
+        if lacking and not any(missing.reason == "unreachable" for missing in other.missing):
+            yield Promise.SNAPSHOT, "`as_of` gives another answer", again.as_of
+
+
+class _Answer:
+    def __init__(self, history: History, timeline: Timeline, fetch: Fetch) -> None:
+        self._history, self._timeline, self._fetch = history, timeline, fetch
+        self._gaps = list(map(Gap.of, fetch.missing))
+        self._asked = [
+            (version, param)
+            for version in timeline.versions
+            for param in version.change.messages
+            if version.day in (fetch.days or [version.day]) and param in (fetch.params or [param])
+        ]
+        messages = [version.change.messages[param] for version, param in self._asked]
+        feature = fetch.request.get("feature")
+        right = history.oracle.digests(messages, feature) if feature else map(digest, messages)
+        known = dict(zip(right, self._asked, strict=True))
+        self._strange = [
+            key
+            for key, found in fetch.fields
+            if found not in known or (feature and key != self._key(*known[found]))
+        ]
+        self._got = [known[found] for _, found in fetch.fields if found in known]
+
+    def breaches(self) -> Iterator[Breach]:
+        if self._strange:
+            yield Promise.EXACT, "a field is no version of what was asked for", self._strange
+        if self._fetch.marked_partial != bool(self._gaps):
+            yield Promise.NEVER_SILENT, "the partial mark is wrong", ""
+        counts = Counter(version for version, _ in self._got)
+        for version, count in counts.items():
+            yield from self._delivered(version, count)
+        for version, param in self._asked:
+            if (version, param) not in self._got:
+                yield from self._left_out(version, param)
+        keys = Counter(self._key(*field) for field in self._got)
+        if twice := [key for key, count in keys.items() if count > 1]:
+            yield Promise.SNAPSHOT, "a key is delivered twice", twice
+        own = self._timeline.simulation
+        for param, day in itertools.product(self._fetch.params or (), self._fetch.days or ()):
+            key = Key(own.generation, own.realization, param, day)
+            if key not in keys and not any(gap.covers(key) for gap in self._gaps):
+                yield Promise.NEVER_SILENT, "a key is neither delivered nor listed", key
+
+    def _delivered(self, version: Version, count: int) -> Iterator[Breach]:
+        what, hider = f"change {version.change.number}", version.hidden_by
+        if count < sum(other is version for other, _ in self._asked):
+            yield Promise.SNAPSHOT, "half a step is delivered", what
+        if not hider:
+            return
+        later = [v.change for v, _ in self._got if v.change.number >= hider.number]
+        unheard = self._may_be_unheard(hider, version) and all(c.site != hider.site for c in later)
+        marked = any(gap.reason == "unreachable" for gap in self._gaps)
+        mixed = hider.kind == "restart" and any(c.days[0] >= hider.days[0] for c in later)
+        if mixed and not (marked or unheard):
+            yield Promise.SNAPSHOT, "an answer mixes two histories unmarked", what
+        if self._timeline.acknowledged(hider) < self._fetch.start and not unheard:
+            yield Promise.SNAPSHOT, f"a {HIDDEN_AS[hider.kind]} step is delivered", what
+
+    def _may_be_unheard(self, restart: Change, version: Version) -> bool:
+        """The old run's site was cut off from the restart, and this request may be so too."""
+        history, fetch, site = self._history, self._fetch, restart.site
+        if restart.kind != "restart" or site == version.change.site:
+            return False
+
+        def parted(call: Call, other: str) -> bool:
+            return any(f.may_part(site, other) for f in history.faults_near(call, AFTERSHOCK))
+
+        spelt = fetch.days and fetch.params and "class" in fetch.request
+        named = any(gap.names_silent(site) for gap in self._gaps)
+        sends = self._timeline.sends[restart.number]
+        return any(parted(send, version.change.site) for send in sends) and (
+            named or (bool(spelt) and parted(fetch, fetch.entry))
+        )
+
+    def _left_out(self, version: Version, param: int) -> Iterator[Breach]:
+        timeline, fetch, hider = self._timeline, self._fetch, version.hidden_by
+        key, what = self._key(version, param), f"change {version.change.number}"
+        gaps = [gap for gap in self._gaps if gap.covers(key)]
+        if fetch.start < timeline.acknowledged(version.change):
+            return
+        if any(gap.names_silent(version.change.site) for gap in self._gaps):
+            return
+        if not hider or fetch.end < hider.at:
+            yield Promise.SNAPSHOT, "an acknowledged step of a simulation is left out", what
+        elif any(gap.reason in ("absent", "expired") and gap.counted for gap in gaps):
+            yield Promise.NEVER_SILENT, "a hidden step is called absent or expired", what
+
+    def _key(self, version: Version, param: int) -> Key:
+        own = self._timeline.simulation
+        return Key(own.generation, own.realization, param, version.day)

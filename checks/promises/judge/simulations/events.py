@@ -1,0 +1,71 @@
+"""Judges all that one subscriber heard, over its lives, against its simulation's changes."""
+
+from collections import defaultdict, deque
+from collections.abc import Iterator
+
+from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.simulations.timeline import Timeline
+from checks.promises.record import Change, Follow, Told
+
+
+def judge_subscriber(timeline: Timeline, lives: list[Follow]) -> Iterator[Finding]:
+    """Only its first breach, from which others would follow."""
+    heard: list[Told] = []
+    for rule, at in _breaches(timeline, lives, heard):
+        events = ", ".join(f"{event.kind} {event.day} {event.site}" for event in heard)
+        detail = f"{lives[0].subscriber} of {lives[0].name} heard {events}; {timeline}"
+        yield Finding(Promise.EXACTLY_ONCE, rule, detail, at)
+        return
+
+
+def _breaches(
+    timeline: Timeline, lives: list[Follow], heard: list[Told]
+) -> Iterator[tuple[str, float]]:
+    due, standing = _due(timeline), set[int]()
+    for life in lives:
+        if life.error == "conflict":
+            yield "a subscriber is refused, though no step was lost", life.start
+        for event in life.events:
+            heard.append(event)
+            if event.sequence != len(heard):
+                yield "a simulation's events are not counted from 1", event.at
+            if not due[event.day] or event.at < due[event.day][0][0].at:
+                yield "a change is announced again, or before it is made", event.at
+            change, hides = due[event.day].popleft()
+            if rule := _wrong(timeline, event, change, hides, max(standing, default=0)):
+                yield rule, event.at
+            standing = standing - {event.day} if hides else standing | {event.day}
+        if life.final and not life.error:
+            for change, hides in (left[0] for left in due.values() if left):
+                if timeline.acknowledged(change) < life.start:
+                    what = "withdrawal" if hides else change.kind
+                    yield f"a {what} of a simulation is never announced", life.start
+
+
+def _due(timeline: Timeline) -> dict[int, deque[tuple[Change, bool]]]:
+    """By day, the changes that save or hide it, in order, each with whether it hides."""
+    due: dict[int, deque[tuple[Change, bool]]] = defaultdict(deque)
+    for change in timeline.changes:
+        for day in {version.day for version in timeline.versions if version.hidden_by is change}:
+            due[day].append((change, True))
+        if change.messages:
+            due[change.days[0]].append((change, False))
+    return due
+
+
+def _wrong(timeline: Timeline, event: Told, change: Change, hides: bool, head: int) -> str | None:
+    if hides != (event.kind == "withdrawn"):
+        return "a step and its withdrawal are announced out of turn"
+    if hides:
+        stated = change.kind == "restart" or event.reason == change.reason
+        return None if stated else "a withdrawal is announced without its reason"
+    if event.site != change.site:
+        return "a step is announced at the wrong site"
+    hider = next(v.hidden_by for v in timeline.versions if v.change is change)
+    if event.expired and not (hider and hider.at < event.at):
+        return "a live step is announced as expired"
+    if event.kind == "step" and event.day <= head:
+        return "a backfill is announced as a step"
+    if event.kind == "backfill" and change.kind != "backfill":
+        return "a simulation's steps are announced out of order"
+    return None

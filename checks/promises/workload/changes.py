@@ -1,0 +1,209 @@
+"""Writers whose simulations move between sites, restart, and are backfilled and withdrawn."""
+
+import random
+import time
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+
+from checks.promises.record import Change, Key, Send, Simulation, date_text
+from checks.promises.workload import fields
+from checks.promises.workload.clients import Clients
+from checks.promises.workload.writers import KEPT, RETRY_PAUSE
+from cubelake import Conflict, Overloaded, StorageFull, Unavailable
+
+PARAMS = list(fields.PARAMS[:2])
+FIRST_DAY = 100  # leaves room for backfills
+REALIZATIONS = 250
+
+
+@dataclass
+class Running:
+    """It only steers clients; the judge works from the record."""
+
+    simulation: Simulation
+    name: str | None = None  # once a step is saved
+    first: int = FIRST_DAY
+    last: int = FIRST_DAY  # that was ever sent
+    finished: bool = False
+
+
+@dataclass
+class Board:
+    runs: list[Running] = field(default_factory=list)
+
+    def pick(self, dice: random.Random) -> Running | None:
+        """Mostly one that is being written."""
+        begun = [run for run in self.runs if run.name]
+        running = [run for run in begun if not run.finished] or begun
+        return dice.choice(dice.choice([running, running, running, begun])) if begun else None
+
+
+def write_changes(
+    clients: Clients, dice: random.Random, pace: float, board: Board, project: str | None
+) -> None:
+    while clients.rest(dice, pace):
+        with clients.lock:
+            number = len(board.runs)
+            generation, realization = divmod(number, REALIZATIONS)
+            expver = ("s" if project else "q") + clients.expver[1:]
+            name = dice.choice([None, f"{expver}-run-{number}"])
+            moves, restarts = number % 4 != 2, number % 4 != 0
+            simulation = Simulation(
+                id=number,
+                expver=expver,
+                generation=generation + 1,
+                realization=realization + 1,
+                name=name,
+                project=project,
+                moves=moves,
+                restarts=restarts,
+            )
+            clients.recorder.add(simulation)
+            board.runs.append(run := Running(simulation))
+        author = _Author(clients, dice, run)
+        for _ in range(dice.randint(10, 30)):
+            clients.recorder.add(change := author.next_change())
+            call = send(clients, dice, simulation, change)
+            run.name = run.name or call.name
+            if call.error or not clients.rest(dice, pace / 2):
+                return
+        run.finished = True
+
+
+def send(clients: Clients, dice: random.Random, simulation: Simulation, change: Change) -> Send:
+    """A site that has not heard of a restart may refuse its steps, so a conflict is tried again."""
+    call = Send(simulation=simulation.id, change=change.number)
+    with clients.calling(call):
+        while True:
+            try:
+                call.name = _send_once(clients, simulation, change)
+                break
+            except (Conflict, Overloaded, StorageFull, Unavailable) as error:
+                if isinstance(error, Conflict):
+                    call.conflicts.append((time.monotonic(), str(error)))
+                if clients.final or not clients.rest(dice, RETRY_PAUSE):
+                    raise
+    return call
+
+
+def _send_once(clients: Clients, simulation: Simulation, change: Change) -> str | None:
+    lake = clients.lakes[change.site]
+    if change.kind == "withdrawal":
+        selector = simulation.selector() | {"date": list(map(date_text, change.days))}
+        selector |= {"site": change.site} if change.only_at_site else {}
+        lake.withdraw(selector, change.reason)
+        return None
+    if change.kind == "backfill":  # Only files may add a variable to a step.
+        grib = b"".join(change.messages.values())
+        receipt = lake.ingest(grib, None, f"{KEPT}s", simulation.name, project=simulation.project)
+        return receipt.steps[0].stream
+    with lake.step(
+        stream=simulation.name,
+        expires=f"{KEPT}s",
+        supersede=change.supersede,
+        project=simulation.project,
+    ) as step:
+        for message in change.messages.values():
+            step.put(message)
+    assert step.receipt
+    return step.receipt.steps[0].stream
+
+
+class _Author:
+    """Decides each change, taking the one before as done."""
+
+    def __init__(self, clients: Clients, dice: random.Random, run: Running) -> None:
+        self._clients, self._dice, self._run = clients, dice, run
+        self._noise = np.random.default_rng(dice.getrandbits(64))
+        self._form = dice.choice(fields.SMALL_GRIDS), dice.choice(fields.PACKINGS)
+        self._site, self._count = clients.pick_entry(dice), 0
+        self._live: dict[int, str] = {}  # by day, its site
+        self._holes: dict[int, str] = {}  # withdrawn days, before the last live one
+        self._widened: set[int] = set()
+        self._restarted_at: str | None = None
+
+    def next_change(self) -> Change:
+        self._count += 1
+        if len(self._live) < 3:
+            return self._step()
+        choices = [self._step] * 4 + [self._move] * 2 + [self._withdraw, self._widen, self._precede]
+        choices += [self._restart] * 2 * self._run.simulation.restarts
+        return self._dice.choice(choices + [self._refill] * bool(self._holes))()
+
+    def _any_site(self) -> str:
+        return self._clients.pick_entry(self._dice) if self._run.simulation.moves else self._site
+
+    def _step(self) -> Change:
+        """Only `supersede` tells a site that missed a restart that this is not the old job."""
+        supersede = self._restarted_at is not None and (
+            self._restarted_at != self._site or self._dice.random() < 0.3
+        )
+        day = max(self._live, default=self._run.first - 1) + 1
+        return self._save("step", self._site, day, PARAMS, supersede)
+
+    def _move(self) -> Change:
+        if self._run.simulation.moves:
+            others = [site for site in self._clients.lakes if site != self._site]
+            self._site = self._dice.choice(others or [self._site])
+        return self._step()
+
+    def _restart(self) -> Change:
+        day = self._dice.choice(sorted(self._live)[-5:])
+        self._forget([other for other in self._live if other >= day])
+        self._site = self._restarted_at = self._any_site()
+        return self._save("restart", self._site, day, PARAMS, supersede=True)
+
+    def _withdraw(self) -> Change:
+        """The last steps, or one from the middle."""
+        later = sorted(self._live)[1:]
+        days = self._dice.choice([later[-2:], later[-1:], [self._dice.choice(later)]])
+        sites = {day: self._live[day] for day in days}
+        self._holes |= sites
+        self._forget(days)
+        alone = len(set(sites.values())) == 1 and self._dice.random() < 0.6
+        site = sites[days[0]] if alone else self._clients.pick_entry(self._dice)
+        return self._change("withdrawal", site, days, only_at_site=alone)
+
+    def _widen(self) -> Change:
+        if not (narrow := sorted(self._live.keys() - self._widened)):
+            return self._step()
+        self._widened.add(day := self._dice.choice(narrow))
+        return self._save("backfill", self._live[day], day, [fields.EXTRA_PARAM])
+
+    def _precede(self) -> Change:
+        self._run.first -= 1
+        return self._save("backfill", self._any_site(), self._run.first, PARAMS)
+
+    def _refill(self) -> Change:
+        day, site = self._holes.popitem()
+        return self._save("backfill", site, day, PARAMS)
+
+    def _forget(self, days: list[int]) -> None:
+        self._live = {day: site for day, site in self._live.items() if day not in days}
+        self._widened.difference_update(days)
+        head = max(self._live, default=0)
+        self._holes = {day: site for day, site in self._holes.items() if day < head}
+
+    def _save(
+        self, kind: str, site: str, day: int, params: list[int], supersede: bool = False
+    ) -> Change:
+        self._live[day], self._run.last = site, max(self._run.last, day)
+        own = self._run.simulation
+        keys = [Key(own.generation, own.realization, param, day) for param in params]
+        messages = {
+            key.param: fields.make_field(own.expver, key, *self._form, self._noise) for key in keys
+        }
+        return self._change(kind, site, [day], messages=messages, supersede=supersede)
+
+    def _change(self, kind: Any, site: str, days: list[int], **rest: Any) -> Change:
+        return Change(
+            simulation=self._run.simulation.id,
+            number=self._count,
+            kind=kind,
+            site=site,
+            days=days,
+            at=time.monotonic(),
+            **rest,
+        )
