@@ -67,7 +67,7 @@ def routes(cluster, folder):
         )
 
     def in_dataset(dataset):
-        return sum(variable.size for variable in dataset.data_vars.values())
+        return sum(own.size for own in dataset.data_vars.values() if "part_of" not in own.attrs)
 
     def formatted(form, at):
         body = {"request": request(at)}
