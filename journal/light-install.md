@@ -20,6 +20,9 @@ joined. Joining `bytes` was the first try, and took 105 to 155 ms for 87,656 row
 a buffer record for each piece. Joining `str` by 1,024 rows takes 89 ms, and 437 for 1.2 million. Arrow took 91
 and 695 in the same busy minute. orjson refuses the last day of 9999, so such times go the slow way.
 
+Dask has an extra of its own. xarray loads it whenever it is installed, which slows the first NetCDF file of every
+command and worker.
+
 ## Without the kernel
 
 | Option | Why not |

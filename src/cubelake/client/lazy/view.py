@@ -18,6 +18,7 @@ from cubelake.client.lazy.index import CellIndex
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series, merge
 from cubelake.errors import BadRequest, Incomplete, NotFound
+from cubelake.extras import naming_extras
 from cubelake.geometry import needs_coordinates
 from cubelake.model.answer import Cells
 from cubelake.model.api import Query
@@ -50,6 +51,9 @@ class View:
 
     def opened(self, chunks: Any) -> xr.Dataset:
         """Dask's names for the chunks then follow from the snapshot."""
+        if chunks is not None:
+            with naming_extras():
+                import dask  # noqa: F401
         view: Any = self
         return xr.open_dataset(view, engine=_OfAView, chunks=chunks)
 
