@@ -1,10 +1,12 @@
 import numpy as np
 
+from cubelake.gateway.coordinator.judging import Evidence, rule
 from cubelake.model.answer import Series, Share
 from cubelake.model.delivery import deliveries
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
-from cubelake.query import Verdict
+from cubelake.query import Verdict, parse_request
+from cubelake.query.completeness.cadence import Cadence
 from cubelake.query.gaps import Gap, with_gaps
 
 
@@ -26,3 +28,17 @@ def test_an_unreachable_field_takes_its_step_and_a_lost_one_only_itself():
     ]
     rows = [own.rows.tolist() for own in deliveries([share], verdict.omitted)]
     assert rows == [[1], [3, 4], [6, 7, 8]]
+
+
+def test_what_one_site_cannot_read_is_also_unreachable_at_a_silent_one():
+    key = {"param": "167", "gridspec": "g"}
+    days = Moments(np.arange(2) * 86400, np.zeros(2, np.int64)).pack()
+    share = Share("orca", [Series(Variable(key, ("date",)), "a", 1, 0, 0, 0)], [b"", days])
+    share.rows, share.cadences = {"g": 2}, [Cadence.of(Moments.unpack(days)).pack()]
+    gaps = {"orca": [Gap("g", np.array([1, 1]).tobytes(), "unreachable")]}
+    request = parse_request({"param": "167", "date": "19700101/19700102"})
+    ruling = rule(Evidence(request, False, [share], ["lynx"], gaps), {"lynx": []})
+    assert [(one.site, one.key["date"]) for one in ruling.missing] == [
+        ("orca", "19700102"),
+        ("lynx", "19700102"),
+    ]

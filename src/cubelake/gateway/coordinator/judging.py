@@ -18,7 +18,7 @@ from cubelake.model.api import Sighting
 from cubelake.model.delivery import deliveries
 from cubelake.model.reduction import UNCOVERED
 from cubelake.query.completeness.reasons import with_reasons
-from cubelake.query.gaps import Gap, with_gaps
+from cubelake.query.gaps import UNREACHABLE, Gap, with_gaps
 from cubelake.security.tokens import Projects
 
 SERIES_JUDGED_ON_THE_LOOP = 500  # more could hold up other requests for over 10 ms
@@ -53,6 +53,9 @@ def rule(evidence: Evidence, sighted: dict[str, list[Sighting]]) -> Ruling:
     request, shares = evidence.request, evidence.shares
     first = query.judge(request, shares, sighted, listing=evidence.listing)
     verdict = with_gaps(first, shares, evidence.gaps)
+    # What one site could not read, a silent one may hold too.
+    unread = [m.key for m in verdict.missing[len(first.missing) :] if m.reason != UNCOVERED]
+    verdict.missing += [Missing(key, UNREACHABLE, None, site) for site in sighted for key in unread]
     hints = verdict.hints + _off_grid(verdict, shares)
     sightings = [each for own in sighted.values() for each in own]
 
