@@ -47,3 +47,19 @@ The property test ran 1,500 examples a property once, and runs 150.
 
 Dates that the Gregorian calendar lacks (360-day models) and steps in unknown units are still refused, though
 ecCodes decodes their values. They have no moment to be filed under, and a made-up one would be a wrong time.
+
+## Times that are not on the calendar
+
+A 360-day run has a 30 February, and some messages count steps in a unit that no table defines. Both were
+refused, which refused the whole file, though ecCodes decodes their values.
+
+| Option | Outcome |
+| --- | --- |
+| File 30 February as 2 March, as ecCodes' valid time does | Not built: two fields for one time, and one of them wrong |
+| A second calendar in the lake | Not built: every date in requests, cadences and results is Gregorian |
+| A key `undated` with what the message states, and no time axes | Kept. They are listed and downloaded, and an extraction that would take one is refused |
+
+The first try gave them the axis `time`. A stream's events carry the axes that all its variables share, so
+one such field took the date from every event of the run. They now have no say in that.
+
+What is left: a range of dates passes over them, so a 360-day February's mean is of its real days only.

@@ -3,7 +3,7 @@ from datetime import UTC, datetime
 
 import pytest
 
-from cubelake.errors import BadGrib, BadRequest
+from cubelake.errors import BadRequest
 from cubelake.grib import describe, peek
 from cubelake.grib.synthetic import climate_field
 from tests import gribs
@@ -200,10 +200,19 @@ def test_a_climatology_has_no_date_axis():
 
 
 @pytest.mark.parametrize("edition", [1, 2])
-def test_an_impossible_date_is_refused(edition):
-    describe(gribs.message(edition=edition))
-    with pytest.raises(BadGrib, match="2020-02-30 is impossible"):
-        describe(gribs.message({"month": 2, "day": 30}, edition=edition))
+def test_a_time_off_the_calendar_is_spelled_in_the_key(edition):
+    unit = "unitOfTimeRange" if edition == 1 else "indicatorOfUnitForForecastTime"
+    step = "P1" if edition == 1 else "forecastTime"
+    odd = [{"dataDate": year * 10000 + 201, "day": d} for year in (2021, 2022) for d in (29, 30)]
+    odd += [{"hour": 25}, {step: 6, unit: 9}, {step: 7, unit: 9}, {step: 7, unit: 200}]
+    spelled = set()
+    for keys in odd:
+        plain = describe(gribs.message(edition=edition)).variable
+        assert "date" in plain.axes and "undated" not in plain.key
+        variable = describe(gribs.message(keys, edition=edition)).variable
+        assert "date" not in variable.axes
+        spelled.add(variable.key["undated"])
+    assert len(spelled) == len(odd)
 
 
 def test_only_operational_forecasts_are_named_by_their_run():

@@ -12,6 +12,8 @@ from cubelake.model.moments import time_key
 SOFT_KEYS = ("gridspec", "timespan", "startoffset", "endoffset", "components")
 # Fields with this key hold a grid file. Only a request that gives the key sees them.
 GRID_FILE_KEY = "gridfile"
+# Holds a date or step that cannot be put on the calendar. Such fields can only be downloaded.
+UNDATED_KEY, UNDATED_AXES = "undated", ()
 # Ends the `step_type` of a statistic over successive runs, whose period starts at its step.
 ACROSS_RUNS = "-across-runs"
 FROM_START = "fs"  # the timespan of a period that starts at step 0

@@ -15,7 +15,7 @@ from cubelake.client.results.series import Series
 from cubelake.errors import BadRequest, CubelakeError
 from cubelake.grib.messages.files import file_chunks, is_compressed
 from cubelake.model.arrays import Floats
-from cubelake.model.field import key_text
+from cubelake.model.field import UNDATED_KEY, key_text
 from cubelake.verify import reference, times
 from cubelake.verify.cuts import Cut, arc, cuts
 from cubelake.verify.reference import Centres, NoReferee
@@ -62,6 +62,8 @@ class Trial:
             keys = list(self._lake.keys(marks))
             with self._noting("only stored and downloaded"):
                 self._download(keys)
+                if any(UNDATED_KEY in key for key in keys):
+                    raise NoReferee("a date or step cannot be put on the calendar")
                 for name in sorted({key["gridspec"] for key in keys}):
                     with self._noting("only stored and downloaded"):
                         self._check_grid([key for key in keys if key["gridspec"] == name])

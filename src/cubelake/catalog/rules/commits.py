@@ -17,6 +17,7 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.runs import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.stream import SAVING, Stream
 from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Staged
+from cubelake.model.field import UNDATED_AXES, UNDATED_KEY
 from cubelake.model.moments import Moment, Moments
 from cubelake.query import Cadence
 
@@ -196,8 +197,9 @@ def _introduce(state: State, stream: Stream, newcomers: list[int]) -> None:
             stream.key = {
                 name: value for name, value in stream.key.items() if key.get(name) == value
             }
-        if stream.axes != axes:
-            stream.axes = tuple(axis for axis in stream.axes if axis in axes)
+        if stream.axes != axes and UNDATED_KEY not in key:  # which would cost events their dates
+            shared = axes if stream.axes == UNDATED_AXES else stream.axes
+            stream.axes = tuple(axis for axis in shared if axis in axes)
     state.enrol((stream,), newcomers)
     if state.tables.format >= 2:
         simulations.learn_names(state, stream, (known.variable for known in knowns))

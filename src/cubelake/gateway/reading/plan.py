@@ -21,6 +21,7 @@ from cubelake.model.answer import Series, Share
 from cubelake.model.api import Sighting
 from cubelake.model.arrays import Ints
 from cubelake.model.dating import dating_of
+from cubelake.model.field import UNDATED_KEY
 from cubelake.model.pieces import COLUMN, COUNT, POSITION, ROW, VOLUME, table_of
 from cubelake.process import Pacer
 from cubelake.query import Cadence, Request
@@ -38,6 +39,7 @@ class Plan:
     share: Share
     pieces: dict[str, Ints]  # by grid, in row order
     past: Past = field(default_factory=Past)
+    undated: str | None = None  # the key `undated` of one of its fields
 
 
 class Narrowed(NamedTuple):
@@ -132,6 +134,7 @@ class Planner:
                 self._fields += cut.rows
                 if cut.rows:
                     self._takers[grid].append((cut.pieces, runs, seat[1], row))
+                    self._plan.undated = variable.key.get(UNDATED_KEY, self._plan.undated)
             yield
         check_size(self._fields, self._most_fields)
         if any_name and len(share.series) == announced:

@@ -7,6 +7,7 @@ import msgspec
 from cachetools import LRUCache
 
 from cubelake.catalog.view import View
+from cubelake.errors import BadRequest
 from cubelake.gateway.reading.plan import Plan, Planner
 from cubelake.query import Request
 
@@ -74,6 +75,12 @@ class Plans:
             )
             if view.whole is self._view and kept.size < KEPT_BYTES // 4:
                 self._kept[key] = kept
+        if kept.plan.undated and request.feature is not None:
+            raise BadRequest(
+                f"fields such as undated={kept.plan.undated} have a date or a step that cannot be"
+                " put on the calendar, so they can only be downloaded. A list or range in `date`"
+                " leaves them out"
+            )
         return Plan(
             msgspec.structs.replace(kept.plan.share, cells={}, off_grid={}, reach={}),
             kept.plan.pieces,

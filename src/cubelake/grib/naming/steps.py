@@ -33,6 +33,10 @@ GRIB1_MEANS = (6, 7, 51, 115, *_END_TO_END, *_EVERY)  # of those that ecCodes ma
 GRIB1_TOTALS = (114, 116)
 
 
+class UnknownTime(BadGrib):
+    """A date, time or step that cannot be put on the calendar."""
+
+
 class Steps(NamedTuple):
     """In seconds. `end` is the key `step`: where a period starts at the step, it equals `start`."""
 
@@ -50,16 +54,17 @@ class TimeRange(NamedTuple):
     increment: int  # its type
     length: int
     calendar: str
+    is_known: bool = True  # whether its length could be read
 
 
 def seconds(edition: int, amount: int, unit: int | None) -> int:
     if not amount:
         return 0
     if unit not in _UNITS[edition]:
-        raise BadGrib(f"the step is in an unknown unit of time ({unit})")
+        raise UnknownTime(f"the step is in an unknown unit of time ({unit})")
     total = amount * _UNITS[edition][unit]
     if abs(total) > _LONGEST_STEP:
-        raise BadGrib(f"a step of {total // STEP_YEAR} years is impossible")
+        raise UnknownTime(f"a step of {total // STEP_YEAR} years is impossible")
     return total
 
 
@@ -77,6 +82,8 @@ def read_steps(handle: Handle, product: memoryview) -> Steps:
     start = forecast_time(amount, handle.integer("indicatorOfUnitForForecastTime"))
     if not (ranges := time_ranges(handle)):
         return Steps(start, start)
+    if not all(each.is_known for each in ranges):
+        raise UnknownTime("the length of the period is unknown")
     own = next((each for each in ranges if each.increment == _WITHIN_ONE_RUN), ranges[0])
     end = start if own.increment == _SUCCESSIVE_RUNS else start + own.length
     return Steps(start, end, own.length, own.calendar)
@@ -88,12 +95,29 @@ def time_ranges(handle: Handle) -> list[TimeRange]:
         return []
     names = ["typeOfStatisticalProcessing", "typeOfTimeIncrement"]
     names += ["lengthOfTimeRange", "indicatorOfUnitForTimeRange"]
-    return [
-        TimeRange(process, increment, 0, "")
-        if unit == _NO_UNIT
-        else TimeRange(process, increment, seconds(2, length, unit), _calendar(length, unit))
-        for process, increment, length, unit in zip(*map(handle.integers, names), strict=False)
-    ]
+    return list(map(_time_range, *map(handle.integers, names)))
+
+
+def _time_range(process: int, increment: int, length: int, unit: int) -> TimeRange:
+    if unit == _NO_UNIT:
+        return TimeRange(process, increment, 0, "")
+    try:
+        return TimeRange(process, increment, seconds(2, length, unit), _calendar(length, unit))
+    except UnknownTime:
+        return TimeRange(process, increment, 0, "", is_known=False)
+
+
+def stated_steps(handle: Handle, product: memoryview) -> str:
+    """Each amount with the code of its unit, as `6u9`."""
+    if handle.integer("edition") == 1:
+        unit, first, second = product[17:20]
+        return f"{first}u{unit}-{second}u{unit}"
+    amounts = [handle.integer("forecastTime") or 0]
+    units = [handle.integer("indicatorOfUnitForForecastTime") or 0]
+    if handle.integer("numberOfTimeRanges"):
+        amounts += handle.integers("lengthOfTimeRange")
+        units += handle.integers("indicatorOfUnitForTimeRange")
+    return "-".join(map("{}u{}".format, amounts, units))
 
 
 def grib1_steps(product: memoryview) -> Steps:

@@ -13,7 +13,13 @@ from cubelake.grib.messages.sections import (
     signed,
     without_values,
 )
-from cubelake.grib.naming.steps import GRIB1_INSTANTS, GRIB1_PERIODS, forecast_time, grib1_steps
+from cubelake.grib.naming.steps import (
+    GRIB1_INSTANTS,
+    GRIB1_PERIODS,
+    UnknownTime,
+    forecast_time,
+    grib1_steps,
+)
 from cubelake.grib.naming.times import is_stale, valid_timestamp
 from cubelake.model.answer import Buffer
 
@@ -63,6 +69,17 @@ class Layout(NamedTuple):
         return tuple((at, width) for at, width in found if 9 <= at <= len(field.product) - width)
 
     def read(self, field: Sections) -> Clock:
+        try:
+            clock = self._read(field)
+            if valid_timestamp(clock.when) is not None:
+                return clock
+        except UnknownTime:
+            clock = Clock((1970, 1, 1, 0, 0, 0), 0, b"")
+        # Such a time is part of the variable's key, so nothing is blanked.
+        whole = field.indicator[6:8], field.identification, field.local, field.product, field.grid
+        return clock._replace(signature=sha256(b"".join([clock.signature, *whole])).digest())
+
+    def _read(self, field: Sections) -> Clock:
         product, whole_months = field.product, False
         if field.edition == 1:
             when = (100 * (product[24] - 1) + product[12], *product[13:17], 0)

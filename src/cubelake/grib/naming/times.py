@@ -5,11 +5,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.errors import BadGrib
 from cubelake.grib.codes import Handle
-from cubelake.grib.naming.steps import Steps, read_steps, time_ranges
+from cubelake.grib.naming.steps import Steps, UnknownTime, read_steps, stated_steps, time_ranges
 from cubelake.model.dating import MONTHLY_STREAMS, STEP_YEAR, dating_of
-from cubelake.model.field import FROM_START, Variable
+from cubelake.model.field import FROM_START, UNDATED_AXES, UNDATED_KEY, Variable
 from cubelake.model.moments import DAY, TIME_AXES, Moments
 from cubelake.query.spelling import EPOCH_DAY, timespan_text
 
@@ -32,9 +31,11 @@ def _timestamp(
     try:
         days = date(year, month, day).toordinal() - EPOCH_DAY
     except ValueError as error:
-        raise BadGrib(f"the date {year:04}-{month:02}-{day:02} is impossible: {error}") from None
+        raise UnknownTime(
+            f"the date {year:04}-{month:02}-{day:02} is impossible: {error}"
+        ) from None
     if (hour, minute, second) > (24, 0, 0) or minute > 59 or second > 59:
-        raise BadGrib(f"the time {hour:02}:{minute:02}:{second:02} is impossible")
+        raise UnknownTime(f"the time {hour:02}:{minute:02}:{second:02} is impossible")
     return days * DAY + hour * 3600 + minute * 60 + second
 
 
@@ -50,7 +51,7 @@ def base_of(axes: tuple[str, ...], when: tuple[int, ...]) -> int:
 def valid_timestamp(when: tuple[int, ...]) -> int | None:
     try:
         return _timestamp(*when)
-    except BadGrib:
+    except UnknownTime:
         return None
 
 
@@ -60,8 +61,25 @@ def is_stale(stated_end: int, reference: int, start: int) -> bool:
 
 
 def read_timing(handle: Handle, product: memoryview, mars: dict[str, str]) -> Timing:
-    steps = read_steps(handle, product)
     own = tuple(handle.integer(name) or 0 for name in _PARTS)
+    try:
+        return _dated(handle, read_steps(handle, product), mars, own)
+    except UnknownTime:
+        return _undated(handle, product, own)
+
+
+def _undated(handle: Handle, product: memoryview, own: tuple[int, ...]) -> Timing:
+    """Its key spells what the message states. Its base only puts it in order among the steps."""
+    year, month, *_ = own
+    stated = "{:04}{:02}{:02}-{:02}{:02}{:02}".format(*own)
+    keys = {UNDATED_KEY: f"{stated}-{stated_steps(handle, product)}"}
+    next_month = year + month // 12, month % 12 + 1, 1
+    days = valid_timestamp(own[:3]), valid_timestamp(next_month), 0
+    base = next(day for day in days if day is not None)
+    return Timing(UNDATED_AXES, base, 0, keys, False, None)
+
+
+def _dated(handle: Handle, steps: Steps, mars: dict[str, str], own: tuple[int, ...]) -> Timing:
     axes, keys = {axis for axis in TIME_AXES if axis in mars}, {}
     if not axes & {"date", "year"}:
         axes |= {"date", "time"}
