@@ -240,7 +240,9 @@ def test_a_dropped_file_and_its_names_stay_text(page, cluster, tmp_path):
     run(cluster, tmp_path, "sh", "-c", copied(page, "Command line"))
     saved = xarray.load_dataset(tmp_path / "series.nc")
     assert saved.station.values.tolist() == [MARKUP, "Lau"]
-    assert saved.identical(xarray.load_dataset(download(page, "NetCDF").path(), engine="netcdf4"))
+    downloaded = xarray.load_dataset(download(page, "NetCDF").path(), engine="netcdf4")
+    assert saved.attrs.pop("snapshot") and downloaded.attrs.pop("snapshot")  # Sealing moves it on.
+    assert saved.identical(downloaded)
 
 
 def test_a_phone_shows_the_map_and_the_plot_and_takes_touches(browser, cluster):  # noqa: F811
@@ -255,6 +257,7 @@ def test_a_phone_shows_the_map_and_the_plot_and_takes_touches(browser, cluster):
             expect(page.locator(part)).to_be_in_viewport(ratio=1)
         assert page.evaluate("document.documentElement.scrollWidth") <= 390
         page.locator("#chart").tap()
+        page.wait_for_timeout(300)  # The value is to outlast the mouse events that follow a tap.
         expect(page.locator("#readout")).to_have_text(re.compile(r"1990-01-0\dicon: \d"))
         zoom, box = in_module(page, "map", "it.view.getZoom()"), page.locator("#map").bounding_box()
         touch = page.context.new_cdp_session(page)
@@ -283,7 +286,11 @@ def test_a_download_is_what_is_plotted_while_a_simulation_grows(page, cluster):
     while not held:
         page.wait_for_timeout(100)
     lake.ingest(steps[3])
-    assert len(pandas.read_csv(download(page, "CSV").path())) == 3
+    before = pandas.read_csv(download(page, "CSV").path())
+    assert len(before) == 3
+    rerun = gribs.message({"dataDate": 20300103}, grid="global_ll", mars=False, seed=1)
+    lake.ingest(rerun, supersede=True)
+    assert pandas.read_csv(download(page, "CSV").path()).equals(before)
 
 
 def test_a_slow_request_shows_progress_and_a_failed_one_recovers(page):

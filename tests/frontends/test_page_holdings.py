@@ -148,6 +148,12 @@ def test_a_seasonal_forecast_has_march_at_march(page):
     choose_only(page, "msmm")
     [curve] = plotted(page).values()
     assert curve == dict(zip(["2020-01", "2020-02", "2020-03"], shown(*SEASONAL), strict=True))
+    expect(page.get_by_label("From")).to_have_value("2020-01-01")
+    expect(page.get_by_label("To", exact=True)).to_have_value("2020-03-31")
+    page.get_by_label("From").fill("2020-02-01")
+    page.get_by_label("To", exact=True).fill("2020-02-29")
+    expect(page.locator("#fields")).to_have_text("1")
+    assert [*plotted(page).values()] == [{"2020-02": curve["2020-02"]}]
 
 
 @pytest.mark.parametrize(

@@ -23,7 +23,8 @@ def partial_mark(result: Extraction) -> dict[str, str]:
 
 def provenance(result: Extraction) -> dict[str, str]:
     """With these the same file can be made again: `request` is JSON, and `snapshot` its `as_of`."""
-    request = {"request": msgspec.json.encode(result.request).decode()}
+    keys = {name: value for name, value in result.request.items() if name != "as_of"}
+    request = {"request": msgspec.json.encode(keys).decode()}
     return request | ({"snapshot": result.snapshot} if result.snapshot else {})
 
 

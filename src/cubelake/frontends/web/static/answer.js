@@ -22,7 +22,7 @@ let shown = null;
 /** Asks if the choices have changed, or else the data, or if what went wrong may have passed. */
 export function follow(query, simulations, silent) {
   const choice = JSON.stringify(state);
-  const data = JSON.stringify([query, simulations.map(({ fields }) => fields), silent]);
+  const data = JSON.stringify([query, simulations.map(({ fields, last_expiry }) => [fields, last_expiry]), silent]);
   const isNew = choice !== last.choice;
   if (!isNew && (asking || (data === last.data && !(Date.now() > last.retryAt)))) return;
   last = { choice, data, job: { query, simulations, place: state.place, show: STATISTICS[state.show]?.length && state.show } };
@@ -133,7 +133,7 @@ function present(answer, job) {
   if (!answer.series.length) return;
   const { curves, left, cell } = curvesOf(answer, job.place.isPoints, MOST_CURVES);
   const { title, file } = describe(answer, job, cell);
-  shown = { ...job, fields: answer.fields, name: file.filter(Boolean).join("_").replace(/[^\p{L}\p{N}._-]+/gu, "-").slice(0, 180) };
+  shown = { ...job, fields: answer.fields, snapshot: answer.snapshot, name: file.filter(Boolean).join("_").replace(/[^\p{L}\p{N}._-]+/gu, "-").slice(0, 180) };
   $("title").textContent = (answer.partial ? "Partial: " : "") + title.filter(Boolean).join(", ");
   $("notes").textContent = [
     left && `${words.count(left)} more curves are not drawn: choose a level or a member, or download them.`,
@@ -153,10 +153,11 @@ function present(answer, job) {
 
 $("downloads").addEventListener("click", async ({ target }) => {
   if (!target.dataset.format) return;
-  const { query, fields, name } = shown;
+  const { query, fields, snapshot, name } = shown;
   target.disabled = true;
   try {
-    const response = await api.extract(query, target.dataset.format);
+    const request = snapshot ? { ...query.request, as_of: snapshot } : query.request;
+    const response = await api.extract({ ...query, request }, target.dataset.format);
     if (Number(response.headers.get("X-Fields")) !== fields) {
       await ask(true);
       throw new Error("the data changed after it was plotted. The plot is now fresh, so download again");

@@ -16,6 +16,7 @@ const TIME_LABELS = [
 
 let plot = null;
 let shown = [];
+let isTouched = false; // After a tap a browser mimics a mouse, whose leaving would clear the values.
 
 const colourOf = (n, count) => (count > COLOURS.length ? `hsl(${(330 * n) / count} 70% ${n % 2 ? 58 : 38}%)` : COLOURS[n]);
 const size = () => ({ width: $("chart").clientWidth, height: $("chart").clientHeight });
@@ -80,7 +81,7 @@ export function show(curves) {
     tzDate: (ms) => uPlot.tzDate(new Date(ms), "Etc/UTC"),
     legend: { show: false },
     focus: { alpha: 0.15 },
-    cursor: { y: false, drag: { x: false } },
+    cursor: { y: false, drag: { x: false }, bind: { mouseleave: (_, __, leave) => (event) => isTouched || leave(event) } },
     scales: { x: { range: padded } },
     axes: [
       { ...axis, values: TIME_LABELS, space, size: 50 },
@@ -91,7 +92,7 @@ export function show(curves) {
   }, uPlot.join(layers.map(({ data }) => data)), $("chart"));
   // A finger reads values as a mouse does.
   const follow = ({ offsetX }) => plot.setCursor({ left: offsetX, top: 1 });
-  for (const name of ["pointerdown", "pointermove"]) plot.over.addEventListener(name, (event) => event.pointerType === "touch" && follow(event));
+  for (const name of ["pointerdown", "pointermove"]) plot.over.addEventListener(name, (event) => (isTouched = event.pointerType === "touch") && follow(event));
 }
 
 $("chart").addEventListener("keydown", (event) => {

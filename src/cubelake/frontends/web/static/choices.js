@@ -46,10 +46,16 @@ function chooseParameter(simulations) {
   return byId.get(id);
 }
 
+const monthStart = (time, later) => Date.UTC(new Date(time).getUTCFullYear(), new Date(time).getUTCMonth() + later);
+const isoTime = (ms) => new Date(ms).toISOString().replace(".000", "");
+
 /** The key `valid`. An end that nobody typed is where each series ends. */
 function chooseTimes(parameters, isGrowing) {
   const ends = (name) => parameters.map((each) => each[name] * 1000);
-  const [first, last] = [Math.min(...ends("first")), Math.max(...ends("last"))];
+  // A seasonal mean is valid at its month's end, but is plotted and chosen as that month.
+  const isSeasonal = parameters.every(({ axes, keys }) => !axes.includes("step") && keys.every(({ fcmonth }) => fcmonth));
+  let [first, last] = [Math.min(...ends("first")), Math.max(...ends("last"))];
+  if (isSeasonal) [first, last] = [monthStart(first, -1), last - words.DAY];
   for (const [id, ms] of [["from", first], ["to", last]]) {
     const shown = state[id] || words.day(ms);
     if (document.activeElement !== $(id) && $(id).value !== shown) $(id).value = shown;
@@ -57,8 +63,8 @@ function chooseTimes(parameters, isGrowing) {
   $("all-dates").hidden = !state.from && !state.to;
   // The end of a growing one is spelled out, so that a download has no more steps than the plot.
   const sharedLast = Math.min(...ends("last"));
-  const end = isGrowing && sharedLast >= Math.max(...ends("first")) ? new Date(sharedLast).toISOString().replace(".000", "") : "..";
-  const typed = (id, ms) => state[id] !== words.day(ms) && state[id];
+  const end = isGrowing && sharedLast >= Math.max(...ends("first")) ? isoTime(sharedLast) : "..";
+  const typed = (id, ms) => state[id] && state[id] !== words.day(ms) && (isSeasonal ? isoTime(monthStart(state[id], 1)) : state[id]);
   return `${typed("from", first) || ".."}/to/${typed("to", last) || end}`;
 }
 
