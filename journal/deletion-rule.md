@@ -17,7 +17,7 @@ causes. This rule is for the unknown ones.
 | The series copy's unlinks and truncations, the spool, drafts, ballast | Derived or scratch | Unchanged |
 | A damaged journal; etcd's folders | No fields; rebuilt from other copies | Unchanged |
 
-All of the first five go through `node/removal.py`, and a test fails if another file of a server starts to
+All of the first five go through `node/storage/removal.py`, and a test fails if another file of a server starts to
 remove things. The node enforces the keeping and the brake, so they also hold against a gateway of the
 first release during an upgrade.
 

@@ -14,8 +14,8 @@ from cubelake.catalog.log import belief
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.membership.link import Link
-from cubelake.node.label import Label
-from cubelake.node.mending import Mender
+from cubelake.node.copies.repairing import CopyRepairer
+from cubelake.node.storage.label import Label
 
 
 def dropped_repairs() -> None:
@@ -25,7 +25,7 @@ def dropped_repairs() -> None:
 
 def overlapping_repairs() -> None:
     """Two repairs of one volume each find a field absent."""
-    Mender.fill = Mender._fill
+    CopyRepairer.fill = CopyRepairer._fill
 
 
 def rollback() -> None:

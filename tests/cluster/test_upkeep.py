@@ -7,7 +7,7 @@ from cubelake.catalog.records import Abandon, Close, Expire
 from cubelake.errors import Unavailable
 from cubelake.gateway.writing.fields import Terms
 from cubelake.node.calls import Fill, Inventory, Release
-from cubelake.node.disk import Disk
+from cubelake.node.storage.disk import Disk
 from cubelake.transport import Peer, Server
 from tests.cluster.test_unlucky_timing import ONE, THREE, TWO, body, gateway_here, until
 from tests.lake import Simulation, eventually, is_mended, stored_bytes, volume_files

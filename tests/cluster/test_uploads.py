@@ -9,7 +9,7 @@ import cubelake
 from cubelake.gateway.writing import upload
 from cubelake.gateway.writing.fields import Terms
 from cubelake.grib import describe
-from cubelake.node.uncached import LARGE_BYTES
+from cubelake.node.copies.uncached import LARGE_BYTES
 from tests.cluster.test_unlucky_timing import ONE, THREE, TWO, body, gateway_here, until
 from tests.lake import Simulation, eventually, stored_bytes
 

@@ -6,8 +6,8 @@ from cubelake import kernel
 from cubelake.model.pieces import rows_of, table_of
 from cubelake.node import table
 from cubelake.node.calls import Read
-from cubelake.node.disk import Disk
-from cubelake.node.reading import Reading
+from cubelake.node.reads.reading import Reading
+from cubelake.node.storage.disk import Disk
 from tests.kernel.fields import cut, decode_by_both, encode, patchwork, with_holes
 
 VOLUME = 7

@@ -15,11 +15,11 @@ from cubelake.config import Settings
 from cubelake.errors import Unavailable
 from cubelake.model.pieces import pieces_at
 from cubelake.node import calls, table
-from cubelake.node.disk import Disk
+from cubelake.node.copies.repairing import CopyRepairer, read_verified, serve_fetch
+from cubelake.node.copies.volume import Volume
 from cubelake.node.journal import ENTRY, Journal
-from cubelake.node.mending import Mender, read_verified, serve_fetch
-from cubelake.node.volume import Volume
-from cubelake.node.watchdog import Watchdog
+from cubelake.node.storage.disk import Disk
+from cubelake.node.storage.watchdog import Watchdog
 from cubelake.transport import Credentials, Server
 
 SIZE = 5000
@@ -85,7 +85,7 @@ def test_a_field_that_cannot_be_mended_does_not_have_the_others_fetched_again(tm
         await server.start("127.0.0.1", 0)
         source = calls.Source("theirs", *server._listener.sockets[0].getsockname())
         call = calls.Fill(1, 0, pieces_at([(1, 0, 0), (1, 0, 1)]).tobytes(), [source])
-        mender = Mender(ours, credentials, Settings())
+        mender = CopyRepairer(ours, credentials, Settings())
         lacking = [await mender.fill(call) for _ in range(3)]
         server.close()
         return lacking

@@ -9,7 +9,7 @@ import sys
 import pytest
 
 from cubelake.errors import BadRequest
-from cubelake.node.disk import Disk
+from cubelake.node.storage.disk import Disk
 
 
 def failing_with(code):
@@ -62,6 +62,6 @@ def test_a_second_node_on_one_folder_is_refused(tmp_path):
 def test_large_fields_begin_on_the_machine_s_own_pages():
     ask = (
         "import mmap; mmap.PAGESIZE = 65536\n"
-        "from cubelake.node.uncached import whole_pages; print(whole_pages(5000))"
+        "from cubelake.node.copies.uncached import whole_pages; print(whole_pages(5000))"
     )
     assert subprocess.check_output([sys.executable, "-c", ask]).strip() == b"65536"

@@ -7,8 +7,8 @@ import pytest
 
 from cubelake.gateway.writing.fields import Terms
 from cubelake.node.calls import Fill, Source
-from cubelake.node.disk import Disk
-from cubelake.node.mending import Mender
+from cubelake.node.copies.repairing import CopyRepairer
+from cubelake.node.storage.disk import Disk
 from tests.cluster.test_unlucky_timing import ONE, body, gateway_here, until
 from tests.lake import Simulation
 
@@ -34,7 +34,7 @@ def test_two_fills_store_a_field_once(make_cluster, tmp_path, first_is_cancelled
                 append(*arguments)
 
             disk.append = append_slowly
-            mender = Mender(disk, site.credentials, site.settings)
+            mender = CopyRepairer(disk, site.credentials, site.settings)
             first, second = (asyncio.create_task(mender.fill(call)) for _ in range(2))
             await until(lambda: appends)
             if first_is_cancelled:

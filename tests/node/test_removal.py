@@ -11,24 +11,25 @@ from cubelake.config import Settings
 from cubelake.errors import Conflict
 from cubelake.model.pieces import pieces_at
 from cubelake.node.calls import Delete, Release
-from cubelake.node.disk import Disk
-from cubelake.node.removal import USUAL_VOLUMES, Remover
+from cubelake.node.copies.volume import volume_files
+from cubelake.node.storage.disk import Disk
+from cubelake.node.storage.removal import USUAL_VOLUMES, Remover
 from cubelake.node.table import AT_POSITION, ROW_BYTES
-from cubelake.node.volume import volume_files
 from tests.node.test_failing_disks import SIZE, field
 
 SOURCE = Path(cubelake.__file__).parent
 DESTRUCTIVE = {"unlink", "rmtree", "rename", "truncate", "ftruncate", "punch_hole", "detach"}
 # Every file of a server that removes or cuts anything, and why it cannot be a live field.
 MAY_DESTROY = {
-    "node/removal.py": "the rule itself",
-    "node/volume.py": "punches holes for removal.py",
-    "node/disk.py": "moves in a finished shard, and what removal.py kept aside",
+    "node/storage/removal.py": "the rule itself",
+    "node/copies/volume.py": "punches holes for removal.py",
+    "node/storage/disk.py": "moves in a finished shard, and what removal.py kept aside",
     "node/shards/store.py": "drafts of shards, which nothing depends on",
     "node/journal.py": "a damaged copy of the catalog's log, and ballast",
     "catalog/supervisor/directory.py": "etcd's folder, which the other members or nodes rebuild",
     "catalog/stores/sqlite.py": "a damaged embedded catalog, which is renamed and kept",
     "frontends/conversion/converter.py": "answers that were spooled",
+    "frontends/polytope/regridding.py": "renames variables of an answer, and no file",
 }
 
 
@@ -61,7 +62,7 @@ def test_only_removal_takes_fields_off_a_disk():
                     if called == "detach" or (called == "release" and "volume" in owner):
                         releasing.add(name)
     assert destroying <= MAY_DESTROY.keys()
-    assert releasing == {"node/removal.py"}
+    assert releasing == {"node/storage/removal.py"}
 
 
 def test_expired_fields_are_freed_and_unnamed_ones_kept(disk):

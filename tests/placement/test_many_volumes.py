@@ -4,12 +4,13 @@ import numpy as np
 
 from cubelake import kernel
 from cubelake.model.pieces import expand, table_of
-from cubelake.node import recent, table
+from cubelake.node import table
 from cubelake.node.calls import Read
-from cubelake.node.disk import Disk
-from cubelake.node.reading import Reading
-from cubelake.node.recent import Recent
-from cubelake.node.volume import volume_files
+from cubelake.node.copies.volume import volume_files
+from cubelake.node.reads.reading import Reading
+from cubelake.node.storage import recent
+from cubelake.node.storage.disk import Disk
+from cubelake.node.storage.recent import Recent
 from tests.kernel.fields import cut
 from tests.node.bench import varied_fields
 

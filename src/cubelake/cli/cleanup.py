@@ -10,10 +10,10 @@ from cubelake.cli.display import counted, print_table, size_text, time_text
 from cubelake.config import NodeConfig, load_config
 from cubelake.errors import BadRequest
 from cubelake.node.calls import Cleanup, CleanupReport
-from cubelake.node.disk import LAYOUT
-from cubelake.node.removal import list_aside, sound_fields
+from cubelake.node.copies.volume import Volume
+from cubelake.node.storage.disk import LAYOUT
+from cubelake.node.storage.removal import list_aside, sound_fields
 from cubelake.node.table import LENGTH
-from cubelake.node.volume import Volume
 from cubelake.transport import Credentials, Peer
 
 REASONS = {

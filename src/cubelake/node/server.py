@@ -14,20 +14,20 @@ from cubelake.errors import Unavailable
 from cubelake.model.formats import NEWEST_FORMAT
 from cubelake.model.pieces import COUNT, VOLUME, table_of
 from cubelake.node import calls
-from cubelake.node.disk import Disk
+from cubelake.node.copies.repairing import CopyRepairer, restore, serve_fetch
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
-from cubelake.node.label import Label
-from cubelake.node.mending import Mender, restore, serve_fetch
-from cubelake.node.reading import Reading
-from cubelake.node.reducing import Reducing
-from cubelake.node.removal import Remover
+from cubelake.node.reads.reading import Reading
+from cubelake.node.reads.reducing import Reducing
 from cubelake.node.shards.building import Builder
 from cubelake.node.shards.gathering import BULK_BYTES, Gatherer, Peers
 from cubelake.node.shards.reading import drive, fetch_sealed
 from cubelake.node.shards.repairing import ShardRepairer
 from cubelake.node.shards.store import ShardStore
+from cubelake.node.storage.disk import Disk
+from cubelake.node.storage.label import Label
+from cubelake.node.storage.removal import Remover
+from cubelake.node.storage.watchdog import PROBE_PAUSE, Watchdog
 from cubelake.node.table import ENTRY_WIDTH
-from cubelake.node.watchdog import PROBE_PAUSE, Watchdog
 from cubelake.process import Background, halt, log_as, until_stopped
 from cubelake.runtime import runtime
 from cubelake.security import tls
@@ -62,7 +62,7 @@ class Node:
         self._journal: Journal | None = None
         self._opening_journal = runtime().lock()
         self.credentials = Credentials.of(config, section.name)
-        self.mender = Mender(self.disk, self.credentials, config.settings)
+        self.copy_repairer = CopyRepairer(self.disk, self.credentials, config.settings)
         self._incarnation = runtime().random.getrandbits(48)
         self._told = self._restorations = 0
         # Apart, so that neither reads nor commits wait behind the other's disk work.
@@ -106,7 +106,7 @@ class Node:
             calls.InspectShard: lambda call, _: self._shard_repairer.inspect(call),
             calls.FillShard: self._fill_shard,
             calls.Fill: self._fill,
-            calls.Verify: lambda call, _: self.mender.verify(call),
+            calls.Verify: lambda call, _: self.copy_repairer.verify(call),
             calls.Cleanup: threaded(self._cleanup, None),
             calls.Release: threaded(self._release, None),
             calls.Delete: threaded(self._delete, self._log_writer),
@@ -149,7 +149,7 @@ class Node:
         start = runtime().random.randrange(len(numbers) + 1)  # or restarts would starve the last
         rate = max(self._settings.scrub_rate, self.disk.field_bytes / SCRUB_WITHIN)
         for number in numbers[start:] + numbers[:start]:
-            scrubber = self._shard_repairer if self.disk.has_shard(number) else self.mender
+            scrubber = self._shard_repairer if self.disk.has_shard(number) else self.copy_repairer
             await scrubber.scrub(number, rate)
 
     async def _pulse(self, call: calls.Pulse, body: memoryview) -> calls.Vitals:
@@ -250,7 +250,7 @@ class Node:
 
     async def _fill(self, call: calls.Fill, body: memoryview) -> int:
         await self._keep(call.volume, call.index)
-        return await self.mender.fill(call)
+        return await self.copy_repairer.fill(call)
 
     def _release(self, call: calls.Release, body: memoryview) -> None:
         if call.others:

@@ -21,13 +21,13 @@ from cubelake.model.arrays import Ints
 from cubelake.model.pieces import SLOT_POSITIONS, expand, table_of
 from cubelake.node import table
 from cubelake.node.calls import BuildStripe, FinishShard, Member, PutShard, ShardInfo, Source
-from cubelake.node.disk import Disk, writing
-from cubelake.node.files import write_at
-from cubelake.node.mending import batches, fetch_fields, read_verified
+from cubelake.node.copies.repairing import batches, fetch_fields, read_verified
+from cubelake.node.copies.volume import Volume, address_keys
 from cubelake.node.shards import file
 from cubelake.node.shards.gathering import Peers, code_of
+from cubelake.node.storage.disk import Disk, writing
+from cubelake.node.storage.files import write_at
 from cubelake.node.table import AT_POSITION, DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL
-from cubelake.node.volume import Volume, address_keys
 from cubelake.runtime import runtime
 from cubelake.transport import Call
 

@@ -13,8 +13,8 @@ from cubelake import sealed
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Flags, Ints, aranges
 from cubelake.node.calls import LENGTH, OFFSET, ShardInfo
-from cubelake.node.files import read_into, write_at
-from cubelake.node.uncached import read_range, write_range
+from cubelake.node.copies.uncached import read_range, write_range
+from cubelake.node.storage.files import read_into, write_at
 from cubelake.runtime import runtime
 
 MAGIC = b"CLSHARD2"

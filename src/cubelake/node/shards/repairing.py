@@ -12,11 +12,11 @@ from cubelake.errors import Conflict, Unavailable
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Ints
 from cubelake.node.calls import LENGTH, FetchHead, FillShard, InspectShard, ShardInfo, ShardReport
-from cubelake.node.disk import Disk, writing
 from cubelake.node.shards import file
 from cubelake.node.shards.file import BLOCK, SUM_BYTES, Shard
 from cubelake.node.shards.gathering import CALL_WAIT, Got, Group, Peers
 from cubelake.node.shards.store import ShardStore
+from cubelake.node.storage.disk import Disk, writing
 from cubelake.runtime import runtime
 
 

@@ -16,11 +16,11 @@ from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.pieces import table_of
 from cubelake.node.calls import LENGTH, STRIPE, ReadShards, ShardInfo, ShardReport
-from cubelake.node.disk import Disk, shard_file, writing
-from cubelake.node.files import sync_folder, write_at
-from cubelake.node.recent import announce
 from cubelake.node.shards import file
 from cubelake.node.shards.file import BLOCK, DamagedShard, Shard
+from cubelake.node.storage.disk import Disk, shard_file, writing
+from cubelake.node.storage.files import sync_folder, write_at
+from cubelake.node.storage.recent import announce
 from cubelake.runtime import runtime
 from cubelake.transport import Reply
 

@@ -22,11 +22,11 @@ from cubelake.model.pieces import (
 )
 from cubelake.model.regions import in_cells, ranges_between
 from cubelake.node.calls import Read, Tile, Tiles
-from cubelake.node.disk import Disk
-from cubelake.node.reading import Reading
+from cubelake.node.reads.reading import Reading
 from cubelake.node.shards.reading import Steps, run_alone
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.shards.summing import sealed_sums
+from cubelake.node.storage.disk import Disk
 from cubelake.reductions import wire
 from cubelake.reductions.aggregator import VALUES, States
 from cubelake.reductions.area import within

@@ -13,7 +13,8 @@ from cubelake.errors import Unavailable
 from cubelake.kernel import StoredFields
 from cubelake.model.arrays import Ints
 from cubelake.node import table
-from cubelake.node.files import PAGE, punch_hole, read_into, sync_folder, write_at
+from cubelake.node.copies.uncached import DirectWriter, are_large, whole_pages
+from cubelake.node.storage.files import PAGE, punch_hole, read_into, sync_folder, write_at
 from cubelake.node.table import (
     AT_COLUMN,
     AT_POSITION,
@@ -24,7 +25,6 @@ from cubelake.node.table import (
     SEAL,
     Table,
 )
-from cubelake.node.uncached import DirectWriter, are_large, whole_pages
 from cubelake.runtime import runtime
 
 

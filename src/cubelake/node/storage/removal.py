@@ -21,11 +21,11 @@ from cubelake.model.arrays import Ints
 from cubelake.model.pieces import VOLUME, table_of
 from cubelake.node import table
 from cubelake.node.calls import Delete, KeptAside, Release
-from cubelake.node.disk import Disk, shard_file
-from cubelake.node.files import sync_folder
-from cubelake.node.mending import batches
+from cubelake.node.copies.repairing import batches
+from cubelake.node.copies.volume import Volume, address_keys
+from cubelake.node.storage.disk import Disk, shard_file
+from cubelake.node.storage.files import sync_folder
 from cubelake.node.table import DIGEST, LENGTH
-from cubelake.node.volume import Volume, address_keys
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)

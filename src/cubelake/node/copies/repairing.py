@@ -13,9 +13,9 @@ from cubelake.model.arrays import Ints
 from cubelake.model.pieces import COUNT, POSITION, VOLUME, expand, gather, pieces_at, table_of
 from cubelake.node import table
 from cubelake.node.calls import Fetch, Fill, Origin, Restore, Verify
-from cubelake.node.disk import Disk
+from cubelake.node.copies.volume import Volume, address_keys
+from cubelake.node.storage.disk import Disk
 from cubelake.node.table import ENTRY_WIDTH, LENGTH, OFFSET
-from cubelake.node.volume import Volume, address_keys
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials, Peer, Reply
 
@@ -98,7 +98,7 @@ async def fetch_fields(
     return wanted
 
 
-class Mender:
+class CopyRepairer:
     def __init__(self, disk: Disk, credentials: Credentials, settings: Settings) -> None:
         self._disk = disk
         self._credentials = credentials

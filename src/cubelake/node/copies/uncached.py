@@ -14,7 +14,7 @@ import numpy as np
 from cubelake import buffers
 from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Ints
-from cubelake.node.files import PAGE, read_into, write_at
+from cubelake.node.storage.files import PAGE, read_into, write_at
 from cubelake.sealed.scratch import read_pages
 
 LARGE_BYTES = 8 << 20  # of a field

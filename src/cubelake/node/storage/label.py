@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from cubelake.errors import BadRequest
-from cubelake.node.files import sync_folder
+from cubelake.node.storage.files import sync_folder
 from cubelake.runtime import runtime
 
 

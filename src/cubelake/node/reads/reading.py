@@ -12,12 +12,12 @@ from cubelake.model.answer import Buffer
 from cubelake.model.arrays import Flags, Ints, aranges
 from cubelake.model.pieces import COUNT, VOLUME, expand, gather, spans_of, table_of
 from cubelake.node.calls import Read, Tile, Tiles
-from cubelake.node.disk import Disk
+from cubelake.node.copies.volume import Volume
 from cubelake.node.shards.file import Shard
 from cubelake.node.shards.reading import Steps, read_sealed, run_alone
 from cubelake.node.shards.store import ShardStore
+from cubelake.node.storage.disk import Disk
 from cubelake.node.table import DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL, Table
-from cubelake.node.volume import Volume
 from cubelake.transport import Reply
 
 VOLUMES_AT_ONCE = 64  # that one read holds open

@@ -1,0 +1,1 @@
+"""Volumes that a node holds whole: appending to them, and repairing them."""

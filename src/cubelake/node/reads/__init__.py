@@ -1,0 +1,1 @@
+"""Answers reads, from copies and from shards."""
