@@ -1,10 +1,16 @@
 """Sealed storage through real processes: space, losses, repair, merging and expiry."""
 
+import asyncio
 import shutil
 
 import pytest
 
+from cubelake.catalog.records import Drain
 from cubelake.errors import Conflict, Incomplete
+from cubelake.gateway.writing.fields import Terms
+from cubelake.node.calls import BuildStripe
+from cubelake.transport import Peer
+from tests.cluster.test_unlucky_timing import body, gateway_here, until
 from tests.lake import Simulation, eventually, is_mended
 
 ON_DEMAND = {"sealing": True, "seal_after": 3600, "scrub_pause": 0.5}
@@ -92,6 +98,27 @@ def test_the_code_narrows_for_a_drain_and_widens_again(make_cluster):
     lake.drain(node(4), drain=False)
     eventually(lambda: len(files(cluster)) == 4 and stored(cluster) < 0.7 * narrow)
     check_all(lake)
+
+
+def test_a_drain_that_begins_while_a_stripe_is_built_still_ends(make_cluster, monkeypatch):
+    cluster, ask = make_cluster(nodes=4, settings={"seal_after": 0.5}), Peer.ask
+
+    async def main():
+        async with gateway_here(cluster) as gateway:
+            site = gateway.site
+
+            async def drain_first(peer, call, timeout=None):
+                if isinstance(call, BuildStripe) and not site.view.draining:
+                    await site.catalog.propose(Drain(node(4), True))
+                    await asyncio.sleep(1)  # for the janitor to look at what the node holds
+                return await ask(peer, call, timeout)
+
+            monkeypatch.setattr(Peer, "ask", drain_first)
+            await gateway.ingest.save(body(RUN.steps(DAYS)), Terms())
+            await until(lambda: len(files(cluster)) == len(files(cluster, "*")) == 3)
+            await until(lambda: not site.view.volumes_on[node(4)])
+
+    asyncio.run(main())
 
 
 def test_runs_merge_into_one_stripe_and_expired_ones_leave_it(make_cluster):

@@ -40,6 +40,8 @@ class StripeRepairer:
     async def _repair(self, number: int, layout: Sealed) -> bool:
         site, volume = self._site, self._site.view.volumes[number]
         stripe = volume.stripe
+        if stripe and not stripe.shard_bytes:
+            return False  # Whatever befell its disks will matter once it is sealed.
         if not (stripe and any(stripe.volumes)):
             self._counted.pop(number, None)
             self._losses.note(number, [], all_asked=True)
