@@ -59,6 +59,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Checking slips](checking-slips.md) | The check strikes with operators' slips and bad disks, and fails the release for each |
 | [Review of assumptions](review-of-assumptions.md) | Faults found by reading for unlucky orders of events and wrong assumptions |
 | [Design review](design-review.md) | What following a request and a step through the code changed |
+| [First reading](first-reading.md) | What a model that read only the architecture page got wrong, and what the page did |
 | [Worst gaps](worst-gaps.md) | Timing every other feature, and mending JPEG series, ensembles and small fields |
 | [What a field means](what-a-field-means.md) | Times and periods are a pure function of the variable, and keys never move |
 | [Rereading](rereading.md) | An upgrade reads every stored header again, and moves fields between variables |
