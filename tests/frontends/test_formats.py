@@ -55,6 +55,12 @@ def test_every_format_is_exact(http, read, tmp_path):
     assert (got.headers["X-Fields"], got.headers["X-Partial"]) == ("12", "false")
 
 
+@pytest.mark.parametrize("rest", ["format=csv&as_of=kestrel:1.1", "reduce=yearly-mean"])
+def test_a_key_in_the_url_is_not_ignored(http, rest):
+    got = http.post(f"/v1/extract?{rest}", json={"request": CLIMATE | {"feature": POINT}})
+    assert got.status_code == 400 and "in the body" in got.json()["message"]
+
+
 def test_each_statistic_of_a_reduction_is_a_parameter(http, cluster):
     request = CLIMATE | {"area": "55/-10/40/15", "reduce": "area-min/area-max"}
     got = http.post("/v1/extract?format=covjson", json={"request": request})
