@@ -27,3 +27,4 @@ def test_a_360_day_calendar_is_stored_and_its_real_dates_can_be_cut(make_cluster
             lake.extract(run | {"date": "all"}, feature=POINT)
         assert len(lake.extract(run | {"date": "20210301/to/20210302"}, feature=POINT)) == 2
         assert list(lake.subscribe(run, timeout=0))[-1].key["date"] == "20210302"
+    assert len(lake.call("GET", "/edr/collections")["collections"]) == 2

@@ -13,7 +13,7 @@ from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.listing.directory import Survey
 from cubelake.gateway.listing.parts import Group, Part
 from cubelake.grib.naming.streams import simulation_name
-from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.model.field import SOFT_KEYS, UNDATED_KEY, Variable
 from cubelake.security.tokens import Projects
 
 FREE_KEYS = ("param", "levelist", "number", *SOFT_KEYS)
@@ -95,7 +95,7 @@ def _gather(survey: Survey) -> dict[str, Collection]:
 def _shares(group: Group) -> list[Collection]:
     """What a group adds to each collection. Shared between calls, so never changed."""
     shares: dict[tuple, Collection] = {}
-    for variable in group.variables:
+    for variable in (own for own in group.variables if UNDATED_KEY not in own.key):
         keys = {name: value for name, value in variable.key.items() if name not in FREE_KEYS}
         identity = tuple(sorted(keys.items()))
         if identity not in shares:

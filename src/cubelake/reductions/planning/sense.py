@@ -40,10 +40,11 @@ def check_quantity(track: Track, stages: tuple[Stage, ...]) -> None:
                     " Only its mean is taken, as that of vectors"
                 )
     if meaning.statistic == "other":
+        kind = track.variable.step_type.replace("instant", "statistic of no stated kind")
         for stage in stages:
             if joins_steps(stage) and not {*stage.statistics} <= {"min", "max", *_COUNTS}:
                 raise BadRequest(
-                    f"reduce: each field of {name} is a {track.variable.step_type} over its own"
+                    f"reduce: each field of {name} is a {kind} over its own"
                     " period, and those do not combine. Take their min or max, or count them"
                 )
 
