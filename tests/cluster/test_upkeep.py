@@ -8,10 +8,12 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.writing.fields import Terms
 from cubelake.node.calls import Fill, Inventory, Release
 from cubelake.node.storage.disk import Disk
+from cubelake.security.tokens import Identity
 from cubelake.transport import Peer, Server
 from tests.cluster.test_unlucky_timing import ONE, THREE, TWO, body, gateway_here, until
 from tests.lake import Simulation, eventually, is_mended, stored_bytes, volume_files
 
+ADMIN = Identity("admin", "admin", None, "", 0.0)
 RUN = Simulation(nside=64)
 GATEWAY = "kestrel-gateway-1"
 QUICK = {"abandon_after": 0.5, "scrub_pause": 0.2, "sealing": False}
@@ -21,7 +23,7 @@ async def mended(gateway):
     """With every volume closed, for a few looks in a row."""
     calm = 0
     while calm < 8:
-        busy = (await gateway.status()).repairs_waiting or gateway.site.view.open_volumes
+        busy = (await gateway.status(ADMIN)).repairs_waiting or gateway.site.view.open_volumes
         calm = 0 if busy or len(gateway._janitor.reclaimer.worklist) else calm + 1
         await asyncio.sleep(gateway.site.settings.heartbeat / 2)
 

@@ -34,9 +34,11 @@ def start(make_cluster):
 
 
 def workers(cluster):
-    children = psutil.Process(cluster.pid(GATEWAY)).children()
-    alive = [child for child in children if child.status() != psutil.STATUS_ZOMBIE]
-    return [child for child in alive if "conversion.worker" in " ".join(child.cmdline())]
+    found = []
+    for child in psutil.Process(cluster.pid(GATEWAY)).children():
+        with contextlib.suppress(psutil.NoSuchProcess):  # also a zombie
+            found += [child] * ("conversion.worker" in " ".join(child.cmdline()))
+    return found
 
 
 def spooled(cluster):

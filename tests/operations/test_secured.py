@@ -19,7 +19,9 @@ RUN = Simulation("sec1")
 
 @pytest.fixture(scope="module")
 def lake(make_module_cluster):
-    cluster = make_module_cluster(sites=("kestrel", "orca"), catalog="etcd", tls=True)
+    cluster = make_module_cluster(
+        sites=("kestrel", "orca"), catalog="etcd", tls=True, settings={"sealing": False}
+    )
     with cluster.connect() as admin:
         admin.ingest(RUN.steps(range(3)), site="orca")
     return cluster
