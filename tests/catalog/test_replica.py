@@ -8,6 +8,7 @@ import pytest
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Drain
+from cubelake.catalog.stores import sqlite
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.catalog.stores.sqlite import SqliteStore
 from cubelake.errors import Conflict, Unavailable
@@ -197,5 +198,26 @@ def test_gateways_do_not_part_ways_when_the_write_ahead_log_is_deleted(tmp_path)
                 await second.propose(Drain("b", True))
                 assert (await first.sync()).draining == {"a", "b"}
         assert list(tmp_path.glob("catalog.aside-*"))
+
+    asyncio.run(main())
+
+
+def test_a_store_that_keeps_giving_io_errors_is_rebuilt(tmp_path, monkeypatch):
+    """As after its files were overwritten under an open connection."""
+    path, read_state = tmp_path / "catalog", sqlite._state
+
+    def failing(database):
+        if not list(tmp_path.glob("catalog.aside-*")):
+            error = sqlite3.OperationalError("disk I/O error")
+            error.sqlite_errorcode = sqlite3.SQLITE_IOERR
+            raise error
+        return read_state(database)
+
+    async def main():
+        async with gateway(path, LogReplicas()) as replica:
+            await replica.propose(Drain("a", True))
+            monkeypatch.setattr(sqlite, "STUCK_AFTER", 0.2)
+            monkeypatch.setattr(sqlite, "_state", failing)
+            assert (await replica.sync()).draining == {"a"}
 
     asyncio.run(main())
