@@ -37,6 +37,7 @@ from cubelake.local import LocalCluster
 
 SLOWNESS = 4.0  # of the workload, beside the promise check's
 ANALYSTS = 2
+SITE_REST = 3.0  # Here a restart takes no time, so with less a site is seldom up.
 COLLECT_EVERY = 20.0  # seconds between collections of garbage
 
 
@@ -97,7 +98,7 @@ def _operate(rig: SimulatedRig, seed: int, seconds: float, kinds: Sequence[str])
     workload.start()
     time.sleep(HEAD_START)
     schedule = Schedule(rig, record.Recorder(records, "faults"), seed, kinds)
-    schedule.run(seconds - 2 * HEAD_START)
+    schedule.run(seconds - 2 * HEAD_START, SITE_REST)
     workload.join()
     sweep(target, records)
     nodes = rig.cluster.names(role="node")

@@ -65,7 +65,14 @@ def grids():
 
 @pytest.fixture(scope="module")
 def sites():
-    return Pair("lynx", "h8-nested")
+    """The second was saved soon after a cut, when orca may still have been silent."""
+    pair = Pair("lynx", "h8-nested")
+    pair.entries.append(r.Fault(kind="cut-link", targets=["lynx", "orca"], start=0, end=0.5))
+    return pair
+
+
+def test_a_rival_is_refused_while_its_site_can_be_asked():
+    assert Pair("lynx", "h8-nested").rules() == {"other bytes than another site holds are accepted"}
 
 
 def test_right_answers_pass(grids, sites):

@@ -28,12 +28,12 @@ class Schedule:
         target = Target(str(rig.cluster.folder))
         self._clients = Clients(target, recorder, expver_of(seed), first_stream=FIRST_STREAM)
 
-    def run(self, seconds: float) -> None:
-        """Returns with every fault undone."""
+    def run(self, seconds: float, rest: float = 1.0) -> None:
+        """Returns with every fault undone. A site rests for about `rest` seconds between two."""
         deadline = time.monotonic() + seconds
         lanes = [*self._rig.cluster.config.sites, None]
         with ThreadPoolExecutor(len(lanes)) as threads:
-            list(threads.map(lambda site: self._run_lane(site, deadline), lanes))
+            list(threads.map(lambda site: self._run_lane(site, deadline, rest), lanes))
 
     def run_last(self) -> None:
         dice = random.Random(f"{self._seed}/faults/last")
@@ -44,13 +44,13 @@ class Schedule:
             except NoRecovery as error:
                 self._recorder.trouble(f"a site did not recover from {kind.name}: {error}")
 
-    def _run_lane(self, site: str | None, deadline: float) -> None:
+    def _run_lane(self, site: str | None, deadline: float, rest: float) -> None:
         """The faults of one site or, with None, of the links."""
         dice = random.Random(f"{self._seed}/faults/{site}")
         last = "the start"
         try:
             for kind in self._shuffled(SITE_FAULTS if site else LINK_FAULTS, dice):
-                time.sleep(dice.uniform(0.5, 1.5) * (1 if site else LINK_REST))
+                time.sleep(dice.uniform(0.5, 1.5) * (rest if site else LINK_REST))
                 if site:
                     self._await_recovery(site, repaired=kind.destroys)
                 if time.monotonic() > deadline:

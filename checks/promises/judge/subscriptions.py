@@ -13,8 +13,6 @@ def judge_subscriptions(history: History) -> Iterator[Finding]:
     for ack in history.all(Ack):
         acks[ack.stream, ack.subject, ack.cursor].append(ack)
     for listen in history.all(Listen):
-        if listen.stream in history.saved_twice:
-            continue
         own = acks[listen.stream, listen.subject, listen.cursor]
         for rule in set(_breaches(history, listen, own)):
             whose = ", on a cursor whose name another subject uses" if listen.subject else ""
@@ -51,6 +49,8 @@ def _breaches(history: History, listen: Listen, acks: list[Ack]) -> Iterator[str
         elif event.sequence > most + 1:
             yield "a step is skipped"
         least = most = event.sequence
+        if listen.stream in history.saved_twice:  # A sequence no longer says which step it is.
+            continue
         step = history.step(listen.stream, event.sequence)
         if step.sent > event.at or event.day != step.stream.day(event.sequence):
             yield "an event names a step that was not sent as that sequence"

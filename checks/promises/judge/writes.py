@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from checks.promises.judge.findings import Finding, Promise
-from checks.promises.judge.history import CLOCK_TOLERANCE, History
+from checks.promises.judge.history import AFTERSHOCK, CLOCK_TOLERANCE, History, Step
 from checks.promises.record import Extend, Saved, Write
 
 PARTS_WAIT = 10.0  # for this long at least, a site must keep a saved part of an unfinished step
@@ -32,10 +32,12 @@ def judge_writes(history: History) -> Iterator[Finding]:
 
 
 def _receipt_breaches(history: History, write: Write) -> Iterator[tuple[Promise, str]]:
-    if write.error == "conflict" and write.intent != "conflict" and not _has_rival(history, write):
+    if write.error == "conflict" and write.intent != "conflict" and not _rivals(history, write):
         yield Promise.SAVED, "a step that conflicts with nothing is refused"
     if write.error or write.intent == "abort":
         return
+    if _passes_a_rival(history, write):
+        yield Promise.EXACT, "other bytes than another site holds are accepted"
     stream = history.streams[write.stream]
     receipt = sorted(write.receipt, key=lambda saved: saved.day)
     if [saved.day for saved in receipt] != list(map(stream.day, write.sequences)):
@@ -64,12 +66,28 @@ def _receipt_breaches(history: History, write: Write) -> Iterator[tuple[Promise,
             yield from _expiry_breaches(history, write, sequence, saved)
 
 
-def _has_rival(history: History, write: Write) -> bool:
-    """Whether another site had been sent other bytes for one of its keys."""
+def _rivals(history: History, write: Write) -> list[Step]:
+    """Other sites' steps with other bytes for one of its keys, unless they are known to be gone."""
     stream = history.streams[write.stream]
     keys = (key for sequence in write.sequences for key in stream.keys(sequence))
-    rivals = filter(None, (history.step_of.get(key.rival()) for key in keys))
-    return any(step.stream.gridspec == stream.gridspec and step.sent < write.end for step in rivals)
+    return [
+        step
+        for step in filter(None, (history.step_of.get(key.rival()) for key in keys))
+        if step.stream.gridspec == stream.gridspec
+        and step.sent < write.end
+        and write.start < step.seen_expired
+    ]
+
+
+def _passes_a_rival(history: History, write: Write) -> bool:
+    """Though its site could be asked."""
+    site, faults = history.streams[write.stream].site, history.faults_near(write, AFTERSHOCK)
+    return any(saved.status == "saved" for saved in write.receipt) and any(
+        step.visible < write.start
+        and not step.may_have_expired(write.end)
+        and not any(fault.may_part(site, step.stream.site) for fault in faults)
+        for step in _rivals(history, write)
+    )
 
 
 def _expiry_breaches(

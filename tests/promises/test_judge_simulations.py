@@ -1,0 +1,50 @@
+"""Constructed records of what one subscriber heard of a run that moved and was restarted."""
+
+import pytest
+
+from checks.promises.judge.simulations.events import judge_subscriber
+from checks.promises.judge.simulations.timeline import Timeline
+from checks.promises.record import Change, Follow, Send, Simulation, Told
+
+CHANGES = [
+    ("step", "kestrel", 1),
+    ("step", "orca", 2),
+    ("backfill", "orca", 0),
+    ("restart", "kestrel", 2),
+]
+RIGHT = "step 1 kestrel, step 2 orca, backfill 0 orca, withdrawn 2 orca, step 2 kestrel"
+
+
+def rules_broken_by(heard):
+    own = {"expver": "q001", "generation": 1, "realization": 1, "name": None, "project": None}
+    timeline = Timeline(Simulation(id=0, moves=True, restarts=True, **own))
+    for number, (kind, site, day) in enumerate(CHANGES):
+        what = {"kind": kind, "site": site, "days": [day], "messages": {167: b""}}
+        timeline.add(Change(simulation=0, number=number, at=number, **what))
+        timeline.sends[number].append(Send(simulation=0, change=number, end=number + 0.5))
+    events = [
+        Told(10.0, sequence, kind, int(day), site, False, None, "")
+        for sequence, (kind, day, site) in enumerate(map(str.split, heard.split(",")), 1)
+    ]
+    who = {"simulation": 0, "subscriber": "one", "entry": "orca", "name": None, "after": None}
+    life = Follow(start=9.0, final=True, events=events, **who)
+    return [finding.rule for finding in judge_subscriber(timeline, [life])]
+
+
+def test_each_change_once_and_in_order_passes():
+    assert not rules_broken_by(RIGHT)
+
+
+@pytest.mark.parametrize(
+    ("right", "wrong", "rule"),
+    [
+        ("backfill 0 orca,", "", "a backfill of a simulation is never announced"),
+        ("backfill 0", "step 0", "a backfill is announced as a step"),
+        ("withdrawn 2 orca,", "", "a step and its withdrawal are announced out of turn"),
+        (", step 2 kestrel", "", "a restart of a simulation is never announced"),
+        ("step 2 orca", "step 1 kestrel", "a change is announced again, or before it is made"),
+        ("step 2 orca", "backfill 2 orca", "a simulation's steps are announced out of order"),
+    ],
+)
+def test_a_breach_is_found(right, wrong, rule):
+    assert rules_broken_by(RIGHT.replace(right, wrong)) == [rule]
