@@ -56,6 +56,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Compressed and spilled](compressed-and-spilled.md) | Python's bzip2 reader can end early in silence, and `/tmp` can be memory |
 | [Local links](local-links.md) | A proxy delays and cuts links on one machine, without root |
 | [Promise check](promise-check.md) | The promises are judged from outside, on a record of what clients saw |
+| [Judging whole simulations](judging-simulations.md) | One writer a run, so that its moves, restarts and withdrawals have one known order |
 | [Checking slips](checking-slips.md) | The check strikes with operators' slips and bad disks, and fails the release for each |
 | [Review of assumptions](review-of-assumptions.md) | Faults found by reading for unlucky orders of events and wrong assumptions |
 | [Design review](design-review.md) | What following a request and a step through the code changed |

@@ -221,6 +221,7 @@ class Simulation(Entry):
     project: str | None
     moves: bool
     restarts: bool
+    roams: bool  # It also moves on after a restart, so several sites may issue one.
 
     def selector(self) -> dict[str, Any]:
         return {name: getattr(self, name) for name in ("expver", "generation", "realization")}

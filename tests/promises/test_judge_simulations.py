@@ -2,9 +2,10 @@
 
 import pytest
 
+from checks.promises.judge import History
 from checks.promises.judge.simulations.events import judge_subscriber
 from checks.promises.judge.simulations.timeline import Timeline
-from checks.promises.record import Change, Follow, Send, Simulation, Told
+from checks.promises.record import Change, Follow, Run, Send, Simulation, Told
 
 CHANGES = [
     ("step", "kestrel", 1),
@@ -17,7 +18,7 @@ RIGHT = "step 1 kestrel, step 2 orca, backfill 0 orca, withdrawn 2 orca, step 2 
 
 def rules_broken_by(heard):
     own = {"expver": "q001", "generation": 1, "realization": 1, "name": None, "project": None}
-    timeline = Timeline(Simulation(id=0, moves=True, restarts=True, **own))
+    timeline = Timeline(Simulation(id=0, moves=True, restarts=True, roams=False, **own))
     for number, (kind, site, day) in enumerate(CHANGES):
         what = {"kind": kind, "site": site, "days": [day], "messages": {167: b""}}
         timeline.add(Change(simulation=0, number=number, at=number, **what))
@@ -28,7 +29,8 @@ def rules_broken_by(heard):
     ]
     who = {"simulation": 0, "subscriber": "one", "entry": "orca", "name": None, "after": None}
     life = Follow(start=9.0, final=True, events=events, **who)
-    return [finding.rule for finding in judge_subscriber(timeline, [life])]
+    run = Run(seed=0, expver="test", sites=[], start=0, seconds=60, wall_offset=0)
+    return [finding.rule for finding in judge_subscriber(History([run]), timeline, [life])]
 
 
 def test_each_change_once_and_in_order_passes():

@@ -18,8 +18,9 @@ from checks.promises.workload.fields import SHARED_KEYS
 from checks.promises.workload.readers import NO_KEY, box, key_of
 from checks.promises.workload.subscribers import QUIET
 
-# The lake does not yet order a restart's events rightly across sites. Remove this once it does.
-FOLLOW_RESTARTS_ACROSS_SITES = False
+# The lake can lose events if two sites restart a run without hearing of each other: see
+# journal/judging-simulations.md. Remove this once it cannot.
+FOLLOW_ROAMING_RUNS = False
 
 
 def fetch_and_repeat(clients: Clients, dice: random.Random, pace: float, board: Board) -> None:
@@ -117,7 +118,7 @@ def _live(
     most: int | None = None,
 ) -> str | None:
     """Returns the position that it reached."""
-    if simulation.moves and simulation.restarts and not FOLLOW_RESTARTS_ACROSS_SITES:
+    if simulation.roams and not FOLLOW_ROAMING_RUNS:
         return after
     entry = clients.pick_entry(dice)
     call = Follow(

@@ -59,6 +59,7 @@ def write_changes(
                 project=project,
                 moves=moves,
                 restarts=restarts,
+                roams=number % 4 == 3,
             )
             clients.recorder.add(simulation)
             board.runs.append(run := Running(simulation))
@@ -123,6 +124,9 @@ class _Author:
         self._holes: dict[int, str] = {}  # withdrawn days, before the last live one
         self._widened: set[int] = set()
         self._restarted_at: str | None = None
+        # The lake can hide the steps of a run that moves back to one of these during a cut: see
+        # journal/judging-simulations.md. Remove this once it cannot.
+        self._superseding: set[str] = set()
 
     def next_change(self) -> Change:
         self._count += 1
@@ -132,20 +136,26 @@ class _Author:
         choices += [self._restart] * 2 * self._run.simulation.restarts
         return self._dice.choice(choices + [self._refill] * bool(self._holes))()
 
+    def _may_move(self) -> bool:
+        return self._run.simulation.moves and (self._run.simulation.roams or not self._restarted_at)
+
     def _any_site(self) -> str:
-        return self._clients.pick_entry(self._dice) if self._run.simulation.moves else self._site
+        return self._clients.pick_entry(self._dice) if self._may_move() else self._site
 
     def _step(self) -> Change:
         """Only `supersede` tells a site that missed a restart that this is not the old job."""
         supersede = self._restarted_at is not None and (
             self._restarted_at != self._site or self._dice.random() < 0.3
         )
+        self._restarted_at = self._site if supersede else self._restarted_at  # It may issue one.
         day = max(self._live, default=self._run.first - 1) + 1
         return self._save("step", self._site, day, PARAMS, supersede)
 
     def _move(self) -> Change:
-        if self._run.simulation.moves:
-            others = [site for site in self._clients.lakes if site != self._site]
+        if self._may_move():
+            others = [
+                site for site in self._clients.lakes if site not in (self._site, *self._superseding)
+            ]
             self._site = self._dice.choice(others or [self._site])
         return self._step()
 
@@ -190,6 +200,7 @@ class _Author:
         self, kind: str, site: str, day: int, params: list[int], supersede: bool = False
     ) -> Change:
         self._live[day], self._run.last = site, max(self._run.last, day)
+        self._superseding |= {site} if supersede else set()
         own = self._run.simulation
         keys = [Key(own.generation, own.realization, param, day) for param in params]
         messages = {

@@ -124,6 +124,8 @@ class _Answer:
             return
         if any(gap.names_silent(version.change.site) for gap in self._gaps):
             return
+        if any(self._key(*field) == key for field in self._got):
+            return  # Another version, which is judged as delivered.
         if not hider or fetch.end < hider.at:
             yield Promise.SNAPSHOT, "an acknowledged step of a simulation is left out", what
         elif any(gap.reason in ("absent", "expired") and gap.counted for gap in gaps):

@@ -2,16 +2,25 @@
 
 from collections import defaultdict, deque
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.history import AFTERSHOCK, History
 from checks.promises.judge.simulations.timeline import Timeline
 from checks.promises.record import Change, Follow, Told
 
 
-def judge_subscriber(timeline: Timeline, lives: list[Follow]) -> Iterator[Finding]:
+class _Step(NamedTuple):
+    change: Change
+    near_a_fault: bool  # when it was saved or heard
+
+
+def judge_subscriber(
+    history: History, timeline: Timeline, lives: list[Follow]
+) -> Iterator[Finding]:
     """Only its first breach, from which others would follow."""
     heard: list[Told] = []
-    for rule, at in _breaches(timeline, lives, heard):
+    for rule, at in _breaches(history, timeline, lives, heard):
         events = ", ".join(f"{event.kind} {event.day} {event.site}" for event in heard)
         detail = f"{lives[0].subscriber} of {lives[0].name} heard {events}; {timeline}"
         yield Finding(Promise.EXACTLY_ONCE, rule, detail, at)
@@ -19,9 +28,10 @@ def judge_subscriber(timeline: Timeline, lives: list[Follow]) -> Iterator[Findin
 
 
 def _breaches(
-    timeline: Timeline, lives: list[Follow], heard: list[Told]
+    history: History, timeline: Timeline, lives: list[Follow], heard: list[Told]
 ) -> Iterator[tuple[str, float]]:
-    due, standing = _due(timeline), set[int]()
+    due = _due(timeline)
+    standing: dict[int, _Step] = {}  # by day
     for life in lives:
         if life.error == "conflict":
             yield "a subscriber is refused, though no step was lost", life.start
@@ -29,12 +39,25 @@ def _breaches(
             heard.append(event)
             if event.sequence != len(heard):
                 yield "a simulation's events are not counted from 1", event.at
+            if event.day not in standing and not history.is_undisturbed(life, AFTERSHOCK):
+                _pass_over_the_unheard(due[event.day], event)
             if not due[event.day] or event.at < due[event.day][0][0].at:
                 yield "a change is announced again, or before it is made", event.at
             change, hides = due[event.day].popleft()
-            if rule := _wrong(timeline, event, change, hides, max(standing, default=0)):
+            ahead = [step for day, step in standing.items() if day >= event.day]
+            if rule := _wrong(timeline, event, change, hides):
                 yield rule, event.at
-            standing = standing - {event.day} if hides else standing | {event.day}
+            if event.kind == "step" and ahead:
+                yield "a backfill is announced as a step", event.at
+            is_late = event.kind == "backfill" and change.kind != "backfill"
+            if is_late and not _was_overtaken(timeline, change, ahead):
+                yield "a simulation's steps are announced out of order", event.at
+            if hides:
+                standing.pop(event.day, None)
+            else:
+                calls = [life, *timeline.sends[change.number]]
+                cut = not all(history.is_undisturbed(call, AFTERSHOCK) for call in calls)
+                standing.setdefault(event.day, _Step(change, cut))
         if life.final and not life.error:
             for change, hides in (left[0] for left in due.values() if left):
                 if timeline.acknowledged(change) < life.start:
@@ -53,7 +76,19 @@ def _due(timeline: Timeline) -> dict[int, deque[tuple[Change, bool]]]:
     return due
 
 
-def _wrong(timeline: Timeline, event: Told, change: Change, hides: bool, head: int) -> str | None:
+def _pass_over_the_unheard(due: deque[tuple[Change, bool]], event: Told) -> None:
+    """A silent site's step that is already replaced is never told, and nor is its withdrawal."""
+    while due and due[0][0].site != event.site:
+        gone = [
+            place for place, (change, hides) in enumerate(due) if hides and change.at < event.at
+        ]
+        if not gone:
+            return
+        for _ in range(gone[0] + 1):
+            due.popleft()
+
+
+def _wrong(timeline: Timeline, event: Told, change: Change, hides: bool) -> str | None:
     if hides != (event.kind == "withdrawn"):
         return "a step and its withdrawal are announced out of turn"
     if hides:
@@ -64,8 +99,13 @@ def _wrong(timeline: Timeline, event: Told, change: Change, hides: bool, head: i
     hider = next(v.hidden_by for v in timeline.versions if v.change is change)
     if event.expired and not (hider and hider.at < event.at):
         return "a live step is announced as expired"
-    if event.kind == "step" and event.day <= head:
-        return "a backfill is announced as a step"
-    if event.kind == "backfill" and change.kind != "backfill":
-        return "a simulation's steps are announced out of order"
     return None
+
+
+def _was_overtaken(timeline: Timeline, change: Change, ahead: list[_Step]) -> bool:
+    """A step that replaces another is not waited for behind a cut, since none is known to lack."""
+    earlier = (v for v in timeline.versions if v.change.number < change.number)
+    hiders = [v.hidden_by for v in earlier if v.day == change.days[0] and v.hidden_by]
+    return bool(hiders and ahead) and all(
+        step.change.number > change.number and step.near_a_fault for step in ahead
+    )

@@ -23,7 +23,7 @@ from cubelake.model.api import Sites
 T = TypeVar("T")
 RECHECK_EVERY = 1.0  # seconds between health checks of a gateway that failed
 LONGEST_PAUSE = 1.0  # between rounds of tries
-RELAYED_ROUTES = ("/v1/events", "/v1/cursors")
+RELAYED_ROUTES = ("/v1/events", "/v1/cursors", "/v1/expiry", "/v1/withdrawals", "/v1/publications")
 
 
 @contextlib.contextmanager

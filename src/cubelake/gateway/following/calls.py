@@ -41,6 +41,7 @@ class Entry(msgspec.Struct, array_like=True):
     follows: bool = False  # the site has the step that is due just before it
     stream: str = ""
     partial: bool = False  # a withdrawal of only some variables
+    superseded_by: float = 0.0  # when the first restart that replaces a withdrawn step was issued
 
 
 class Source(msgspec.Struct):
@@ -53,7 +54,7 @@ class Source(msgspec.Struct):
     entries: list[Entry] = []
     default_names: list[str] = []
     sealed: bool = False
-    restart: float = 0.0  # the last that the site has applied
+    restarts: dict[str, list[float]] = {}  # by default name: when those applied here were issued
     began: float | None = None
     # Only if asked for in full. Moments are packed.
     standing: dict[str, bytes] = {}  # by stream: moments up to `after` and not withdrawn by then

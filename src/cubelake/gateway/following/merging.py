@@ -1,7 +1,7 @@
 """Makes one order of the logs that several sites keep of a simulation. No I/O."""
 
 import functools
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -37,12 +37,12 @@ class Log:
     mark: str
     settled: int  # Changes up to this one were there before the other sites were last asked.
     entries: deque[Entry] = field(init=False)
-    withdrawing: set[Moment] = field(init=False)
+    withdrawing: Counter[Moment | None] = field(init=False)
     read: int = field(init=False)
 
     def __post_init__(self) -> None:
         self.entries, self.read = deque(self.source.entries), self.source.after
-        self.withdrawing = set(Moments.unpack(self.source.withdrawing).pairs())
+        self.withdrawing = Counter(Moments.unpack(self.source.withdrawing).pairs())
 
     @functools.cached_property
     def variables(self) -> dict[str, Variables]:
@@ -100,13 +100,13 @@ def merge(logs: list[Log], position: Position, doubt: Doubt) -> Iterator[Event |
     while all(log.entries or log.read >= log.source.last for log in logs):
         if not (unread := [log for log in logs if log.entries]):
             return
-        log = functools.reduce(lambda a, b: b if _goes_first(b, a) else a, unread)
+        log = _next_of(unread)
         entry, head = log.entries[0], position.heads.get(simulation)
         if entry.selected and not _is_due(log, logs, head, doubt):
             return
         log.read = log.entries.popleft().number
         if entry.kind == "withdrawn":
-            log.withdrawing.discard(entry.moment)
+            log.withdrawing[entry.moment] -= 1
         position.numbers.setdefault(log.site, {})[log.source.name] = entry.number
         position.marks[log.site] = log.mark
         kind: EventKind | None = entry.kind
@@ -140,15 +140,32 @@ def count_copies(logs: list[Log]) -> int:
     return copies
 
 
+def _next_of(unread: list[Log]) -> Log:
+    """Each rule narrows the choice for the next, since together they are no order."""
+    if len(unread) == 1:
+        return unread[0]
+    for log in unread:
+        if not (log.entries[0].selected and log.entries[0].moment):
+            return log
+    free = [
+        log
+        for log in unread
+        if not any(_replaces(log.entries[0], other) for other in unread if other is not log)
+    ] or unread
+    earliest = min(_era(log.entries[0]) for log in free)
+    free = [log for log in free if _era(log.entries[0]) == earliest]
+    return functools.reduce(lambda a, b: b if _goes_first(b, a) else a, free)
+
+
+def _era(entry: Entry) -> tuple[float, bool]:
+    """A restart's withdrawals come after all that was before it, and before its own steps."""
+    return entry.superseded_by or entry.restart, not entry.superseded_by
+
+
 def _goes_first(log: Log, rival: Log) -> bool:
     one, other = log.entries[0], rival.entries[0]
-    if not (one.selected and one.moment and other.selected and other.moment):
-        return not (one.selected and one.moment)
-    if one.restart != other.restart:
-        return one.restart < other.restart
-    if _replaces(other, log) != _replaces(one, rival):
-        return _replaces(other, log)
-    in_order = one.kind == other.kind == "step" and not (one.behind or other.behind)
+    unusual = one.behind or other.behind or one.hidden or other.hidden
+    in_order = one.kind == other.kind == "step" and not unusual
     if one.saved_at and other.saved_at and not in_order:
         return one.saved_at < other.saved_at
     return (one.kind == "step", one.moment) < (other.kind == "step", other.moment)
@@ -156,13 +173,18 @@ def _goes_first(log: Log, rival: Log) -> bool:
 
 def _replaces(entry: Entry, log: Log) -> bool:
     """Whether it is the step that comes in place of one which that log has still to withdraw."""
-    return entry.kind != "withdrawn" and not entry.hidden and entry.moment in log.withdrawing
+    if entry.kind == "withdrawn" or log.withdrawing[entry.moment] < 1:
+        return False
+    return not entry.hidden or any(
+        other.moment == entry.moment and 0 < other.superseded_by <= entry.restart
+        for other in log.entries
+    )
 
 
 def _is_due(log: Log, logs: list[Log], head: Head | None, doubt: Doubt) -> bool:
     """Whether no change that belongs before it can still be unseen."""
     entry = log.entries[0]
-    if any(other.source.restart < entry.restart for other in logs):
+    if entry.restart and any(_lacks(other.source, log.source, entry.restart) for other in logs):
         return False  # That site has withdrawals to come.
     settled = entry.number <= log.settled
     if settled and not doubt.silent:
@@ -178,6 +200,15 @@ def _is_due(log: Log, logs: list[Log], head: Head | None, doubt: Doubt) -> bool:
         return True
     opening = entry.number <= 2 and doubt.began_here(log.source)
     return settled and (not is_step or opening)
+
+
+def _lacks(source: Source, other: Source, until: float) -> bool:
+    """Any of the other's restarts up to then. A site may issue one before it hears of the last."""
+    return source is not other and any(
+        issued <= until
+        for name in source.restarts.keys() & other.restarts.keys()
+        for issued in set(other.restarts[name]).difference(source.restarts[name])
+    )
 
 
 def _gap(earlier: Moment, later: Moment) -> Moment:

@@ -1,7 +1,8 @@
 """What this site has of a name or a selector, read from its logs of changes. No I/O."""
 
-import math
+import itertools
 import weakref
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -19,6 +20,12 @@ from cubelake.query import Timing
 SPACING_CHECKED = 16  # entries of a source, unless in full: it only spares a round trip
 MONTHS = [(days * DAY, 0) for days in (28, 29, 30, 31)]
 _hashes: weakref.WeakKeyDictionary[Roster, bytes] = weakref.WeakKeyDictionary()
+
+
+class _Restart(NamedTuple):
+    issued: float
+    entry: int
+    start: Moment
 
 
 def names_of(view: View, followed: Followed) -> list[str]:
@@ -46,7 +53,7 @@ class SourceReader:
         defaults = sorted({default for stream in streams for default in stream.default_names})
         project = (view.owner_by_name(name) or OPEN).project
         restarts = sorted(
-            (one.restart.issued, one.entry)
+            _Restart(one.restart.issued, one.entry, one.restart.start)
             for default in defaults
             for one in view.restarts_of(default, project)
             if any(_reaches(stream, one.restart.run) for stream in streams)
@@ -60,7 +67,10 @@ class SourceReader:
             view.last_change(name),
             default_names=defaults,
             sealed=view.is_sealed(name),
-            restart=restarts[-1][0] if restarts else 0.0 if defaults else math.inf,
+            restarts={
+                default: [one.restart.issued for one in view.restarts_of(default, project)]
+                for default in defaults
+            },
         )
         stamps = view.stamps(name)
         source.began = stamps.first
@@ -77,14 +87,18 @@ class SourceReader:
                 change.hidden,
                 change.reason,
                 selected=change.number in chosen,
-                restart=max((at for at, index in restarts if change.came_with(index)), default=0.0),
+                restart=max((r.issued for r in restarts if change.came_with(r.entry)), default=0.0),
                 stream=change.stream.name if change.stream else "",
                 partial=change.variables is not None,
+                superseded_by=_first_to_supersede(change, restarts),
             )
             entry.saved_at, entry.behind = times.get(change.number, (None, False))
             if change.kind == "step" and (self._in_full or place < SPACING_CHECKED):
                 entry.follows = _follows(change, streams, is_run)
             source.entries.append(entry)
+        for later, entry in itertools.pairwise(reversed(source.entries)):
+            if later.superseded_by:  # It cannot be told before the withdrawals ahead of it.
+                entry.superseded_by = min(entry.superseded_by, later.superseded_by)
         if self._in_full:
             self._add_past(source, streams)
         return source
@@ -146,6 +160,16 @@ class SourceReader:
         return np.unique(np.concatenate(found))
 
 
+def _first_to_supersede(change: Change, restarts: list[_Restart]) -> float:
+    """A site that was cut off may hide a step by a later restart than the one that replaced it."""
+    if not (change.hiding and change.hiding.kind == "superseded" and change.moment):
+        return 0.0
+    saved = change._replace(hiding=None)
+    since = max((one.issued for one in restarts if saved.came_with(one.entry)), default=0.0)
+    later = (one.issued for one in restarts if one.issued > since and one.start <= change.moment)
+    return min(later, default=0.0)
+
+
 def _place_in(stream: Stream, change: Change) -> int | None:
     if stream is change.stream:
         return change.sequence
@@ -165,6 +189,7 @@ def _follows(change: Change, streams: list[Stream], is_run: bool) -> bool:
         return True
     pairs = [(stream, at - 2), (stream, at), *((s, s.last - 1) for s in streams if s is not stream)]
     spacings = [_spacing(own, first) for own, first in pairs if 1 <= first < own.last]
+    spacings = sorted(spacings)[:1]  # A wider one may be between two backfills, or over a gap.
     if set(spacings) & set(MONTHS):
         spacings += MONTHS
     befores = {(moment[0] - base, moment[1] - lead) for base, lead in spacings}

@@ -1,0 +1,62 @@
+# Judging whole simulations
+
+## The problem
+
+The promise check knew a stream as a plan: step n is day n, at one site, with one set of bytes. Backfills, moves,
+restarts and withdrawals break all three, so promises 3 and 4 were not judged for what users call a simulation.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Teach the old judge versions and sites | Not built. Nearly every rule leans on sequence = day, and the changes would have loosened them |
+| Several writers a run, and a search for an order that explains the record | Not built. The lake promises no order between sites, so most records would have one |
+| One writer a run, each change sent until acknowledged, with a judge of its own | Kept. The changes are then in one known order, and each version has a time in which it must stand |
+
+The cost is that a replaced job which goes on writing is not in the workload. These runs have an `expver` of their
+own, so the older readers never meet them.
+
+## What it found
+
+All in the simulator, with only cut links, in its first 20 minutes. Two of the first six seeds of 60 s lost events.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| After a restart of a run that had moved, live steps were never announced, even with all healed | The pairwise choice of the next log was not transitive. With three logs the new step came before the old one's withdrawal, and both were then dropped as copies | Each rule narrows the candidates for the next |
+| The same with two restarts around a cut | A withdrawal was ranked by the latest restart that its site knew | By the first that replaces its step, or any step withdrawn just after it |
+| A subscriber leapt from day 103 to 107 while the site with 104 to 106 was silent | Two backfills, four days apart, passed for the run's spacing | Only the narrowest spacing counts |
+| A client called its own sound site unreachable | A withdrawal, rightly refused for a silent site, marked the client's gateways as suspect. Its reads then went beyond the cut | Such routes keep their suspects apart |
+
+The author of the check also wrote these fixes, so they have had no second reader.
+
+## What it found and excuses
+
+Both follow from letting a site work while it is cut off. The first version of the judge failed them, and the docs now state them.
+
+- A site that has not heard of a restart serves the old run. If the request spells out every key, the answer is called
+  complete. The judge allows it only if a fault may have parted the two sites during the restart, and the restart's site
+  is named as silent or may be so. An answer with any field that this site saved since is never excused.
+- A step that replaces another comes as a backfill, if a later step overtook it behind a cut. The subscriber had no gap
+  to wait on. The judge allows it only for a replacing step, behind later changes that were saved or heard near a fault.
+
+## Planted bugs
+
+`checks/promises/bugs.py` has six. Each was found by the simulator (seed 1, 40 s, `--fault cut-link`) and by 15 s of the real
+check on two sites. A wrong guess: that live subscribers would show a wrong merge. They mostly hear one log at a
+time, and `follow_site_by_site` passed on real processes until a subscriber was added that always starts late.
+
+## Others' changes to the check, reviewed
+
+| Change | Finding |
+| --- | --- |
+| Only kept streams are replayed and contradicted | Right, since new bytes for expired keys are now saved. But no replay lengthens an expiry any more, and that new rule is not exercised. Left, and listed as not judged |
+| A stream with a step saved twice | Its subscribers were not judged at all. They are again held to no repeat and no skip |
+| A refusal is excused by a rival | Also by one long expired, and nothing required the refusal. Both mended |
+| Added variables go under their own name | That left side streams untried. The new writers add variables under the run's name. That such a step expires as one is not judged |
+| The census of shards | Sound: a message counts only by the digest of what was sent. It decodes with the lake's own code. Four times the live bytes is now a loose bound on space |
+| `repeat_an_event` | The same bug in the new place, for sequences only |
+| `absent` beside `unreachable` | Sound. It needs one site, a fault inside it, and exactly the keys sent there, and each absent key is still held to the record |
+
+Three right answers were false alarms: an extension that meets expired steps, a server-sent notice without an id, and
+a lone reachable day that is not called whole. In the simulator a restart takes no time, so sites were down for most of
+some runs and under half of the listings could be served. They now rest 3 s between faults, not 1. The bound is unchanged.
