@@ -17,6 +17,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Disk identity](disk-identity.md) | Data is placed on labelled disks, and a disk without a label is judged by its contents |
 | [Deletion rule](deletion-rule.md) | A copy goes only after the others are reread, and all but expiry is kept aside |
 | [Ingest latency](ingest-latency.md) | What a small step waits for, and why twice FDB's rate is missed |
+| [The CPU of a GB](ingest-cpu.md) | Where saving and sealing spend it, what was taken off, and why 10 s is missed |
 | [True-size ingest](true-size-ingest.md) | Large fields go by threads, in recycled memory, and past the page cache |
 | [Catalog as a log](catalog-as-a-log.md) | One log a site, folded into every gateway's memory and synced on nodes |
 | [Catalog at scale](catalog-at-scale.md) | The layout that holds 100 million fields |

@@ -129,7 +129,7 @@ basin's bytes between sites, so it was not built.
 Sealing took 9.5 CPU seconds a GB over that whole cluster, of which the form and its parity were a
 third. Ingest took another 4.6, so the aim of 10 for both is missed. Writing the scratch file past the page
 cache halved the share of writes in the profile, but the total did not move beyond the noise. It was
-kept because a 32 GB scratch file would otherwise empty the cache.
+kept because a 32 GB scratch file would otherwise empty the cache. [Later work](ingest-cpu.md) measured it with TLS.
 
 ## Proof before the copies go
 

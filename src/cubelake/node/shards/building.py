@@ -32,7 +32,7 @@ from cubelake.runtime import runtime
 from cubelake.transport import Call
 
 T = TypeVar("T")
-SEND_BYTES = 2 << 20  # of each shard at a time; whole blocks
+SEND_BYTES = 8 << 20  # of each shard at a time; whole blocks
 CALL_WAIT, LEAST_RATE = 20.0, 10e6
 SCRATCH_A_BYTE = 1.3
 NICENESS = 10  # not the lowest priority, since a starved thread may be holding the GIL
