@@ -34,10 +34,18 @@ difference under a third is noise. Seconds:
 | A node at 1% speed | None | 0.09, 0.17 | 0.82 | 0.68 | |
 | | No hedging | 0.09, 0.19 | **5.57** | 0.70 | Kept |
 | | Slowness forgotten at once | 0.09, 0.21 | 1.07 | 0.75 | Kept: it also cost a fifth more CPU |
-| | No budget for hedges | 0.09, 0.17 | 0.78 | 0.67 | Kept, for overload, where it is untested |
+| | No budget for hedges | 0.09, 0.17 | 0.78 | 0.67 | See below |
 | Slow readers | None | 0.11, 0.51 | 1.24 | 2.39 | |
 | | Read-ahead never dropped | 0.10, 0.28 | 0.95 | 1.38 | Kept: these readers never stop, and one that does would hold the quota |
 
-The controllers on lateness were deleted before these trials and not tried beside them. The trials of overload with 32
-turns, the hedge budget and the duplicated listeners taken out did not finish in their time, and the jitter in routing
-and the window's ramp were not tried.
+A crowd of 2,000,000 an hour for 10 s, on a lake of six cores (commit 2ea174c). Nothing was refused in any of these:
+
+| Change | Points p50, p99 | Small p99 | Largest gateway, MB | Verdict |
+| --- | --- | --- | --- | --- |
+| None, twice | 2.1, 11.0 and 2.1, 10.4 | 22, 23 | 221, 194 | |
+| No limit of 32 requests | 4.5, 10.8 | 27 | 309 | Kept |
+| One listener, not 32 | 1.4, 25.2 | 32 | 362 | Kept |
+| No budget for hedges | 1.7, 10.8 | 24 | 194 | No effect again. Kept only until it is tried on sealed data, where a hedge rebuilds from parity |
+
+The controllers on lateness were deleted before these trials and not tried beside them. The jitter in routing, the
+window's ramp and the lapse of a turn were not tried.

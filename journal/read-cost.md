@@ -72,3 +72,24 @@ on a pidfd and probes every 3 s, and a process's chores share one wake-up.
 
 ## Where it ended
 
+Commit 2ea174c alternated with the release, three runs each, on an otherwise idle VM, with every answer checked. The
+archive is at nside 32, links are undelayed, and fields are still replicated, with the series copy: **sealed data was
+not timed**. Medians and ranges.
+
+| `benchmarks/under_load.py`, 12 s | Release | Now | Aim |
+| --- | --- | --- | --- |
+| `cost`, embedded catalog: the lake's ms a request | 41 (35-46) | 34 (26-38) | 14 |
+| Of which gateways | 21 (19-23) | 15 (13-17) | 7 |
+| `cost`, TLS and etcd | 92 (84-99) | 49 (48-55) | 31 |
+| Of which gateways | 41 (34-42) | 26 (25-28) | 14 |
+| `idle`, TLS and etcd, cores | 0.79 (0.78-0.93) | 0.35 (0.24-0.36) | 0.2 |
+| Of which nodes, mostly the scrub after a start | 0.13 | 0.14 | |
+| `benchmarks/many_series.py`, ms: at the entry site; at another | 50; 57 | 19 (15-19); 24 | 15 |
+
+| Commit 2f64c5f, the lake held to four cores | Release | Now | Aim |
+| --- | --- | --- | --- |
+| `rates`, 8 s: the highest held, thousands an hour | 500, 500, 400 | 650, 650, under 650 | 1,500 |
+| `crowd`, 2,000,000 an hour for 10 s: refused | 68 to 76% | None; the slowest waited 29 to 36 s | None |
+
+The bytes leave room for the aim without TLS, and hardly any with it. Getting there would take the per-request path out of
+the interpreter, or a protocol with fewer parties than three gateways and three nodes for each point.
