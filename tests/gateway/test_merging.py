@@ -51,3 +51,24 @@ def test_a_step_is_withdrawn_before_its_replacement_whatever_a_third_site_holds(
             ("step", 5, "lynx"),
             ("backfill", 2, "kestrel"),
         ]
+
+
+def test_a_backfill_saved_behind_a_cut_lets_no_later_step_ahead():
+    sites = {
+        "orca": [change("step", 5, 1.0), change("step", 6, 2.0)],
+        "lynx": [change("step", 4, 3.0, behind=True), change("step", 7, 4.0)],
+        "kestrel": [change("step", 3, 5.0)],
+    }
+    for order in itertools.permutations(sites.items()):
+        assert [day for kind, day, _ in heard(order) if kind == "step"] == [3, 5, 6, 7]
+
+
+def test_a_day_that_is_withdrawn_at_two_sites_in_turn_is_told_in_turn():
+    def gone(kind, day, saved_at):
+        return change(kind, day, saved_at, hidden=True)
+
+    orca = [gone("step", 4, 1.0), gone("step", 5, 2.0)]
+    orca += [gone("withdrawn", 4, 3.0), gone("withdrawn", 5, 3.0)]
+    lynx = [gone("step", 4, 4.0), gone("withdrawn", 4, 5.0)]
+    events = heard([("lynx", lynx), ("orca", orca)])
+    assert [site for _, _, site in events] == ["orca"] * 4 + ["lynx"] * 2

@@ -154,7 +154,12 @@ def _next_of(unread: list[Log]) -> Log:
     ] or unread
     earliest = min(_era(log.entries[0]) for log in free)
     free = [log for log in free if _era(log.entries[0]) == earliest]
-    return functools.reduce(lambda a, b: b if _goes_first(b, a) else a, free)
+    if all(log.entries[0].saved_at for log in free):
+        oldest = min(free, key=lambda log: log.entries[0].saved_at or 0.0)
+        if not _is_plain_step(oldest.entries[0]):
+            return oldest
+        free = [log for log in free if _is_plain_step(log.entries[0])]
+    return min(free, key=lambda log: (log.entries[0].kind == "step", log.entries[0].moment))
 
 
 def _era(entry: Entry) -> tuple[float, bool]:
@@ -162,13 +167,9 @@ def _era(entry: Entry) -> tuple[float, bool]:
     return entry.superseded_by or entry.restart, not entry.superseded_by
 
 
-def _goes_first(log: Log, rival: Log) -> bool:
-    one, other = log.entries[0], rival.entries[0]
-    unusual = one.behind or other.behind or one.hidden or other.hidden
-    in_order = one.kind == other.kind == "step" and not unusual
-    if one.saved_at and other.saved_at and not in_order:
-        return one.saved_at < other.saved_at
-    return (one.kind == "step", one.moment) < (other.kind == "step", other.moment)
+def _is_plain_step(entry: Entry) -> bool:
+    """Such steps are told in their own order, whenever they were saved."""
+    return entry.kind == "step" and not (entry.behind or entry.hidden)
 
 
 def _replaces(entry: Entry, log: Log) -> bool:
