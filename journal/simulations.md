@@ -64,6 +64,11 @@ lists the restarts that it has applied. If they differ, the entry gateway tells 
 and asks it again, so a mixture is never judged. Two restarts made on either side of a cut are ordered by
 time, and late news spares what was saved since the later one.
 
+A site that could not ask another used to make no new restart if its own was the latest that it knew of. The
+simulator showed that wrong in 3 of 96 seeds: the run had moved away and back during the cut, and both sites
+kept the step. Now every upload with `supersede` makes one while a site is silent, and it spares its own
+site. The price is a record for each such upload, kept for good.
+
 In one minute of 68 restarts hopping between three sites, with links cut at random, 4,061 answers for
 the whole run held no mixture and no half step. All 204 snapshots that were kept gave the same bytes later.
 

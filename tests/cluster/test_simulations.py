@@ -208,3 +208,20 @@ def test_rivals_and_restarts_made_during_a_cut_are_known_once_it_heals(make_clus
     for lake in orca, lynx:
         assert refusal(lake, key) == {("unreachable", "it holds other bytes for this step")}
     assert orca.download(key | {"date": date(0)}) == run.field(0)
+
+
+def test_a_run_that_moves_away_and_back_during_a_cut_keeps_its_last_restart(make_cluster):
+    cluster = make_cluster(sites=["orca", "lynx"])
+    orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+    first, second, away, back = (Simulation(seed=seed) for seed in range(4))
+    orca.ingest(first.steps(range(2)))
+    orca.ingest(second.steps([1]), supersede=True)
+    cluster.links.cut("orca", "lynx")
+    lynx.ingest(away.steps([2, 3]), supersede=True)
+    for param in "2t", "msl":
+        orca.ingest(back.steps([2], [param]), supersede=True)
+    cluster.links.heal("orca", "lynx")
+    eventually(lambda: not lynx.download(everything(first), partial=True).partial)
+    expected = [run.field(day) for day, run in enumerate([first, second, back])]
+    assert lynx.download(everything(first) | {"param": "2t"}).messages() == expected
+    back.check_readable(lynx, [2])

@@ -154,6 +154,7 @@ class Restart(Record):
     issued: float  # later than any other of the simulation that its site had heard of
     entry: int = 0  # in its own site's log, once it has been applied there
     project: str = ""  # It leaves alone what another has under the same keys.
+    only_elsewhere: bool = False  # Its own site had nothing to supersede, but could not ask all.
 
 
 class Owner(NamedTuple):

@@ -38,7 +38,9 @@ def end_of(run: int | None) -> tuple[float, float]:
 
 
 def supersedes(restart: Restart, variable: Variable, moment: Moment) -> bool:
-    return restart.start <= moment <= end_of(restart.run) and is_among(restart, variable)
+    """At the restart's own site."""
+    reached = restart.start <= moment <= end_of(restart.run) and not restart.only_elsewhere
+    return reached and is_among(restart, variable)
 
 
 def is_known(state: State, restart: Restart) -> bool:
@@ -59,7 +61,8 @@ def apply_restart(state: State, restart: Restart) -> bool:
     later = [one.entry for one in known if (one.restart.issued, one.restart.site) > rank]
     selections = []
     axes: tuple[str, ...] = ("date", "time")
-    for stream in state.by_default_name.get(restart.name, ()):
+    spared = restart.only_elsewhere and (not restart.entry or restart.site == state.tables.site)
+    for stream in () if spared else state.by_default_name.get(restart.name, ()):
         if state.tables.simulations[stream.source].project != restart.project:
             continue
         steps = stream.steps_between(restart.start, end_of(restart.run))

@@ -3,6 +3,8 @@
 import math
 from collections.abc import Set
 
+from msgspec.structs import replace
+
 from cubelake.catalog.records import Restart
 from cubelake.catalog.simulations.hiding import MEMBER_KEY, end_of
 from cubelake.catalog.view import View
@@ -42,13 +44,16 @@ def restart_for(
     known = sorted(restarts_of(view, {run}), key=lambda restart: restart.issued)
     own = [r for r in known if r.members is None or set(members).issubset(r.members)]
     covered = own and own[-1].site == site and own[-1].start <= first
-    if elsewhere.silent and not covered:  # Such a site may hold any of these steps.
+    # A silent site may hold any of these steps, even if the run has moved there since a restart.
+    only_elsewhere = bool(covered and not starts)
+    if elsewhere.silent:
         starts.append(first)
     if not starts:
         return None
     issued = max([now, *(math.nextafter(restart.issued, math.inf) for restart in known)])
     among = None if "" in members else tuple(members)
-    return Restart(run.name, run.base, among, min(starts), site, issued, project=run.project)
+    restart = Restart(run.name, run.base, among, min(starts), site, issued, project=run.project)
+    return replace(restart, only_elsewhere=only_elsewhere)
 
 
 def check_continues(view: View, run: Run, first: Key, elsewhere: Elsewhere) -> None:
