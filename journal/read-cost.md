@@ -74,7 +74,7 @@ on a pidfd and probes every 3 s, and a process's chores share one wake-up.
 
 Commit 2ea174c alternated with the release, three runs each, on an otherwise idle VM, with every answer checked. The
 archive is at nside 32, links are undelayed, and fields are still replicated, with the series copy: **sealed data was
-not timed**. Medians and ranges.
+not timed beside the release**. One busy run on it gave 31 ms a request (gateways 16, nodes 15). Medians and ranges.
 
 | `benchmarks/under_load.py`, 12 s | Release | Now | Aim |
 | --- | --- | --- | --- |
