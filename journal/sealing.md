@@ -66,6 +66,21 @@ A fast writer's bytes are sealed once.
 Dead bytes are rewritten at a quarter, unless the rest expires within the hour. In a rolling window of true-size fields
 a volume's steps expire within minutes of each other, so nothing is rewritten.
 
+## Areas that span shards
+
+The same boxes took as long as the first release's on three nodes, twice as long on six at nside 64, and three times on 14 at nside 32,
+where 1,000 cells are 8% of the globe and lie in five shards. Half the bytes then come from other nodes, in about 400 calls.
+I expected decoding to be the cost, but the kernel was 5% of the nodes' time, and Python and the system 85%.
+Doing the splitting for all stripes at once took their CPU from 2.1 to 1.7 s a request, and hardly moved the wait.
+
+| Left to try | Cost |
+| --- | --- |
+| Each shard's node sends its own cells straight to the client | Tiles, the ledger and reductions all assume whole rows |
+| Shard small grids by column, not by region | A popular series would lie on one node. It needs the form to know the code |
+| Larger batches for sealed reads | Fewer calls, the same bytes |
+
+At nside 2048 a shard has five million cells, so a basin should seldom span two. That was not measured.
+
 ## What the simulator found
 
 - A stripe was destroyed in the seconds between its entry and the freeing of its copies, while a long request ran. Reads called
@@ -74,6 +89,8 @@ a volume's steps expire within minutes of each other, so nothing is rewritten.
 - Nothing else of sealing in the first 25 seeds. Cluster tests found three more: an argument evaluated after the `pop` that it
   depended on, a count of lost fields that outlived its stripe, and a stripe that was sealed again because one pass of repair had
   fallen short. That would have rewritten a site for a swapped disk, so it now takes `repair_after` of failing.
+- It missed a drain that began while a stripe was a draft, and never ended. Its builds take milliseconds. The operators' manual found that.
 
 The census gives a stripe the number of copies that would survive the same losses, and counts a shard only if it equals the
-encoding of the decoded body.
+encoding of the decoded body. With the sync of a draft taken out, power cuts broke five rules in the first seed. With shard repair
+taken out, emptied disks broke two in each of two seeds.

@@ -12,6 +12,7 @@ from checks.simulation.machine.install import rebind
 from checks.simulation.machine.scheduler import current
 from cubelake.catalog.log import belief
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
+from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.membership.link import Link
 from cubelake.node.copies.repairing import CopyRepairer
@@ -50,6 +51,7 @@ def last_copy_deletion() -> None:
 
     Label.__init__, Strays._is_complete = label_by_name, unchecked
     rebind(fate_of_stray, never_adopt)
+    Sealer.look = lambda sealer: None  # It was a bug of copies, and those must last to show it.
 
 
 BUGS: dict[str, Callable[[], None]] = {

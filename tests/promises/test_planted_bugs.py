@@ -81,6 +81,8 @@ def test_simulations(check_with, bug):
 
 
 def test_space_comes_back(check_with):
-    found = check_with("keep_remains_of_deleted_files", census=True, settings={"abandon_after": 3})
+    settings = {"abandon_after": 3, "seal_after": 1}
+    found = check_with("keep_remains_of_deleted_files", census=True, settings=settings)
     assert (Promise.EXPIRY, "space does not come back") in found
     assert (Promise.EXPIRY, "files of a volume outlive its fields") in found
+    assert (Promise.EXPIRY, "dead messages stay in a stripe") in found

@@ -92,7 +92,7 @@ def prefer_the_first_grid():
 
 
 def keep_remains_of_deleted_files():
-    """Half a megabyte of noise for each deleted volume, whose table stays too."""
+    """Half a megabyte of noise for each deleted volume, and each table and shard."""
     from pathlib import Path
 
     unlink = os.unlink
@@ -100,7 +100,7 @@ def keep_remains_of_deleted_files():
     def unlink_badly(path, **options):
         if str(path).endswith(".data") and os.path.exists(path):
             Path(path).parents[1].joinpath(Path(path).name).write_bytes(os.urandom(1 << 19))
-        if not str(path).endswith(".table"):
+        if Path(path).suffix not in (".table", ".shard"):
             unlink(path, **options)
 
     os.unlink = unlink_badly
