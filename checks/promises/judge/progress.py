@@ -51,8 +51,14 @@ def judge_progress(history: History) -> Iterator[Finding]:
             yield Finding(Promise.PROGRESS, "too few calls are served", detail)
 
     stop = history.run.start + history.run.seconds
+    refused = {  # and never sent again. Other rules say whether that was right.
+        history.step(write.stream, sequence): write.end
+        for write in history.all(Write)
+        for sequence in write.sequences
+        if write.intent == "save" and write.error == "conflict"
+    }
     for step in history.steps.values():
-        if min(step.visible, stop) - step.sent > LONGEST_WAIT:
+        if min(step.visible, refused.get(step, stop), stop) - step.sent > LONGEST_WAIT:
             yield Finding(Promise.PROGRESS, "a step cannot be saved", str(step), step.sent)
 
 

@@ -124,9 +124,6 @@ class _Author:
         self._holes: dict[int, str] = {}  # withdrawn days, before the last live one
         self._widened: set[int] = set()
         self._restarted_at: str | None = None
-        # The lake can hide the steps of a run that moves back to one of these during a cut: see
-        # journal/judging-simulations.md. Remove this once it cannot.
-        self._superseding: set[str] = set()
 
     def next_change(self) -> Change:
         self._count += 1
@@ -153,9 +150,7 @@ class _Author:
 
     def _move(self) -> Change:
         if self._may_move():
-            others = [
-                site for site in self._clients.lakes if site not in (self._site, *self._superseding)
-            ]
+            others = [site for site in self._clients.lakes if site != self._site]
             self._site = self._dice.choice(others or [self._site])
         return self._step()
 
@@ -200,7 +195,6 @@ class _Author:
         self, kind: str, site: str, day: int, params: list[int], supersede: bool = False
     ) -> Change:
         self._live[day], self._run.last = site, max(self._run.last, day)
-        self._superseding |= {site} if supersede else set()
         own = self._run.simulation
         keys = [Key(own.generation, own.realization, param, day) for param in params]
         messages = {
