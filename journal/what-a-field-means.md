@@ -62,4 +62,10 @@ refused, which refused the whole file, though ecCodes decodes their values.
 The first try gave them the axis `time`. A stream's events carry the axes that all its variables share, so
 one such field took the date from every event of the run. They now have no say in that.
 
-What is left: a range of dates passes over them, so a 360-day February's mean is of its real days only.
+At first a range of dates passed over them in silence: a series across a 360-day February was called complete,
+and that month's mean whole, with two days left out. Such an extraction is now refused. Marking it partial was
+not built, as a gap is a list of Gregorian moments. The check stands before the cache of plans, since a kept plan
+does not watch variables that it did not match. On a lake without such fields it is one look-up in a dictionary.
+
+What is left: a list of dates is taken at its word, so a mean over a list of February's 28 days is called whole.
+The check goes by the stated date alone, not by time, step or expiry, so it can refuse more than it must.

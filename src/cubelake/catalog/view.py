@@ -86,6 +86,10 @@ class View(StorageView):
         found = [Match(n, knowns[n], streams[n]) for n in self._state.searchable.match(request)]
         return found if self.as_of is None and not self.closed else self._narrow(found)
 
+    def values_of(self, key: str) -> tuple[str, ...]:
+        """To search with. They include those that the reader may not see."""
+        return self._state.searchable.values_of(key)
+
     def all_about(self, variables: list[int]) -> tuple[int, list[Known], list[Streams]]:
         """Equal for as long as `match` and `alternatives` give what they gave."""
         knowns, streams = self._tables.variables.__getitem__, self._state.streams_of.__getitem__

@@ -9,6 +9,7 @@ from cachetools import LRUCache
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest
 from cubelake.gateway.reading.plan import Plan, Planner
+from cubelake.gateway.reading.undated import refuse_passing_over
 from cubelake.query import Request
 
 KEPT_BYTES = 32 << 20
@@ -59,6 +60,7 @@ class Plans:
 
     async def plan(self, view: View, request: Request) -> Plan:
         """The catalog must be pinned. The caller may set the Share's members, but no more."""
+        refuse_passing_over(view, request)
         if view.whole is not self._view:
             self._view = view.whole
             self._kept.clear()
@@ -78,8 +80,8 @@ class Plans:
         if kept.plan.undated and request.feature is not None:
             raise BadRequest(
                 f"fields such as undated={kept.plan.undated} have a date or a step that cannot be"
-                " put on the calendar, so they can only be downloaded. A list or range in `date`"
-                " leaves them out"
+                " put on the calendar, so they can only be downloaded. A list in `date` leaves"
+                " them out"
             )
         return Plan(
             msgspec.structs.replace(kept.plan.share, cells={}, off_grid={}, reach={}),

@@ -80,6 +80,9 @@ class VariableIndex:
                 found -= set().union(*(found & ids for ids in stored.values()))
         return sorted(found)
 
+    def values_of(self, name: str) -> tuple[str, ...]:
+        return tuple(self._postings.get(name, ()))
+
     def _add_alike(self, names: tuple[str, ...], ids: list[int], alike: list[Variable]) -> None:
         columns = zip(*(variable.key.values() for variable in alike), strict=True)
         stored = dict(zip(map(canonical_key, names), columns, strict=True))

@@ -1,0 +1,56 @@
+"""Keeps an extraction from passing in silence over fields that are not on the calendar."""
+
+from calendar import monthrange
+from datetime import date
+
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.catalog.view import View, is_asked
+from cubelake.errors import BadRequest
+from cubelake.model.field import SOFT_KEYS, UNDATED_KEY
+from cubelake.query import Request
+from cubelake.query.selection import Values, day_column
+from cubelake.query.spelling import DAY, EPOCH_DAY
+
+_FROM_TIMES = frozenset(SOFT_KEYS) - {"gridspec", "components"}  # which undated fields lack
+
+
+def refuse_passing_over(view: View, request: Request) -> None:
+    if request.feature is None or not (stored := view.values_of(UNDATED_KEY)):
+        return
+    if request.reduce and request.reduce.span:
+        return  # It restates by valid time a request that was checked.
+    days = {day for day in {value[:8] for value in stored} if _crosses(request, day)}
+    if not (crossed := tuple(value for value in stored if value[:8] in days)):
+        return
+    keys = {name: values for name, values in request.keys.items() if name not in _FROM_TIMES}
+    wider = replace(request, keys=keys | {UNDATED_KEY: Values(crossed)}, axes={})
+    for _, known, streams in view.match(wider):
+        if any(is_asked(request, stream) for stream in streams):
+            raise BadRequest(
+                f"these dates pass over fields such as undated={known.variable.key[UNDATED_KEY]},"
+                " whose date or step cannot be put on the calendar, so the answer would lack them."
+                " They can only be downloaded, with `date=all,undated=all`. To leave them out,"
+                " list the dates one by one in `date`"
+            )
+
+
+def _crosses(request: Request, stated: str) -> bool:
+    """Whether a range holds that YYYYMMDD. A 30 February lies just after the month's last day."""
+    year, month, day = int(stated[:4]), int(stated[4:6]), int(stated[6:])
+    if not (year and 1 <= month <= 12):
+        return False
+    last = monthrange(year, month)[1]
+    before = date(year, month, min(max(day, 1), last)).toordinal() - EPOCH_DAY
+    # A statistic that reaches the month's last day would call the month whole.
+    after = before + (day > last and not request.reduce)
+    for name, axis in request.axes.items():
+        if name in ("year", "month") and not axis.contains(day_column(name, np.array([before])))[0]:
+            return False
+    limits = []
+    if (dates := request.axes.get("date")) and not dates.every:
+        limits.append([*dates.spans, *(run[:2] for run in dates.runs if run[0] < run[1])])
+    if request.valid:
+        limits.append([(a // DAY, b // DAY) for a, b in request.valid.spans if a < b])
+    return all(any(a <= before and after <= b for a, b in ranges) for ranges in limits)
