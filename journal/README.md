@@ -39,7 +39,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Format gate](format-gate.md) | One number, raised when every process reads it, and marks that stop the older release |
 | [Believing a catalog](believing-a-catalog.md) | Evidence that a witness is current or a copy, and eras that show a fork |
 | [Read cost](read-cost.md) | Where a gateway's CPU goes, what was cut, and why a third of it was not reached |
-| [Fresh reads](fresh-reads.md) | A read asks the sibling gateways, and writes nothing to etcd |
+| [Fresh reads](fresh-reads.md) | Every read goes through the store: asking the sibling gateways was cheaper, and could miss a step |
 | [Flow control](flow-control.md) | Fair queues whose turns lapse, in place of feedback from the event loop |
 | [Simulations](simulations.md) | A log above the streams, hidden fields in place of deleted ones, and restarts that spread without agreement |
 | [Forgetting](forgetting.md) | All but the last thousand expired streams leave 16 bytes each |

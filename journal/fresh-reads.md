@@ -1,4 +1,4 @@
-# A current catalog without a consensus write
+# A current catalog without a consensus write: tried and withdrawn
 
 ## The problem
 
@@ -13,20 +13,28 @@ hour that cost the catalog's processes 27 ms a request, as much as the nodes, an
 | Local reads of a majority of members | Unsafe: a follower may not have applied what it has acknowledged |
 | Ask the nodes, which keep the log too | Needs all but one of them, and a site has a hundred |
 | Leases: a writer tells every sibling, or waits out its lease | Reads would be free. But safety would rest on clocks, and a dead gateway would stall commits |
-| Ask the site's other gateways | Chosen |
+| Ask the site's other gateways | Built, then withdrawn: it could miss an acknowledged step |
+| Read the store, once for all who wait | Kept. The embedded store needs only a glance |
 
-A change is acknowledged only by a gateway that has applied it, and a gateway that starts is ready only after reading
-the store. So a gateway that has everything its siblings have applied has everything acknowledged. The reply carries
-the entries that the asker lacks, so ingest does not send reads to etcd either. A lone gateway asks nobody.
+## The shortcut
 
-The store is read instead if a sibling is down, not ready, 20 ms late, on another config or history, or over 128 entries
-ahead. Each gateway also reads it every 2.5 s, and stops vouching after `site_deadline` without it, so a site that has
-lost etcd still says so. The catalog's processes now take 3 to 4 ms a request, nearly all of it their idle cost.
+A change is acknowledged only by a gateway that has applied it, so a gateway that has everything its siblings have
+applied seemed to have everything acknowledged. A read asked them for the entries that it lacked, and a lone gateway
+asked nobody. It fell back on the store if a sibling was down, late, or on another config or history. The catalog's
+processes then took 3 to 4 ms a request. The code is `gateway/freshness.py` in commit 9e64345.
 
-## What it assumes
+## Why it was withdrawn
 
-That the gateways know each other, as reclaiming and the closing of orphaned volumes already did. A heartbeat from a
-gateway that is not in the config turns the shortcut off for a minute, and so does a node that has logged entries which
-no sibling knows of. What is left uncovered is a gateway started without a reload of the others, and cut off from all of
-them while it reaches etcd and the nodes. Its steps could go unseen until the next heartbeat of those nodes, or its
-very last one until the next read of the store.
+It assumed that the config names every gateway that can commit, and nothing enforces that. A heartbeat from an unknown
+gateway turned the shortcut off, but a gateway that was added without a reload and is cut off from its siblings sends
+them none. The wrong guess was that this gap could be noted and left. `tests/cluster/test_fresh_reads.py` sets it up,
+and with the shortcut the old gateway called a step absent that the new one had just acknowledged.
+
+| Repair | Verdict |
+| --- | --- |
+| Acknowledge nothing until every sibling has confirmed the config | A gateway that starts beside a dead sibling could never write |
+| The same, but give up waiting after `site_deadline` | Unsafe: a sibling that is cut off looks dead, yet it reaches etcd and goes on using the shortcut |
+| List the writers in the catalog. A reader uses the shortcut only if it knows them all, and a new writer waits until every reader must have read the list | Looks sound, but was not built. It needs a new record and a rule for removal, delays a new gateway's first step, and rests on the rates of clocks |
+
+So reads go through etcd again, as in the first release. They wait out an election, and the cost at the top of this
+page is to be expected again. It was not measured afresh.

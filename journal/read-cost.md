@@ -28,7 +28,7 @@ Gateways' CPU for one point of 87,656 fields, with etcd, in a closed loop (busy)
 
 | Part | Was, ms | What was done |
 | --- | --- | --- |
-| Three reads through etcd's log | 2.2 | [Ask the sibling gateways](fresh-reads.md) |
+| Three reads through etcd's log | 2.2 | Asked the sibling gateways. [Withdrawn as unsafe](fresh-reads.md) |
 | Three plans | 2.0 | Kept, for as long as their streams are unchanged |
 | The verdict | 1.3 | Whole verdicts are kept, by their evidence |
 | Tasks, timers and writes | about 4 | A first attempt runs in the caller's task. A small answer is one write. No trailer within a machine |
@@ -71,6 +71,9 @@ fetched only when a heartbeat shows a change, the janitor reuses the gateway's l
 on a pidfd and probes every 3 s, and a process's chores share one wake-up.
 
 ## Where it ended
+
+**The rows with etcd were measured while reads asked the sibling gateways.** That was [withdrawn](fresh-reads.md), so
+they overstate the gain.
 
 Commit 2ea174c alternated with the release, three runs each, on an otherwise idle VM, with every answer checked. The
 archive is at nside 32, links are undelayed, and fields are still replicated, with the series copy: **sealed data was

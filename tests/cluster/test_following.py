@@ -18,12 +18,12 @@ def test_a_subscriber_that_comes_during_the_idle_pause_ends_it():
             synced.set()
             return View(state)
 
-        catalog = SimpleNamespace(sync=sync, changed=asyncio.Event())
+        catalog = SimpleNamespace(sync=sync, current=sync, changed=asyncio.Event())
         settings = Settings(heartbeat=3600)
         site = SimpleNamespace(
             name="orca", catalog=catalog, view=View(state), settings=settings, handlers={}
         )
-        following = asyncio.create_task(Logs(site, SimpleNamespace(current=sync)).follow_catalog())
+        following = asyncio.create_task(Logs(site).follow_catalog())
         await synced.wait()
         call = AwaitEvents("run", 0, None, 3600)
         waiting = asyncio.create_task(site.handlers[AwaitEvents](call, memoryview(b"")))

@@ -1,8 +1,12 @@
-"""Reads skip the store and reuse plans, and still see every step that was acknowledged."""
+"""Reads see every step that was acknowledged, through whichever gateway, though plans are kept."""
 
+import socket
+
+import msgspec
 import pytest
 
 import cubelake
+from cubelake.config import save_config
 from tests.lake import BOX, Simulation, eventually
 
 
@@ -50,12 +54,17 @@ def test_a_step_is_seen_though_its_gateway_stops_at_once(cluster, fault):
     (cluster.resume if fault == "pause" else cluster.start)(writer)
 
 
-def test_a_read_needs_no_answer_from_etcd(cluster):
-    run, lake, members = Simulation("f003"), through(cluster, 0), cluster.names(role="catalog")
-    through(cluster, 1).ingest(run.steps([0]))
-    eventually(lambda: all(link["up"] for link in lake.status()["links"]))
-    cluster.pause(*members)
-    try:
-        run.check_readable(lake, [0])
-    finally:
-        cluster.resume(*members)
+def test_steps_are_seen_from_a_gateway_added_without_a_reload_and_cut_off(make_cluster):
+    cluster, run = make_cluster(catalog="etcd"), Simulation("f003")
+    reader, config = through(cluster, 0), cluster.configure(gateways=2).config
+    gateways = config.sites["kestrel"].gateways
+    everything = run.request([], feature=BOX) | {"date": "all"}
+    with socket.socket() as deaf:  # where the new gateway will look for the old one
+        deaf.bind((gateways[0].host, 0))
+        gateways[0] = msgspec.structs.replace(gateways[0], peer_port=deaf.getsockname()[1])
+        save_config(config, cluster.config_path)
+        cluster.start(gateways[1].name)
+        writer = through(cluster, 1)
+        for day in range(10):
+            writer.ingest(run.steps([day]))
+            run.check(reader.extract(everything), range(day + 1))

@@ -8,7 +8,6 @@ from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.judging import Judge
 from cubelake.gateway.federation import Federation
 from cubelake.gateway.following.logs import Logs
-from cubelake.gateway.freshness import Freshness
 from cubelake.gateway.listing.directory import Directory
 from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.gateway.simulations.amending import Amender
@@ -37,17 +36,16 @@ class Gateway:
     def __init__(self, config_path: Path, name: str) -> None:
         self.site = site = Site(config_path, name)
         self.access = Access(site)
-        self._freshness = freshness = Freshness(site)
-        self.federation = Federation(site, freshness)
+        self.federation = Federation(site)
         self.directory = Directory(site, self.federation)
         self.judge = Judge(site, self.federation)
         self.admission = Admission()
-        self.comparer = Comparer(site, freshness)
+        self.comparer = Comparer(site)
         self.amender = Amender(site)
         self.ingest = Ingest(site, self.comparer, self.federation)
         self._reconciler = Reconciler(site, self.comparer)
-        self._reads = SiteReads(site, freshness)
-        self._logs = Logs(site, freshness)
+        self._reads = SiteReads(site)
+        self._logs = Logs(site)
         self._janitor = Janitor(site)
         self._reporter = Reporter(site)
         self.metrics = site.metrics
@@ -97,7 +95,6 @@ class Gateway:
 
     async def _greet(self, call: Greet, body: memoryview) -> Presence:
         catalog = self.site.catalog
-        self._freshness.note_greeting(call.caller)
         if any(link.name == call.caller for link in self.site.gateways.siblings):
             catalog.committed_elsewhere = max(catalog.committed_elsewhere, call.index)
         return Presence(

@@ -27,7 +27,6 @@ from cubelake.catalog.summaries.listing import Shape, describe_shape, list_strea
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import all_of
-from cubelake.gateway.freshness import Freshness
 from cubelake.gateway.site import Site
 from cubelake.gateway.site_routes import ask_site
 from cubelake.grib.naming.streams import is_operational_forecast
@@ -148,8 +147,8 @@ class Heard:
 
 
 class Federation:
-    def __init__(self, site: Site, freshness: Freshness) -> None:
-        self._site, self._freshness = site, freshness
+    def __init__(self, site: Site) -> None:
+        self._site = site
         self._heard: dict[str, Heard] = {}
         # Of this site, worked out once for all who ask.
         self._described: View | None = None
@@ -249,7 +248,7 @@ class Federation:
         return not more
 
     async def _summarize(self, call: Summarize, body: memoryview) -> Summary:
-        view = await self._freshness.current()
+        view = await self._site.catalog.current()
         if view is not self._described:
             self._described = view
             self._shapes.clear()

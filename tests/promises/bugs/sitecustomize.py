@@ -44,20 +44,20 @@ def spoil_large_fields():
 
 def read_a_stale_catalog():
     """A request trusts what its gateway last heard, and does not ask the catalog."""
-    from cubelake.gateway.freshness import Freshness
+    from cubelake.catalog.log.replica import Replica
     from cubelake.gateway.reading.site_reads import SiteReads
 
     reading = contextvars.ContextVar("reading", default=False)
-    open_share, current = SiteReads._open, Freshness.current
+    open_share, current = SiteReads._open, Replica.current
 
     async def open_hastily(*arguments):
         reading.set(True)
         return await open_share(*arguments)
 
-    async def current_unless_reading(freshness):
-        return freshness._site.view if reading.get() else await current(freshness)
+    async def current_unless_reading(catalog):
+        return catalog.view if reading.get() else await current(catalog)
 
-    SiteReads._open, Freshness.current = open_hastily, current_unless_reading
+    SiteReads._open, Replica.current = open_hastily, current_unless_reading
 
 
 def repeat_an_event():

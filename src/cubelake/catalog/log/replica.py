@@ -10,7 +10,7 @@ import contextlib
 import logging
 import math
 import zlib
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Iterator
 from typing import NoReturn
 
@@ -40,7 +40,6 @@ FRESH_FOR = 1.0
 PRELOAD_WAIT = 0.5
 PROPOSAL_WAIT = 20.0
 BATCH_RECORDS = 64
-RECENT_ENTRIES, RECENT_ENTRY_BYTES = 128, 64 << 10  # kept for siblings, with generation and index
 Proposal = tuple[Record, asyncio.Future[int]]
 
 
@@ -57,7 +56,6 @@ class Replica:
             0  # an index that a sibling has applied, so any new sync reaches it
         )
         self.trouble = "it has not been read yet"  # the last reason that it gave no answer
-        self.store_read_at = -math.inf  # when the last read of it that succeeded began
         self._store = store
         self._log_replicas = log_replicas
         self._read_wait = read_wait
@@ -71,7 +69,6 @@ class Replica:
         self._outcomes: dict[bytes, list[int] | None] = {}  # of this gateway's entries in flight
         self._loading = asyncio.Lock()
         self._pins: Counter[int] = Counter()
-        self._recent: deque[tuple[int, int, bytes]] = deque(maxlen=RECENT_ENTRIES)
 
     async def preload(self) -> None:
         """The store's checkpoint, if it is at hand. Like any other, it is trusted only later."""
@@ -121,27 +118,19 @@ class Replica:
             raise Unavailable(f"the site's catalog is not available: {self.trouble}") from None
         return self.view
 
-    def is_current(self) -> bool:
+    async def current(self) -> View:
+        """As `sync`, but without waiting where a glance at the store is enough."""
+        if not self._is_current():
+            return await self.sync()
+        self._current_at = runtime().monotonic()
+        return self.view
+
+    def _is_current(self) -> bool:
         """True only if a glance at the store shows that `sync` has nothing to do."""
         state, page = self.state, self._store.glance() if self.ready else None
         settled = Page(state.generation, state.index, state.index, self.checkpointed)
         sound = state.generation != self._refuted and self._log_replicas.highest() <= state.index
         return sound and page == settled
-
-    def note_current(self, when: float) -> None:
-        self._current_at = max(self._current_at, when)
-
-    def applied_after(self, index: int) -> list[bytes] | None:
-        """None if some are no longer at hand."""
-        state = self.state
-        if index >= state.index:
-            return []
-        later = [e for own, at, e in self._recent if at > index and own == state.generation]
-        return later if len(later) == state.index - index else None
-
-    def apply_committed(self, first: int, entries: list[bytes]) -> None:
-        """Entries that a sibling has applied."""
-        self._apply(self.state, first, entries)
 
     async def propose(self, record: Record) -> int:
         """The record's outcome, once committed. After Unavailable it may still take effect."""
@@ -201,8 +190,7 @@ class Replica:
                 self._wanted["read"].set()
             await self._note(error)
         else:
-            self.store_read_at = began
-            self.note_current(began)
+            self._current_at = max(self._current_at, began)
             for reader in readers:
                 if not reader.done():
                     reader.set_result(None)
@@ -347,8 +335,6 @@ class Replica:
                     halt(f"{error}, so the gateway stops")
                 self.replay_seconds += clock() - began
                 self.logged_bytes += len(entry)
-                if len(entry) <= RECENT_ENTRY_BYTES:
-                    self._recent.append((state.generation, index, entry))
                 self.trouble = "it did not answer in time"  # Earlier reasons no longer hold.
                 if state.appended == index:
                     self.last_step = runtime().monotonic()

@@ -19,7 +19,6 @@ from cubelake.gateway.following.calls import (
     SaveCursor,
 )
 from cubelake.gateway.following.sources import SourceReader, names_of
-from cubelake.gateway.freshness import Freshness
 from cubelake.gateway.site import Site
 from cubelake.model.api import Cursor, Event, Events
 from cubelake.process import until_tick
@@ -37,8 +36,8 @@ def past_the_head(after: int, name: str, last: int) -> Conflict:
 
 
 class Logs:
-    def __init__(self, site: Site, freshness: Freshness) -> None:
-        self._site, self._freshness = site, freshness
+    def __init__(self, site: Site) -> None:
+        self._site = site
         self._waiting = 0
         self._awaited = asyncio.Event()
         site.handlers |= {
@@ -51,7 +50,7 @@ class Logs:
 
     async def follow_catalog(self) -> None:
         """Keeps this gateway's catalog near the head, and nearer while subscribers wait."""
-        await self._freshness.current()
+        await self._site.catalog.current()
         began = runtime().monotonic()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(until_tick(self._site.settings.heartbeat)):
@@ -60,7 +59,7 @@ class Logs:
 
     async def _look(self, call: Look, body: memoryview) -> Looked:
         site = self._site
-        view = (await self._freshness.current()).narrowed(call.projects)
+        view = (await self._site.catalog.current()).narrowed(call.projects)
         names = names_of(view, call.followed)
         for name, number in call.numbers.items():
             if number > (last := view.last_change(name)) and (last or name == call.followed.name):

@@ -13,7 +13,6 @@ from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
-from cubelake.gateway.freshness import Freshness
 from cubelake.gateway.reading.batches import Batch, Batcher, Batches, Slice
 from cubelake.gateway.reading.calls import (
     Digests,
@@ -52,8 +51,8 @@ class Snapshot:
 
 
 class SiteReads:
-    def __init__(self, site: Site, freshness: Freshness) -> None:
-        self._site, self._freshness = site, freshness
+    def __init__(self, site: Site) -> None:
+        self._site = site
         self._held: dict[str, Snapshot] = {}
         self._plans = Plans(site.name, site.settings.most_fields)
         self._batcher = Batcher(site)
@@ -106,7 +105,7 @@ class SiteReads:
         return Reply(Opened(plan.share, cost, count, 0, batches.gaps, history))
 
     async def _view(self, as_of: str | None) -> View:
-        view = await self._freshness.current()
+        view = await self._site.catalog.current()
         if as_of is None:
             return view
         if not (view.format >= 2 and view.has_passed(mark := Mark.parse(as_of))):

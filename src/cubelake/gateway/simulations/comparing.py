@@ -14,7 +14,6 @@ from cubelake.catalog.simulations.hiding import end_of
 from cubelake.catalog.simulations.numbering import latest_step
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.gateway.freshness import Freshness
 from cubelake.gateway.reading.fanout import read_digests
 from cubelake.gateway.simulations.calls import (
     Compare,
@@ -67,8 +66,8 @@ def restarts_of(view: View, runs: Iterable[Run]) -> list[Restart]:
 
 
 class Comparer:
-    def __init__(self, site: Site, freshness: Freshness) -> None:
-        self._site, self._freshness = site, freshness
+    def __init__(self, site: Site) -> None:
+        self._site = site
         # By site and name: until when it need not be asked again, and its links' outages so far.
         self._absences: dict[tuple[str, str], tuple[float, int]] = {}
         site.handlers |= {
@@ -90,7 +89,7 @@ class Comparer:
         """`ahead`: at later steps too, as a restart must. A site that cannot be asked is silent."""
         found = Elsewhere()
         if keys and self.others:
-            await self._freshness.current()
+            await self._site.catalog.current()
             await asyncio.gather(*[self._look_at(name, keys, ahead, found) for name in self.others])
         return found
 
@@ -182,7 +181,7 @@ class Comparer:
         await asyncio.gather(*map(self._site.catalog.propose, records))
 
     async def _current(self) -> View:
-        view = await self._freshness.current()
+        view = await self._site.catalog.current()
         await self._site.catalog.require_format(2, "comparing with other sites")
         return view
 
