@@ -18,32 +18,63 @@ own, so the older readers never meet them.
 
 ## What it found
 
-All in the simulator, with only cut links, in its first 20 minutes. Two of the first six seeds of 60 s lost events.
+All in the simulator, with only cut links, or with pauses too. Two of the first six seeds of 60 s lost events.
 
 | Fault | Cause | Fix |
 | --- | --- | --- |
 | After a restart of a run that had moved, live steps were never announced, even with all healed | The pairwise choice of the next log was not transitive. With three logs the new step came before the old one's withdrawal, and both were then dropped as copies | Each rule narrows the candidates for the next |
 | The same with two restarts around a cut | A withdrawal was ranked by the latest restart that its site knew | By the first that replaces its step, or any step withdrawn just after it |
+| A restart was told before another site's withdrawals | That site had issued a later restart, and so passed for up to date | Each site lists all that it has applied |
+| A day withdrawn twice lost a step and a withdrawal | Pending withdrawals were a set | They are counted |
+| A late subscriber heard day 103 before 100 | A backfill saved behind a cut made the comparison circular again | The oldest change decides, and only plain steps go by their own order |
+| Acknowledged steps were hidden, when a run moved back during a cut | The site's old restart was taken to cover its new steps, so another site's restart, heard late, replaced them | Each `supersede` issues a restart while a site is silent |
 | A subscriber leapt from day 103 to 107 while the site with 104 to 106 was silent | Two backfills, four days apart, passed for the run's spacing | Only the narrowest spacing counts |
 | A client called its own sound site unreachable | A withdrawal, rightly refused for a silent site, marked the client's gateways as suspect. Its reads then went beyond the cut | Such routes keep their suspects apart |
 
-The author of the check also wrote these fixes, so they have had no second reader.
+The author of the check also wrote these fixes, but for the one about moving back, so they have had no second reader.
+
+## Still open
+
+If two sites restart one run during the same cut, one of them logs its own new steps before the withdrawals of the
+other's restart. A position is one number a log, so those withdrawals cannot be told first, and the replacing step is
+then dropped as a copy. Requests are right. It broke 1 of 20 seeds of 80 s with only cut links and these roles.
+A fix needs a position that can hold a withdrawal told early. Until then the runs that may do this, a quarter, are read but
+not followed (`FOLLOW_ROAMING_RUNS`).
+
+A site keeps the times of its last 32 changes of a run. Older ones are merged by their steps' times, which the workload's
+runs are too short to try.
 
 ## What it found and excuses
 
-Both follow from letting a site work while it is cut off. The first version of the judge failed them, and the docs now state them.
+All follow from letting a site work while it is cut off. The first version of the judge failed them, and the docs now state them.
 
 - A site that has not heard of a restart serves the old run. If the request spells out every key, the answer is called
   complete. The judge allows it only if a fault may have parted the two sites during the restart, and the restart's site
   is named as silent or may be so. An answer with any field that this site saved since is never excused.
 - A step that replaces another comes as a backfill, if a later step overtook it behind a cut. The subscriber had no gap
   to wait on. The judge allows it only for a replacing step, behind later changes that were saved or heard near a fault.
+- A silent site's step is never told, nor its withdrawal, if the subscriber has heard its replacement by then. The judge
+  allows it only near a fault, for a step that was already hidden.
 
 ## Planted bugs
 
 `checks/promises/bugs.py` has six. Each was found by the simulator (seed 1, 40 s, `--fault cut-link`) and by 15 s of the real
 check on two sites. A wrong guess: that live subscribers would show a wrong merge. They mostly hear one log at a
 time, and `follow_site_by_site` passed on real processes until a subscriber was added that always starts late.
+
+With two gateways the planted stale read was named about 10 times a run, and once not at all, perhaps because the new
+clients keep their views fresh. With four it is named about 30 times.
+
+## On real processes
+
+Three sites, all faults, two runs side by side on a shared 32-vCPU machine.
+
+| Commit | Seed | Cluster | Seconds | Faults | Calls | Changes | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0a12465 | 31 | etcd, TLS, isolated | 100 | 26 | 10,810 | 310 | Passed |
+| 0a12465 | 32 | Embedded | 100 | 30 | 11,390 | 272 | Passed |
+| e1ac473 | 41 | etcd, TLS, isolated | 200 | 47 | 15,293 | 347 | Passed |
+| e1ac473 | 42 | Embedded | 200 | 61 | 16,150 | 346 | Passed |
 
 ## Others' changes to the check, reviewed
 
@@ -57,6 +88,6 @@ time, and `follow_site_by_site` passed on real processes until a subscriber was 
 | `repeat_an_event` | The same bug in the new place, for sequences only |
 | `absent` beside `unreachable` | Sound. It needs one site, a fault inside it, and exactly the keys sent there, and each absent key is still held to the record |
 
-Three right answers were false alarms: an extension that meets expired steps, a server-sent notice without an id, and
-a lone reachable day that is not called whole. In the simulator a restart takes no time, so sites were down for most of
+Four right answers were false alarms: an extension that meets expired steps, a server-sent notice without an id, a rival's
+refused step that was then awaited, and a lone reachable day that is not called whole. In the simulator a restart takes no time, so sites were down for most of
 some runs and under half of the listings could be served. They now rest 3 s between faults, not 1. The bound is unchanged.

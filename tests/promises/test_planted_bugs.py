@@ -56,7 +56,7 @@ def test_large_fields_are_exact(check_with):
 
 
 def test_snapshot(check_with):
-    found = check_with("read_a_stale_catalog", gateways=2, settings={"heartbeat": 2, "silence": 8})
+    found = check_with("read_a_stale_catalog", gateways=4, settings={"heartbeat": 2, "silence": 8})
     assert (Promise.SNAPSHOT, "a step acknowledged earlier is called absent") in found
 
 
