@@ -75,6 +75,8 @@ Three sites, all faults, two runs side by side on a shared 32-vCPU machine.
 | 0a12465 | 32 | Embedded | 100 | 30 | 11,390 | 272 | Passed |
 | e1ac473 | 41 | etcd, TLS, isolated | 200 | 47 | 15,293 | 347 | Passed |
 | e1ac473 | 42 | Embedded | 200 | 61 | 16,150 | 346 | Passed |
+| c69417a | 51 | etcd, TLS, isolated | 200 | 49 | 16,889 | 458 | Passed |
+| c69417a | 52 | Embedded | 200 | 63 | 22,878 | 578 | Passed |
 
 ## Others' changes to the check, reviewed
 
