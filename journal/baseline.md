@@ -88,7 +88,7 @@ request, but not for the mix. Cold, nothing hides 87,656 scattered reads. Both a
 ## The first comparison
 
 Commit 9bb48f4 ("Now" below), soon after the series copy, alternated with the baseline on a VM that ran nothing else.
-[The manual](../docs/performance.md#against-the-baseline) has the commands, and the same table for later code.
+[The last comparison](#the-last-comparison) has the commands, and the same table for later code.
 
 | Each round's figure | Baseline | Now | Gain, of the medians |
 | --- | --- | --- | --- |
@@ -118,3 +118,33 @@ A second set had commit f9e5bfc as "Now".
 
 That code's ranges overlap the first set's in every row. The warm point's gain fell from 7.0 to 5.6 only because the baseline ran
 faster the second time. The work in between went into long links, ingest of large fields and faults, which this does not time.
+
+## The last comparison
+
+The baseline, commit 62a4641, reads each field through its byte index, with no series copy. It alternated with
+commit b4fe121 for three rounds on an otherwise idle 32-vCPU AMD EPYC VM. Each had its own lake on disk, loaded once and started anew
+for each round: one copy, the embedded catalog and undelayed links. No answer was refused, partial or wrong.
+
+```sh
+cubelake up lake --copies 1 --detach && cubelake bench load lake
+cubelake bench once lake --cache warm
+cubelake bench mix lake --seconds 15 --ingest 40 --seed 1
+cubelake bench ingest lake --steps 300
+cubelake bench once lake --cache cold --class point --class full --runs 3
+```
+
+| Each round's figure | Baseline | b4fe121 | Gain, of the medians |
+| --- | --- | --- | --- |
+| Point, warm, ms | 95, 122, 117 | 14, 16, 19 | 7.1 |
+| 125 cells, warm, ms | 114, 133, 132 | 57, 64, 65 | 2.1 |
+| 1,000 cells, warm, ms | 335, 310, 327 | 195, 185, 200 | 1.7 |
+| Point, cold, ms | 6,220, 5,700, 5,790 | 16, 14, 16 | 370 |
+| 1,000 cells, cold, ms | 4,640, 4,240, 5,510 | 201, 171, 192 | 24 |
+| Bytes that a point reads, MB | 207, 207, 206 | 2.1, 2.1, 2.1 | 99 |
+| 50,000 an hour: points' p99, ms | 295, 316, 314 | 36, 41, 39 | 8.0 |
+| The lake's CPU a request in that mix, ms | 375, 461, 459 | 55, 58, 57 | 8.1 |
+| Ingest, fields of 74 kB a second | 725, 583, 579 | 591, 794, 742 | None shown |
+
+Ingest's ranges overlap, and [earlier sets](#the-first-comparison) gave 0.93 and 0.98; the warm point's gain was 5.6 in one.
+The ingest of b4fe121 also built the series copy. Cold reads are no slower than warm ones
+here, so the VM's host probably served them from its cache.

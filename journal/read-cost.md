@@ -1,6 +1,7 @@
 # What a read costs the gateways
 
-The aim was a third of the release's CPU a request. It is missed: see [where it ended](#where-it-ended). All machines
+The aim was a third of the release's CPU a request. It is missed: see [where it ended](#where-it-ended).
+[Sealed](#sealed-beside-the-release), a request costs a third more than the release's. All machines
 are 32-vCPU AMD EPYC VMs. "Busy" figures are from one that ran other work, and compare only with their neighbours.
 
 ## The roofline
@@ -76,8 +77,8 @@ on a pidfd and probes every 3 s, and a process's chores share one wake-up.
 they overstate the gain.
 
 Commit 2ea174c alternated with the release, three runs each, on an otherwise idle VM, with every answer checked. The
-archive is at nside 32, links are undelayed, and fields are still replicated, with the series copy: **sealed data was
-not timed beside the release**. One busy run on it gave 31 ms a request (gateways 16, nodes 15). Medians and ranges.
+archive is at nside 32, links are undelayed, and fields are still replicated, with the series copy.
+**Sealing has since [undone the gain in CPU](#sealed-beside-the-release).** Medians and ranges.
 
 | `benchmarks/under_load.py`, 12 s | Release | Now | Aim |
 | --- | --- | --- | --- |
@@ -96,3 +97,43 @@ not timed beside the release**. One busy run on it gave 31 ms a request (gateway
 
 The bytes leave room for the aim without TLS, and hardly any with it. Getting there would take the per-request path out of
 the interpreter, or a protocol with fewer parties than three gateways and three nodes for each point.
+
+## Sealed, beside the release
+
+One busy run on sealed data had given 31 ms a request (gateways 16, nodes 15), so we expected sealing to cost nothing. That was wrong.
+
+Commit 9e64345 alternated with the release, 5a6c5d5, for three rounds. [The manual](../docs/performance.md#the-main-job-sealed)
+has the set-up and the commands. Each commit loaded its own lakes once, and started them anew for each round. Status then showed no
+unsealed bytes, or no backlog of the series copy. Single requests are medians of 15. No answer was refused, partial or wrong.
+
+| Each round's figure, ms | Release | Sealed | Sealed over release, of the medians |
+| --- | --- | --- | --- |
+| **Three nodes a site.** Point, warm | 15, 16, 15 | 20, 17, 16 | 1.12 |
+| 125 cells, warm | 57, 53, 58 | 67, 65, 59 | 1.15 |
+| 1,000 cells, warm | 179, 178, 208 | 226, 213, 171 | 1.19 |
+| Point, cold | 13, 15, 31 | 20, 21, 17 | 1.37 |
+| 125 cells, cold | 59, 64, 96 | 82, 96, 69 | 1.28 |
+| 1,000 cells, cold | 198, 242, 337 | 244, 275, 210 | 1.01 |
+| The lake's CPU for a warm point | 31, 39, 34 | 45, 39, 39 | 1.14 |
+| For 125 cells | 156, 157, 159 | 301, 289, 273 | **1.84** |
+| For 1,000 cells | 723, 731, 819 | 1,560, 1,530, 1,270 | **2.09** |
+| **The mix on those.** The lake's CPU a request | 49, 60, 54 | 75, 73, 60 | **1.34** |
+| Of which gateways | 25, 30, 28 | 19, 18, 15 | 0.66 |
+| Of which nodes | 24, 30, 27 | 56, 54, 45 | **2.04** |
+| p50 of 966 points | 19, 29, 22 | 25, 26, 19 | 1.14 |
+| p99 of those | 80, 153, 93 | 78, 62, 47 | 0.66 |
+| p99 of 113 small basins | 126, 228, 133 | 210, 180, 114 | 1.36 |
+| p99 of 16 full basins | 286, 833, 377 | 375, 386, 358 | 1.00 |
+| **Six nodes a site.** Point, warm | 25, 19, 18 | 16, 19, 16 | 0.85 |
+| 125 cells, warm | 74, 84, 64 | 71, 75, 65 | 0.96 |
+| 1,000 cells, warm | 270, 272, 223 | 283, 301, 271 | 1.05 |
+| Point, cold | 21, 21, 16 | 16, 16, 15 | 0.75 |
+| 125 cells, cold | 72, 93, 68 | 62, 69, 73 | 0.96 |
+| 1,000 cells, cold | 243, 273, 239 | 277, 294, 303 | **1.21** |
+
+Nodes read 4.8 MB for a point against 2.3, 44 against 32 for a small basin, and 242 against 215 for a full one. A point sends 155 kB
+between sites against 473. So bytes read do not explain why a basin's CPU doubled. The cause was not profiled, and is the next thing to look at.
+
+The VM ran nothing else, but its host did. Its CPUs waited for the host's for 20, 51 and 31 s in all in the release's rounds, and 24, 22
+and 3 s in the others, which favours the sealed figures. The CPU figures include whatever the nodes scrub after a start.
+Neither etcd, TLS, long links nor nside 64 was timed.
