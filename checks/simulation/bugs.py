@@ -19,13 +19,20 @@ from cubelake.node.copies.repairing import CopyRepairer
 from cubelake.node.storage.label import Label
 
 
+def _never_seal() -> None:
+    """For a bug of copies, which must last for more than a few seconds to show it."""
+    Sealer.look = lambda sealer: None
+
+
 def dropped_repairs() -> None:
     """A janitor that was cut off finds each node as before, and queues no repairs."""
+    _never_seal()
     Link.outages = property(lambda link: 0, lambda link, count: None)
 
 
 def overlapping_repairs() -> None:
     """Two repairs of one volume each find a field absent."""
+    _never_seal()
     CopyRepairer.fill = CopyRepairer._fill
 
 
@@ -51,7 +58,7 @@ def last_copy_deletion() -> None:
 
     Label.__init__, Strays._is_complete = label_by_name, unchecked
     rebind(fate_of_stray, never_adopt)
-    Sealer.look = lambda sealer: None  # It was a bug of copies, and those must last to show it.
+    _never_seal()
 
 
 BUGS: dict[str, Callable[[], None]] = {
