@@ -3,6 +3,7 @@
 import gc
 import logging
 import random
+import re
 import tempfile
 import threading
 import time
@@ -38,6 +39,7 @@ from cubelake.local import LocalCluster
 SLOWNESS = 4.0  # of the workload, beside the promise check's
 ANALYSTS = 2
 SITE_REST = 3.0  # Here a restart takes no time, so with less a site is seldom up.
+TRACEBACK = re.compile(rb'"traceback": .*')  # which says where the code lies
 COLLECT_EVERY = 20.0  # seconds between collections of garbage
 
 
@@ -119,7 +121,8 @@ def _conclude(seed: int, verdict: Verdict, folder: Path, seconds: float) -> Outc
         if not isinstance(entry, record.Census):  # File systems differ in their sizes.
             digest.update(msgspec.json.encode(entry).replace(bytes(folder), b""))
     for path in sorted(folder.glob("logs/*")):
-        digest.update(path.read_bytes().replace(bytes(folder), b""))
+        lines = TRACEBACK.sub(b"", path.read_bytes())
+        digest.update(lines.replace(bytes(folder), b""))
     return Outcome(
         seed=seed,
         report=str(verdict),

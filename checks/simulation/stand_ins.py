@@ -5,6 +5,7 @@ import importlib
 import itertools
 import pkgutil
 import sys
+import zlib
 from collections.abc import Callable
 from typing import Any
 
@@ -13,6 +14,7 @@ from checks.simulation.machine.install import Datetime, rebind
 from checks.simulation.machine.network import network
 from checks.simulation.machine.scheduler import numbered_hash
 from cubelake import process
+from cubelake.config import LakeConfig
 from cubelake.grib.isolation import Children
 from cubelake.local import ports
 
@@ -28,11 +30,17 @@ def put_in_place() -> None:
     rebind(ports.is_listening, network.listeners.__contains__)
     rebind(process.log_as, lambda name: None)
     Children.call = _call_in_this_process  # type: ignore[method-assign]
+    LakeConfig.fingerprint = _fingerprint  # type: ignore[method-assign]
     _number_objects()
 
 
 def _call_in_this_process(self: Children, function: Callable[..., Any], *arguments: Any) -> Any:
     return function(*arguments)
+
+
+def _fingerprint(self: LakeConfig) -> int:
+    """Without the folders, whose names differ from run to run."""
+    return zlib.crc32(repr([(each.name, each.port) for each in self.processes()]).encode())
 
 
 def _number_objects() -> None:
