@@ -44,10 +44,10 @@ def test_new_variables_keep_their_order_and_steps(expver, room, monkeypatch):
 def test_a_bad_field_among_new_variables_is_named_by_its_place(tmp_path):
     _, messages = levels("sva3")
     bad = bytearray(messages[-3])
-    only_field(bad).identification[14] = 13  # the month
+    only_field(bad).grid[6:10] = bytes(4)  # the number of cells
     path, before = tmp_path / "levels.grib", b"".join(messages[:-3])
     path.write_bytes(before + bad + messages[0])
-    with pytest.raises(BadGrib, match=f"levels.grib: at byte {len(before)}: the date"):
+    with pytest.raises(BadGrib, match=f"levels.grib: at byte {len(before)}: .*cells"):
         list(survey([path], {}, Spool()))
 
 

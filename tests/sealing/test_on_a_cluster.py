@@ -26,7 +26,10 @@ def files(cluster, pattern="*.shard"):
 
 
 def stored(cluster):
-    return sum(path.stat().st_blocks * 512 for path in files(cluster, "*"))
+    try:
+        return sum(path.stat().st_blocks * 512 for path in files(cluster, "*"))
+    except FileNotFoundError:
+        return stored(cluster)
 
 
 def total(lake, name):
@@ -133,7 +136,7 @@ def test_runs_merge_into_one_stripe_and_expired_ones_leave_it(make_cluster):
     full = stored(cluster)
     eventually(lambda: lake.status()["catalog"]["live_steps"] == 4)
     lake.seal()
-    assert stored(cluster) < 0.65 * full
+    eventually(lambda: stored(cluster) < 0.65 * full)  # once the stripes that it replaced have gone
     check_all(lake, days=days[4:])
 
 
