@@ -39,6 +39,7 @@ system does.
 | Finalizers, which close sockets when the collector runs | It runs only at fixed virtual times |
 | SQLite's random salts, which change the bytes that `flip-bytes` chooses among | Its generator is seeded |
 | Inode numbers and change times, by which a journal knows that it was copied | The runtime numbers them in order of first sight |
+| The config's fingerprint, which covered the run's folder and changed the length of one reply | It covers only names and ports here. The test of repeats caught it, in half its runs |
 | Caches warmed by an earlier seed | Each seed is a fork of one process |
 
 ## The runtime, and a wrong guess
@@ -70,6 +71,9 @@ faster when they do.
 | A disk that hung with no read under way held uploads for 16 s | 8 of 64 | Half the deadline for writes |
 | With a key at two sites and neither able to give it, the answer named only one | 2 of 64 | Both are named |
 | The judge took any unreachable key for a wholly silent site, and flagged right answers | 5 of 64 | It judges by the listed keys |
+| A drain never ended if it began while a stripe was being built | 1 of 96 | The stripe is looked at again |
+| A restart heard late hid newer, acknowledged steps | 4 of 96 | Every superseding upload makes a restart while a site is silent |
+| Subscribers lost or misordered events when a run was withdrawn twice or restarted after a move | 9 of 96 | [One transitive order](judging-simulations.md) |
 
 ## The four old bugs
 
@@ -85,3 +89,27 @@ Seeds of 150 s, with each fix taken out in turn.
 
 At full speed a repair of these small disks ends within a second, before the next fault can cut the janitor off. So a seed now
 also draws the speed of repair.
+
+Once sealing was on, neither bug of repair showed in 96 seeds: copies now last only seconds. Those two and the last-copy
+deletion are therefore planted with sealing off. Then overlapping repairs showed in 9 of 16 seeds, and dropped repairs in 1 of 43.
+The rollback was not run again. No bug is yet planted in the repair of shards.
+
+## The longest run so far, and what is open
+
+Commit e1ac473, seeds of 200 s, on 17 eight-core VMs for 13 minutes. 375 seeds finished, and those still running at the end were
+stopped, so their faults were not totalled. Other seeds of that length have about 50 each. Finished batches ran at 1.0 to 1.5
+simulated seconds a CPU second with all cores busy. One seed alone on a quiet machine ran at 4.8 before sealing. The aim of
+2,000 seeds with none broken is not met: nine broke a rule.
+
+| Seeds | Finding | Reading |
+| --- | --- | --- |
+| 142, 195, 360, 521, 530 | A subscriber hears a simulation's changes out of order, twice, or from the wrong site | 521 has three restarts during cuts. The others are not diagnosed |
+| 173, 622, 631 | An expired step is back, or a step is saved twice | Probably a retry that arrives after its step expired, which is now saved and announced again. In 622 the values were right for the key asked, and the sequence was one too high |
+| 567 | After `old-disk`, the status showed nothing to repair while a 2+2 stripe could bear only one more loss | Not diagnosed. Nothing was lost. Seeds 567 and 622 gave the same findings on a second machine |
+
+## Real power loss
+
+The simulator's disks are a model, so commit 2764be2 also ran on VMs whose unsynced writes were really dropped. Each of two sites
+had five nodes, two gateways and the embedded catalog on one machine, with TLS and sealing, so every cut took a whole site.
+11 cuts in 230 s, 13,555 calls, 1,743 steps and about 400 stripes sealed. No value was wrong and no step lost. The judge's only finding was
+its own: it waited for three rival steps that had rightly been refused. No census of the disks was taken.
