@@ -97,18 +97,15 @@ class Servers:
 
 
 class Logs(logging.Handler):
-    """Each process's lines, and apart from them every traceback."""
+    """Each process's lines."""
 
     def __init__(self) -> None:
         super().__init__()
         self.lines: defaultdict[str, list[str]] = defaultdict(list)
-        self.tracebacks: list[str] = []
 
     def emit(self, record: logging.LogRecord) -> None:
         name = world.thread.process.name if world.thread else "collector"
-        self.lines[name].append(line := JsonLines(name).format(record))
-        if record.exc_info:
-            self.tracebacks.append(line)
+        self.lines[name].append(JsonLines(name).format(record))
 
     def save(self, folder: Path) -> None:
         folder.mkdir()

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from io import BufferedReader
 from typing import Any, Self
 
-from checks.simulation.machine.network import HOST, WINDOW, End
+from checks.simulation.machine.network import WINDOW, End
 from checks.simulation.machine.scheduler import Thread, current, wait_until, wake
 
 
@@ -67,9 +67,6 @@ class Socket:
 
     def setsockopt(self, *_: object) -> None:
         pass
-
-    def getpeername(self) -> tuple[str, int]:
-        return HOST, self._end.port
 
     def __del__(self) -> None:
         self._end.close()

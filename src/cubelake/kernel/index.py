@@ -1,7 +1,5 @@
 """The byte index of one field, which lets a node read and verify only the pieces it needs."""
 
-from functools import cache
-
 from cubelake.errors import BadGrib
 from cubelake.kernel import _native
 from cubelake.model.answer import Buffer
@@ -48,11 +46,6 @@ def build_index(message: Buffer, packing: Packing, *, spacing: int | None = None
 def seal(index: Buffer) -> int:
     """The 32 bits to keep apart from a field, so that no other field's bytes pass for it."""
     return _native.seal(index)
-
-
-@cache
-def opaque_index_length() -> int:
-    return len(build_index(b"", _OPAQUE))
 
 
 def _check_sections(packing: Packing, message_length: int) -> None:

@@ -10,7 +10,6 @@ import numpy as np
 
 from cubelake import buffers
 from cubelake.errors import Unavailable
-from cubelake.kernel import StoredFields
 from cubelake.model.arrays import Ints
 from cubelake.node import table
 from cubelake.node.copies.uncached import DirectWriter, are_large, whole_pages
@@ -18,11 +17,9 @@ from cubelake.node.storage.files import PAGE, punch_hole, read_into, sync_folder
 from cubelake.node.table import (
     AT_COLUMN,
     AT_POSITION,
-    INDEX_LENGTH,
     LENGTH,
     OFFSET,
     ROW_BYTES,
-    SEAL,
     Table,
 )
 from cubelake.runtime import runtime
@@ -75,10 +72,6 @@ class Volume:
     def entries(self) -> Ints:
         with self._lock:
             return self._table.entries()
-
-    def stored_fields(self, entries: Ints) -> StoredFields:
-        columns = entries.T[[OFFSET, LENGTH, INDEX_LENGTH, SEAL]]
-        return StoredFields.of(np.full(len(entries), self.fd), *columns)
 
     def stored_bytes(self) -> int:
         return os.fstat(self.fd).st_blocks * 512
