@@ -14,6 +14,7 @@ from cubelake.gateway.listing.directory import Survey
 from cubelake.gateway.listing.parts import Group, Part
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.field import SOFT_KEYS, UNDATED_KEY, Variable
+from cubelake.model.snapshot import NOT_HEARD, snapshot_text
 from cubelake.security.tokens import Projects
 
 FREE_KEYS = ("param", "levelist", "number", *SOFT_KEYS)
@@ -67,8 +68,10 @@ class Collections:
             return known
         listed = await self.list(projects)
         if partial and listed.survey.silent and id not in listed.collections:
-            # No field has this key, so the answer is empty, and marked with the silent sites.
-            return Collection(id, {"collection": id}, (), levels={"unknown"})
+            # Its keys are unknown, so the answer is empty. The snapshot makes it name the sites
+            # that were silent for the listing, even if they have come back since.
+            unheard = snapshot_text(dict.fromkeys(listed.survey.silent, NOT_HEARD))
+            return Collection(id, {"collection": id, "as_of": unheard}, (), levels={"unknown"})
         return listed.find(id)
 
 
