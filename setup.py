@@ -8,8 +8,9 @@ from setuptools.command.build_ext import build_ext
 
 kernel = Extension(
     "cubelake.kernel._native",
-    sources=sorted(glob("src/cubelake/kernel/c/*.c")),
-    depends=sorted(glob("src/cubelake/kernel/c/*.h")),
+    sources=sorted(glob("src/cubelake/kernel/c/*/*.c")),
+    depends=sorted(glob("src/cubelake/kernel/c/*/*.h")),
+    include_dirs=["src/cubelake/kernel/c"],
     libraries=["m"],
     # Values must round exactly as in ecCodes, so no operations may be fused or reordered.
     extra_compile_args=["-std=gnu11", "-O3", "-ffp-contract=off", "-fvisibility=hidden"],

@@ -15,8 +15,8 @@ from cubelake.catalog.state.indexed import State
 from cubelake.config import Settings
 from cubelake.gateway.writing.lanes import MOST_LANES
 from cubelake.model.field import GridSpec, Variable
-from cubelake.model.formats import NEWEST_FORMAT
 from cubelake.model.moments import Moments, time_key
+from cubelake.protocol.formats import NEWEST_FORMAT
 
 FIELD_BYTES = 100_000_000
 DAY = 86400

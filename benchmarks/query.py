@@ -5,9 +5,9 @@ import timeit
 
 import numpy as np
 
-from cubelake.model.answer import Series, Share
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
+from cubelake.protocol.answer import Series, Share
 from cubelake.query import Cadence, Timing, VariableIndex, judge, parse_request
 
 SIMULATION = {"class": "d1", "dataset": "climate-dt", "activity": "baseline", "experiment": "hist"}

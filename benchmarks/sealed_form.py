@@ -15,8 +15,9 @@ import eccodes
 import numpy as np
 import xxhash
 
-from cubelake import buffers, grib, kernel, sealed
+from cubelake import grib, kernel, sealed
 from cubelake.grib.synthetic import climate_field
+from cubelake.host import buffers
 
 PARAMS = ("2t", "avg_tprate", "msl", "10u", "10v", "2d", "tcc", "skt")
 CODES = [sealed.Code(11, 3), sealed.Code(4, 2), sealed.Code(1, 2)]

@@ -28,11 +28,11 @@ import click
 import numpy as np
 
 import cubelake
-from cubelake.bench.crew import sleep_until
-from cubelake.files import write_whole
+from cubelake.bench.driving.crew import sleep_until
 from cubelake.grib import decode, describe
 from cubelake.grib.messages.sections import only_field
 from cubelake.grib.synthetic import climate_field
+from cubelake.host.files import write_whole
 
 FIRST_DAY = datetime(2020, 1, 1)
 PLACES = [[48.86, 2.35], [-33.9, 151.2], [64.1, -21.9], [1.3, 103.8], [-54.8, -68.3], [30.0, 31.2]]

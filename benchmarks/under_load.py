@@ -21,12 +21,12 @@ from pathlib import Path
 import click
 import numpy as np
 
-from cubelake.bench.classes import CLASSES, MISSION_RATE
+from cubelake.bench.driving.machine import Meter, evict_page_cache, warm_page_cache
+from cubelake.bench.driving.target import Target
+from cubelake.bench.figures.records import Run, merge_runs
+from cubelake.bench.figures.summary import Summary, summarise
 from cubelake.bench.load import await_sealing
-from cubelake.bench.machine import Meter, evict_page_cache, warm_page_cache
-from cubelake.bench.records import Run, merge_runs
-from cubelake.bench.summary import Summary, summarise
-from cubelake.bench.target import Target
+from cubelake.bench.workload.classes import CLASSES, MISSION_RATE
 from cubelake.local import LocalCluster
 
 LINKS = {"delay": 0.06, "loss": 0.001, "rate": 10e9}

@@ -17,7 +17,7 @@ out whatever is not GRIB would also hide a failed download called `t2m.grib`.
 
 We read `/sys/fs/cgroup/memory.max`, which is the limit only inside a container. Slurm puts it on the
 job, three levels above the process, and systemd on a unit or slice; older clusters use version 1 of
-control groups, or none and poll. `client/scratch.py` takes the least of all of them.
+control groups, or none and poll. `client/resources/scratch.py` takes the least of all of them.
 
 Finding the limit is half of it. Where `/tmp` is a tmpfs, a file there counts against the same limit, so
 the answer goes to `/var/tmp`.

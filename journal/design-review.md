@@ -14,7 +14,7 @@ Repeated lines and dead code were rare. The twins were short, and differed in sp
 
 | Found | Now |
 | --- | --- |
-| `gateway` and `frontends` imported each other, the only cycle between folders. | `cli/serve.py` joins them. `tests/test_layers.py` reads the order from [the architecture page](../docs/architecture.md#folders). |
+| `gateway` and `frontends` imported each other, the only cycle between folders. | `cli/operating/serve.py` joins them. `tests/test_layers.py` reads the order from [the architecture page](../docs/architecture.md#folders). |
 | `shares.py` held the calls, the snapshots, and one method that chose reads, priced them, special-cased reductions and packed batches. | `calls.py`, `shares.py` and `batches.py`. A reduction turns one `GridRead` into another, and the costs have names. Old and new gave equal reads, costs and batches on 3,000 random plans. |
 | Four ways to write a draft and rename it. | `files.write_whole`. |
 | Array types were defined all over (`Ints` and `Integers`; `Flags`, `Bools` and `Mask`), and runs were expanded in three ways. The client imported `geometry` for a type. | `model/arrays.py`. `Moment` and `Buffer` have one definition each. |
@@ -37,11 +37,11 @@ Repeated lines and dead code were rare. The twins were short, and differed in sp
 - `grib` imports `query` for the spelling of keys, which could live in `model`.
 - About ten loops wait for a condition until a deadline. Each ends differently (raising, killing,
   or going on), so a shared helper would need a callback for each.
-- `bench/render.py` lays out tables and sizes by hand, where `rich` would do. Changing it would
+- `bench/figures/render.py` lays out tables and sizes by hand, where `rich` would do. Changing it would
   change the benchmark's output.
 - `catalog/supervisor/raft_log.py` decodes protocol buffers in 20 lines. A library would bring
   etcd's schemas and generated code for a handful of fields.
-- `client/files.py` and the series copy keep their own drafts. They stream large files or folders.
+- `client/resources/files.py` and the series copy keep their own drafts. They stream large files or folders.
 
 ## Reading the parts that compute
 

@@ -13,7 +13,7 @@ among them, are reported to answer stale after a pause. We did not reproduce tha
 - **A transaction whose untaken branch deletes a key.** etcd decides from the request's shape that it
   may write, and proposes it. It changes nothing and makes no revision. Chosen.
 
-`python -m tests.catalog_stores.measure calls` sends the same five gets both ways (3.4.16, three
+`python -m tests.catalog.stores.measure calls` sends the same five gets both ways (3.4.16, three
 members on one shared 32-vCPU EPYC VM):
 
 | | Raft entries added by 1,000 reads | p50 | p99 | 32 callers |

@@ -27,7 +27,7 @@ processes then took 3 to 4 ms a request. The code is `gateway/freshness.py` in c
 
 It assumed that the config names every gateway that can commit, and nothing enforces that. A heartbeat from an unknown
 gateway turned the shortcut off, but a gateway that was added without a reload and is cut off from its siblings sends
-them none. The wrong guess was that this gap could be noted and left. `tests/cluster/test_fresh_reads.py` sets it up,
+them none. The wrong guess was that this gap could be noted and left. `tests/cluster/reading/test_fresh_reads.py` sets it up,
 and with the shortcut the old gateway called a step absent that the new one had just acknowledged.
 
 | Repair | Verdict |

@@ -7,7 +7,7 @@ import msgspec
 
 from cubelake import CubelakeError
 from cubelake.client import Lake
-from cubelake.model.status import SiteStatus
+from cubelake.protocol.status import SiteStatus
 
 RECOVERY = 120.0  # seconds that a site may take to recover, once a fault is over
 

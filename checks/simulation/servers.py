@@ -12,9 +12,9 @@ from checks.simulation.runtime import SimulatedRuntime
 from cubelake.config import load_config
 from cubelake.errors import CubelakeError
 from cubelake.gateway import server as gateway
+from cubelake.host.process import JsonLines
 from cubelake.local.processes import GRACE
 from cubelake.node import server as node
-from cubelake.process import JsonLines
 
 START_TIME = 0.4  # the mean, until a new process runs its first line
 log = logging.getLogger(__name__)

@@ -13,9 +13,9 @@ import cubelake
 from checks.simulation.machine.install import Datetime, rebind
 from checks.simulation.machine.network import network
 from checks.simulation.machine.scheduler import numbered_hash
-from cubelake import process
 from cubelake.config import LakeConfig
 from cubelake.grib.isolation import Children
+from cubelake.host import process
 from cubelake.local import ports
 
 NOT_RUN = {"__main__", "bench", "cli", "demo", "export", "frontends", "inputs", "verify"}

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from cubelake.errors import BadRequest
-from cubelake.files import write_whole
+from cubelake.host.files import write_whole
 
 FORMAT_VERSION = 1
 

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 import shapely
 
-from cubelake.bench.fingerprints import fingerprints
 from cubelake.bench.load import load_archives, numbered_archives
-from cubelake.bench.oracle import Part, read_oracles
+from cubelake.bench.workload.fingerprints import fingerprints
+from cubelake.bench.workload.oracle import Part, read_oracles
 from cubelake.errors import BadRequest
 from cubelake.grib import decode
 

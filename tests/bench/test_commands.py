@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cubelake.bench.oracle import Part
+from cubelake.bench.workload.oracle import Part
 
 SHAPE = ("--years", "1", "--nside", "32", "--processes", "2")
 

@@ -4,11 +4,11 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from cubelake.bench import render
-from cubelake.bench.places import Atlas
-from cubelake.bench.records import Record, Run, Usage, merge_runs
-from cubelake.bench.schedule import Traffic, draw_arrivals
-from cubelake.bench.summary import summarise
+from cubelake.bench.figures import render
+from cubelake.bench.figures.records import Record, Run, Usage, merge_runs
+from cubelake.bench.figures.summary import summarise
+from cubelake.bench.workload.places import Atlas
+from cubelake.bench.workload.schedule import Traffic, draw_arrivals
 from cubelake.errors import BadRequest, TooLarge
 
 

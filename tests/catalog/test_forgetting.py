@@ -5,11 +5,11 @@ from cubelake.catalog.rules import forgetting
 from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
-from cubelake.gateway.federation import Heard, Summarize, Summary
+from cubelake.gateway.other_sites.summaries import Heard, Summarize, Summary
 from cubelake.gateway.writing.fields import Field
 from cubelake.gateway.writing.steps import appends_for
-from cubelake.model.api import StreamListing
 from cubelake.model.field import Variable
+from cubelake.protocol.api import StreamListing
 
 
 def variable(name):

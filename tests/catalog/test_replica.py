@@ -12,7 +12,7 @@ from cubelake.catalog.stores import sqlite
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.catalog.stores.sqlite import SqliteStore
 from cubelake.errors import Conflict, Unavailable
-from cubelake.process import Background
+from cubelake.host.process import Background
 
 
 class LogReplicas:

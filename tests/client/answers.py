@@ -7,9 +7,9 @@ import numpy as np
 from cubelake.client.inputs.requests import encode_query
 from cubelake.client.read.assembly import assemble
 from cubelake.kernel import float_tile
-from cubelake.model.answer import Cells, End, Series, Share, Values, frame_head
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
+from cubelake.protocol.answer import Cells, End, Series, Share, Values, frame_head
 
 DAY = 86400
 NAMES = {"167": ("2t", "K"), "130": ("t", "K"), "228": ("tp", "m")}

@@ -9,7 +9,7 @@ import pytest
 from cubelake import Conflict, CubelakeError, Unavailable
 from cubelake.client.read.assembly import assemble
 from cubelake.client.read.download import download_bytes, download_file
-from cubelake.model.answer import End, Failure, Messages, Omission, frame_head
+from cubelake.protocol.answer import End, Failure, Messages, Omission, frame_head
 from tests.client.answers import cells, days, read, result_of, site_frames, variable
 
 T2 = variable()

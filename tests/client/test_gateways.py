@@ -10,7 +10,7 @@ import pytest
 
 import cubelake
 from cubelake.client.net.connection import proxy_for
-from cubelake.model.answer import End, frame_head
+from cubelake.protocol.answer import End, frame_head
 from tests.client.answers import days, site_frames, variable
 
 TOKEN = "a-very-secret-token"

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from cubelake.extras import EXTRAS
+from cubelake.host.extras import EXTRAS
 from tests.lake import Simulation
 
 PROJECT = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]

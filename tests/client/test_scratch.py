@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from cubelake.client import scratch
+from cubelake.client.resources import scratch
 
 MIB = 1 << 20
 JOB = "system.slice/slurmstepd.scope/job_7"

@@ -9,7 +9,13 @@ import pytest
 
 import cubelake
 from cubelake.local.ports import reserve_port
-from tests.cluster.test_disk_identity import contents, nodes_of, put_in, rename_nodes, rotate
+from tests.cluster.failures.test_disk_identity import (
+    contents,
+    nodes_of,
+    put_in,
+    rename_nodes,
+    rotate,
+)
 from tests.compatibility.store_a_cluster import (
     CURSOR,
     EXPIRED_DAYS,

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 from cubelake.frontends.edr.collections import Collections, Listed
 from cubelake.frontends.edr.queries import read_order
 from cubelake.gateway.listing.directory import Survey
-from cubelake.model.simulations import SiteState
+from cubelake.protocol.simulations import SiteState
 from tests.frontends.test_edr import FORECAST
 
 

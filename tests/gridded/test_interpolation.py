@@ -7,7 +7,7 @@ from scipy.interpolate import RegularGridInterpolator
 
 from cubelake import BadRequest, TooLarge, grib
 from cubelake.frontends.polytope import regridding
-from cubelake.model.api import Query
+from cubelake.protocol.api import Query
 from tests import gribs
 from tests.client.test_netcdf import cdo
 from tests.gridded.holdings import BOX, EVERY, GRIB1, centres, request, smooth

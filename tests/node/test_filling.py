@@ -9,7 +9,7 @@ from cubelake.gateway.writing.fields import Terms
 from cubelake.node.calls import Fill, Source
 from cubelake.node.copies.repairing import CopyRepairer
 from cubelake.node.storage.disk import Disk
-from tests.cluster.test_unlucky_timing import ONE, body, gateway_here, until
+from tests.cluster.failures.test_unlucky_timing import ONE, body, gateway_here, until
 from tests.lake import Simulation
 
 

@@ -8,7 +8,7 @@ import os
 import numpy as np
 import pytest
 
-from cubelake import buffers
+from cubelake.host import buffers
 from cubelake.node.calls import ShardInfo
 from cubelake.node.copies import uncached
 from cubelake.node.shards import file as shard_file

@@ -2,7 +2,7 @@ import asyncio
 
 from cubelake.gateway.upkeep import worklist
 from cubelake.gateway.upkeep.worklist import Worklist
-from cubelake.process import Background
+from cubelake.host.process import Background
 
 
 def work_through(prepare, react=lambda work, started: True):

@@ -6,10 +6,10 @@ from datetime import datetime, timedelta
 import msgspec
 import numpy as np
 
-from cubelake.model.answer import Context, Series, Share
-from cubelake.model.api import Sighting
 from cubelake.model.field import Variable
 from cubelake.model.moments import EPOCH, Moments
+from cubelake.protocol.answer import Context, Series, Share
+from cubelake.protocol.api import Sighting
 from cubelake.query import Cadence, Request, VariableIndex, judge, parse_request
 from cubelake.query.joins import joined
 from cubelake.query.parse.schedules import read_schedule, schedule_of

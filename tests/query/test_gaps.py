@@ -1,13 +1,13 @@
 import numpy as np
 
 from cubelake.gateway.coordinator.judging import Evidence, rule
-from cubelake.model.answer import Series, Share
-from cubelake.model.delivery import deliveries
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
+from cubelake.protocol.answer import Series, Share
+from cubelake.protocol.delivery import deliveries
 from cubelake.query import Verdict, parse_request
 from cubelake.query.completeness.cadence import Cadence
-from cubelake.query.gaps import Gap, with_gaps
+from cubelake.query.completeness.gaps import Gap, with_gaps
 
 
 def test_an_unreachable_field_takes_its_step_and_a_lost_one_only_itself():

@@ -10,7 +10,7 @@ import yaml
 
 from cubelake.errors import BadRequest
 from cubelake.query import parse_request
-from cubelake.query.spelling import canonical_key, parse_step
+from cubelake.query.parse.spelling import canonical_key, parse_step
 
 OTHERS = "class=od,type=fc,stream=oper,levtype=pl,levelist=500,param=130,date=20200101,expver=1"
 LANGUAGE = Path(metkitlib.__file__).parent / "share" / "metkit" / "language.yaml"

@@ -8,7 +8,7 @@ from cubelake.kernel import sheets
 from cubelake.model.arrays import aranges
 from cubelake.model.pieces import expand
 from cubelake.sealed.head import lay_out
-from cubelake.sealed.scratch import Scratch
+from cubelake.sealed.write.scratch import Scratch
 from tests import gribs
 from tests.kernel.fields import encode, patchwork, random_ranges, with_holes
 from tests.sealed.volumes import NUMBER, Site, build, field_of

@@ -10,7 +10,8 @@ from cubelake import sealed
 from cubelake.grib.messages.skimming import header_of
 from cubelake.grib.synthetic import climate_field
 from cubelake.model.pieces import expand
-from cubelake.sealed import building, planning, scratch, writing
+from cubelake.sealed.write import building, planning, scratch
+from cubelake.sealed.write import sheets as writing
 from tests import gribs
 from tests.kernel.fields import encode, patchwork, random_field, random_ranges, with_holes
 from tests.sealed.volumes import NUMBER, Site, field_of

@@ -13,7 +13,7 @@ from checks.promises.record import Ack, Grant, Heard, Listen, day_of
 from checks.promises.workload.clients import Clients, Progress, error_of
 from checks.promises.workload.readers import read, whole_stream
 from cubelake import Timeouts, Unavailable
-from cubelake.client.subscription import StepEvent
+from cubelake.client.read.subscription import StepEvent
 
 QUIET = 1.5  # seconds without a step, after which a subscriber gives up
 

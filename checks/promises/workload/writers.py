@@ -14,7 +14,7 @@ import numpy as np
 from checks.promises.record import Extend, Key, Message, Saved, Write, day_of
 from checks.promises.workload import fields
 from checks.promises.workload.clients import Clients, Progress
-from cubelake.model.api import Receipt
+from cubelake.protocol.api import Receipt
 
 KEPT = 2 * 3600  # outlasts the run, but not a clock that is hours fast
 LONGEST_BRIEF = 12  # seconds; every lifetime other than KEPT is at most this

@@ -7,11 +7,11 @@ from concurrent.futures import Executor, ThreadPoolExecutor
 import msgspec
 import numpy as np
 
-from cubelake.bench import machine
-from cubelake.bench.records import Record, Usage
-from cubelake.bench.simulation import FIRST_STEP, STEP_PARAMS, Simulation, write_step
-from cubelake.bench.summary import Waits, commonest_causes, waits_of
-from cubelake.bench.target import Target, process_pool
+from cubelake.bench.driving import machine
+from cubelake.bench.driving.simulation import FIRST_STEP, STEP_PARAMS, Simulation, write_step
+from cubelake.bench.driving.target import Target, process_pool
+from cubelake.bench.figures.records import Record, Usage
+from cubelake.bench.figures.summary import Waits, commonest_causes, waits_of
 from cubelake.client import Lake
 from cubelake.errors import TooLarge
 from cubelake.grib import decode

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import msgspec
 
-from cubelake.bench.oracle import SUFFIX, Part
-from cubelake.bench.target import Target, process_pool
+from cubelake.bench.driving.target import Target, process_pool
+from cubelake.bench.workload.oracle import SUFFIX, Part
 from cubelake.demo.archive import Archive, Year, load
 from cubelake.errors import BadRequest, Forbidden
 

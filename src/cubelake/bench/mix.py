@@ -8,15 +8,15 @@ from dataclasses import replace
 
 import msgspec
 
-from cubelake.bench import machine
-from cubelake.bench.analysts import Analysts, BasinReader
-from cubelake.bench.crew import Crew, Job, sleep_until
-from cubelake.bench.fan_out import CallMeter
-from cubelake.bench.oracle import Oracle
-from cubelake.bench.records import Run
-from cubelake.bench.schedule import Arrival, Traffic, draw_arrivals
-from cubelake.bench.simulation import Writer
-from cubelake.bench.target import Target
+from cubelake.bench.driving import machine
+from cubelake.bench.driving.analysts import Analysts, BasinReader
+from cubelake.bench.driving.crew import Crew, Job, sleep_until
+from cubelake.bench.driving.fan_out import CallMeter
+from cubelake.bench.driving.simulation import Writer
+from cubelake.bench.driving.target import Target
+from cubelake.bench.figures.records import Run
+from cubelake.bench.workload.oracle import Oracle
+from cubelake.bench.workload.schedule import Arrival, Traffic, draw_arrivals
 from cubelake.errors import BadRequest
 
 # Requests a second that one process carries with time to spare, answer checks included.

@@ -5,15 +5,15 @@ import time
 import msgspec
 import numpy as np
 
-from cubelake.bench import machine
-from cubelake.bench.asking import ask
-from cubelake.bench.classes import CLASSES
-from cubelake.bench.fan_out import CallMeter, FanOut
-from cubelake.bench.oracle import Oracle
-from cubelake.bench.places import Atlas, Place
-from cubelake.bench.records import Usage
-from cubelake.bench.summary import Waits, commonest_causes, waits_of
-from cubelake.bench.target import Target
+from cubelake.bench.driving import machine
+from cubelake.bench.driving.asking import ask
+from cubelake.bench.driving.fan_out import CallMeter, FanOut
+from cubelake.bench.driving.target import Target
+from cubelake.bench.figures.records import Usage
+from cubelake.bench.figures.summary import Waits, commonest_causes, waits_of
+from cubelake.bench.workload.classes import CLASSES
+from cubelake.bench.workload.oracle import Oracle
+from cubelake.bench.workload.places import Atlas, Place
 
 
 class Timing(msgspec.Struct):

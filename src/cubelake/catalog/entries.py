@@ -9,7 +9,7 @@ import msgspec
 from cubelake.catalog import records as r
 from cubelake.errors import CubelakeError
 from cubelake.model.field import GridSpec, Variable
-from cubelake.model.formats import NEWEST_FORMAT, OLDEST_FORMAT
+from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
 from cubelake.runtime import runtime
 
 # How many fields each type has in format 1, whose readers pass over any more without a word.

@@ -288,7 +288,7 @@ class Drain(Record):
 
 
 class Revoke(Record):
-    """Tokens by id or subject, as gateway/access.py names them, and when each was revoked."""
+    """Tokens by id or subject, as `revocation_name` spells them, and when each was revoked."""
 
     tokens: dict[str, float]
 

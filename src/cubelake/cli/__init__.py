@@ -6,36 +6,36 @@ import os
 import click
 
 from cubelake.errors import CubelakeError
-from cubelake.extras import MissingExtra, naming_extras
+from cubelake.host.extras import MissingExtra, naming_extras
 
-# Each is "module:function", imported only when it is run or listed.
+# Each is `module:function`, imported only when it is run or listed.
 COMMANDS = {
-    "demo": "demo:demo",
-    "up": "cluster:up",
-    "down": "cluster:down",
-    "status": "status:status",
-    "link": "link:link",
-    "ingest": "ingest:ingest",
-    "ls": "ls:ls",
-    "extract": "extract:extract",
-    "download": "extract:download",
-    "subscribe": "subscribe:subscribe",
-    "extend": "ingest:extend",
-    "withdraw": "ingest:withdraw",
-    "publish": "projects:publish",
-    "quota": "projects:quota",
-    "seal": "seal:seal",
-    "drain": "drain:drain",
-    "settle": "settle:settle",
-    "cleanup": "cleanup:cleanup",
-    "rescue": "rescue:rescue",
-    "serve": "serve:serve",
-    "health": "health:health",
-    "federation": "federation:federation",
-    "reload": "reload:reload",
-    "token": "federation:token",
-    "verify": "verify:verify",
-    "bench": "bench:bench",
+    "demo": "trying.demo:demo",
+    "up": "trying.cluster:up",
+    "down": "trying.cluster:down",
+    "status": "operating.status:status",
+    "link": "trying.link:link",
+    "ingest": "data.ingest:ingest",
+    "ls": "data.ls:ls",
+    "extract": "data.extract:extract",
+    "download": "data.extract:download",
+    "subscribe": "data.subscribe:subscribe",
+    "extend": "data.ingest:extend",
+    "withdraw": "data.ingest:withdraw",
+    "publish": "data.projects:publish",
+    "quota": "data.projects:quota",
+    "seal": "operating.seal:seal",
+    "drain": "operating.drain:drain",
+    "settle": "operating.settle:settle",
+    "cleanup": "operating.cleanup:cleanup",
+    "rescue": "operating.rescue:rescue",
+    "serve": "operating.serve:serve",
+    "health": "operating.health:health",
+    "federation": "operating.federation:federation",
+    "reload": "operating.reload:reload",
+    "token": "operating.federation:token",
+    "verify": "trying.verify:verify",
+    "bench": "trying.bench:bench",
 }
 
 # Left alone, each of these libraries starts a thread for every core in every process.

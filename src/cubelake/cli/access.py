@@ -11,7 +11,7 @@ import click
 import cubelake
 from cubelake.cli.options import TOKEN_HELP, Command
 from cubelake.errors import Unavailable
-from cubelake.extras import MissingExtra
+from cubelake.host.extras import MissingExtra
 
 if TYPE_CHECKING:
     from cubelake.local import LocalCluster

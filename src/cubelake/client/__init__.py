@@ -3,9 +3,9 @@
 from cubelake.client.lake import Lake, connect
 from cubelake.client.net.connection import Timeouts
 from cubelake.client.read.download import Download, GribBytes
+from cubelake.client.read.subscription import StepEvent
 from cubelake.client.result import Result
 from cubelake.client.results.series import Field, Series
-from cubelake.client.subscription import StepEvent
 from cubelake.client.write.step import Step
 
 __all__ = [

@@ -12,7 +12,6 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 
-from cubelake.client.files import drafting
 from cubelake.client.inputs.requests import RequestLike, encode_query, schedule_text
 from cubelake.client.net.connection import Endpoint, Timeouts
 from cubelake.client.net.exchange import Exchange
@@ -21,16 +20,17 @@ from cubelake.client.progress import Progress, reporting
 from cubelake.client.read.assembly import assemble
 from cubelake.client.read.download import Download, GribBytes, download_bytes, download_file
 from cubelake.client.read.listing import Keys
+from cubelake.client.read.subscription import Followed, Subscription
+from cubelake.client.resources.files import drafting
 from cubelake.client.result import Result
 from cubelake.client.results.regions import Asked
-from cubelake.client.sealing import seal_sites
-from cubelake.client.subscription import Followed, Subscription
 from cubelake.client.write.affinity import Affinity
+from cubelake.client.write.sealing import seal_sites
 from cubelake.client.write.step import Step
 from cubelake.config import load_config
 from cubelake.errors import BadRequest, Unauthorized
-from cubelake.extras import naming_extras
-from cubelake.model.api import (
+from cubelake.host.extras import naming_extras
+from cubelake.protocol.api import (
     Cost,
     Extended,
     Extension,
@@ -41,8 +41,8 @@ from cubelake.model.api import (
     Withdrawal,
     Withdrawn,
 )
-from cubelake.model.simulations import Simulations
-from cubelake.model.status import ProjectUse, SealProgress
+from cubelake.protocol.simulations import Simulations
+from cubelake.protocol.status import ProjectUse, SealProgress
 from cubelake.query import jsonable
 from cubelake.query.events import split_selector
 

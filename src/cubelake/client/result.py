@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 from cubelake.client.progress import Progress, reporting
 from cubelake.client.results.extraction import Extraction
-from cubelake.extras import naming_extras
+from cubelake.host.extras import naming_extras
 
 if TYPE_CHECKING:
     import pandas

@@ -10,7 +10,7 @@ from cubelake.errors import TooLarge
 from cubelake.frontends.conversion.converter import CONVERTER
 from cubelake.frontends.conversion.orders import Order
 from cubelake.frontends.delivery import caller
-from cubelake.model.api import Query
+from cubelake.protocol.api import Query
 from cubelake.query.events import check_reached
 
 MOST_RESULT_BYTES = 4 << 20

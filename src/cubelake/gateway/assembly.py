@@ -3,18 +3,18 @@
 import asyncio
 from pathlib import Path
 
-from cubelake.gateway.access import Access
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.judging import Judge
-from cubelake.gateway.federation import Federation
 from cubelake.gateway.following.logs import Logs
 from cubelake.gateway.listing.directory import Directory
+from cubelake.gateway.operations.access import Access
+from cubelake.gateway.operations.status import Reporter
+from cubelake.gateway.other_sites.summaries import Federation
 from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.gateway.simulations.amending import Amender
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.simulations.reconciling import Reconciler
 from cubelake.gateway.site import Site
-from cubelake.gateway.status import Reporter
 from cubelake.gateway.upkeep.enrolment import enrol_disks
 from cubelake.gateway.upkeep.forgetting import forget_spent_streams
 from cubelake.gateway.upkeep.janitor import Janitor
@@ -22,10 +22,10 @@ from cubelake.gateway.upkeep.rereading import reread_stored_fields
 from cubelake.gateway.upkeep.sealing.orders import SealNow
 from cubelake.gateway.upkeep.upgrade import upgrade_when_ready
 from cubelake.gateway.writing.ingest import Ingest
+from cubelake.host.process import until_tick
 from cubelake.membership.gateways import Greet, Presence, Recollect
-from cubelake.model.formats import NEWEST_FORMAT
-from cubelake.model.status import SealProgress, SiteStatus
-from cubelake.process import until_tick
+from cubelake.protocol.formats import NEWEST_FORMAT
+from cubelake.protocol.status import SealProgress, SiteStatus
 from cubelake.runtime import runtime
 from cubelake.security.tokens import Identity
 

@@ -16,7 +16,7 @@ from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.app import make_app
 from cubelake.gateway.http.listening import listen
 from cubelake.gateway.reading.calls import OpenShare
-from cubelake.process import log_as, until_stopped
+from cubelake.host.process import log_as, until_stopped
 from cubelake.security import tls
 from cubelake.transport import Server
 from cubelake.transport.tracing import traced

@@ -12,14 +12,14 @@ from cubelake.catalog.stores import open_store
 from cubelake.catalog.view import View
 from cubelake.config import load_config
 from cubelake.errors import BadRequest
-from cubelake.gateway.metrics import Metrics
+from cubelake.gateway.operations.metrics import Metrics
+from cubelake.host.process import Background
 from cubelake.layout import Layout, Replicated, Sealed
 from cubelake.membership.belonging import Owner
 from cubelake.membership.gateways import Gateways, Greet
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Enrolled, Register
 from cubelake.node.calls import Pulse
-from cubelake.process import Background
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials
 from cubelake.transport.server import Handler

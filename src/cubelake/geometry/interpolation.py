@@ -20,10 +20,10 @@ from cubelake.geometry.selection import (
 )
 from cubelake.geometry.sphere import fold
 from cubelake.geometry.targets import Interpolation, count_about, target_grid
-from cubelake.model.answer import Blend, Cells
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.meaning import meaning_of
+from cubelake.protocol.answer import Blend, Cells
 
 _BATCH = 1 << 18
 

@@ -13,9 +13,9 @@ from cubelake.geometry.grids.cache import Coordinates, GridCache
 from cubelake.geometry.grids.unstructured import UnstructuredGrid
 from cubelake.geometry.sphere import separation
 from cubelake.geometry.trajectory import sample_path
-from cubelake.model.answer import Cells
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.field import GridSpec
+from cubelake.protocol.answer import Cells
 
 grids = GridCache()
 MOST_OUTLINED = 1_000_000  # cells of an unstructured grid whose neighbours are sent along

@@ -6,7 +6,7 @@ from cubelake.grib.messages.sections import MAX_MESSAGE_BYTES
 from cubelake.grib.messages.splitting import Splitter, locate, scan
 from cubelake.grib.naming.headers import describe, glance, identify, peek, recognize
 from cubelake.grib.values.validation import validate
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 
 __all__ = [
     "MAX_MESSAGE_BYTES",

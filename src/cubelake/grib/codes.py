@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from cubelake.errors import BadGrib
 from cubelake.grib.messages.sections import only_field
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 
 _SIGN_BIT = 1 << 31
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from cubelake.errors import BadGrib, Unavailable
-from cubelake.pool import ChildEnded, ProcessPool
+from cubelake.host.pool import ChildEnded, ProcessPool
 
 Result = TypeVar("Result")
 CRASHES = [

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 
 def build_index(
     message: Buffer,

@@ -2,7 +2,7 @@
 
 from cubelake.errors import BadGrib
 from cubelake.kernel import _native
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 from cubelake.model.field import Packing
 
 _KINDS = {"other": 0, "simple": 1, "ccsds": 2}

@@ -11,8 +11,7 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Flags, Floats, Ints, aranges
+from cubelake.model.arrays import Buffer, Flags, Floats, Ints, aranges
 
 HEADER = struct.Struct("<BII")  # encoding, rows, cells
 _ROW = struct.Struct("<BBhh")  # flags, width, binary scale, decimal scale

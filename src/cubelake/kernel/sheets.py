@@ -6,11 +6,10 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake import buffers
+from cubelake.host import buffers
 from cubelake.kernel import _native
 from cubelake.kernel.extraction import StoredFields
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Buffer, Ints
 
 SLACK = 64  # bytes that the kernel may write past what it fills
 MOST_ROWS = 1024

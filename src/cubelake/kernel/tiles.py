@@ -5,7 +5,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from cubelake.errors import CubelakeError
 from cubelake.kernel import _native, portable
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 
 _FLOAT, _SERIES = 1, 4
 _FEWEST_SERIES_ROWS = 8

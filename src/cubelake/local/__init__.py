@@ -1,6 +1,6 @@
 """A whole federation on one machine, as real processes."""
 
-from cubelake.extras import require_servers
+from cubelake.host.extras import require_servers
 
 require_servers()
 

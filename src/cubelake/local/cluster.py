@@ -13,13 +13,13 @@ import msgspec
 
 from cubelake.config import GatewayConfig, LakeConfig, load_config, save_config
 from cubelake.errors import BadRequest, CubelakeError, NotFound, Unavailable
-from cubelake.files import write_private
+from cubelake.host.files import write_private
 from cubelake.local.control import call_gateway
 from cubelake.local.layout import Shape, lay_out
 from cubelake.local.links.manager import Links
 from cubelake.local.ports import is_listening
 from cubelake.local.processes import ProcessTable
-from cubelake.model.status import SiteStatus
+from cubelake.protocol.status import SiteStatus
 
 if TYPE_CHECKING:
     from cubelake.client import Lake

@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from cubelake.files import write_whole
+from cubelake.host.files import write_whole
 
 GRACE = 10.0  # seconds between SIGTERM and SIGKILL
 

@@ -8,10 +8,10 @@ import msgspec
 
 from cubelake.config import GatewayConfig, LakeConfig, Settings
 from cubelake.flow.hedging import HedgeBudget
+from cubelake.host.process import Background
 from cubelake.membership.link import Link
-from cubelake.model.formats import OLDEST_FORMAT
-from cubelake.model.status import Losses
-from cubelake.process import Background
+from cubelake.protocol.formats import OLDEST_FORMAT
+from cubelake.protocol.status import Losses
 from cubelake.transport import Call, Credentials, Peer
 
 PARTNERS = 2

@@ -9,8 +9,8 @@ from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
 from cubelake.flow.decay import Decaying
 from cubelake.membership.link import Link
-from cubelake.model.formats import OLDEST_FORMAT
 from cubelake.node.calls import Source, Vitals, addressee
+from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials, Peer
 

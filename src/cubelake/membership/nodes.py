@@ -12,13 +12,13 @@ from msgspec.structs import replace
 from cubelake.config import NodeConfig, Settings, SiteConfig
 from cubelake.errors import Unavailable
 from cubelake.flow.hedging import HedgeBudget, Pace
+from cubelake.host.process import Background
 from cubelake.layout import DiskHealth, Health
 from cubelake.membership.link import look_for_restarts
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.recognition import POLL, Recogniser
 from cubelake.membership.register import Claim, Enrolled, Register, assign_disks, new_disk_name
 from cubelake.node.calls import Pulse, Vitals
-from cubelake.process import Background
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials
 

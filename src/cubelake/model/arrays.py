@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+Buffer = bytes | bytearray | memoryview
 Ints = NDArray[np.int64]
 Floats = NDArray[np.float64]
 Flags = NDArray[np.bool_]

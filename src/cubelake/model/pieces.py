@@ -8,8 +8,7 @@ an answer that they fill.
 import numpy as np
 import numpy.ma  # np.unique loads it on first use, which would stall a request for 0.1 s
 
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Ints, aranges, ramps, run_starts
+from cubelake.model.arrays import Buffer, Ints, aranges, ramps, run_starts
 
 VOLUME, COLUMN, POSITION, COUNT, STRIDE, ROW = range(6)
 Address = tuple[int, int, int]

@@ -8,8 +8,8 @@ from typing import Literal
 import msgspec
 import xxhash
 
-from cubelake.model.formats import OLDEST_FORMAT
-from cubelake.model.job import Job
+from cubelake.protocol.formats import OLDEST_FORMAT
+from cubelake.protocol.job import Job
 from cubelake.transport import Call
 
 

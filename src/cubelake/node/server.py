@@ -11,7 +11,7 @@ from typing import Any
 
 from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import Unavailable
-from cubelake.model.formats import NEWEST_FORMAT
+from cubelake.host.process import Background, halt, log_as, until_stopped
 from cubelake.model.pieces import COUNT, VOLUME, table_of
 from cubelake.node import calls
 from cubelake.node.copies.repairing import CopyRepairer, restore, serve_fetch
@@ -28,7 +28,7 @@ from cubelake.node.storage.label import Label
 from cubelake.node.storage.removal import Remover
 from cubelake.node.storage.watchdog import PROBE_PAUSE, Watchdog
 from cubelake.node.table import ENTRY_WIDTH
-from cubelake.process import Background, halt, log_as, until_stopped
+from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.security import tls
 from cubelake.transport import Credentials, Reply, Server

@@ -9,8 +9,7 @@ import struct
 import numpy as np
 import xxhash
 
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.pieces import COLUMN, COUNT, POSITION, STRIDE
 
 # An entry. DIGEST takes two columns. A row on disk is an entry and its checksum.

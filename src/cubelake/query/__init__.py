@@ -6,8 +6,8 @@ from cubelake.query.match.explain import incomplete
 from cubelake.query.match.index import VariableIndex
 from cubelake.query.match.rows import Twin
 from cubelake.query.parse.parser import jsonable, parse_request
+from cubelake.query.parse.spelling import canonical_value, parse_expiry
 from cubelake.query.request import Request, Timing
-from cubelake.query.spelling import canonical_value, parse_expiry
 
 __all__ = [
     "Cadence",

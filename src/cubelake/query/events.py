@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from cubelake.errors import BadRequest, Missing, Unavailable
-from cubelake.model.api import Event
+from cubelake.protocol.api import Event
 from cubelake.query.request import Request
 
 EXTRACTING = ("feature", "area", "reduce")

@@ -10,13 +10,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from cubelake.errors import Missing
-from cubelake.model.answer import Share
-from cubelake.model.api import Sighting
 from cubelake.model.dating import RUN_KEYS
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import TIME_AXES
+from cubelake.protocol.answer import Share
+from cubelake.protocol.api import Sighting
+from cubelake.query.parse.spelling import bad_value, canonical_key, fold, shorten
 from cubelake.query.request import Request
-from cubelake.query.spelling import bad_value, canonical_key, fold, shorten
 
 # Keys that change with another, and so are joined with it.
 FOLLOWERS = {"experiment": ("activity",)}

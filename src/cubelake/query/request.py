@@ -11,8 +11,8 @@ from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import Reduction
+from cubelake.query.parse.spelling import DAY, FIRST_DAY, LAST_DAY
 from cubelake.query.selection import Axis, Values, column, days_of_years
-from cubelake.query.spelling import DAY, FIRST_DAY, LAST_DAY
 from cubelake.query.window import Window
 
 SURFACE_LEVEL_TYPES = ("sfc", "o2d")

@@ -8,7 +8,7 @@ import numpy as np
 
 from cubelake.model.arrays import Flags, Ints, ramps
 from cubelake.model.moments import Moments
-from cubelake.query.spelling import DAY, axis_text, parse_number
+from cubelake.query.parse.spelling import DAY, axis_text, parse_number
 
 ALL = "all"
 

@@ -9,7 +9,7 @@ import numpy as np
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.dating import Dating
 from cubelake.model.moments import EPOCH, Moments
-from cubelake.query.spelling import DAY, FIRST_DAY, LAST_DAY
+from cubelake.query.parse.spelling import DAY, FIRST_DAY, LAST_DAY
 
 OPEN = ".."
 EARLIEST, LATEST = FIRST_DAY * DAY, (LAST_DAY + 1) * DAY - 1  # stand for open ends

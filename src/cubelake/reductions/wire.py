@@ -5,11 +5,10 @@ from math import prod
 
 import numpy as np
 
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Ints
-from cubelake.model.job import Job, JobGround, JobStep, PartialHead
+from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.moments import Moments
 from cubelake.model.regions import RUN
+from cubelake.protocol.job import Job, JobGround, JobStep, PartialHead
 from cubelake.reductions.aggregator import COVER
 from cubelake.reductions.area import within
 from cubelake.reductions.cascade import Cascade, Columns, Ground, Partial, Program, Step

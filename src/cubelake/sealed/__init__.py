@@ -1,13 +1,13 @@
 """The sealed form of a volume: its bytes, its parity, and reading it. No network or waiting."""
 
 from cubelake.kernel.sheets import read_ranges
-from cubelake.sealed.building import Built, build
 from cubelake.sealed.errors import BadHead, Unsealable
-from cubelake.sealed.fetching import Part, Served, Task, run
-from cubelake.sealed.messages import digests, headers, messages
 from cubelake.sealed.parity import Code, split
-from cubelake.sealed.values import values
-from cubelake.sealed.volume import Sealed, shard_of
+from cubelake.sealed.read.fetching import Part, Served, Task, run
+from cubelake.sealed.read.messages import digests, headers, messages
+from cubelake.sealed.read.values import values
+from cubelake.sealed.read.volume import Sealed, shard_of
+from cubelake.sealed.write.building import Built, build
 
 __all__ = [
     "BadHead",

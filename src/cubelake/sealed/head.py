@@ -9,8 +9,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from cubelake.kernel.sheets import ROW, SHEET, STRETCH, Records
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Ints, ramps
+from cubelake.model.arrays import Buffer, Ints, ramps
 from cubelake.sealed.errors import BadHead
 
 if sys.version_info >= (3, 14):

@@ -9,10 +9,10 @@ import numpy as np
 import xxhash
 
 from cubelake.kernel.sheets import read_ranges
-from cubelake.model.answer import Buffer
-from cubelake.sealed.fetching import LENGTH, MOST_FAILURES, Served, Task, ask
+from cubelake.model.arrays import Buffer
 from cubelake.sealed.head import zstd
-from cubelake.sealed.volume import Sealed
+from cubelake.sealed.read.fetching import LENGTH, MOST_FAILURES, Served, Task, ask
+from cubelake.sealed.read.volume import Sealed
 
 DIGEST_BYTES = 16
 

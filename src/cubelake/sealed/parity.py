@@ -7,8 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Ints, aranges
+from cubelake.model.arrays import Buffer, Ints, aranges
 
 GRAIN = 64  # of a shard's length
 _AT_ONCE = 32 << 10  # bytes of each shard. The library copies them, so they should fit the cache.

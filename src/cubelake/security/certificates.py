@@ -12,7 +12,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from cubelake.config import LakeConfig
 from cubelake.errors import BadRequest
-from cubelake.files import write_private
+from cubelake.host.files import write_private
 from cubelake.security.tls import Credentials, is_loopback
 
 AUTHORITY_KEY = Path("authority", "ca.key")  # no process needs it, so it is never shipped

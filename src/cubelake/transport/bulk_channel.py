@@ -9,7 +9,7 @@ import socket
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 from cubelake.runtime import runtime
 from cubelake.transport.call import Credentials
 from cubelake.transport.congestion import stop_pacing

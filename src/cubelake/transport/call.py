@@ -11,8 +11,8 @@ import msgspec
 
 from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
-from cubelake.model.answer import Buffer
-from cubelake.model.formats import NEWEST_FORMAT, OLDEST_FORMAT
+from cubelake.model.arrays import Buffer
+from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
 from cubelake.security import tls
 
 R = TypeVar("R")

@@ -9,8 +9,8 @@ from collections.abc import Sequence
 from enum import IntEnum
 from typing import cast
 
-from cubelake import buffers
-from cubelake.model.answer import Buffer
+from cubelake.host import buffers
+from cubelake.model.arrays import Buffer
 from cubelake.transport.congestion import leaves_machine
 
 PREFIX = struct.Struct("<BIIQ")  # kind, call id, bytes of head, bytes of body

@@ -8,7 +8,7 @@ from typing import TypeVar
 import msgspec
 
 from cubelake.errors import CubelakeError, PeerBug, Problem, Unavailable
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Destination
 from cubelake.transport.call import Call, Credentials, Reply, encode_call, reply_decoder
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Kind, Outcome

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from cubelake.errors import CubelakeError
-from cubelake.process import request_id
+from cubelake.host.process import request_id
 from cubelake.runtime import runtime
 from cubelake.transport.server import Handler
 

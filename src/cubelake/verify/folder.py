@@ -12,7 +12,7 @@ from cubelake.client import Lake
 from cubelake.client.inputs.features import read_text
 from cubelake.errors import BadRequest
 from cubelake.grib import is_compressed
-from cubelake.pool import ChildEnded, ProcessPool
+from cubelake.host.pool import ChildEnded, ProcessPool
 from cubelake.verify.trial import Report, Trial
 
 HEAD_BYTES = 4096  # room for a bulletin header

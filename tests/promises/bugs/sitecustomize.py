@@ -25,8 +25,8 @@ def misround_decoded_fields():
 
 def spoil_large_fields():
     """One bit of the reference value, before any checksum, in a buffer of the recycled size."""
-    from cubelake.buffers import GRAIN
     from cubelake.gateway.writing import upload
+    from cubelake.host.buffers import GRAIN
 
     prepare = upload.prepare
 

@@ -27,9 +27,9 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores.base import ENTRY_LIMIT, Checkpoint, LogStore, Page
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, CubelakeError, TooLarge, Unavailable
+from cubelake.host.process import Background, halt
 from cubelake.membership.gateways import Memory, Recollect
-from cubelake.model.formats import NEWEST_FORMAT
-from cubelake.process import Background, halt
+from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.transport import Reply
 

@@ -13,8 +13,8 @@ from cubelake.catalog.records import Restart, Stage
 from cubelake.catalog.state.stream import Stream
 from cubelake.membership.register import Enrolled
 from cubelake.model.field import GridSpec, Variable
-from cubelake.model.formats import OLDEST_FORMAT
 from cubelake.model.moments import Moment
+from cubelake.protocol.formats import OLDEST_FORMAT
 
 Writer = tuple[str, int]  # gateway and incarnation
 Span = tuple[str, int, int]  # a stream, and the first and last of its steps

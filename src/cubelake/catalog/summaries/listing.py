@@ -7,8 +7,8 @@ import numpy as np
 
 from cubelake.catalog.state.stream import STRETCH_ROW, Stream
 from cubelake.catalog.view import View
-from cubelake.model.api import StreamListing
 from cubelake.model.moments import time_key
+from cubelake.protocol.api import StreamListing
 
 Shape = tuple[dict[str, list[str]], dict[str, str]]
 

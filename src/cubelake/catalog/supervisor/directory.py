@@ -7,7 +7,7 @@ import shutil
 import tempfile
 from pathlib import Path
 
-from cubelake.files import write_whole
+from cubelake.host.files import write_whole
 
 ASIDE_KEPT = 2
 RAN_WITH = "ran-with"

@@ -20,7 +20,7 @@ from cubelake.catalog.stores.etcd.client import derive_credential, member_url
 from cubelake.catalog.supervisor.directory import Directory
 from cubelake.config import LakeConfig, MemberConfig
 from cubelake.errors import BadRequest
-from cubelake.files import write_private
+from cubelake.host.files import write_private
 from cubelake.security import tls
 
 QUOTA_BYTES = 4 << 30

@@ -18,7 +18,7 @@ from cubelake.catalog.supervisor.raft_log import read_raft_log
 from cubelake.catalog.supervisor.upkeep import Upkeep
 from cubelake.config import LakeConfig, MemberConfig
 from cubelake.errors import Unavailable
-from cubelake.process import Background
+from cubelake.host.process import Background
 
 log = logging.getLogger(__name__)
 

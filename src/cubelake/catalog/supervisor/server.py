@@ -8,7 +8,7 @@ from cubelake.catalog.supervisor.coordinator import Coordinator, statuses
 from cubelake.catalog.supervisor.member import POLL, Member
 from cubelake.config import MemberConfig, load_config
 from cubelake.errors import BadRequest
-from cubelake.process import Background, log_as, until_stopped
+from cubelake.host.process import Background, log_as, until_stopped
 from cubelake.security import tls
 from cubelake.transport import Credentials, Peer, Server
 

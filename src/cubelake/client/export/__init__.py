@@ -3,11 +3,11 @@
 from collections.abc import Callable
 from pathlib import Path
 
-from cubelake.client.files import drafting
 from cubelake.client.progress import Progress
+from cubelake.client.resources.files import drafting
 from cubelake.client.results.extraction import Extraction
 from cubelake.errors import BadRequest
-from cubelake.extras import naming_extras
+from cubelake.host.extras import naming_extras
 
 SUFFIXES = (".nc", ".zarr", ".csv", ".parquet", ".json")
 

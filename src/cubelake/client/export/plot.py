@@ -15,7 +15,7 @@ from matplotlib.figure import Figure
 from scipy.spatial import Voronoi, cKDTree
 
 from cubelake.client.export.labels import by_quantity, varying_keys
-from cubelake.client.files import drafting
+from cubelake.client.resources.files import drafting
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series, natural
 from cubelake.errors import BadRequest

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from cubelake.errors import BadRequest
-from cubelake.extras import naming_extras
+from cubelake.host.extras import naming_extras
 
 _WITH_LAYER = re.compile(r"(?is)(.*\.(?:gpkg|zip))(?::|\|layername=)(.+)")
 

@@ -9,7 +9,7 @@ import msgspec
 
 from cubelake.client.inputs.features import load_feature, read_text
 from cubelake.errors import BadRequest
-from cubelake.model.api import Query
+from cubelake.protocol.api import Query
 from cubelake.query import jsonable
 from cubelake.query.parse.native import plain_value
 from cubelake.query.parse.reduce import read_stages, regions_by

@@ -14,11 +14,11 @@ from cubelake.client.read.listing import Keys
 from cubelake.client.result import Result
 from cubelake.client.results.memory import Budget
 from cubelake.errors import Incomplete, TooLarge
-from cubelake.model.api import Query
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.field import Variable, key_text
 from cubelake.model.moments import DAY, Moments, time_key
-from cubelake.model.simulations import Simulations
+from cubelake.protocol.api import Query
+from cubelake.protocol.simulations import Simulations
 from cubelake.query.selection import column
 
 MOST_VALUES = 10_000_000_000  # in one read, as in one request

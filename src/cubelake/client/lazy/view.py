@@ -18,10 +18,10 @@ from cubelake.client.lazy.index import CellIndex
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series, merge
 from cubelake.errors import BadRequest, Incomplete, NotFound
-from cubelake.extras import naming_extras
 from cubelake.geometry import needs_coordinates
-from cubelake.model.answer import Cells
-from cubelake.model.api import Query
+from cubelake.host.extras import naming_extras
+from cubelake.protocol.answer import Cells
+from cubelake.protocol.api import Query
 
 _OF_THE_GROUND = ("feature", "area", "grid", "interpolation")
 _SMALLEST_TILE, _MOST_TILES = 32, 768  # cells along its side; tiles in a grid

@@ -9,8 +9,8 @@ import msgspec
 
 from cubelake.client.net.connection import NETWORK_ERRORS, Endpoint
 from cubelake.errors import CubelakeError, Overloaded, Problem, Unauthorized, Unavailable
-from cubelake.model.answer import Buffer
-from cubelake.model.tiles import NEWEST_TILES, TILES_HEADER
+from cubelake.model.arrays import Buffer
+from cubelake.protocol.tiles import NEWEST_TILES, TILES_HEADER
 
 T = TypeVar("T")
 JOIN_BELOW = 1 << 18  # copying a chunk this small is cheaper than two more system calls

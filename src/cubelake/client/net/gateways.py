@@ -18,7 +18,7 @@ import msgspec
 from cubelake.client.net.connection import Endpoint, Timeouts
 from cubelake.client.net.exchange import Exchange
 from cubelake.errors import BadRequest, CubelakeError, Unavailable
-from cubelake.model.api import Sites
+from cubelake.protocol.api import Sites
 
 T = TypeVar("T")
 RECHECK_EVERY = 1.0  # seconds between health checks of a gateway that failed

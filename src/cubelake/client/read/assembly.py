@@ -9,16 +9,16 @@ from numpy.typing import NDArray
 from cubelake import kernel
 from cubelake.client.progress import Progress
 from cubelake.client.read.frames import FrameReader, Source
+from cubelake.client.resources.threads import pool
 from cubelake.client.result import Result
 from cubelake.client.results.ledger import Ledger
 from cubelake.client.results.memory import Budget
 from cubelake.client.results.reduced import ReducedAssembly
 from cubelake.client.results.regions import Asked
 from cubelake.client.results.series import places_in
-from cubelake.client.threads import pool
 from cubelake.errors import TooLarge
-from cubelake.model.answer import Basis, End, Partials, Share, Values
 from cubelake.model.arrays import Ints
+from cubelake.protocol.answer import Basis, End, Partials, Share, Values
 
 HAND_OVER_FROM = 1 << 18  # a smaller tile decodes faster than another thread wakes
 IN_FLIGHT = 32 << 20  # bytes of tiles that may wait for a thread

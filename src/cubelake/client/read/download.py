@@ -13,9 +13,9 @@ from cubelake.client.read.frames import FrameReader, Source
 from cubelake.client.results.ledger import Ledger
 from cubelake.client.results.series import merge
 from cubelake.errors import CubelakeError, Missing
-from cubelake.model.answer import End, Messages, Share
 from cubelake.model.arrays import Ints
 from cubelake.model.pieces import rows_of
+from cubelake.protocol.answer import End, Messages, Share
 
 COPY_BYTES = 4 << 20
 

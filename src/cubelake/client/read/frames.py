@@ -6,7 +6,7 @@ from typing import Protocol
 import msgspec
 
 from cubelake.errors import CubelakeError, Unavailable
-from cubelake.model.answer import PREFIX, End, Failure, Frame, decode_header
+from cubelake.protocol.answer import PREFIX, End, Failure, Frame, decode_header
 
 
 class Source(Protocol):

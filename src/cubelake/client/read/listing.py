@@ -7,7 +7,7 @@ import numpy as np
 from cubelake.client.read.frames import FrameReader, Source
 from cubelake.client.results.ledger import Ledger
 from cubelake.client.results.series import merge
-from cubelake.model.answer import End, Share
+from cubelake.protocol.answer import End, Share
 
 
 class Keys(Iterator[dict[str, str]]):

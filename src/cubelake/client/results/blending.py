@@ -4,9 +4,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from cubelake.model.answer import Blend
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.meaning import Quantity
+from cubelake.protocol.answer import Blend
 
 _NO_DIRECTION = 1e-9  # the length of a sum of unit vectors that cancel
 

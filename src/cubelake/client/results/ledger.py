@@ -8,12 +8,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.errors import Conflict, CubelakeError, Unavailable
-from cubelake.model.answer import Cells, End, Messages, Share, Values
 from cubelake.model.arrays import Ints
-from cubelake.model.delivery import Delivery, deliveries
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
 from cubelake.model.pieces import rows_of, spans_of, table_of
+from cubelake.protocol.answer import Cells, End, Messages, Share, Values
+from cubelake.protocol.delivery import Delivery, deliveries
 
 JOIN_FROM = 1 << 19  # values; fewer are copied together faster than their rows are looked up
 

@@ -8,7 +8,7 @@ import tempfile
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.client.scratch import memory_allowed, scratch_folder
+from cubelake.client.resources.scratch import memory_allowed, scratch_folder
 from cubelake.errors import TooLarge
 
 MEMORY_SHARE = 0.25

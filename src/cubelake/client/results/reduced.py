@@ -11,9 +11,9 @@ from cubelake.client.results.regions import Asked, Region
 from cubelake.client.results.series import Series
 from cubelake.client.results.statistics import Reduced
 from cubelake.errors import Unavailable
-from cubelake.model.answer import Basis, Buffer, Cells, Partials
-from cubelake.model.arrays import Floats, Ints
+from cubelake.model.arrays import Buffer, Floats, Ints
 from cubelake.model.reduction import MEMBER_KEYS, Branch, branches
+from cubelake.protocol.answer import Basis, Cells, Partials
 from cubelake.reductions import wire
 from cubelake.reductions.aggregator import COVER, VALUES
 from cubelake.reductions.cascade import Cascade, Ground, Partial

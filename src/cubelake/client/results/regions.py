@@ -8,9 +8,9 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 import numpy as np
 
-from cubelake.extras import naming_extras
 from cubelake.geometry import needs_coordinates
 from cubelake.geometry.grids.base import Found
+from cubelake.host.extras import naming_extras
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.field import GridSpec
 from cubelake.model.reduction import Stage

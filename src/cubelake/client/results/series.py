@@ -11,16 +11,16 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from cubelake.client.resources.threads import concatenate
 from cubelake.client.results.blending import Blender
 from cubelake.client.results.ledger import Piece
 from cubelake.client.results.statistics import Reduced
-from cubelake.client.threads import concatenate
-from cubelake.model.answer import Cells
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.dating import Dating
 from cubelake.model.field import SOFT_KEYS, Identity, Variable, key_text
 from cubelake.model.meaning import Meaning, meaning_of
 from cubelake.model.moments import Moments
+from cubelake.protocol.answer import Cells
 
 if TYPE_CHECKING:
     from cubelake.geometry import Trajectory

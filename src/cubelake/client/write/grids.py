@@ -9,7 +9,7 @@ from cubelake.client.inputs.gridfiles import read_grid_file
 from cubelake.errors import BadRequest, Conflict
 from cubelake.geometry import needs_coordinates
 from cubelake.grib.grids import gridfields
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 
 FOR_GOOD = "9999-01-01T00:00:00Z"
 

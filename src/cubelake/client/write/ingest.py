@@ -13,7 +13,7 @@ from cubelake.client.write.sources import flatten
 from cubelake.client.write.spool import Kept, Spool, chunks, size_of
 from cubelake.client.write.survey import survey
 from cubelake.errors import BadGrib
-from cubelake.model.api import Receipt
+from cubelake.protocol.api import Receipt
 
 BATCH_BYTES = 64 << 20
 BATCH_FIELDS = 2000

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from cubelake.errors import BadRequest
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 
 _log = logging.getLogger(__name__)
 

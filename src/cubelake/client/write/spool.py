@@ -9,10 +9,10 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import IO, NamedTuple, cast
 
-from cubelake import buffers
-from cubelake.client.scratch import scratch_folder
+from cubelake.client.resources.scratch import scratch_folder
 from cubelake.errors import BadGrib, TooLarge
-from cubelake.model.answer import Buffer
+from cubelake.host import buffers
+from cubelake.model.arrays import Buffer
 
 IN_MEMORY = 256 << 20
 READ_BYTES = 1 << 20

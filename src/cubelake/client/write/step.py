@@ -9,8 +9,8 @@ from cubelake.client.net.gateways import Gateways
 from cubelake.client.write.affinity import Affinity
 from cubelake.client.write.spool import Kept, Spool, chunks
 from cubelake.errors import BadGrib, BadRequest, CubelakeError, Unavailable
-from cubelake.model.answer import Buffer
-from cubelake.model.api import Receipt
+from cubelake.model.arrays import Buffer
+from cubelake.protocol.api import Receipt
 
 
 class Step:

@@ -6,10 +6,10 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from cubelake import grib
-from cubelake.client.threads import THREADS
+from cubelake.client.resources.threads import THREADS
 from cubelake.client.write.spool import Extent, Kept, Spool
 from cubelake.errors import BadGrib, BadRequest
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 
 T = TypeVar("T")
 StepName = tuple[str, int, int]  # the default stream, base and lead

@@ -15,7 +15,7 @@ from cubelake.flow.fair_queue import FairQueue
 from cubelake.frontends.conversion.orders import Assignment, Order, Product
 from cubelake.frontends.conversion.workers import Workers
 from cubelake.gateway.site import Site
-from cubelake.process import request_id
+from cubelake.host.process import request_id
 
 SMALL_BYTES = 16 << 20  # A job whose answer passes this starts again as a large one.
 SMALL_NICENESS, LARGE_NICENESS = 2, 19

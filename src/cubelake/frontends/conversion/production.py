@@ -14,7 +14,7 @@ from cubelake.frontends.conversion.orders import MEDIA, Assignment, Format, Orde
 from cubelake.frontends.covjson import polytope, standard
 from cubelake.frontends.polytope.regridding import changes_the_grid, write_regridded
 from cubelake.frontends.polytope.requests import read_submission
-from cubelake.model.api import Query
+from cubelake.protocol.api import Query
 from cubelake.query import jsonable
 from cubelake.query.parse.text import read_structure
 

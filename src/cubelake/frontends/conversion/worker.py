@@ -18,8 +18,8 @@ from cubelake.client.net.gateways import Gateways
 from cubelake.errors import CubelakeError, StorageFull, TooLarge, Unavailable
 from cubelake.frontends.conversion.orders import Assignment, Product
 from cubelake.frontends.conversion.production import produce
-from cubelake.pool import end_after_this_call
-from cubelake.process import log_as, request_id
+from cubelake.host.pool import end_after_this_call
+from cubelake.host.process import log_as, request_id
 
 log = logging.getLogger(__name__)
 MEMORY_LIMIT = 1 << 30  # of values; the rest is backed by a file in the spool

@@ -6,7 +6,7 @@ from cubelake.errors import Unavailable
 from cubelake.flow.tasks import abandon
 from cubelake.frontends.conversion.orders import Assignment, Product
 from cubelake.gateway.site import Site
-from cubelake.pool import ChildEnded, ProcessPool, Work
+from cubelake.host.pool import ChildEnded, ProcessPool, Work
 from cubelake.security.tls import Credentials
 
 IDLE_LIFE = 600.0

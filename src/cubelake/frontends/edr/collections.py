@@ -14,7 +14,7 @@ from cubelake.gateway.listing.directory import Survey
 from cubelake.gateway.listing.parts import Group, Part
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.field import SOFT_KEYS, UNDATED_KEY, Variable
-from cubelake.model.snapshot import NOT_HEARD, snapshot_text
+from cubelake.protocol.snapshot import NOT_HEARD, snapshot_text
 from cubelake.security.tokens import Projects
 
 FREE_KEYS = ("param", "levelist", "number", *SOFT_KEYS)

@@ -13,7 +13,7 @@ import shapely
 from cubelake.errors import BadRequest
 from cubelake.frontends.conversion.orders import Crop, Format, Order
 from cubelake.frontends.edr.collections import Collection
-from cubelake.model.api import Query
+from cubelake.protocol.api import Query
 from cubelake.query.window import EARLIEST, LATEST, OPEN, time_text
 
 Given = dict[str, str]

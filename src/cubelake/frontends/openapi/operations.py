@@ -15,10 +15,10 @@ from cubelake.gateway.http.operations import (
 )
 from cubelake.gateway.http.simulations import SimulationsQuery
 from cubelake.gateway.http.writes import AtSite, IngestQuery
-from cubelake.model import api
-from cubelake.model.answer import CONTENT_TYPE
-from cubelake.model.simulations import Simulations
-from cubelake.model.status import ProjectUse, SealProgress, SiteStatus
+from cubelake.protocol import api
+from cubelake.protocol.answer import CONTENT_TYPE
+from cubelake.protocol.simulations import Simulations
+from cubelake.protocol.status import ProjectUse, SealProgress, SiteStatus
 
 GRIB = "application/octet-stream"
 

@@ -18,9 +18,9 @@ from cubelake.geometry.limits import MAX_TARGETS
 from cubelake.geometry.selection import area_of, cells_under, grids
 from cubelake.geometry.targets import count_about, target_grid
 from cubelake.grib.grids.replacing import BITS, NewGrid
-from cubelake.model.api import Query
 from cubelake.model.field import GridSpec
 from cubelake.model.meaning import meaning_of
+from cubelake.protocol.api import Query
 from cubelake.query import parse_request
 
 GRID_KEYS = ("area", "grid", "interpolation")

@@ -4,7 +4,7 @@ import msgspec
 
 from cubelake.errors import BadRequest
 from cubelake.frontends.conversion.orders import Format
-from cubelake.model.api import Query
+from cubelake.protocol.api import Query
 from cubelake.query import jsonable
 
 

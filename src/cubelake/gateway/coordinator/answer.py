@@ -16,20 +16,21 @@ from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.histories import snapshot_of, unheard_restarts
 from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
 from cubelake.gateway.coordinator.site_stream import Order, Outlet, SiteStream
+from cubelake.gateway.other_sites.routes import ask_site
 from cubelake.gateway.reading.calls import Digests
 from cubelake.gateway.simulations.calls import Tell
 from cubelake.gateway.simulations.reconciling import note_rivals
 from cubelake.gateway.site import Site
-from cubelake.gateway.site_routes import ask_site
 from cubelake.grib.naming.streams import simulation_name
-from cubelake.model.answer import Buffer, End, frame_head
-from cubelake.model.api import Cost, SiteCost
-from cubelake.model.delivery import Delivery, deliveries
+from cubelake.model.arrays import Buffer
 from cubelake.model.field import key_text
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import UNCOVERED
-from cubelake.model.snapshot import NOT_HEARD
-from cubelake.query.gaps import LOST, UNREACHABLE
+from cubelake.protocol.answer import End, frame_head
+from cubelake.protocol.api import Cost, SiteCost
+from cubelake.protocol.delivery import Delivery, deliveries
+from cubelake.protocol.snapshot import NOT_HEARD
+from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 
 log = logging.getLogger(__name__)
 CELLS_A_LARGE_ANSWER = 100_000  # whose coordinates take as much memory as a batch

@@ -6,7 +6,7 @@ from cubelake.catalog.records import Restart
 from cubelake.catalog.simulations.hiding import is_among
 from cubelake.errors import Missing
 from cubelake.gateway.reading.calls import History, Opened
-from cubelake.model.snapshot import NOT_HEARD, snapshot_text
+from cubelake.protocol.snapshot import NOT_HEARD, snapshot_text
 
 
 def unheard_restarts(opened: Mapping[str, Opened]) -> dict[str, list[Restart]]:

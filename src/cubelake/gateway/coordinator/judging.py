@@ -9,16 +9,16 @@ from cachetools import LRUCache
 from cubelake import query
 from cubelake.errors import BadRequest, Missing
 from cubelake.gateway.coordinator.histories import doubts
-from cubelake.gateway.federation import Federation
+from cubelake.gateway.other_sites.summaries import Federation
 from cubelake.gateway.reading.calls import History
 from cubelake.gateway.reading.plans import selection_key
 from cubelake.gateway.site import Site
-from cubelake.model.answer import Omission, Share
-from cubelake.model.api import Sighting
-from cubelake.model.delivery import deliveries
 from cubelake.model.reduction import UNCOVERED
+from cubelake.protocol.answer import Omission, Share
+from cubelake.protocol.api import Sighting
+from cubelake.protocol.delivery import deliveries
+from cubelake.query.completeness.gaps import UNREACHABLE, Gap, with_gaps
 from cubelake.query.completeness.reasons import with_reasons
-from cubelake.query.gaps import UNREACHABLE, Gap, with_gaps
 from cubelake.security.tokens import Projects
 
 SERIES_JUDGED_ON_THE_LOOP = 500  # more could hold up other requests for over 10 ms

@@ -18,9 +18,9 @@ from cubelake.gateway.coordinator.site_stream import Outlet
 from cubelake.gateway.reading.calls import Brief
 from cubelake.gateway.reading.masks import Collector, pack_ranges
 from cubelake.geometry import is_points
-from cubelake.model.answer import Basis, frame_head
-from cubelake.model.api import Cost
 from cubelake.model.reduction import Mask
+from cubelake.protocol.answer import Basis, frame_head
+from cubelake.protocol.api import Cost
 from cubelake.query.limits import MAX_UNFINISHED, check_limit
 from cubelake.reductions.planning import plan_reduction
 from cubelake.reductions.planning.dates import for_days_wanted

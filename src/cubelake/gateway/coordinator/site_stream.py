@@ -10,6 +10,7 @@ from cubelake import geometry
 from cubelake.flow.tasks import abandon
 from cubelake.gateway.coordinator.admission import Admission, Client, Quota
 from cubelake.gateway.coordinator.window import FIRST_WINDOW, WIDEST_WINDOW, Window
+from cubelake.gateway.other_sites.routes import Route, through_any
 from cubelake.gateway.reading.calls import (
     HoldShare,
     Opened,
@@ -20,12 +21,12 @@ from cubelake.gateway.reading.calls import (
     Want,
 )
 from cubelake.gateway.site import Site
-from cubelake.gateway.site_routes import Route, through_any
-from cubelake.model.answer import Buffer, Share, frame_head
-from cubelake.model.tiles import FIRST_TILES
-from cubelake.process import request_id
+from cubelake.host.process import request_id
+from cubelake.model.arrays import Buffer
+from cubelake.protocol.answer import Share, frame_head
+from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.query import Request
-from cubelake.query.gaps import Gap
+from cubelake.query.completeness.gaps import Gap
 from cubelake.runtime import runtime
 from cubelake.security.tokens import Projects
 from cubelake.transport import Reply

@@ -3,8 +3,8 @@
 import msgspec
 import xxhash
 
-from cubelake.model.api import Cursor, EventKind, Events
 from cubelake.model.moments import Moment
+from cubelake.protocol.api import Cursor, EventKind, Events
 from cubelake.query import Request
 from cubelake.security.tokens import Projects
 from cubelake.transport import Call

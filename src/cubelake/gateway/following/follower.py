@@ -9,7 +9,6 @@ from typing import TypeVar
 from cubelake.catalog.summaries.listing import sealed_notice
 from cubelake.errors import BadRequest, Conflict, CubelakeError, NotFound, Unavailable
 from cubelake.flow.tasks import abandon, all_of
-from cubelake.gateway.federation import Federation
 from cubelake.gateway.following.calls import (
     AwaitChange,
     AwaitEvents,
@@ -22,9 +21,10 @@ from cubelake.gateway.following.calls import (
 from cubelake.gateway.following.logs import EVENTS_A_CALL, past_the_head
 from cubelake.gateway.following.merging import Doubt, Log, count_copies, merge
 from cubelake.gateway.following.position import Position
+from cubelake.gateway.other_sites.routes import ask_site
+from cubelake.gateway.other_sites.summaries import Federation
 from cubelake.gateway.site import Site
-from cubelake.gateway.site_routes import ask_site
-from cubelake.model.api import Cursor, Event, Events
+from cubelake.protocol.api import Cursor, Event, Events
 from cubelake.query.match.index import KEY_NAMES
 from cubelake.runtime import runtime
 from cubelake.security.tokens import Identity

@@ -20,8 +20,8 @@ from cubelake.gateway.following.calls import (
 )
 from cubelake.gateway.following.sources import SourceReader, names_of
 from cubelake.gateway.site import Site
-from cubelake.model.api import Cursor, Event, Events
-from cubelake.process import until_tick
+from cubelake.host.process import until_tick
+from cubelake.protocol.api import Cursor, Event, Events
 from cubelake.runtime import runtime
 
 EVENTS_A_CALL = 1000

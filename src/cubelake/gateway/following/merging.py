@@ -9,8 +9,8 @@ import numpy as np
 
 from cubelake.gateway.following.calls import Entry, Source
 from cubelake.gateway.following.position import Head, Position
-from cubelake.model.api import Event, EventKind
 from cubelake.model.moments import Moment, Moments
+from cubelake.protocol.api import Event, EventKind
 
 UNEVEN = 1.15  # Months differ in length by less.
 Variables = frozenset[int]

@@ -10,7 +10,7 @@ from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http import events, operations, reads, simulations, writes
 from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, note, refusal, reply
 from cubelake.gateway.http.observing import observe
-from cubelake.process import request_id
+from cubelake.host.process import request_id
 from cubelake.transport import LongLink
 
 log = logging.getLogger(__name__)

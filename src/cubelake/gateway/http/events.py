@@ -23,7 +23,7 @@ from cubelake.gateway.http.common import (
 )
 from cubelake.gateway.http.reads import NO_TURN, body_turn
 from cubelake.gateway.writing.ingest import check_name
-from cubelake.model.api import CursorMove, Events, Query
+from cubelake.protocol.api import CursorMove, Events, Query
 from cubelake.query import jsonable, parse_request
 from cubelake.query.events import check_stepwise, request_for, split_selector
 

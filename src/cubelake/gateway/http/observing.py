@@ -8,7 +8,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from cubelake.gateway.http.common import GATEWAY, facts
-from cubelake.process import request_id
+from cubelake.host.process import request_id
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)

@@ -8,11 +8,11 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from cubelake.catalog.records import Drain, SetQuota
 from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
-from cubelake.gateway.access import revocation_name
 from cubelake.gateway.http.common import GATEWAY, authorize, note, read_body, reply
-from cubelake.gateway.status import project_use
+from cubelake.gateway.operations.access import revocation_name
+from cubelake.gateway.operations.status import project_use
 from cubelake.gateway.upkeep.sealing.orders import seal_now
-from cubelake.model.api import Sites
+from cubelake.protocol.api import Sites
 from cubelake.query import parse_expiry
 from cubelake.security import tokens
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from aiohttp import web
 
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 from cubelake.runtime import runtime
 from cubelake.transport import LongLink
 

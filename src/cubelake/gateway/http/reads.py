@@ -21,9 +21,9 @@ from cubelake.gateway.http.common import (
 )
 from cubelake.gateway.http.outlet import ResponseOutlet
 from cubelake.gateway.reading.calls import Want
-from cubelake.model.answer import CONTENT_TYPE, Failure, frame_head
-from cubelake.model.api import Query
-from cubelake.model.tiles import FIRST_TILES, NEWEST_TILES, TILES_HEADER
+from cubelake.protocol.answer import CONTENT_TYPE, Failure, frame_head
+from cubelake.protocol.api import Query
+from cubelake.protocol.tiles import FIRST_TILES, NEWEST_TILES, TILES_HEADER
 from cubelake.query import parse_request
 from cubelake.security.tokens import Identity
 

@@ -13,7 +13,7 @@ from cubelake.gateway.http.common import GATEWAY, authorize, note, read_body, re
 from cubelake.gateway.simulations.calls import Steps
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.fields import Terms
-from cubelake.model.api import Extension, Publication, Withdrawal
+from cubelake.protocol.api import Extension, Publication, Withdrawal
 from cubelake.query import parse_request
 from cubelake.security import tokens
 

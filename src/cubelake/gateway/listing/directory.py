@@ -3,12 +3,12 @@
 from dataclasses import dataclass
 
 from cubelake.errors import CubelakeError, Incomplete, Missing, NotFound
-from cubelake.gateway.federation import Federation, StreamSummary
 from cubelake.gateway.listing.parts import Part, parts_of
 from cubelake.gateway.listing.search import matches
 from cubelake.gateway.listing.summaries import grouped, summarize
+from cubelake.gateway.other_sites.summaries import Federation, StreamSummary
 from cubelake.gateway.site import Site
-from cubelake.model.simulations import Simulations, SiteState
+from cubelake.protocol.simulations import Simulations, SiteState
 from cubelake.security.tokens import Projects
 
 

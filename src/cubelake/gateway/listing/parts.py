@@ -7,7 +7,7 @@ from datetime import date
 import numpy as np
 
 from cubelake.catalog.summaries.extents import Extent
-from cubelake.gateway.federation import PackedSightings, StreamSummary, unpack_sightings
+from cubelake.gateway.other_sites.summaries import PackedSightings, StreamSummary, unpack_sightings
 from cubelake.grib.naming.streams import (
     is_operational_forecast,
     run_name,
@@ -17,7 +17,7 @@ from cubelake.grib.naming.streams import (
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import GRID_FILE_KEY, SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, Moments, time_key
-from cubelake.query.spelling import DAY, EPOCH_DAY, parse_step, parse_time
+from cubelake.query.parse.spelling import DAY, EPOCH_DAY, parse_step, parse_time
 
 
 @dataclass(frozen=True, eq=False)

@@ -4,7 +4,7 @@ import functools
 import re
 
 from cubelake.gateway.listing.parts import Group, Part
-from cubelake.query.spelling import canonical_key
+from cubelake.query.parse.spelling import canonical_key
 
 _TERM = re.compile(r"(?:([^\s,=]+)\s*=\s*)?([^\s,=]+)")
 

@@ -6,8 +6,8 @@ from typing import TypeVar
 
 from cubelake.gateway.listing.parts import Group, Part
 from cubelake.model.field import Variable
-from cubelake.model.simulations import Holding, Parameter, Simulation
-from cubelake.query.spelling import parse_number
+from cubelake.protocol.simulations import Holding, Parameter, Simulation
+from cubelake.query.parse.spelling import parse_number
 
 K = TypeVar("K", bound=Hashable)
 T = TypeVar("T")

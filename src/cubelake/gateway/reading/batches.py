@@ -18,14 +18,14 @@ from cubelake.geometry.interpolation import check_regriddable, select_to_interpo
 from cubelake.geometry.regions.selection import Regions, in_columns, select_regions
 from cubelake.geometry.regions.shapes import Shape
 from cubelake.geometry.targets import Interpolation
-from cubelake.model.answer import Buffer, Cells, Reach, Share
-from cubelake.model.api import SiteCost
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import GridSpec
 from cubelake.model.pieces import COUNT, ROW, VOLUME
 from cubelake.model.reduction import UNCOVERED, Reduction
 from cubelake.node.calls import Read
-from cubelake.query.gaps import Gap
+from cubelake.protocol.answer import Cells, Reach, Share
+from cubelake.protocol.api import SiteCost
+from cubelake.query.completeness.gaps import Gap
 from cubelake.reductions.aggregator import seconds_a_value
 from cubelake.reductions.blocks import may_use_blocks, split_runs
 from cubelake.transport import Reply

@@ -6,13 +6,13 @@ import msgspec
 
 from cubelake.catalog.records import Restart
 from cubelake.errors import Missing
-from cubelake.model.answer import Basis, Share
-from cubelake.model.api import SiteCost
 from cubelake.model.field import Variable
-from cubelake.model.tiles import FIRST_TILES
+from cubelake.protocol.answer import Basis, Share
+from cubelake.protocol.api import SiteCost
+from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.query import Request
+from cubelake.query.completeness.gaps import Gap
 from cubelake.query.completeness.reasons import Gone
-from cubelake.query.gaps import Gap
 from cubelake.security.tokens import Projects
 from cubelake.transport import Call
 

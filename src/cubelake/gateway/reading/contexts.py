@@ -6,9 +6,9 @@ import numpy as np
 
 from cubelake.catalog.state.runs import LENGTH, around, sequences_of
 from cubelake.catalog.state.stream import STRETCH, Stream, sequences_in
-from cubelake.model.answer import Context
 from cubelake.model.moments import ROW
 from cubelake.model.pieces import table_of
+from cubelake.protocol.answer import Context
 from cubelake.query.completeness.cadence import NEARBY
 
 MOST_STREAMS, MOST_ROWS = 256, 512  # Past these it is left out, and the finest cadence holds.

@@ -18,7 +18,7 @@ from cubelake.membership.node_link import NodeLink
 from cubelake.model.arrays import Ints
 from cubelake.model.pieces import COUNT, VOLUME, Address, cut, pieces_at, rows_of, table_of
 from cubelake.node.calls import Read, Tiles
-from cubelake.query.gaps import LOST, UNREACHABLE
+from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.runtime import runtime
 from cubelake.transport import Reply
 

@@ -12,7 +12,7 @@ from cubelake.gateway.site import Site
 from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.limits import MAX_PLACED_CELLS
 from cubelake.grib.grids import gridfields
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 from cubelake.model.field import GridSpec
 from cubelake.model.moments import Moments
 from cubelake.node.calls import Read

@@ -13,9 +13,9 @@ from cubelake.catalog.view import View
 from cubelake.errors import Missing
 from cubelake.gateway.reading.calls import History
 from cubelake.grib.naming.streams import simulation_keys, simulation_name
-from cubelake.model.answer import Share
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, Moments, time_key
+from cubelake.protocol.answer import Share
 from cubelake.query.completeness.reasons import Gone
 
 MOST_LISTED = 100  # steps of a rival, and series of a snapshot that have expired

@@ -6,9 +6,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from cubelake.model.answer import PREFIX, Buffer, Messages, decode_header
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.reduction import Mask
+from cubelake.protocol.answer import PREFIX, Messages, decode_header
 from cubelake.reductions.aggregator import hits
 
 

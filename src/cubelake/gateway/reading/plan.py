@@ -17,13 +17,13 @@ from cubelake.catalog.view import Match, View, is_asked
 from cubelake.gateway.reading.contexts import Contexts
 from cubelake.gateway.reading.cuts import Cutter, check_size
 from cubelake.gateway.reading.history import Historian, Past
-from cubelake.model.answer import Series, Share
-from cubelake.model.api import Sighting
+from cubelake.host.process import Pacer
 from cubelake.model.arrays import Ints
 from cubelake.model.dating import dating_of
 from cubelake.model.field import UNDATED_KEY
 from cubelake.model.pieces import COLUMN, COUNT, POSITION, ROW, VOLUME, table_of
-from cubelake.process import Pacer
+from cubelake.protocol.answer import Series, Share
+from cubelake.protocol.api import Sighting
 from cubelake.query import Cadence, Request
 from cubelake.query.completeness.siblings import holes_beside, with_siblings
 from cubelake.query.joins import joined

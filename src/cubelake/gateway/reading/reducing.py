@@ -18,12 +18,12 @@ from cubelake.gateway.reading.masks import unpack_ranges
 from cubelake.gateway.reading.plan import Plan
 from cubelake.gateway.site import Site
 from cubelake.geometry.regions.selection import in_columns, only_within
-from cubelake.model.answer import Buffer, Partials, frame_head
-from cubelake.model.arrays import Ints
-from cubelake.model.job import PartialHead
+from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.pieces import picked, rows_of, table_of
 from cubelake.model.regions import ranges_between
 from cubelake.node.calls import Read
+from cubelake.protocol.answer import Partials, frame_head
+from cubelake.protocol.job import PartialHead
 from cubelake.query.selection import distinct
 from cubelake.reductions import wire
 from cubelake.reductions.cascade import RUN_STEPS, Cascade, Ground, Program

@@ -29,11 +29,12 @@ from cubelake.gateway.reading.plan import Plan
 from cubelake.gateway.reading.plans import Plans
 from cubelake.gateway.reading.reducing import Reducer, reducing_turns
 from cubelake.gateway.site import Site
+from cubelake.host.process import request_id
 from cubelake.kernel import compact_tile
-from cubelake.model.answer import Buffer, Cells, Messages, Values, frame_head
+from cubelake.model.arrays import Buffer
 from cubelake.model.moments import Moments
 from cubelake.model.pieces import cut
-from cubelake.process import request_id
+from cubelake.protocol.answer import Cells, Messages, Values, frame_head
 from cubelake.transport import Reply
 
 HOLD_WAIT = 15.0

@@ -10,8 +10,8 @@ from cubelake.catalog.view import View, is_asked
 from cubelake.errors import BadRequest
 from cubelake.model.field import SOFT_KEYS, UNDATED_KEY
 from cubelake.query import Request
+from cubelake.query.parse.spelling import DAY, EPOCH_DAY
 from cubelake.query.selection import Values, day_column
-from cubelake.query.spelling import DAY, EPOCH_DAY
 
 _FROM_TIMES = frozenset(SOFT_KEYS) - {"gridspec", "components"}  # which undated fields lack
 

@@ -14,12 +14,12 @@ from cubelake.errors import (
     NotFound,
     Unavailable,
 )
+from cubelake.gateway.other_sites.routes import ask_site
 from cubelake.gateway.simulations.calls import Amend, Found, Steps
 from cubelake.gateway.simulations.selecting import count, is_foreign, is_whole, select
 from cubelake.gateway.site import Site
-from cubelake.gateway.site_routes import ask_site
-from cubelake.model.api import Extended, Published, Withdrawn
-from cubelake.query.spelling import canonical_key, shorten
+from cubelake.protocol.api import Extended, Published, Withdrawn
+from cubelake.query.parse.spelling import canonical_key, shorten
 from cubelake.query.window import time_text
 
 LONGEST_REASON = 500

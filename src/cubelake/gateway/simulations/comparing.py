@@ -14,6 +14,7 @@ from cubelake.catalog.simulations.hiding import end_of
 from cubelake.catalog.simulations.numbering import latest_step
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
+from cubelake.gateway.other_sites.routes import ask_site
 from cubelake.gateway.reading.fanout import read_digests
 from cubelake.gateway.simulations.calls import (
     Compare,
@@ -29,7 +30,6 @@ from cubelake.gateway.simulations.calls import (
     Tell,
 )
 from cubelake.gateway.site import Site
-from cubelake.gateway.site_routes import ask_site
 from cubelake.model.moments import Moment, Moments
 from cubelake.runtime import runtime
 from cubelake.transport import Call

@@ -10,11 +10,11 @@ import numpy as np
 from cubelake.catalog.records import NoteRivals
 from cubelake.catalog.state.stream import Stream
 from cubelake.errors import Unavailable
+from cubelake.gateway.other_sites.routes import ask_site
 from cubelake.gateway.reading.fanout import read_digests
 from cubelake.gateway.simulations.calls import ListRestarts, Run, Span, Tell
 from cubelake.gateway.simulations.comparing import Comparer, Key
 from cubelake.gateway.site import Site
-from cubelake.gateway.site_routes import ask_site
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments
 

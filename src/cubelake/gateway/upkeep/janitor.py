@@ -18,10 +18,10 @@ from cubelake.gateway.upkeep.repair import Repairer
 from cubelake.gateway.upkeep.sealing import balance
 from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.strays import Strays
+from cubelake.host.process import Pacer
 from cubelake.layout import Health
 from cubelake.membership.node_link import NodeLink
-from cubelake.model.status import Losses, SealProgress
-from cubelake.process import Pacer
+from cubelake.protocol.status import Losses, SealProgress
 from cubelake.runtime import runtime
 
 CHECKPOINT_ENTRIES = 10_000

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from cubelake.catalog.view import View
-from cubelake.model.status import Losses
+from cubelake.protocol.status import Losses
 
 MOST_NAMED = 100
 

@@ -22,7 +22,7 @@ from cubelake.grib.naming.revision import revised
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.pieces import Address, pieces_at, rows_of
 from cubelake.node.calls import Read
-from cubelake.query.gaps import LOST
+from cubelake.query.completeness.gaps import LOST
 
 FIELDS_A_READ = 512
 FIELDS_AN_ENTRY = 20_000  # and then the rest of that variable's

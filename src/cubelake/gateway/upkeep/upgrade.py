@@ -6,7 +6,7 @@ from cubelake.catalog.records import Upgrade
 from cubelake.gateway.site import Site
 from cubelake.membership.gateways import GatewayLink
 from cubelake.membership.node_link import NodeLink
-from cubelake.model.formats import NEWEST_FORMAT
+from cubelake.protocol.formats import NEWEST_FORMAT
 
 log = logging.getLogger(__name__)
 

@@ -4,7 +4,7 @@ import asyncio
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Iterable
 
-from cubelake.process import Background
+from cubelake.host.process import Background
 from cubelake.runtime import runtime
 
 RETRY_PAUSE = 2.0

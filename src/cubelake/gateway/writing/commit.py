@@ -24,7 +24,7 @@ from cubelake.gateway.writing.owners import Owners
 from cubelake.gateway.writing.restarts import check_continues, restart_for, superseded_copies
 from cubelake.gateway.writing.restoring import restore
 from cubelake.gateway.writing.steps import Step, appends_for, lengthenings, number_steps, receipts
-from cubelake.model.api import Receipt
+from cubelake.protocol.api import Receipt
 
 ATTEMPTS = 20
 

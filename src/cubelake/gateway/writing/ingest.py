@@ -3,7 +3,7 @@
 from collections.abc import AsyncIterator
 
 from cubelake.errors import BadRequest, Forbidden
-from cubelake.gateway.federation import Federation
+from cubelake.gateway.other_sites.summaries import Federation
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.balance import Intake
@@ -14,7 +14,7 @@ from cubelake.gateway.writing.owners import find_owners
 from cubelake.gateway.writing.parts import Parts
 from cubelake.gateway.writing.upload import Upload
 from cubelake.gateway.writing.volumes import Volumes
-from cubelake.model.api import Receipt
+from cubelake.protocol.api import Receipt
 from cubelake.query import parse_expiry
 from cubelake.query.parse.schedules import read_schedule
 from cubelake.runtime import runtime

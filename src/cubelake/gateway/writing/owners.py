@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from cubelake.catalog.records import OPEN, Owner, Ownership
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Forbidden, OverQuota, Unavailable
-from cubelake.gateway.federation import Federation
+from cubelake.gateway.other_sites.summaries import Federation
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.fields import Field, Terms, by_run

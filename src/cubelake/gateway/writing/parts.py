@@ -14,9 +14,9 @@ from cubelake.gateway.writing.commit import ATTEMPTS, Committer
 from cubelake.gateway.writing.fields import Field, Terms, sort_out
 from cubelake.gateway.writing.owners import Owners
 from cubelake.gateway.writing.steps import is_there
-from cubelake.model.api import Receipt, StepReceipt
 from cubelake.model.moments import time_key
 from cubelake.node.table import digest
+from cubelake.protocol.api import Receipt, StepReceipt
 
 
 def project_staged_for(step: str) -> str:

@@ -15,8 +15,8 @@ from cubelake.catalog.summaries.listing import sealed_notice
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
 from cubelake.gateway.writing.fields import Field, Terms, key_of
-from cubelake.model.api import StepReceipt
 from cubelake.model.moments import Moment, Moments
+from cubelake.protocol.api import StepReceipt
 
 Step = tuple[str, int]  # stream and sequence
 

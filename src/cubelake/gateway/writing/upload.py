@@ -17,7 +17,7 @@ from cubelake.gateway.writing.fields import Field, Terms
 from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.gateway.writing.volumes import OpenVolume, Volumes
 from cubelake.membership.node_link import NodeLink
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 from cubelake.model.field import FieldHeader, Identity
 from cubelake.model.pieces import Address
 from cubelake.node import table

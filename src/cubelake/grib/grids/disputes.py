@@ -12,7 +12,7 @@ from cubelake.geometry.grids.rotated import RotatedGrid
 from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.sphere import haversine, separation
 from cubelake.grib.codes import Handle, library
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 from cubelake.model.field import GridSpec
 
 MOST_COMPARED = 2**23  # cells, at about 100 bytes and 0.2 µs each

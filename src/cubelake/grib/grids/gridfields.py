@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from cubelake.grib.codes import library, new_message
 from cubelake.grib.messages.sections import NO_BITMAP, join_grib2, only_field
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 from cubelake.model.field import GRID_FILE_KEY
 
 Column = NDArray[np.float64]

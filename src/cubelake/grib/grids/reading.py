@@ -10,7 +10,7 @@ from cubelake.geometry.grids.parallels import parallels_grid
 from cubelake.grib.codes import Handle
 from cubelake.grib.grids.disputes import dispute
 from cubelake.grib.messages.sections import Sections, cells_told_by_data
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 from cubelake.model.field import GridSpec
 
 _PADDING = 16  # values that the spare bits of a data section may seem to hold

@@ -12,8 +12,7 @@ from cubelake.geometry.selection import grids
 from cubelake.geometry.sphere import running_on, separation
 from cubelake.grib.codes import library, opened
 from cubelake.grib.messages.sections import END, join_grib2, only_field
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Floats, Ints
+from cubelake.model.arrays import Buffer, Floats, Ints
 from cubelake.model.field import GridSpec
 
 BITS = 24

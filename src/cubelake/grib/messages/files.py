@@ -14,7 +14,7 @@ from pathlib import PurePath
 from typing import Any, BinaryIO
 
 from cubelake.errors import BadGrib
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 
 READ_BYTES = 4 << 20
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.errors import BadGrib
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 
 MAX_MESSAGE_BYTES = 2**31
 END = b"7777"

@@ -6,7 +6,7 @@ import numpy as np
 
 from cubelake.errors import BadGrib
 from cubelake.grib.messages.sections import only_field, unsigned, without_values
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 
 _FIRST_READ = 8192  # holds the whole header of most messages
 _SECTION_HEAD, _TAIL = 16, 128

@@ -5,11 +5,11 @@ import os
 import re
 from collections.abc import Iterator
 
-from cubelake import buffers
 from cubelake.errors import BadGrib
 from cubelake.grib.messages.files import READ_BYTES, file_chunks
 from cubelake.grib.messages.sections import END, message_length, standalone
-from cubelake.model.answer import Buffer
+from cubelake.host import buffers
+from cubelake.model.arrays import Buffer
 
 _log = logging.getLogger(__name__)
 

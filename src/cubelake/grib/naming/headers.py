@@ -15,7 +15,7 @@ from cubelake.grib.naming.streams import is_operational_forecast, run_name, simu
 from cubelake.grib.naming.time_octets import Layout
 from cubelake.grib.naming.times import base_of
 from cubelake.grib.values.packing import read_packing
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 from cubelake.model.dating import dating_of
 from cubelake.model.field import FieldHeader, GridSpec, Variable
 

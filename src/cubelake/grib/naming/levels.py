@@ -4,7 +4,7 @@ import re
 from decimal import Decimal
 
 from cubelake.grib.codes import Handle
-from cubelake.query.spelling import number_text
+from cubelake.query.parse.spelling import number_text
 
 Level = tuple[Decimal | None, Decimal | None]  # the first surface, and the second of a layer
 

@@ -12,7 +12,13 @@ from cubelake.grib.naming.keys import RESERVED_KEYS
 from cubelake.grib.naming.parameters import look_up, names_along_grid
 from cubelake.model.field import Variable
 from cubelake.model.moments import EPOCH, TIME_AXES
-from cubelake.query.spelling import AXIS_PARSERS, DAY, bad_value, canonical_key, canonical_value
+from cubelake.query.parse.spelling import (
+    AXIS_PARSERS,
+    DAY,
+    bad_value,
+    canonical_key,
+    canonical_value,
+)
 
 _NAME = re.compile(r"[a-z][a-z0-9_]{0,63}")
 _VALUE = re.compile(r"[^/,=\x00-\x1f\x7f]{1,128}")

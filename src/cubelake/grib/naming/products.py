@@ -16,7 +16,7 @@ from cubelake.grib.naming.steps import (
 )
 from cubelake.grib.naming.streams import ANALYSES
 from cubelake.grib.naming.time_octets import Layout, blanked
-from cubelake.query.spelling import number_text, timespan_text
+from cubelake.query.parse.spelling import number_text, timespan_text
 
 Pairs = Iterator[tuple[str, object]]
 

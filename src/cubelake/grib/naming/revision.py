@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from cubelake.model.dating import dating_of
 from cubelake.model.field import FROM_START, Variable
-from cubelake.query.spelling import timespan_text
+from cubelake.query.parse.spelling import timespan_text
 
 
 def revised(stored: Variable, fresh: Variable) -> Variable:

@@ -21,7 +21,7 @@ from cubelake.grib.naming.steps import (
     grib1_steps,
 )
 from cubelake.grib.naming.times import is_stale, valid_timestamp
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 
 Span = tuple[int, int]  # offset and length
 

@@ -10,7 +10,7 @@ from cubelake.grib.naming.steps import Steps, UnknownTime, read_steps, stated_st
 from cubelake.model.dating import MONTHLY_STREAMS, STEP_YEAR, dating_of
 from cubelake.model.field import FROM_START, UNDATED_AXES, UNDATED_KEY, Variable
 from cubelake.model.moments import DAY, TIME_AXES, Moments
-from cubelake.query.spelling import EPOCH_DAY, timespan_text
+from cubelake.query.parse.spelling import EPOCH_DAY, timespan_text
 
 _PARTS = "year", "month", "day", "hour", "minute", "second"
 _FURTHEST_END = 7 * DAY  # beyond a period's own length

@@ -7,8 +7,7 @@ import numpy as np
 from cubelake.grib.codes import decode
 from cubelake.grib.messages.sections import only_field, unsigned
 from cubelake.grib.values.packing import read_scaling
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Floats
+from cubelake.model.arrays import Buffer, Floats
 from cubelake.model.field import Packing
 
 _SCALED_INTEGERS = (2, 3, 40, 41, 50001, 50002)  # complex, JPEG 2000, PNG and second order

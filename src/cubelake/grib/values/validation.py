@@ -16,7 +16,7 @@ from cubelake.grib.messages.sections import (
     unsigned,
     without_values,
 )
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 
 MAX_DECODED_VALUES = 2**29  # 4 GiB
 

@@ -13,11 +13,11 @@ from pathlib import Path
 import msgspec
 import uvloop
 
+from cubelake.host.process import Background, log_as, until_stopped
 from cubelake.local.links.model import Wire
 from cubelake.local.links.relay import HEAL_CHECK, Relay
 from cubelake.local.links.spec import Detour, LinkSpec
 from cubelake.local.ports import HOST
-from cubelake.process import Background, log_as, until_stopped
 
 
 class Direction:

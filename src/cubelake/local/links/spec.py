@@ -4,7 +4,7 @@ from pathlib import Path
 
 import msgspec
 
-from cubelake.files import write_whole
+from cubelake.host.files import write_whole
 from cubelake.local.links.model import Conditions
 
 

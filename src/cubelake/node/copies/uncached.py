@@ -11,11 +11,10 @@ import os
 
 import numpy as np
 
-from cubelake import buffers
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Ints
+from cubelake.host import buffers
+from cubelake.model.arrays import Buffer, Ints
 from cubelake.node.storage.files import PAGE, read_into, write_at
-from cubelake.sealed.scratch import read_pages
+from cubelake.sealed.write.scratch import read_pages
 
 LARGE_BYTES = 8 << 20  # of a field
 WRITE_BYTES = 4 << 20

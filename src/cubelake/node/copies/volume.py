@@ -8,8 +8,8 @@ from pathlib import Path
 
 import numpy as np
 
-from cubelake import buffers
 from cubelake.errors import Unavailable
+from cubelake.host import buffers
 from cubelake.model.arrays import Ints
 from cubelake.node import table
 from cubelake.node.copies.uncached import DirectWriter, are_large, whole_pages

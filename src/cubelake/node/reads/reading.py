@@ -8,8 +8,7 @@ import numpy as np
 
 from cubelake import kernel
 from cubelake.errors import BadGrib
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Flags, Ints, aranges
+from cubelake.model.arrays import Buffer, Flags, Ints, aranges
 from cubelake.model.pieces import COUNT, VOLUME, expand, gather, spans_of, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.copies.volume import Volume

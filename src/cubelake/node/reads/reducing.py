@@ -7,7 +7,8 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 
-from cubelake import buffers, kernel
+from cubelake import kernel
+from cubelake.host import buffers
 from cubelake.model.arrays import Ints, aranges
 from cubelake.model.pieces import (
     COUNT,

@@ -16,8 +16,7 @@ from cubelake import kernel, sealed
 from cubelake.config import Settings
 from cubelake.errors import Conflict, StorageFull, Unavailable
 from cubelake.flow.tasks import all_of
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.pieces import SLOT_POSITIONS, expand, table_of
 from cubelake.node import table
 from cubelake.node.calls import BuildStripe, FinishShard, Member, PutShard, ShardInfo, Source

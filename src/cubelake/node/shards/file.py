@@ -10,8 +10,7 @@ import numpy as np
 import xxhash
 
 from cubelake import sealed
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Flags, Ints, aranges
+from cubelake.model.arrays import Buffer, Flags, Ints, aranges
 from cubelake.node.calls import LENGTH, OFFSET, ShardInfo
 from cubelake.node.copies.uncached import read_range, write_range
 from cubelake.node.storage.files import read_into, write_at

@@ -12,11 +12,10 @@ from cubelake import sealed
 from cubelake.errors import Unavailable
 from cubelake.flow.hedging import HedgeBudget, Hedging, first_of
 from cubelake.flow.tasks import abandon, all_of
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Flags, Ints, aranges
+from cubelake.model.arrays import Buffer, Flags, Ints, aranges
 from cubelake.node.calls import LENGTH, OFFSET, STRIPE, Holders, ReadShards, ShardInfo, Source
 from cubelake.node.shards.file import BLOCK
-from cubelake.sealed.fetching import FAILURES
+from cubelake.sealed.read.fetching import FAILURES
 from cubelake.transport import Credentials, Peer, Reply
 
 HEDGE_DELAY, HEDGE_RATE = 0.03, 100e6  # seconds, and bytes a second on top

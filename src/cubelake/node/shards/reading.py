@@ -9,8 +9,7 @@ import numpy as np
 
 from cubelake import kernel, sealed
 from cubelake.errors import BadGrib
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Ints, aranges
+from cubelake.model.arrays import Buffer, Ints, aranges
 from cubelake.model.field import Packing
 from cubelake.model.pieces import ROW, expand, picked, rows_of, table_of
 from cubelake.node import table

@@ -9,8 +9,7 @@ from msgspec.structs import replace
 
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Buffer, Ints
 from cubelake.node.calls import LENGTH, FetchHead, FillShard, InspectShard, ShardInfo, ShardReport
 from cubelake.node.shards import file
 from cubelake.node.shards.file import BLOCK, SUM_BYTES, Shard

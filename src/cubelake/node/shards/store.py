@@ -12,8 +12,7 @@ import numpy as np
 
 from cubelake import sealed
 from cubelake.errors import Conflict, StorageFull, Unavailable
-from cubelake.model.answer import Buffer
-from cubelake.model.arrays import Flags, Ints
+from cubelake.model.arrays import Buffer, Flags, Ints
 from cubelake.model.pieces import table_of
 from cubelake.node.calls import LENGTH, STRIPE, ReadShards, ShardInfo, ShardReport
 from cubelake.node.shards import file

@@ -11,7 +11,7 @@ from cubelake.model.pieces import COUNT, ROW, STRIDE, VOLUME, picked, rows_of
 from cubelake.node.shards.file import Shard
 from cubelake.node.shards.reading import Steps, fetching
 from cubelake.reductions.blocks import Blocks, Split, Summed
-from cubelake.sealed.planning import HIGHS, LARGE_MISSING, LOWS, MISSING, SUMS
+from cubelake.sealed.write.planning import HIGHS, LARGE_MISSING, LOWS, MISSING, SUMS
 
 
 def sealed_sums(shards: Mapping[int, Shard], pieces: Ints, split: Split) -> Steps[Summed]:

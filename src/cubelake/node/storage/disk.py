@@ -12,13 +12,13 @@ import numpy as np
 
 from cubelake.errors import BadRequest, StorageFull, Unavailable
 from cubelake.model.arrays import Ints
-from cubelake.model.formats import NEWEST_FORMAT, OLDEST_FORMAT
 from cubelake.node.calls import digest_volumes
 from cubelake.node.copies.volume import Volume, address_keys, volume_files
 from cubelake.node.shards.file import Shard
 from cubelake.node.storage.files import lock_folder, sync_folder
 from cubelake.node.storage.recent import Recent, announce
 from cubelake.node.table import OFFSET
+from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)

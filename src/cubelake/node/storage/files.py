@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import IO
 
 from cubelake.errors import BadRequest
-from cubelake.model.answer import Buffer
+from cubelake.model.arrays import Buffer
 from cubelake.runtime import runtime
 
 PAGE = mmap.PAGESIZE

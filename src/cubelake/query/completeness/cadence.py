@@ -12,8 +12,8 @@ from cubelake.model.dating import STEP_YEAR, Dating
 from cubelake.model.moments import Moments
 from cubelake.query.completeness.schedule import Schedule
 from cubelake.query.limits import MAX_MOMENTS, check_limit
+from cubelake.query.parse.spelling import DAY
 from cubelake.query.selection import distinct, first_days, months_of
-from cubelake.query.spelling import DAY
 
 SHORTEST_MONTH, LONGEST_MONTH = 28 * DAY, 31 * DAY
 FIRST_REPEATS = 4  # intervals, after which the cadence that a series starts with counts

@@ -24,6 +24,7 @@ from cubelake.query.limits import MAX_MOMENTS, check_limit
 from cubelake.query.match.candidates import Holding
 from cubelake.query.match.table import Stock
 from cubelake.query.match.timelines import Timelines, among
+from cubelake.query.parse.spelling import DAY, shorten
 from cubelake.query.selection import (
     ALL,
     Axis,
@@ -34,7 +35,6 @@ from cubelake.query.selection import (
     first_days,
     months_of,
 )
-from cubelake.query.spelling import DAY, shorten
 from cubelake.query.window import Window, time_text
 
 _STOCK = itemgetter(*range(len(Stock._fields)))

@@ -6,8 +6,8 @@ import msgspec
 from msgspec.structs import replace
 
 from cubelake.errors import Missing
-from cubelake.model.answer import Share
 from cubelake.model.moments import Moments
+from cubelake.protocol.answer import Share
 
 MOST_NOTES = 8  # beyond which fields are grouped by their reason alone
 

@@ -9,8 +9,8 @@ from cubelake.model.arrays import Flags, Ints
 from cubelake.model.dating import add_months
 from cubelake.model.moments import DAY, Moments
 from cubelake.query.limits import MAX_MOMENTS, check_limit
+from cubelake.query.parse.spelling import FIRST_DAY, LAST_DAY
 from cubelake.query.selection import Axis, distinct, months_of
-from cubelake.query.spelling import FIRST_DAY, LAST_DAY
 
 MOST_DECLARATIONS = 64  # that a variable keeps; the oldest dates go back to being inferred
 

@@ -11,17 +11,17 @@ from operator import attrgetter
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.model.api import Sighting
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.protocol.api import Sighting
 from cubelake.query.completeness.cadence import NEARBY
 from cubelake.query.completeness.changes import FIRST_REPEATS
 from cubelake.query.match.candidates import Sorting
 from cubelake.query.match.table import Column, Table, combine, encode, like_groups
 from cubelake.query.match.timelines import Timelines
+from cubelake.query.parse.spelling import DAY
 from cubelake.query.request import Request
 from cubelake.query.selection import Values
-from cubelake.query.spelling import DAY
 
 MEMBER_KEYS, LEVEL_KEY = ("number", "realization"), "levelist"
 SIBLING_KEYS = (*MEMBER_KEYS, LEVEL_KEY)

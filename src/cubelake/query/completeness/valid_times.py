@@ -11,8 +11,8 @@ from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Moments
 from cubelake.query.completeness.changes import leads_so_far
 from cubelake.query.completeness.history import History
+from cubelake.query.parse.spelling import DAY
 from cubelake.query.selection import Axis, distinct, joined_spans
-from cubelake.query.spelling import DAY
 from cubelake.query.window import CALENDAR_SLACK, EARLIEST, LATEST, Window
 
 LAST_MINUTE = DAY - 60

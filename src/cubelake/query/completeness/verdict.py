@@ -13,11 +13,11 @@ from math import prod
 import numpy as np
 
 from cubelake.errors import Missing
-from cubelake.model.answer import Omission, Share
-from cubelake.model.api import Sighting
 from cubelake.model.arrays import Ints
 from cubelake.model.dating import DATING_KEYS, RUN_KEYS, dating_of
 from cubelake.model.field import SOFT_KEYS
+from cubelake.protocol.answer import Omission, Share
+from cubelake.protocol.api import Sighting
 from cubelake.query.completeness.compact import key_products, merge_missing
 from cubelake.query.completeness.coverage import Coverages
 from cubelake.query.completeness.siblings import Siblings, holes

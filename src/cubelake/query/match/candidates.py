@@ -11,12 +11,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.model.answer import Context
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.protocol.answer import Context
 from cubelake.query.match.table import Column, Table, combine, encode, first_rows, like_groups
+from cubelake.query.parse.spelling import canonical_key, fold
 from cubelake.query.request import Request
-from cubelake.query.spelling import canonical_key, fold
 
 Terms = tuple[str, ...]
 

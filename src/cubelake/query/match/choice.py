@@ -10,8 +10,8 @@ from cubelake.query.match.candidates import Candidate, Holding
 from cubelake.query.match.explain import ambiguity
 from cubelake.query.match.rows import series_rows
 from cubelake.query.match.timelines import Timelines, among
+from cubelake.query.parse.spelling import fold, parse_duration
 from cubelake.query.request import Part, Request
-from cubelake.query.spelling import fold, parse_duration
 
 _TIMELINE = attrgetter("timeline")
 

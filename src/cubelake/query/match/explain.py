@@ -7,13 +7,13 @@ from difflib import get_close_matches
 from msgspec.structs import replace
 
 from cubelake.errors import BadRequest, Incomplete, Missing
-from cubelake.model.answer import Share
 from cubelake.model.field import GRID_FILE_KEY, SOFT_KEYS, Variable
 from cubelake.model.moments import TIME_AXES
 from cubelake.model.reduction import INCOMPLETE
+from cubelake.protocol.answer import Share
 from cubelake.query.match.index import KEY_NAMES
+from cubelake.query.parse.spelling import KEY_ALIASES, NUMERIC_KEYS, shorten
 from cubelake.query.request import Request
-from cubelake.query.spelling import KEY_ALIASES, NUMERIC_KEYS, shorten
 
 _MARS_KEYS = NUMERIC_KEYS | {
     *("class", "dataset", "activity", "experiment", "model", "expver", "stream", "type"),

@@ -7,8 +7,8 @@ from itertools import islice
 from typing import TypeVar
 
 from cubelake.model.field import FROM_START, GRID_FILE_KEY, SOFT_KEYS, Variable
+from cubelake.query.parse.spelling import canonical_key, fold
 from cubelake.query.request import Request
-from cubelake.query.spelling import canonical_key, fold
 
 T = TypeVar("T")
 KEY_NAMES = "*"  # in alternatives: the keys that the site does have

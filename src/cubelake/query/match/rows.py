@@ -4,8 +4,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from cubelake.model.answer import Omission
 from cubelake.model.arrays import Ints
+from cubelake.protocol.answer import Omission
 from cubelake.query.match.candidates import Holding
 from cubelake.query.match.table import Table
 from cubelake.query.match.timelines import Timelines

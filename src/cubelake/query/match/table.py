@@ -7,10 +7,10 @@ from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
 
-from cubelake.model.answer import Context, Series, Share
-from cubelake.model.api import Sighting
 from cubelake.model.arrays import Ints, ramps
-from cubelake.query.spelling import canonical_key
+from cubelake.protocol.answer import Context, Series, Share
+from cubelake.protocol.api import Sighting
+from cubelake.query.parse.spelling import canonical_key
 
 T = TypeVar("T", bound=Hashable)
 _STOCK = attrgetter("timeline", "expired", "cadence", "context", "precedence")

@@ -7,9 +7,9 @@ from typing import NamedTuple
 from cubelake.errors import BadRequest
 from cubelake.query.limits import MAX_VALUES, check_limit
 from cubelake.query.parse.lists import Term
+from cubelake.query.parse.spelling import DAY, axis_text, bad_value, parse_duration
 from cubelake.query.parse.valid import span_of
 from cubelake.query.selection import joined_spans
-from cubelake.query.spelling import DAY, axis_text, bad_value, parse_duration
 from cubelake.query.window import Window
 
 _DATE_TIME = re.compile(r"[0-9]{4}-?[0-9]{2}-?[0-9]{2}[t ][0-9].*", re.I)

@@ -10,8 +10,7 @@ from typing import Any
 
 from cubelake.query.limits import MAX_PERIODS, MAX_SPANS, MAX_VALUES, check_limit
 from cubelake.query.parse.native import plain_value
-from cubelake.query.selection import ALL, Axis, Values, joined_spans
-from cubelake.query.spelling import (
+from cubelake.query.parse.spelling import (
     AXIS_PARSERS,
     DAY,
     axis_text,
@@ -26,6 +25,7 @@ from cubelake.query.spelling import (
     parse_step,
     parse_time,
 )
+from cubelake.query.selection import ALL, Axis, Values, joined_spans
 
 # Numbered one by one, so a range without `by` names each number, stored or not.
 COUNTED_KEYS = ("number", "realization", "generation", "param", "expver", "fcmonth")

@@ -10,7 +10,7 @@ from cubelake.geometry import Feature, Trajectory, is_points, parse_feature
 from cubelake.geometry.parsing.geojson import as_mapping, read_regions
 from cubelake.geometry.targets import Interpolation, read_grid, read_method
 from cubelake.model.moments import TIME_AXES
-from cubelake.model.snapshot import parse_snapshot
+from cubelake.protocol.snapshot import parse_snapshot
 from cubelake.query import limits
 from cubelake.query.joins import read_join
 from cubelake.query.limits import check_limit
@@ -25,11 +25,11 @@ from cubelake.query.parse.lists import (
 )
 from cubelake.query.parse.native import plain_times, plain_value
 from cubelake.query.parse.reduce import read_stages, reduction_of, regions_by
+from cubelake.query.parse.spelling import bad_value, canonical_key, shorten, timespan_text
 from cubelake.query.parse.text import read_structure, read_text
 from cubelake.query.parse.valid import read_window
 from cubelake.query.request import Part, Request
 from cubelake.query.selection import ALL, Values
-from cubelake.query.spelling import bad_value, canonical_key, shorten, timespan_text
 
 # These speak to a MARS client.
 _IGNORED_KEYS = ("target", "expect", "fieldset", "database", "optimise", "duplicates", "padding")

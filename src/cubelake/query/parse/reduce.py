@@ -23,10 +23,10 @@ from cubelake.model.reduction import (
 from cubelake.query.limits import MAX_STAGES, MAX_STATISTICS, check_limit
 from cubelake.query.parse.lists import split_items
 from cubelake.query.parse.native import plain_value
+from cubelake.query.parse.spelling import DAY, parse_date, shorten
 from cubelake.query.parse.text import read_structure
 from cubelake.query.request import Part, Request
 from cubelake.query.selection import Axis, Values, days_of_years
-from cubelake.query.spelling import DAY, parse_date, shorten
 
 _SYNONYMS = {"average": "mean", "avg": "mean", "minimum": "min", "maximum": "max", "median": "p50"}
 _SYNONYMS |= {"stdev": "std", "sd": "std", "spread": "std", "probability": "fraction"}

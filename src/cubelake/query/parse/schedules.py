@@ -13,9 +13,16 @@ from cubelake.query.completeness.siblings import SIBLING_KEYS
 from cubelake.query.limits import MAX_MOMENTS, check_limit
 from cubelake.query.parse.lists import read_axis, read_terms, read_values
 from cubelake.query.parse.native import plain_value
+from cubelake.query.parse.spelling import (
+    DAY,
+    bad_value,
+    canonical_key,
+    fold,
+    parse_duration,
+    shorten,
+)
 from cubelake.query.parse.text import read_structure, read_text
 from cubelake.query.selection import Axis, Values
-from cubelake.query.spelling import DAY, bad_value, canonical_key, fold, parse_duration, shorten
 
 MOST_OUTPUTS, LONGEST_TEXT = 32, 4096
 _AXES, _FILTERS = ("date", "time", "step"), ("param", "levtype")

@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 from cubelake.errors import BadRequest
 from cubelake.query.limits import MAX_KEYS, MAX_TEXT, MAX_VALUES, MAX_YAML, check_limit
-from cubelake.query.spelling import shorten
+from cubelake.query.parse.spelling import shorten
 
 T = TypeVar("T")
 Pairs = list[tuple[str, Any]]

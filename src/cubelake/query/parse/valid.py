@@ -5,8 +5,8 @@ from typing import Any
 
 from cubelake.model.moments import EPOCH
 from cubelake.query.parse.lists import read_terms
+from cubelake.query.parse.spelling import DAY, bad_value, parse_date
 from cubelake.query.selection import joined_spans
-from cubelake.query.spelling import DAY, bad_value, parse_date
 from cubelake.query.window import EARLIEST, LATEST, OPEN, Window
 
 LONGEST_DATE = len("2020-01-31")

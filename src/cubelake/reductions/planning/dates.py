@@ -8,8 +8,8 @@ is left alone, and so are runs that fill whole days by themselves.
 import msgspec
 import numpy as np
 
-from cubelake.model.answer import Basis
 from cubelake.model.moments import DAY
+from cubelake.protocol.answer import Basis
 from cubelake.query import Request
 from cubelake.query.selection import Axis, days_of_years
 from cubelake.query.window import EARLIEST, LATEST, Window

@@ -10,9 +10,9 @@ import msgspec
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.model.answer import Basis
 from cubelake.model.arrays import Ints, aranges
 from cubelake.model.reduction import DIFFERENCE, MEMBER_KEYS, Stage, joins_steps
+from cubelake.protocol.answer import Basis
 from cubelake.reductions.aggregator import SECONDS, SIGNS, Factors
 from cubelake.reductions.cascade import Program, Step
 from cubelake.reductions.planning import members, periods, sense

@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.model.answer import Reach, Share
 from cubelake.model.arrays import Floats, Ints
+from cubelake.protocol.answer import Reach, Share
 from cubelake.reductions.aggregator import Aggregator
 from cubelake.reductions.cascade import Columns
 from cubelake.reductions.planning.flows import Flow, Plan

@@ -5,9 +5,9 @@ from collections.abc import Iterator
 import numpy as np
 
 from cubelake.errors import Missing
-from cubelake.model.answer import Basis
 from cubelake.model.moments import DAY
 from cubelake.model.reduction import INCOMPLETE, UNCOVERED
+from cubelake.protocol.answer import Basis
 from cubelake.reductions.planning.calendar import date_text
 from cubelake.reductions.planning.flows import Plan
 from cubelake.reductions.planning.tracks import Times

@@ -7,13 +7,13 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from cubelake.model.answer import Basis
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.dating import Dating, dating_of
-from cubelake.model.delivery import Delivery, deliveries
 from cubelake.model.field import SOFT_KEYS, Identity, Variable
 from cubelake.model.meaning import Meaning, meaning_of
 from cubelake.model.moments import Moments
+from cubelake.protocol.answer import Basis
+from cubelake.protocol.delivery import Delivery, deliveries
 from cubelake.query.completeness.history import History
 from cubelake.query.match.table import Stock, stock_of
 from cubelake.query.match.timelines import Timelines

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from cubelake.config import LakeConfig, load_config, save_config
-from cubelake.files import write_private
+from cubelake.host.files import write_private
 from cubelake.security import tokens
 from cubelake.security.certificates import issue_federation
 from cubelake.security.federation.description import Description

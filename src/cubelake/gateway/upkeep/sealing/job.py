@@ -9,10 +9,10 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
 from cubelake.gateway.stripes import sealed_origins
 from cubelake.gateway.upkeep.readers import await_readers
+from cubelake.host.process import Pacer
 from cubelake.layout import Sealed
 from cubelake.membership.node_link import NodeLink
 from cubelake.node.calls import BuildStripe, Member, Origin
-from cubelake.process import Pacer
 
 log = logging.getLogger(__name__)
 

@@ -6,7 +6,7 @@ import contextlib
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.gateway.site import Site
 from cubelake.membership.gateways import GatewayLink
-from cubelake.model.status import SealProgress
+from cubelake.protocol.status import SealProgress
 from cubelake.transport import Call
 
 CALL_WAIT = 10.0

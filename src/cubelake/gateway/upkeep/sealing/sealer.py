@@ -17,7 +17,7 @@ from cubelake.gateway.upkeep.strays import Strays
 from cubelake.layout import Health, Sealed
 from cubelake.layout.sealed import Code, choose_shard_disks, site_code
 from cubelake.membership.node_link import NodeLink
-from cubelake.model.status import SealProgress
+from cubelake.protocol.status import SealProgress
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)

@@ -1,0 +1,44 @@
+"""How many reads reach the storage nodes, and which, by the nodes' own counters."""
+
+import contextlib
+import time
+from collections import Counter
+
+import msgspec
+
+from cubelake.bench.driving.target import Target
+from cubelake.errors import CubelakeError
+
+HEARTBEATS = 1.2  # seconds, by when every node has reported its counters
+
+
+class FanOut(msgspec.Struct):
+    """Over all sites. Hedges count, and so do the reads of anyone else who is using the lake."""
+
+    calls: int = 0
+    nodes: int = 0  # that took any
+    busiest: int = 0  # the most calls that one took
+
+
+class CallMeter:
+    """Counts from when it is made. A site that does not answer is left out."""
+
+    def __init__(self, target: Target) -> None:
+        self._target = target
+        self._before = self._read()
+
+    def lap(self) -> FanOut:
+        """Since the last lap."""
+        before, self._before = self._before, self._read()
+        calls = [count for node, count in (self._before - before).items() if node in before]
+        return FanOut(sum(calls), len(calls), max(calls, default=0))
+
+    def _read(self) -> Counter[str]:
+        time.sleep(HEARTBEATS)
+        reads: Counter[str] = Counter()
+        with contextlib.suppress(CubelakeError), self._target.connect() as lake:
+            for site in lake.sites:
+                with contextlib.suppress(CubelakeError):
+                    for node in lake.status(site)["nodes"]:
+                        reads[node["name"]] = node["counters"].get("reads", 0)
+        return reads

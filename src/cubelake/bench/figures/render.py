@@ -1,0 +1,156 @@
+"""The benchmark's figures as text."""
+
+import math
+from collections.abc import Iterable, Iterator, Sequence
+
+from rich.console import Console
+from rich.filesize import decimal
+from rich.table import Column, Table
+
+from cubelake.bench.figures.records import Usage
+from cubelake.bench.figures.summary import Summary, Waits
+from cubelake.bench.ingest import IngestReport
+from cubelake.bench.load import Loaded
+from cubelake.bench.once import Timings
+
+
+def loaded(report: Loaded) -> Iterator[str]:
+    yield f"{report.fields:,} fields, {_size(report.bytes)}, in {report.seconds:.1f} s"
+    if report.copying_seconds:
+        yield f"All was sealed {report.copying_seconds:.0f} s later"
+
+
+def timings(report: Timings) -> Iterator[str]:
+    yield f"{report.fields:,} fields a request, seed {report.seed}"
+    yield from _table(
+        "class, cache, runs, median, least, most, misses, read, between sites, cluster CPU",
+        (
+            [
+                each.kind,
+                each.page_cache,
+                str(each.waits.requests),
+                *map(_time, (each.waits.p50, each.waits.least, each.waits.most)),
+                *_misses_and_bytes(each.waits),
+                _cluster_cpu(each.usage, each.waits.requests),
+            ]
+            for each in report.timings
+        ),
+    )
+    for kind, fan_out in report.fan_outs.items():
+        yield f"One more {kind} request made {fan_out.calls} calls to {fan_out.nodes} nodes"
+    for each in report.timings:
+        yield from _causes(each.causes)
+
+
+def summary(report: Summary) -> Iterator[str]:
+    yield (
+        f"{report.rate:,.0f} requests an hour for {report.seconds:g} s,"
+        f" {report.fields:,} fields each, seed {report.seed}"
+    )
+    yield from _table(
+        "class, requests, p50, p99, allowed, misses, read, between sites, sent late (p99)",
+        (
+            [
+                kind,
+                f"{waits.requests:,}",
+                _time(waits.p50),
+                _time(waits.p99),
+                _time(report.allowed_p99[kind]) if kind in report.allowed_p99 else "",
+                *_misses_and_bytes(waits),
+                _time(waits.late_p99),
+            ]
+            for kind, waits in report.waits.items()
+        ),
+    )
+    yield "Within the table." if report.within_table else "NOT within the table."
+    cpu = ", ".join(f"{role} {_time(used)}" for role, used in report.cpu_per_request.items())
+    yield f"CPU a request, side load and the client's checks included: {cpu}"
+    yield (
+        f"Calls to nodes: {report.calls_per_request:.1f} a request. {report.fan_out.nodes} nodes"
+        f" took any, the busiest {report.fan_out.busiest:,} of {report.fan_out.calls:,}"
+    )
+    yield from _machine(report.usage)
+    yield from _causes(report.causes)
+    if report.windows:
+        yield from _table(
+            ", ".join(["from", *(f"{kind} p99" for kind in report.waits), "misses"]),
+            (
+                [
+                    f"{window.start:g} s",
+                    *(
+                        _time(window.waits[k].p99) if k in window.waits else ""
+                        for k in report.waits
+                    ),
+                    str(sum(sum(waits.misses.values()) for waits in window.waits.values())),
+                ]
+                for window in report.windows
+            ),
+        )
+
+
+def ingest(report: IngestReport) -> Iterator[str]:
+    work, waits = report.workload, report.acknowledgements
+    yield (
+        f"{report.fields:,} fields of {_size(report.bytes / report.fields)} to {report.site};"
+        f" fields a step: {work.fields_per_step}, writers: {work.writers},"
+        f" copies: {report.copies or 'unknown'}"
+    )
+    if report.point is None:
+        yield from _causes(report.causes)
+        return
+    rate, speed = report.fields / report.seconds, report.bytes / report.seconds
+    yield f"{rate:,.1f} fields a second, {_size(speed)} a second"
+    yield f"Acknowledgement of a step: p50 {_time(waits.p50)}, p99 {_time(waits.p99)}"
+    if report.stored_per_byte is not None:
+        yield f"Stored for each byte ingested: {report.stored_per_byte:.3f}"
+        yield f"Cluster CPU a field: {_cluster_cpu(report.usage, report.fields)}"
+    yield (
+        f"A point read back: {'exact' if report.point.exact else 'WRONG'},"
+        f" in {_time(report.point.seconds)},"
+        f" reading {_size(report.point.read_bytes_per_field)} a field"
+    )
+    yield from _machine(report.usage)
+
+
+def _machine(usage: Usage) -> Iterator[str]:
+    if usage.gateway_peak_bytes:
+        yield f"Peak memory of a gateway: {_size(usage.gateway_peak_bytes)}"
+    yield f"Load average before the run: {usage.load_average:.1f}"
+
+
+def _cluster_cpu(usage: Usage, count: int) -> str:
+    used = [seconds for role, seconds in usage.cpu_seconds.items() if role != "client"]
+    return _time(sum(used) / count) if used else ""
+
+
+def _misses_and_bytes(waits: Waits) -> list[str]:
+    misses = ", ".join(f"{count} {outcome}" for outcome, count in waits.misses.items())
+    return [misses or "0", _size(waits.read_bytes), _size(waits.site_bytes)]
+
+
+def _causes(causes: dict[str, int]) -> Iterator[str]:
+    return (f"{count} x {cause}" for cause, count in causes.items())
+
+
+def _table(heads: str, rows: Iterable[Sequence[str]]) -> Iterator[str]:
+    """Never wrapped or cut to fit a terminal, since these end up in logs."""
+    first, *others = heads.split(", ")
+    table = Table(
+        first, *(Column(head, justify="right") for head in others), box=None, pad_edge=False
+    )
+    for row in rows:
+        table.add_row(*row)
+    console = Console(width=10_000, color_system=None, markup=False)
+    with console.capture() as drawn:
+        console.print(table)
+    yield from drawn.get().splitlines()
+
+
+def _time(seconds: float) -> str:
+    if math.isinf(seconds):
+        return "miss"
+    return f"{seconds * 1000:.1f} ms" if seconds < 1 else f"{seconds:.2f} s"
+
+
+def _size(count: float) -> str:
+    return decimal(round(count))

@@ -1,0 +1,1 @@
+"""What is asked and when, and what a right answer holds."""

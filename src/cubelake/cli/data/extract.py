@@ -1,0 +1,175 @@
+"""`extract` and `download`: getting values, or whole fields, out."""
+
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from cubelake.cli.access import lake_options, open_lake
+from cubelake.cli.display import counted, print_table, size_text, warn_missing
+from cubelake.cli.options import partial_option, request_text
+from cubelake.protocol.api import Cost
+
+if TYPE_CHECKING:
+    from cubelake.client import Result
+
+SERIES_SHOWN = 40
+as_of_option = click.option("--as-of", metavar="SNAPSHOT", help="Read the lake as it was then.")
+join_option = click.option("--join", metavar="KEY", help="Make one series of its listed values.")
+
+
+class Destination(click.Path):
+    """Checked before the request is sent, so that no long wait ends in a mistyped name."""
+
+    def __init__(self, *suffixes: str) -> None:
+        super().__init__(path_type=Path)
+        self._suffixes = suffixes
+
+    def convert(
+        self, value: object, param: click.Parameter | None, ctx: click.Context | None
+    ) -> Path:
+        path = Path(str(value))
+        if self._suffixes and path.suffix.lower() not in self._suffixes:
+            self.fail(f"{path} must end in {', '.join(self._suffixes)}", param, ctx)
+        if not path.parent.is_dir():
+            self.fail(f"there is no folder {path.parent}", param, ctx)
+        return path
+
+
+@click.command()
+@lake_options
+@click.argument("request", callback=request_text)
+@click.option(
+    "-o",
+    "--output",
+    type=Destination(".nc", ".csv", ".parquet", ".zarr", ".json"),
+    help="A .nc, .csv, .parquet, .zarr or .json file.",
+)
+@click.option("--feature", metavar="FILE", help="GeoJSON, GeoPackage, shapefile or station CSV.")
+@click.option("--reduce", metavar="HOW", help="Such as area-mean, or area-mean/monthly-sum.")
+@click.option("--cost", is_flag=True, help="Only say what the request would take.")
+@click.option("--plot", type=Destination(".png", ".svg", ".pdf"), help="Draw a series or a map.")
+@as_of_option
+@join_option
+@partial_option
+def extract(
+    lake: str,
+    request: str,
+    output: Path | None,
+    feature: str | None,
+    reduce: str | None,
+    cost: bool,
+    plot: Path | None,
+    as_of: str | None,
+    join: str | None,
+    partial: bool,
+    site: str | None,
+) -> None:
+    """Cut points or areas out of many fields.
+
+    REQUEST is MARS or JSON text, a file that holds it, or - for standard input. Without
+    --output or --plot, a terminal gets a summary and a pipe gets CSV.
+    """
+    progress = sys.stderr.isatty()
+    with open_lake(lake, site) as connected:
+        if cost:
+            return _print_cost(connected.cost(request, feature=feature, reduce=reduce, join=join))
+        result = connected.extract(
+            request,
+            partial,
+            feature=feature,
+            reduce=reduce,
+            progress=progress,
+            as_of=as_of,
+            join=join,
+        )
+    click.echo(
+        f"{counted(len(result), 'field')} in {result.seconds:.2f} s:"
+        f" moved {size_text(result.bytes_moved)}, against {size_text(result.whole_bytes)} whole",
+        err=True,
+    )
+    warn_missing(result.missing)
+    _print_snapshot(result.snapshot)
+    if output:
+        click.echo(f"Wrote {result.save(output, progress)}", err=True)
+    if plot:
+        click.echo(f"Wrote {result.plot(plot)}", err=True)
+    if not (output or plot):
+        (_print_summary if sys.stdout.isatty() else _print_csv)(result)
+
+
+def _print_snapshot(snapshot: str | None) -> None:
+    if snapshot:
+        click.echo(f"Snapshot: {snapshot}", err=True)
+
+
+def _print_cost(cost: Cost) -> None:
+    rows = [
+        [
+            name,
+            *(f"{own.fields:,}", f"{own.values:,}"),
+            *(size_text(own.answer_bytes), size_text(own.whole_bytes), f"{own.node_seconds:.2f}"),
+        ]
+        for name, own in [*cost.sites.items(), ("total", cost.total)]
+    ]
+    print_table(["site", "fields", "values", "answer", "whole fields", "node seconds"], rows)
+    warn_missing(cost.missing)
+
+
+def _print_csv(result: "Result") -> None:
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        result.save(Path(folder, "a.csv")).open("rb") as f,
+    ):
+        shutil.copyfileobj(f, sys.stdout.buffer)
+
+
+def _print_summary(result: "Result") -> None:
+    every = result.series()
+    varying = sorted(
+        {k for s in every for k in s.key if s.key[k] != every[0].key.get(k)} - {"param"}
+    )
+    rows = [
+        [
+            series.name,
+            *(series.key.get(key, "") for key in varying),
+            *(str(series.times[end]) for end in (0, -1)),
+            f"{len(series):,} x {len(series.index):,}",
+            " ".join(f"{value:.6g}" for value in series.read(0, 1)[0, :3]),
+        ]
+        for series in every[:SERIES_SHOWN]
+    ]
+    print_table(["param", *varying, "from", "to", "times x cells", "first values"], rows)
+    if len(every) > SERIES_SHOWN:
+        click.echo(f"and {len(every) - SERIES_SHOWN:,} more series")
+    click.echo("Use -o FILE, or a pipe, for all the values.")
+
+
+@click.command()
+@lake_options
+@click.argument("request", callback=request_text)
+@click.option("-o", "--output", type=Destination(), required=True, help="The GRIB file to write.")
+@as_of_option
+@join_option
+@partial_option
+def download(
+    lake: str,
+    request: str,
+    output: Path,
+    as_of: str | None,
+    join: str | None,
+    partial: bool,
+    site: str | None,
+) -> None:
+    """Fetch whole fields, byte for byte as they were ingested."""
+    with open_lake(lake, site) as connected:
+        got = connected.download(
+            request, output, partial, progress=sys.stderr.isatty(), as_of=as_of, join=join
+        )
+    assert not isinstance(got, bytes)
+    warn_missing(got.missing)
+    _print_snapshot(got.snapshot)
+    click.echo(f"Wrote {counted(got.fields, 'field')}, {size_text(got.bytes)}: {output}", err=True)

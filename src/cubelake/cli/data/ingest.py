@@ -1,0 +1,151 @@
+"""`ingest`, `extend` and `withdraw`: putting data in, keeping it longer, and taking it back."""
+
+import sys
+from collections import Counter
+from itertools import groupby
+
+import click
+import msgspec
+
+from cubelake.cli.access import access_options, open_lake
+from cubelake.cli.display import counted, printable, size_text, time_text
+from cubelake.cli.options import assignments, holder, json_option, request_text
+from cubelake.protocol.api import Receipt, StepReceipt
+from cubelake.query import jsonable
+
+OUTCOMES = {"replayed": "already there", "expired": "EXPIRED", "pending": "awaiting other parts"}
+
+
+@click.command()
+@click.argument("lake")
+@click.argument("files", nargs=-1, required=True, type=click.Path(exists=True, allow_dash=True))
+@click.option("--site", required=True, help="The site that is to keep the data.")
+@click.option("--stream", help="The stream's name.  [default: from the simulation's keys]")
+@click.option("--expires", metavar="WHEN", help="Such as 90s, 12h, 28d or 2031-01-31T12:00Z.")
+@click.option(
+    "--set",
+    "overrides",
+    multiple=True,
+    metavar="KEY=VALUE",
+    callback=assignments,
+    help="Add or replace a key. The messages stay unchanged.",
+)
+@click.option(
+    "--grid",
+    type=click.Path(exists=True, dir_okay=False),
+    help="The NetCDF or CSV grid file of fields on an unstructured grid.",
+)
+@click.option("--replace-grid", is_flag=True, help="Use it in place of the one that the site has.")
+@click.option("--supersede", is_flag=True, help="Replace the run from the first step that differs.")
+@click.option("--project", help="Only its members see the simulation, until it is published.")
+@click.option("--part", type=click.IntRange(0), help="Which part of each step these files are.")
+@click.option("--of", type=click.IntRange(1), help="How many parts each step has.")
+@click.option(
+    "--schedule", metavar="WHEN", help="What the run is to write: 6h, or as step=0/to/48/by/6."
+)
+@json_option
+@access_options
+def ingest(
+    lake: str,
+    files: tuple[str, ...],
+    site: str,
+    stream: str | None,
+    expires: str | None,
+    overrides: dict[str, str],
+    grid: str | None,
+    replace_grid: bool,
+    supersede: bool,
+    project: str | None,
+    part: int | None,
+    of: int | None,
+    schedule: str | None,
+    as_json: bool,
+) -> None:
+    """Save GRIB files or folders at a site.
+
+    They may come in any order, and - is standard input. Running it again is safe.
+    """
+    sources = [sys.stdin.buffer if file == "-" else file for file in files]
+    with open_lake(lake, site) as connected:
+        receipt = connected.ingest(
+            sources,
+            site,
+            expires,
+            stream,
+            overrides,
+            grid=grid,
+            replace_grid=replace_grid,
+            supersede=supersede,
+            project=project,
+            part=part,
+            of=of,
+            schedule=schedule,
+            progress=sys.stderr.isatty(),
+        )
+    click.echo(msgspec.json.encode(receipt) if as_json else printable(describe_receipt(receipt)))
+
+
+def describe_receipt(receipt: Receipt) -> str:
+    lines = [f"{receipt.site}: {counted(receipt.fields, 'field')}, {size_text(receipt.bytes)}"]
+    by_stream = sorted(receipt.steps, key=lambda step: step.stream)
+    for stream, steps in groupby(by_stream, lambda step: step.stream):
+        lines.append(f"  {stream}: {_describe_steps(list(steps))}")
+    for name in receipt.side_streams:
+        lines.append(f"Used the side stream {name}, which subscribers follow by that name.")
+    return "\n".join(lines)
+
+
+def _describe_steps(steps: list[StepReceipt]) -> str:
+    counts = Counter(step.status for step in steps)
+    text = ", ".join(f"{counted(n, 'step')} {OUTCOMES.get(s, s)}" for s, n in counts.items())
+    expiries = [step.expires for step in steps if step.expires and step.status != "expired"]
+    return f"{text}; none expires before {time_text(min(expiries))}" if expiries else text
+
+
+@click.command()
+@click.argument("lake")
+@click.argument("stream")
+@click.option("--expires", required=True, metavar="WHEN", help="Such as 90d or 2031-01-31.")
+@click.option("--first", type=click.IntRange(1), default=1, help="The first step's sequence.")
+@click.option("--last", type=click.IntRange(1), help="The last step's.  [default: the newest]")
+@click.option("--site", help="Only at this site.")
+@access_options
+def extend(
+    lake: str,
+    stream: str,
+    expires: str,
+    first: int,
+    last: int | None,
+    site: str | None,
+) -> None:
+    """Keep a simulation for longer, at every site. It never shortens.
+
+    STREAM is its name, or a selector such as expver=0002,date=20300101/to/20301231.
+    """
+    with open_lake(lake) as connected:
+        if first > 1 or last:
+            site = site or holder(connected, stream)
+        is_name = "=" not in stream or stream in (
+            s.name for at in connected.ls().sites for s in at.streams
+        )
+        done = connected.extend(stream if is_name else jsonable(stream), expires, site, first, last)
+    click.echo(f"{counted(done.steps, 'step')}: none expires before {time_text(done.expires)}")
+    if done.expired:
+        click.echo(f"{counted(done.expired, 'step')} had already expired.", err=True)
+
+
+@click.command()
+@click.argument("lake")
+@click.argument("selector", callback=request_text)
+@click.option("--reason", required=True, help="What readers and subscribers are told.")
+@click.option("--site", help="The site to enter by.")
+@access_options
+def withdraw(lake: str, selector: str, reason: str, site: str | None) -> None:
+    """Take steps out of answers, at every site. Nothing is deleted before its expiry.
+
+    SELECTOR is such as expver=0002,date=20300107/to/20301231.
+    """
+    with open_lake(lake, site) as connected:
+        done = connected.withdraw(selector, reason)
+    where = f"{', '.join(done.simulations)} at {', '.join(done.sites)}"
+    click.echo(printable(f"{counted(done.steps, 'step')} withdrawn from {where}"))

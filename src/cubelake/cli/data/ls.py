@@ -1,0 +1,142 @@
+"""`ls`: what exists, where, and until when."""
+
+import functools
+import os
+import re
+from typing import TYPE_CHECKING
+
+import click
+import msgspec
+from rich.text import Text
+
+from cubelake.cli.access import lake_options, open_lake
+from cubelake.cli.display import counted, print_table, printable, size_text, time_text, warn_missing
+from cubelake.cli.options import json_option, partial_option, request_text
+from cubelake.model.field import key_text
+from cubelake.protocol.simulations import Parameter, Simulation, Simulations
+from cubelake.query.window import time_text as valid_text
+
+if TYPE_CHECKING:
+    from cubelake.client.read.listing import Keys
+
+VALUES_SHOWN = 8
+NAME = re.compile(r"[\w.+-]+")
+
+
+def _name_or_request(
+    context: click.Context, option: click.Parameter, given: str | None
+) -> str | None:
+    is_name = given and given != "-" and NAME.fullmatch(given) and not os.path.isfile(given)
+    return given if is_name else request_text(context, option, given)
+
+
+@click.command()
+@lake_options
+@click.argument("selector", required=False, callback=_name_or_request)
+@click.option("--keys", is_flag=True, help="Print each matching field's key instead, one a line.")
+@json_option
+@partial_option
+def ls(
+    lake: str,
+    selector: str | None,
+    keys: bool,
+    as_json: bool,
+    partial: bool,
+    site: str | None,
+) -> None:
+    """List what exists, where, and until when.
+
+    SELECTOR, such as model=icon,param=2t, keeps the simulations that hold such fields.
+    A simulation's name instead lists its parameters, with the keys that each is stored under.
+    """
+    with open_lake(lake, site) as connected:
+        if keys:
+            found = connected.keys(selector, partial)
+            for key in found:
+                print(msgspec.json.encode(key).decode() if as_json else printable(key_text(key)))
+            warn_missing(found.missing)
+            return
+        name = selector if selector and NAME.fullmatch(selector) else None
+        listed = connected.simulations(name=name)
+        sites = connected.ls().sites if as_json else []
+        if selector:
+            streams = (
+                _streams(listed)
+                if name
+                else _keep_matching(listed, connected.keys(selector, partial=True))
+            )
+            for each in sites:
+                if each.reachable:  # of the others, nobody can say what matches
+                    each.streams = [s for s in each.streams if (each.site, s.name) in streams]
+    if as_json:
+        document = {"partial": listed.partial, "simulations": listed.simulations, "sites": sites}
+        click.echo(msgspec.json.encode(document))
+    else:
+        _print_listing(listed)
+
+
+def _streams(listed: Simulations) -> set[tuple[str, str]]:
+    holdings = [held for simulation in listed.simulations for held in simulation.sites]
+    return {(held.site, stream) for held in holdings for stream in held.streams}
+
+
+def _keep_matching(listed: Simulations, found: "Keys") -> set[tuple[str, str]]:
+    """Returns the matching streams. One of them may hold several simulations."""
+    values_of = functools.cache(found.values_of)
+
+    def matches(simulation: Simulation) -> bool:
+        streams = {(held.site, stream) for held in simulation.sites for stream in held.streams}
+        has_keys = tuple(simulation.keys.values()) in values_of(tuple(simulation.keys))
+        is_unknown = not all(held.reachable for held in simulation.sites)
+        return is_unknown or (has_keys and not streams.isdisjoint(found.streams))
+
+    listed.simulations = list(filter(matches, listed.simulations))
+    return found.streams
+
+
+def _print_listing(listed: Simulations) -> None:
+    if not listed.simulations:
+        click.echo("No simulations" + " at the sites that answered" * listed.partial + ".")
+    else:
+        print_table(["simulation", "sites", "size", "expires"], map(_row, listed.simulations))
+    for simulation in listed.simulations:
+        if simulation.parameters:
+            click.echo(printable(f"\nIts keys: {key_text(simulation.keys)}\n"))
+            rows = (_parameter_row(each, simulation.dated) for each in simulation.parameters)
+            print_table(["param", "name", "stored with", "valid"], rows)
+    for site in listed.sites:
+        if not site.reachable:
+            heard = f"last heard {time_text(site.heard)}" if site.heard else "never heard from"
+            message = f"{site.site} is UNREACHABLE, {heard}. It may hold more."
+            click.secho(message, err=True, fg="red")
+
+
+def _row(simulation: Simulation) -> list[str | Text]:
+    names = [simulation.name, f"param={_some(simulation.params)}"]
+    sites = []
+    for held in simulation.sites:
+        where = held.site if held.reachable else f"{held.site} (UNREACHABLE)"
+        sites.append(Text(f"{where}: {counted(held.steps, 'step')}", "red" * (not held.reachable)))
+        sites += [Text(f"  {_times(held.first, held.last)}")] * simulation.dated
+        if held.streams != [simulation.name]:
+            sites.append(Text(printable(f"  in {_some(held.streams)}")))
+    size = [counted(simulation.fields, "field"), size_text(simulation.bytes)]
+    ends = dict.fromkeys(map(time_text, (simulation.first_expiry, simulation.last_expiry)))
+    return ["\n".join(names), Text("\n").join(sites), "\n".join(size), "\nto ".join(ends)]
+
+
+def _parameter_row(parameter: Parameter, dated: bool) -> list[str]:
+    keys = [key_text({k: _some(v) for k, v in product.items()}) for product in parameter.keys]
+    about = parameter.long_name + f" ({parameter.units})" * bool(parameter.units)
+    return [parameter.name, about, "\n".join(keys), _times(parameter.first, parameter.last) * dated]
+
+
+def _times(*ends: int) -> str:
+    texts = (valid_text(end).removesuffix(":00").removesuffix("T00:00") for end in ends)
+    return " to ".join(dict.fromkeys(texts))
+
+
+def _some(values: list[str]) -> str:
+    if len(values) <= VALUES_SHOWN:
+        return "/".join(values)
+    return "/".join([*values[: VALUES_SHOWN - 1], "...", values[-1]]) + f" ({len(values)})"

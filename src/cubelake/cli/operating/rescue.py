@@ -1,0 +1,108 @@
+"""`rescue`: going on after a site has lost its catalog and too many nodes to rebuild it."""
+
+import asyncio
+import math
+import textwrap
+import time
+from pathlib import Path
+
+import click
+
+from cubelake.cli.display import counted, print_table, printable, size_text, time_text
+from cubelake.config import load_config
+from cubelake.errors import BadRequest
+from cubelake.gateway.operations.rescue import (
+    Findings,
+    install,
+    reach_site,
+    save_unrecorded,
+    survey,
+)
+from cubelake.model.field import key_text
+from cubelake.model.moments import time_key
+
+
+@click.command()
+@click.argument("config", type=click.Path(dir_okay=False, path_type=Path))
+@click.argument("gateway")
+@click.option(
+    "--accept-loss",
+    "folder",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Go ahead. Fields that the catalog does not name are first saved in this new folder.",
+)
+def rescue(config: Path, gateway: str, folder: Path | None) -> None:
+    """Make a lost catalog from what is left of it.
+
+    Without --accept-loss it only says what may be lost. Run it on the machine of GATEWAY, whose
+    certificate it uses, and leave running gateways running: they may remember the catalog.
+    """
+    if load_config(config).locate(gateway)[1] != "gateway":
+        raise BadRequest(f"{gateway} is not a gateway")
+    asyncio.run(_rescue(config, gateway, folder))
+
+
+async def _rescue(config: Path, gateway: str, folder: Path | None) -> None:
+    async with reach_site(config, gateway) as site:
+        findings = await survey(site)
+        _report(findings)
+        if folder is None:
+            click.echo("Nothing was changed. To go ahead, add --accept-loss FOLDER.")
+            return
+        if fields := len(findings.unrecorded_sizes()):
+            saved = await save_unrecorded(findings, folder)
+            damaged = f" {fields - saved:,} more had no intact copy." if saved < fields else ""
+            click.echo(f"Saved {counted(saved, 'field')} in {folder}.{damaged}")
+        await install(site, findings)
+        click.echo(f"{site.name} has a catalog again. `cubelake settle` waits for its copies.")
+
+
+def _report(findings: Findings) -> None:
+    view = findings.view
+    for label, names in [
+        ("Nodes that do not answer", findings.silent),
+        ("Nodes without records", findings.blank),
+        ("Gateways that do not remember the catalog", findings.forgetful),
+    ]:
+        click.echo(printable(f"{label}: {', '.join(names) or 'none'}"))
+    click.echo(f"What is left of the catalog reaches entry {view.index:,}.\n")
+    rows = [
+        [stream.name, str(stream.last), key_text(time_key(stream.axes, *stream.ends))]
+        for stream in sorted(view.streams_changed_since(-1), key=lambda stream: stream.name)
+    ]
+    print_table(["stream", "last sequence", "last step"], rows)
+    click.echo()
+    lines = ["No acknowledged change to it is lost."] if findings.whole else _risks(findings)
+    if absent := findings.volumes_not_found():
+        lines.append(f"No node that answers has a copy of {counted(absent, 'volume')}.")
+    for line in lines:
+        click.echo(textwrap.fill(line, 100, initial_indent="- ", subsequent_indent="  "))
+
+
+def _risks(findings: Findings) -> list[str]:
+    view, sizes = findings.view, findings.unrecorded_sizes()
+    lines = [
+        "Later changes MAY BE LOST: steps after those above, other streams, longer expiries,"
+        " cursors, drains, and revocations that no other site has heard of."
+    ]
+    if findings.failed_entry:
+        lines.append(f"Entry {findings.failed_entry:,} cannot be applied, and is left out.")
+    elif findings.known > view.index:
+        lines.append(f"Entries up to {findings.known:,} existed, and ARE lost.")
+    lines += [
+        f"The nodes hold {counted(len(sizes), 'field')} ({size_text(sum(sizes))}) that the catalog"
+        " does not name, of lost steps or unfinished uploads. They will be saved in FOLDER as GRIB,"
+        " and then deleted from the nodes."
+        if sizes
+        else "The nodes that answer hold no field of a later step.",
+        "The streams above will be sealed, so that no sequence number is used twice: writers need"
+        " new stream names. A stream that is not listed would count from 1 again.",
+    ]
+    if findings.silent:
+        lines.append("A silent node that returns will DELETE whatever this catalog does not name.")
+    if staged := len(view.staged):
+        lines.append(f"All parts of {counted(staged, 'unfinished step')} must be sent again.")
+    for first in view.expiries_due(math.inf)[:1]:
+        due = "Steps that are past it are DELETED at once. " if first < time.time() else ""
+        lines.append(f"The first expiry is {time_text(first)}. {due}Repeat any recent `extend`.")
+    return lines

@@ -1,0 +1,48 @@
+"""`serve`: one process of a federation."""
+
+from collections.abc import Coroutine
+from pathlib import Path
+
+import click
+
+from cubelake.config import load_config
+from cubelake.host.extras import require_servers
+
+
+@click.command()
+@click.argument("config", type=click.Path(dir_okay=False, path_type=Path))
+@click.argument("name")
+def serve(config: Path, name: str) -> None:
+    """Run one gateway, node or catalog member.
+
+    NAME is one of the processes in the file CONFIG. It runs until SIGTERM.
+    """
+    require_servers()
+    import resource
+
+    from cubelake.host.buffers import keep_freed_memory
+    from cubelake.runtime import Runtime
+
+    _, role, _ = load_config(config).locate(name)
+    # Nodes keep their volumes open and gateways their clients; the usual 1,024 is too few.
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if most_files != resource.RLIM_INFINITY:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    keep_freed_memory()
+    Runtime().run(_serving(role, config.resolve(), name))
+
+
+def _serving(role: str, config: Path, name: str) -> Coroutine[None, None, None]:
+    """A process loads only the code of its own role."""
+    if role == "node":
+        from cubelake.node import server as node
+
+        return node.serve(config, name)
+    if role == "catalog":
+        from cubelake.catalog import supervisor
+
+        return supervisor.serve(config, name)
+    from cubelake.frontends.attach import attach_frontends
+    from cubelake.gateway import server as gateway
+
+    return gateway.serve(config, name, attach_frontends)

@@ -1,0 +1,57 @@
+"""`settle`: waiting until it is safe to take the next machine down."""
+
+import time
+
+import click
+import msgspec
+
+import cubelake
+from cubelake.cli.access import access_options, open_lake
+from cubelake.cli.display import counted, printable
+from cubelake.errors import Unavailable
+from cubelake.protocol.status import SiteStatus
+
+LOOK_EVERY = 0.5
+CALM_FOR = 2.0  # a restart takes a heartbeat or two to be noticed
+
+
+@click.command()
+@click.argument("lake")
+@click.option("--site", help="Only this site.")
+@click.option("--timeout", type=float, metavar="SECONDS", help="Then give up.  [default: never]")
+@access_options
+def settle(lake: str, site: str | None, timeout: float | None) -> None:
+    """Wait for all nodes, members, copies and drains."""
+    began = troubled = time.monotonic()
+    said: list[str] = []
+    with open_lake(lake, site, cubelake.Timeouts(retry=0, silence=10)) as connected:
+        names = [connected.site] if site else list(connected.sites)
+        while time.monotonic() - troubled < CALM_FOR:
+            if troubles := [f"{n}: {t}" for n in names if (t := _trouble_at(connected, n))]:
+                troubled = time.monotonic()
+                if timeout is not None and troubled - began > timeout:
+                    raise Unavailable("not settled. " + "; ".join(troubles))
+                if troubles != said:
+                    click.echo(printable("; ".join(said := troubles)), err=True)
+            time.sleep(LOOK_EVERY)
+    click.echo("Settled.")
+
+
+def _trouble_at(lake: "cubelake.Lake", site: str) -> str | None:
+    try:
+        seen = msgspec.convert(lake.status(site), SiteStatus)
+    except Unavailable as error:
+        return str(error)
+    if not seen.catalog.available:
+        return "the catalog is not available"
+    absent = [member.name for member in seen.catalog.members if not member.healthy]
+    absent += [node.name for node in seen.nodes if not node.up]
+    if absent:
+        return f"waiting for {', '.join(absent)}"
+    if seen.lost_fields:
+        return f"lost, until sent again: {counted(seen.lost_fields, 'field')}"
+    if seen.missing_copies:
+        return f"{seen.missing_copies:,} copies are missing"
+    to_move = sum(node.volumes if node.draining else node.damaged_volumes for node in seen.nodes)
+    waiting = max(to_move, seen.repairs_waiting - seen.repairs_sweeping)
+    return f"{counted(waiting, 'volume')} to check or copy" if waiting else None

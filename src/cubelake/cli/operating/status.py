@@ -1,0 +1,168 @@
+"""`status`: what runs, and what each site's gateway says of it."""
+
+import json
+import math
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import click
+import msgspec
+from rich.text import Text
+
+import cubelake
+from cubelake.cli.access import access_options, local_cluster, open_lake
+from cubelake.cli.display import (
+    counted,
+    describe_link,
+    print_table,
+    printable,
+    size_text,
+    time_text,
+)
+from cubelake.cli.options import json_option
+from cubelake.errors import Unavailable
+from cubelake.protocol.status import NodeStatus, SiteStatus
+
+Report = dict[str, Any]
+SEALED_SIZE = 1.1  # about, beside the GRIB
+RENEW = 60 * 86400.0  # before a certificate ends
+
+
+@click.command()
+@click.argument("lake")
+@click.option("--site", help="Only this site.")
+@json_option
+@access_options
+def status(lake: str, site: str | None, as_json: bool) -> None:
+    """Show processes, capacity, copies and links."""
+    report: Report = {"sites": {}}
+    if cluster := local_cluster(lake):
+        from cubelake.local.report import process_report
+
+        report = process_report(cluster)
+    impatient = cubelake.Timeouts(retry=0, silence=10)
+    with open_lake(lake, site, impatient, even_if_down=True) as connected:
+        names = [connected.site] if site else list(connected.sites)
+        with ThreadPoolExecutor(len(names)) as threads:
+            answers = threads.map(lambda name: _ask(connected, name), names)
+        report["sites"] = {
+            name: {"url": connected.sites[name][0]} | report["sites"].get(name, {}) | answer
+            for name, answer in zip(names, answers, strict=True)
+        }
+    if as_json:
+        click.echo(json.dumps(report, indent=2))
+        return
+    for name, of_site in report["sites"].items():
+        _print_site(name, of_site)
+    for link in report.get("link_processes", []):
+        conditions = describe_link(link["delay"], link["loss"], link["rate"], link["cut_from"])
+        click.echo(f"{link['name']} ({_process_state(link)}): {conditions}")
+
+
+def _ask(lake: "cubelake.Lake", site: str) -> Report:
+    try:
+        return {"reachable": True, **lake.status(site)}
+    except Unavailable as error:
+        return {"reachable": False, "error": str(error)}
+
+
+def _print_site(name: str, report: Report) -> None:
+    click.secho(printable(f"{name}  {report['url']}"), bold=True)
+    seen = msgspec.convert(report, SiteStatus) if report["reachable"] else None
+    for line in _summary(seen) if seen else [f"UNREACHABLE: {report['error']}"]:
+        click.echo(printable(f"  {line}"))
+    processes = {process["name"]: process for process in report.get("processes", [])}
+    nodes = {node.name: node for node in seen.nodes} if seen else {}
+    rows = []
+    for each in processes or nodes:
+        process, node = processes.get(each), nodes.get(each)
+        state = _process_state(process) if process else "up"
+        if node and state == "up":
+            state = _down(node) if not node.up else "draining" if node.draining else "up"
+        pid = [str(process["pid"]) if process["alive"] else ""] if process else []
+        rows.append([each, *pid, Text(state, "green" if state == "up" else "red"), *_disk(node)])
+    if rows:
+        pid = ["pid"] if processes else []
+        print_table(["name", *pid, "state", "used", "free", "volumes", "clock"], rows)
+    click.echo()
+
+
+def _down(node: NodeStatus) -> str:
+    return "REFUSED" if node.refused else "SILENT"
+
+
+def _process_state(process: Report) -> str:
+    return "STOPPED" if not process["alive"] else "PAUSED" if process["paused"] else "up"
+
+
+def _disk(node: NodeStatus | None) -> list[str]:
+    if node is None:
+        return []
+    damage = f" ({node.damaged_volumes} damaged)" if node.damaged_volumes else ""
+    sizes = [size_text(size) if node.up else "" for size in (node.used_bytes, node.free_bytes)]
+    return [*sizes, f"{node.volumes:,}{damage}", f"{node.clock_offset:+z.1f} s" if node.up else ""]
+
+
+def _summary(seen: SiteStatus) -> list[str]:
+    catalog = seen.catalog
+    last = "not seen" if seen.since_last_step is None else f"{seen.since_last_step:,.0f} s ago"
+    links = [
+        f"{link.gateway} {f'{link.round_trip * 1e3:.0f} ms' if link.up else 'DOWN'}"
+        + ("" if link.same_config else " (ANOTHER CONFIG)")
+        for link in seen.links
+    ]
+    used = sum(node.used_bytes for node in seen.nodes if node.up)
+    aside = sum(node.aside_bytes for node in seen.nodes if node.up)
+    free = sum(node.free_bytes for node in seen.nodes if node.up and not node.draining)
+    members = [m.name if m.healthy else f"{m.name} (NOT READY: {m.note})" for m in catalog.members]
+    lost = f"{counted(seen.lost_fields, 'field')}. Send again: {', '.join(seen.lost_streams)}"
+    data, parity = seen.code or (1, seen.copies - 1)
+    cost = (data + parity) / data * (SEALED_SIZE if seen.code else 1)
+    code = f"{data}+{parity} shards, of which any {parity} may be lost"
+    ending = (
+        seen.certificate_end if (seen.certificate_end or math.inf) < seen.time + RENEW else None
+    )
+    return [
+        f"catalog: {'available' if catalog.available else 'UNAVAILABLE'},"
+        f" {counted(catalog.streams, 'stream')}, {counted(catalog.live_steps, 'step')},"
+        f" format {catalog.format}",
+        *([f"trouble: {catalog.trouble}"] if catalog.trouble else []),
+        *(
+            [f"upgrade: waits for {', '.join(older)}"]
+            if (older := catalog.upgrade_waits_for)
+            else []
+        ),
+        *(
+            [f"upgrade: {counted(unread, 'stream')} to read again"]
+            if (unread := catalog.streams_to_reread)
+            else []
+        ),
+        *([f"members: {', '.join(members)}"] if members else []),
+        f"space:   {size_text(used)} used, {size_text(free)} free:"
+        f" room for {size_text(int(free / cost))} of GRIB, {cost:.2g} times over",
+        f"full:    {time_text(seen.full_at) if seen.full_at else 'not within 30 years'},"
+        f" at {size_text(round(seen.intake * 86400))} of GRIB a day, expiry counted",
+        *(
+            f"project: {one.project} keeps {size_text(one.bytes)}"
+            + ("" if one.quota is None else f" of {size_text(one.quota)}")
+            + f" in {counted(one.simulations, 'simulation')}"
+            for one in seen.projects
+        ),
+        *([f"sealing: {seen.unsealed_share:.0%} not yet sealed; {code}"] if seen.code else []),
+        f"copies:  {seen.missing_copies:,} missing,"
+        f" {counted(seen.repairs_waiting - seen.repairs_sweeping, 'volume')} waiting for repair"
+        + (f", {seen.repairs_sweeping:,} for a routine check" if seen.repairs_sweeping else ""),
+        *([f"LOST:    {lost}"] if seen.lost_fields else []),
+        *(f"FAILING: {one.job} on {one.process}: {one.error}" for one in seen.failing_jobs),
+        *(f"{_down(n) + ':':<8} {n.name}: {n.trouble}" for n in seen.nodes if n.trouble),
+        *(
+            f"STOPPED: {node.name}: its clean-up is unusually large. See `cubelake cleanup`"
+            for node in seen.nodes
+            if node.held_volumes
+        ),
+        *([f"aside:   {size_text(aside)}, removed and kept for now"] if aside else []),
+        f"ingest:  lag {seen.ingest_lag:.1f} s, last step {last},"
+        f" {counted(catalog.pending_steps, 'step')} lacking parts",
+        f"links from {seen.gateway}: {', '.join(links) or 'none'}",
+        *([f"RENEW THE CERTIFICATES: this gateway's ends {time_text(ending)}"] if ending else []),
+    ]

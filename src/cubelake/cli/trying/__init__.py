@@ -1,0 +1,1 @@
+"""Commands that try a lake out: a local federation, the demo, the benchmark and `verify`."""

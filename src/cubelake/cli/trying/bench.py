@@ -1,0 +1,230 @@
+"""`bench`: load a synthetic archive, and time requests and ingest."""
+
+import functools
+import secrets
+import sys
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+import msgspec
+
+from cubelake.bench.workload.classes import CLASSES, MISSION_RATE, SHARES
+from cubelake.cli.options import Command, assignments, token_option
+
+if TYPE_CHECKING:
+    from cubelake.bench.driving.target import Target
+    from cubelake.bench.figures.records import Run
+
+FILE = click.Path(dir_okay=False, path_type=Path)
+FOLDER = click.Path(file_okay=False, path_type=Path)
+COUNT = click.IntRange(0, 64)
+SOME = click.IntRange(1, 64)
+SECONDS = click.FloatRange(0, 3600, min_open=True)
+
+option = functools.partial(click.option, show_default=True)
+json_option = option("--json", "as_json", is_flag=True, help="Print the figures as JSON.")
+window_option = option("--window", type=SECONDS, help="Also give p99 for spans of these seconds.")
+seed_option = option(
+    "--seed",
+    type=click.IntRange(0),
+    default=lambda: secrets.randbelow(10**6),
+    help="Fresh by default, so that no run asks for the places of an earlier one.",
+    show_default=False,
+)
+oracle_option = option(
+    "--oracle",
+    "oracle_folder",
+    type=FOLDER,
+    help="Where `load` keeps the fingerprints that check answers.  [default: LAKE/bench]",
+)
+
+
+def against_a_lake(command: Callable[..., None]) -> Callable[..., None]:
+    """Turns LAKE, --token and --ca into the command's first argument."""
+
+    @click.argument("lake")
+    @token_option
+    @option("--ca", type=FILE, help="The federation's ca.pem, for a URL.")
+    @json_option
+    @functools.wraps(command)
+    def aimed(lake: str, token: str | None, ca: Path | None, **options: Any) -> None:
+        from cubelake.bench.driving.target import Target
+
+        command(Target(lake, token, ca), **options)
+
+    return aimed
+
+
+def archive_options(command: Command) -> Command:
+    for add in (
+        option("--processes", type=SOME, help="[default: one a core]"),
+        option("--keep", type=FOLDER, help="Keep the GRIB files here, and reuse those here."),
+        option("--seed", type=click.IntRange(0), default=0),
+        option("--archives", type=click.IntRange(1, 999), default=1, help="A request covers one."),
+        option("--nside", type=click.IntRange(1, 128), default=64),
+        option("--years", type=click.IntRange(1, 100), default=30),
+    ):
+        command = add(command)
+    return command
+
+
+@click.group()
+def bench() -> None:
+    """Measure a lake as its users see it. Every value of every answer is checked.
+
+    The exit status is 1 after any miss: a refusal, a failure, or a partial or wrong answer.
+    """
+
+
+@bench.command()
+@against_a_lake
+@oracle_option
+@option("--site", "sites", multiple=True, help="Only this site's share.")
+@archive_options
+def load(target: "Target", as_json: bool, oracle_folder: Path | None, **options: Any) -> None:
+    """Write and ingest a seeded archive of eight daily series, spread over the sites."""
+    _load(target, _oracle_folder(target, oracle_folder), as_json, **options)
+
+
+@bench.command()
+@click.argument("oracle_folder", metavar="ORACLE", type=FOLDER)
+@archive_options
+@json_option
+def prepare(oracle_folder: Path, as_json: bool, **options: Any) -> None:
+    """Do what `load` does but ingest: for a generator's machine, or for another system."""
+    _load(None, oracle_folder, as_json, **options)
+
+
+@bench.command()
+@against_a_lake
+@oracle_option
+@option("--class", "kinds", type=click.Choice(list(CLASSES)), multiple=True, default=list(CLASSES))
+@option("--cache", "caches", type=click.Choice(["warm", "cold"]), multiple=True, default=["warm"])
+@option("--runs", type=click.IntRange(1, 1000), default=5)
+@seed_option
+def once(target: "Target", as_json: bool, oracle_folder: Path | None, **options: Any) -> None:
+    """Time single requests: a point, a small basin (125 cells), a full basin (1,000)."""
+    from cubelake.bench.figures import render
+    from cubelake.bench.once import time_single_requests
+    from cubelake.bench.workload.oracle import read_oracles
+
+    oracle = read_oracles(_oracle_folder(target, oracle_folder))[0]
+    report = time_single_requests(target, oracle, **options)
+    _finish(report, render.timings, as_json, missed=any(t.waits.misses for t in report.timings))
+
+
+@bench.command()
+@against_a_lake
+@oracle_option
+@option("--rate", type=click.FloatRange(1), default=MISSION_RATE, help="Requests an hour, in all.")
+@option("--seconds", type=SECONDS, default=60)
+@option(
+    "--share",
+    "shares",
+    multiple=True,
+    metavar="CLASS=WEIGHT",
+    callback=assignments,
+    help="Classes left out then get none.  [default: point=90, small=9, full=1]",
+)
+@option("--site", "sites", multiple=True, help="Enter only by this site.  [default: by all]")
+@option("--identities", type=click.IntRange(1, 100_000), default=2000)
+@option("--ingest", type=click.FloatRange(0, 1000), default=0, help="Fields a second a site.")
+@option("--expires", default="20s", help="Of what is ingested meanwhile.")
+@option("--greedy", type=COUNT, default=0, help="Full basins that one analyst keeps in flight.")
+@option("--slow-readers", type=COUNT, default=0)
+@option("--slow-pace", type=SECONDS, default=60, help="Seconds that each takes over a full basin.")
+@option("--processes", type=SOME, help="Client processes a class.  [default: by the rate]")
+@option("--patience", type=SECONDS, default=30, help="Seconds to await answers after the end.")
+@option("--generators", type=click.IntRange(1, 1000), default=1, help="That share the rate.")
+@option("--generator", type=click.IntRange(0), default=0, help="Which this is. Give all one seed.")
+@option("--start-at", type=float, help="Seconds since 1970, for generators to start together.")
+@option("--records", type=FILE, help="Save a record of each request, for `report`.")
+@window_option
+@seed_option
+def mix(target: "Target", as_json: bool, oracle_folder: Path | None, **options: Any) -> None:
+    """Send the design's mix, open loop, each request timed from when it was due."""
+    from cubelake.bench.mix import SideLoad, run_mix
+    from cubelake.bench.workload.oracle import read_oracles
+    from cubelake.bench.workload.schedule import Traffic
+
+    records, window = options.pop("records"), options.pop("window")
+    shares = options["shares"] or SHARES
+    options["shares"] = {name: click.FLOAT(weight) for name, weight in shares.items()}
+    traffic = Traffic(**_take(options, Traffic.__struct_fields__))
+    side = SideLoad(**_take(options, SideLoad.__struct_fields__))
+    oracles = read_oracles(_oracle_folder(target, oracle_folder))
+    run = run_mix(target, oracles, traffic, side, **options)
+    if records:
+        run.save(records)
+    _finish_run(run, window, as_json)
+
+
+@bench.command()
+@click.argument("records", type=FILE, nargs=-1, required=True)
+@window_option
+@json_option
+def report(records: tuple[Path, ...], window: float | None, as_json: bool) -> None:
+    """Merge what the generators of one run saved with `mix --records`."""
+    from cubelake.bench.figures.records import merge_runs
+
+    _finish_run(merge_runs(list(records)), window, as_json)
+
+
+@bench.command()
+@against_a_lake
+@option("--site", help="[default: the first]")
+@option("--nside", type=click.IntRange(1, 2048), default=64, help="2048 gives true-size fields.")
+@option("--steps", type=click.IntRange(1, 100_000), default=500, help="Of each writer.")
+@option("--fields-per-step", type=click.IntRange(1, 8), default=8)
+@option("--writers", type=SOME, default=1, help="Each writes a stream of its own.")
+@option("--processes", type=SOME, default=4, help="That make the fields beforehand.")
+@option("--settle", type=click.FloatRange(0, 3600), default=0, help="Seconds before sizing disks.")
+def ingest(
+    target: "Target", as_json: bool, site: str | None, processes: int, settle: float, **work: int
+) -> None:
+    """Time ingest, with a durable acknowledgement a step, and read a point back."""
+    from cubelake.bench.figures import render
+    from cubelake.bench.ingest import Workload, time_ingest
+
+    report = time_ingest(target, site, Workload(**work), processes=processes, settle=settle)
+    _finish(report, render.ingest, as_json, missed=not (report.point and report.point.exact))
+
+
+def _take(options: dict[str, Any], names: Iterable[str]) -> dict[str, Any]:
+    return {name: options.pop(name) for name in names}
+
+
+def _oracle_folder(target: "Target", given: Path | None) -> Path:
+    return given or target.local_cluster("leaving out --oracle").folder / "bench"
+
+
+def _load(target: "Target | None", oracle_folder: Path, as_json: bool, **options: Any) -> None:
+    from cubelake.bench.figures import render
+    from cubelake.bench.load import load_archives, numbered_archives
+
+    shape = _take(options, ("years", "nside", "seed"))
+    archives = numbered_archives(options.pop("archives"), **shape)
+    report = load_archives(target, archives, oracle_folder, **options)
+    _finish(report, render.loaded, as_json, missed=False)
+
+
+def _finish_run(run: "Run", window: float | None, as_json: bool) -> None:
+    from cubelake.bench.figures import render
+    from cubelake.bench.figures.summary import summarise
+
+    # Refusing the greedy analyst is the lake doing its job.
+    excused = ("greedy", "refused")
+    missed = any(r.outcome != "ok" and (r.kind, r.outcome) != excused for r in run.records)
+    _finish(summarise(run, window), render.summary, as_json, missed=missed)
+
+
+def _finish(
+    report: Any, lines: Callable[[Any], Iterable[str]], as_json: bool, *, missed: bool
+) -> None:
+    if as_json:
+        click.echo(msgspec.json.format(msgspec.json.encode(report)))
+    else:
+        click.echo("\n".join(lines(report)))
+    sys.exit(int(missed))

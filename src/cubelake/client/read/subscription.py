@@ -1,0 +1,168 @@
+"""Each change of a simulation, once and in order."""
+
+import math
+import time
+import warnings
+from collections import deque
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+
+from cubelake.client.net.connection import Endpoint
+from cubelake.client.net.gateways import Gateways, target
+from cubelake.client.result import Result
+from cubelake.errors import BadRequest, CubelakeError, NotFound, Overloaded, Unavailable
+from cubelake.protocol.api import CursorMove, Event, EventKind, Events
+from cubelake.query import parse_request
+from cubelake.query.events import check_reached, check_stepwise, request_for
+
+LONG_POLL = 20.0  # seconds
+PAUSE = 0.25  # after every gateway has failed
+LONGEST_URL = 4000
+REFUSALS_OF_FORMAT_1 = ("unknown field `selector`", "got `str` - at `$.after`")
+
+
+@dataclass(frozen=True)
+class StepEvent:
+    sequence: int
+    key: dict[str, str]  # a selector for the step's fields
+    stream: str
+    site: str
+    expired: bool
+    kind: EventKind
+    reason: str | None  # of a withdrawal
+    position: str  # to resume from, as `after`
+    result: Result | None = field(compare=False)
+    _subscription: "Subscription" = field(repr=False, compare=False)
+
+    def ack(self) -> None:
+        """Move the named cursor past this step and all before it."""
+        self._subscription.ack(self.sequence, self.position, self.site)
+
+
+@dataclass(frozen=True)
+class Followed:
+    """A name or a selector, and what to extract from each step."""
+
+    stream: str | None
+    selector: str | None  # as JSON
+    site: str | None
+    extraction: dict[str, Any]
+
+
+class Subscription(Iterator[StepEvent]):
+    """Waits through any outage. With `timeout`, it ends once no step has come for that long."""
+
+    def __init__(
+        self,
+        gateways: Gateways,
+        followed: Followed,
+        after: int | str | None,
+        cursor: str | None,
+        timeout: float | None,
+        extract: Callable[[dict[str, Any]], Result],
+    ) -> None:
+        if followed.extraction:
+            check_stepwise(parse_request(followed.extraction))
+        self._gateways, self._followed, self._cursor = gateways, followed, cursor
+        self._extract = extract
+        self._timeout = math.inf if timeout is None else timeout
+        self._waiting: deque[Event] = deque()
+        self._fetched = after  # where the next batch starts
+        self._acknowledged: tuple[int, str | None] = -1, None
+        self._notice: str | None = None
+        # The last sequence yielded. None until the cursor or the position has been read.
+        self.after = after if isinstance(after, int) else None
+
+    def __next__(self) -> StepEvent:
+        deadline = time.monotonic() + self._timeout
+        while True:
+            try:
+                if not self._waiting:
+                    self._fetch(deadline)
+                if self._waiting:
+                    return self._take()
+            except (Unavailable, Overloaded) as error:
+                time.sleep(max(0.0, min(error.retry_after or PAUSE, deadline - time.monotonic())))
+                # Ending quietly here would say that there is nothing new, which nobody knows.
+                if time.monotonic() >= deadline:
+                    raise
+                continue
+            if time.monotonic() >= deadline:
+                if self._notice and self._followed.selector:
+                    raise NotFound(self._notice)
+                raise StopIteration
+
+    def ack(self, sequence: int, position: str | None = None, site: str | None = None) -> None:
+        if self._cursor is None:
+            raise BadRequest("ack() moves a named cursor: subscribe with cursor=NAME")
+        followed, (reached, since) = self._followed, self._acknowledged
+        move = CursorMove(self._cursor, followed.stream, followed.selector, followed.site)
+        if position and not position.isdigit():
+            move.position, move.since = position, since
+        else:
+            move.sequence, move.site = sequence, followed.site or site or self._gateways.entry
+        self._gateways.json(object, "PUT", "/v1/cursors", move)
+        if sequence >= reached:
+            self._acknowledged = sequence, move.position
+
+    def _take(self) -> StepEvent:
+        event, result = self._waiting[0], None
+        if self._followed.extraction and (asked := request_for(event, self._followed.extraction)):
+            result = self._extract(asked)
+            check_reached(result.missing)
+        self.after = self._waiting.popleft().sequence
+        gone = result is not None and not len(result)
+        return StepEvent(
+            event.sequence,
+            event.key,
+            event.stream,
+            event.site,
+            event.expired or gone,
+            event.kind,
+            event.reason,
+            event.position or str(event.sequence),
+            None if gone else result,
+            self,
+        )
+
+    def _fetch(self, deadline: float) -> None:
+        followed, start = self._followed, self._fetched
+
+        def poll(endpoint: Endpoint) -> Events:
+            query = {
+                "stream": followed.stream,
+                "selector": followed.selector,
+                "site": followed.site,
+                "after": start,
+                "cursor": None if isinstance(start, int) else self._cursor,
+                "wait": round(min(LONG_POLL, max(0.0, deadline - time.monotonic())), 3),
+            }
+            call = "GET", target("/v1/events", **query), b""
+            if len(call[1]) > LONGEST_URL:
+                given = {name: value for name, value in query.items() if value is not None}
+                call = "POST", "/v1/events", msgspec.json.encode(given)
+            try:
+                with self._gateways.open(endpoint, *call) as exchange:
+                    return exchange.read_json(Events)
+            except BadRequest as error:
+                if not any(sign in str(error) for sign in REFUSALS_OF_FORMAT_1):
+                    raise
+                raise Unavailable(f"{endpoint.url} runs an older release: {error}") from None
+
+        batch = self._gateways.call(poll, retry=0, relayed=True)
+        if batch.notice and not self._notice:
+            warnings.warn(batch.notice, stacklevel=3)
+        self._notice = batch.notice
+        last = self.after = batch.after if self.after is None else self.after
+        fresh = batch.events
+        if followed.stream and not batch.position:  # Format 1 counts the steps of one site.
+            fresh = [event for event in batch.events if event.sequence > last]
+            if [event.sequence for event in fresh] != list(range(last + 1, last + 1 + len(fresh))):
+                raise CubelakeError(f"the events of {followed.stream} skip a step after {last}")
+        if start is None and batch.start:
+            self._acknowledged = batch.after, batch.start
+        self._fetched = batch.position or last + len(fresh)
+        self._waiting.extend(fresh)

@@ -1,0 +1,1 @@
+"""The user's memory, disk and cores."""

@@ -1,0 +1,1 @@
+"""What operators use: tokens, status, metrics, and the rescue of a catalog."""

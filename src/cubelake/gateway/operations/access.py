@@ -1,0 +1,91 @@
+"""Who a token names, and revocations, which spread from site to site."""
+
+import asyncio
+import contextlib
+import functools
+import math
+
+from cubelake.catalog.records import Revoke
+from cubelake.errors import Unauthorized, Unavailable
+from cubelake.gateway.other_sites.routes import ask_site
+from cubelake.gateway.site import Site
+from cubelake.security import tokens
+from cubelake.security.tokens import Identity
+from cubelake.transport import Call
+
+KNOWN_TOKENS = 10_000
+
+
+class MergeRevocations(Call[None]):
+    tokens: dict[str, float]
+
+
+def revocation_name(scope: str | None, token_id: str | None, subject: str | None) -> str:
+    """With a site as its scope, a revocation touches only tokens that are confined to that site."""
+    name = f"subject:{subject}" if token_id is None else f"id:{token_id}"
+    return name if scope is None else f"site:{scope}/{name}"
+
+
+class Access:
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        verify = functools.partial(tokens.verify, site.credentials.secret)
+        self._verify = verify
+        self._signed = functools.lru_cache(KNOWN_TOKENS)(lambda token: verify(token, 0.0))
+        site.handlers[MergeRevocations] = self._merge
+
+    def identify(self, token: str) -> Identity:
+        identity: Identity = self._signed(token)
+        if (now := self._site.nodes.now()) >= identity.expires:
+            self._verify(token, now)
+        if not self._site.catalog.ready:
+            raise Unavailable(f"the site's catalog is not available: {self._site.catalog.trouble}")
+        revoked = self._site.view.revoked
+        for scope in {None, identity.site}:
+            since = revoked.get(revocation_name(scope, None, identity.subject), -1.0)
+            if identity.issued <= since or revocation_name(scope, identity.id, None) in revoked:
+                raise Unauthorized(f"the token of {identity.subject!r} was revoked")
+        return identity
+
+    def fingerprint(self) -> tuple[int, float]:
+        revoked = self._site.view.revoked
+        return len(revoked), math.fsum(revoked.values())
+
+    async def time_of_issue(self, subject: str, site: str | None) -> float:
+        """By the site's clocks, as last heard and so never ahead of them."""
+        names = [revocation_name(scope, None, subject) for scope in (None, site)]
+        return await self._after_revocations(names, self._site.nodes.now())
+
+    async def revoke(self, name: str) -> list[str]:
+        """Returns the sites that could not be told yet. They are told when they return."""
+        nodes = self._site.nodes
+        # Never behind the site's clocks, each of which was read at most a round trip earlier.
+        latest = nodes.now() + max((node.round_trip for node in nodes.up()), default=0.0)
+        when = await self._after_revocations([name], latest)
+        await self._site.catalog.propose(Revoke({name: when}))
+        sites = list(self._site.config.sites)
+        told = await asyncio.gather(*[self._tell(site, {name: when}) for site in sites])
+        return [site for site, heard in zip(sites, told, strict=True) if not heard]
+
+    async def spread_revocations(self) -> None:
+        revoked = self._site.view.revoked
+        for name in self._site.config.sites if revoked and self._site.gateways.leads() else ():
+            theirs = [link.presence for link in self._site.gateways.partners(name)]
+            if any(p and p.revocations != self.fingerprint() for p in theirs):
+                await self._tell(name, dict(revoked))
+
+    async def _after_revocations(self, names: list[str], when: float) -> float:
+        """So that revoking, issuing and revoking again keep their order, however quick."""
+        revoked = (await self._site.catalog.sync()).revoked
+        return max(when, *(math.nextafter(revoked.get(name, 0.0), math.inf) for name in names))
+
+    async def _tell(self, name: str, revoked: dict[str, float]) -> bool:
+        with contextlib.suppress(Unavailable):
+            await ask_site(self._site, name, MergeRevocations(revoked), expected=1.0)
+            return True
+        return False
+
+    async def _merge(self, call: MergeRevocations, body: memoryview) -> None:
+        known = self._site.view.revoked
+        if news := {name: at for name, at in call.tokens.items() if at > known.get(name, -1.0)}:
+            await self._site.catalog.propose(Revoke(news))

@@ -1,0 +1,188 @@
+"""The site's health, for operators."""
+
+import asyncio
+
+from cubelake.catalog.supervisor.coordinator import statuses
+from cubelake.catalog.view import View
+from cubelake.errors import Unavailable
+from cubelake.gateway.site import Site
+from cubelake.gateway.upkeep.janitor import Janitor
+from cubelake.gateway.upkeep.upgrade import upgrade_waits_for
+from cubelake.gateway.writing.parts import project_staged_for
+from cubelake.layout.sealed import site_code
+from cubelake.membership.gateways import PARTNERS, GatewayLink, Presence
+from cubelake.membership.node_link import NodeLink
+from cubelake.protocol.status import (
+    CatalogStatus,
+    FailingJob,
+    LinkStatus,
+    MemberStatus,
+    NodeStatus,
+    ProjectUse,
+    SiteStatus,
+)
+from cubelake.runtime import runtime
+from cubelake.security import tls
+from cubelake.security.tokens import Identity, is_member
+from cubelake.transport import Peer
+
+CATALOG_WAIT = 1.0
+STEPS_FORECAST_AFRESH = 50_000
+FORECAST_KEPT = 300.0  # seconds, for more steps than that
+
+
+def project_use(view: View, project: str) -> ProjectUse:
+    simulations = view.count_by_project().get(project, 0)
+    return ProjectUse(project, view.use_of(project), view.quotas.get(project), simulations)
+
+
+class Reporter:
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._forecast: tuple[float, float | None] = 0.0, None  # until when, and its date
+        self._certificate_end = tls.certificate_end(site.config, site.gateway)
+        self._supervisors = [
+            Peer(member.name, member.host, member.control_port, site.credentials)
+            for member in site.config.sites[site.name].members
+        ]
+
+    async def status(self, janitor: Janitor, ingest_lag: float, reader: Identity) -> SiteStatus:
+        site = self._site
+        available, members = await asyncio.gather(self._catalog_answers(), self._members())
+        view, now, last_step = site.view, site.nodes.now(), site.catalog.last_step
+        view = view.narrowed(reader.sees)
+        manages = reader.role == "admin" and reader.site in (None, site.name)
+        names = sorted(view.count_by_project().keys() | view.quotas.keys())
+        presences = [link.presence for link in site.gateways.siblings if link.up and link.presence]
+        keepers: list[Janitor | Presence] = [janitor, *presences]
+        up = {node.name for node in site.nodes.up()}
+        disks = {node: disk for disk, node in site.nodes.by_disk.items()}
+        unchecked = len(site.nodes.blank()) + sum(
+            len(up.intersection(k.unwatched)) for k in keepers
+        )
+        missing = view.missing_copies({d for n, d in disks.items() if n.up}, site.nodes.copies)
+        live, unsealed = view.live_bytes(), site.view.unsealed_bytes()
+        known = [one.losses for one in keepers if one.losses]
+        losses = max(known, key=lambda one: (one.fields, one.faulty_copies))
+        return SiteStatus(
+            site=site.name,
+            gateway=site.gateway,
+            time=now,
+            catalog=CatalogStatus(
+                available=available,
+                index=view.index,
+                checkpoint=site.catalog.checkpointed,
+                streams=view.count_streams(),
+                live_steps=view.count_live_steps(),
+                pending_steps=sum(
+                    is_member(reader.sees, project_staged_for(s)) for s in view.staged
+                ),
+                volumes=len(view.volumes),
+                members=members,
+                format=site.catalog.format,
+                lake=view.lake or None,
+                streams_to_reread=len(view.unread),
+                upgrade_waits_for=upgrade_waits_for(site),
+                trouble=None if available else site.catalog.trouble,
+            ),
+            nodes=[self._node(node, disks.get(node), now) for node in site.nodes.all.values()],
+            links=[
+                self._link(name, link)
+                for name, links in site.gateways.by_site.items()
+                for link in links
+                if link.serving or name == site.name or len(site.gateways.partners(name)) < PARTNERS
+            ],
+            missing_copies=missing + losses.faulty_copies,
+            repairs_waiting=sum(one.repairs_waiting for one in keepers) + unchecked,
+            repairs_sweeping=sum(one.repairs_sweeping for one in keepers),
+            since_last_step=None if last_step is None else runtime().monotonic() - last_step,
+            ingest_lag=ingest_lag,
+            copies=site.nodes.copies,
+            certificate_end=self._certificate_end,
+            lost_fields=losses.fields,
+            lost_streams=[
+                name for name in losses.streams if not view.closed or view.simulation(name)
+            ],
+            failing_jobs=self._failing_jobs(discreet=not manages and self._has_secrets(reader)),
+            projects=[project_use(view, n) for n in names if manages or n in reader.projects],
+            intake=view.intake(now),
+            full_at=self._full_at(now),
+            live_bytes=live,
+            unsealed_bytes=unsealed,
+            unsealed_share=min(1.0, unsealed / max(1, live)),
+            code=site_code(site.nodes.health(), site.nodes.copies)
+            if site.settings.sealing
+            else None,
+        )
+
+    def _has_secrets(self, reader: Identity) -> bool:
+        return bool(self._site.view.narrowed(reader.sees).closed)
+
+    def _full_at(self, now: float) -> float | None:
+        """A new byte of GRIB is taken to need as much disk as those held do, on average."""
+        view, nodes = self._site.view, self._site.nodes
+        if view.count_live_steps() > STEPS_FORECAST_AFRESH and now < self._forecast[0]:
+            return self._forecast[1]
+        up = nodes.up()
+        free = sum(node.free for node in up if node.name not in view.draining)
+        used = sum(node.vitals.used - node.vitals.aside for node in up if node.vitals)
+        held = view.live_bytes()
+        growth = max(used / held, 1.0) if held and used else nodes.copies
+        self._forecast = now + FORECAST_KEPT, view.full_at(now, free / growth) if up else None
+        return self._forecast[1]
+
+    def _failing_jobs(self, *, discreet: bool) -> list[FailingJob]:
+        """An error may name any simulation."""
+        site = self._site
+        failures = {site.gateway: site.background.failures.current()}
+        failures |= {
+            g.name: g.presence.failures for g in site.gateways.siblings if g.up and g.presence
+        }
+        failures |= {node.name: node.vitals.failures for node in site.nodes.up() if node.vitals}
+        return [
+            FailingJob(name, job, "an admin can see why" if discreet else error)
+            for name, own in failures.items()
+            for job, error in own.items()
+        ]
+
+    async def _catalog_answers(self) -> bool:
+        try:
+            async with asyncio.timeout(CATALOG_WAIT):
+                await self._site.catalog.sync()
+        except (Unavailable, TimeoutError):
+            return False
+        return True
+
+    async def _members(self) -> list[MemberStatus]:
+        return [
+            MemberStatus(peer.name, heard.serving and heard.audited, heard.note)
+            if heard
+            else MemberStatus(peer.name, False, "it does not answer")
+            for peer, heard in zip(
+                self._supervisors, await statuses(self._supervisors), strict=True
+            )
+        ]
+
+    def _link(self, site: str, link: GatewayLink) -> LinkStatus:
+        agrees = link.agrees_on(self._site.config_fingerprint)
+        return LinkStatus(site, link.name, link.serving, link.round_trip, agrees)
+
+    def _node(self, node: NodeLink, disk: str | None, now: float) -> NodeStatus:
+        view, vitals = self._site.view, node.vitals
+        return NodeStatus(
+            name=node.name,
+            up=node.up and disk is not None,
+            domain=node.domain,
+            draining=node.name in view.draining,
+            volumes=len(view.volumes_on.get(disk or "", ())),
+            used_bytes=vitals.used if vitals else 0,
+            free_bytes=node.free,
+            damaged_volumes=len(vitals.damaged) if vitals else 0,
+            clock_offset=vitals.clock + runtime().monotonic() - node.heard - now if vitals else 0.0,
+            counters=vitals.counters if vitals else {},
+            trouble=None if node.up else node.trouble,
+            disk=disk,
+            refused=node.refusal if node.reported else None,
+            aside_bytes=vitals.aside if vitals else 0,
+            held_volumes=vitals.held if vitals else 0,
+        )

@@ -1,0 +1,1 @@
+"""How a gateway reaches other sites, and what it hears from them in the background."""

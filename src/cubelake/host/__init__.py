@@ -1,0 +1,1 @@
+"""What any process needs of its host: buffers, files, child processes, logs and packages."""

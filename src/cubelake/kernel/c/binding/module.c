@@ -1,0 +1,183 @@
+/* The Python binding. The package's Python files check arguments and word the errors. */
+#include "binding.h"
+#include "fields/build.h"
+#include "common/crc32c.h"
+#include "sums/sums.h"
+
+/* Under contention, getting the GIL back takes longer than indexing a message of this size. */
+#define SMALL_MESSAGE (16 << 10)
+#define QUICK_CHECKSUM (256 << 10) /* or than a checksum of this size */
+
+static PyThreadState *release_gil_if(bool worthwhile) {
+    return worthwhile ? PyEval_SaveThread() : NULL;
+}
+
+static void regain_gil(PyThreadState *state) {
+    if (state) PyEval_RestoreThread(state);
+}
+
+static PyObject *index_of(Layout *layout, const Py_buffer *message) {
+    PyThreadState *state = release_gil_if(message->len > QUICK_CHECKSUM);
+    plan_index(layout, message->buf, message->len);
+    regain_gil(state);
+    uint8_t *bytes;
+    PyObject *index = new_bytes(layout->length, &bytes);
+    if (!index) return NULL;
+    state = release_gil_if(message->len > SMALL_MESSAGE || layout->header.cells > SMALL_MESSAGE);
+    BuildResult result = build_index(layout, message->buf, bytes);
+    regain_gil(state);
+    if (result == BUILT) return index;
+    Py_DECREF(index);
+    if (result == BUILD_NO_MEMORY) return PyErr_NoMemory();
+    return fail(result == BITMAP_DISAGREES ? "the bitmap disagrees with the count of packed values"
+                                           : "the CCSDS data are corrupt or cut short");
+}
+
+static PyObject *py_build_index(PyObject *module, PyObject *args) {
+    Py_buffer message;
+    unsigned char kind, bits, flags;
+    unsigned short block_size, interval;
+    unsigned cells, count, spacing;
+    double reference;
+    short binary_scale, decimal_scale;
+    unsigned long long data_offset, data_length, bitmap_offset;
+    if (!PyArg_ParseTuple(args, "y*bbbHHIIdhhIKKK", &message, &kind, &bits, &flags, &block_size,
+                          &interval, &cells, &count, &reference, &binary_scale, &decimal_scale,
+                          &spacing, &data_offset, &data_length, &bitmap_offset))
+        return NULL;
+    Layout layout = {.header = {INDEX_VERSION, kind, bits, flags, block_size, interval, cells,
+                                count, reference, binary_scale, decimal_scale, spacing,
+                                data_offset, data_length, bitmap_offset}};
+    PyObject *index = index_of(&layout, &message);
+    PyBuffer_Release(&message);
+    return index;
+}
+
+static PyObject *py_seal(PyObject *module, PyObject *args) {
+    Py_buffer index;
+    if (!PyArg_ParseTuple(args, "y*", &index)) return NULL;
+    PyObject *seal = (size_t)index.len < sizeof(IndexHeader)
+                         ? fail("the index is shorter than its header")
+                         : PyLong_FromUnsignedLong(index_seal(index.buf));
+    PyBuffer_Release(&index);
+    return seal;
+}
+
+static PyObject *run_batch(Batch *batch) {
+    PyObject *tile = new_bytes(tile_capacity(batch->fields, batch->cells), &batch->tile);
+    if (!tile) return NULL;
+    ExtractResult result;
+    Py_BEGIN_ALLOW_THREADS
+    result = extract_batch(batch);
+    Py_END_ALLOW_THREADS
+    if (result != EXTRACTED) {
+        Py_DECREF(tile);
+        return fail_extraction(result);
+    }
+    if (_PyBytes_Resize(&tile, batch->tile_length) < 0) return NULL;
+    return Py_BuildValue("NK", tile, (unsigned long long)batch->read_bytes);
+}
+
+static PyObject *py_extract(PyObject *module, PyObject *args) {
+    HeldBatch held;
+    Py_buffer ranges;
+    Py_ssize_t cells;
+    if (!PyArg_ParseTuple(args, BATCH_FORMAT "y*n", BATCH_BUFFERS(held), &ranges, &cells))
+        return NULL;
+    Batch batch = batch_of(&held);
+    batch.ranges = ranges.buf;
+    batch.range_count = ranges.len / sizeof(Range);
+    batch.cells = cells;
+    PyObject *answer = run_batch(&batch);
+    release_batch(&held);
+    PyBuffer_Release(&ranges);
+    return answer;
+}
+
+static PyObject *py_decode_tile(PyObject *module, PyObject *args) {
+    Py_buffer tile, out, spans;
+    Py_ssize_t rows, cells;
+    if (!PyArg_ParseTuple(args, "y*w*nny*", &tile, &out, &rows, &cells, &spans)) return NULL;
+    Matrix matrix = {out.buf, rows, cells};
+    DecodeResult result;
+    Py_BEGIN_ALLOW_THREADS
+    result = tile_decode(tile.buf, tile.len, &matrix, spans.buf, spans.len / sizeof(Span));
+    Py_END_ALLOW_THREADS
+    RELEASE(&tile, &out, &spans);
+    switch (result) {
+    case DECODED: Py_RETURN_NONE;
+    case DECODE_NO_MEMORY: return PyErr_NoMemory();
+    case UNKNOWN_ENCODING: return fail("its encoding is unknown to this version");
+    case SHAPE_DISAGREES: return fail("its rows and cells do not fit their place in the answer");
+    default: return fail("it is damaged or cut short");
+    }
+}
+
+static PyObject *py_region_sums(PyObject *module, PyObject *args) {
+    Py_buffer values, columns, weights, bounds, scratch, totals, areas, hard;
+    Py_ssize_t width;
+    if (!PyArg_ParseTuple(args, "y*ny*y*y*w*w*w*w*", &values, &width, &columns, &weights, &bounds,
+                          &scratch, &totals, &areas, &hard))
+        return NULL;
+    Entries entries = {columns.len ? columns.buf : NULL, weights.buf, bounds.buf,
+                       bounds.len / sizeof(int64_t) - 1};
+    Py_BEGIN_ALLOW_THREADS
+    region_sums(values.buf, hard.len, width, &entries, scratch.buf, totals.buf, areas.buf,
+                hard.buf);
+    Py_END_ALLOW_THREADS
+    RELEASE(&values, &columns, &weights, &bounds, &scratch, &totals, &areas, &hard);
+    Py_RETURN_NONE;
+}
+
+static PyObject *py_run_sums(PyObject *module, PyObject *args) {
+    Py_buffer values, bounds, out;
+    Py_ssize_t width;
+    int squares;
+    if (!PyArg_ParseTuple(args, "y*ny*pw*", &values, &width, &bounds, &squares, &out)) return NULL;
+    bool exact;
+    Py_BEGIN_ALLOW_THREADS
+    exact = run_sums(values.buf, width, bounds.buf, bounds.len / sizeof(int64_t) - 1, squares,
+                     out.buf);
+    Py_END_ALLOW_THREADS
+    RELEASE(&values, &bounds, &out);
+    return PyBool_FromLong(exact);
+}
+
+static PyObject *py_series_tile(PyObject *module, PyObject *args) {
+    Py_buffer floats;
+    TileHeader header;
+    uint8_t *room;
+    if (!PyArg_ParseTuple(args, "y*", &floats)) return NULL;
+    memcpy(&header, floats.buf, sizeof header);
+    PyObject *tile = new_bytes(series_capacity(&header), &room);
+    if (tile) {
+        PyThreadState *state = release_gil_if(floats.len > QUICK_CHECKSUM);
+        size_t length = write_series(floats.buf, room);
+        regain_gil(state);
+        _PyBytes_Resize(&tile, length);
+    }
+    PyBuffer_Release(&floats);
+    return tile;
+}
+
+static PyMethodDef methods[] = {
+    {"series_tile", py_series_tile, METH_VARARGS, NULL},
+    {"build_index", py_build_index, METH_VARARGS, NULL},
+    {"seal", py_seal, METH_VARARGS, NULL},
+    {"extract", py_extract, METH_VARARGS, NULL},
+    {"decode_tile", py_decode_tile, METH_VARARGS, NULL},
+    {"run_sums", py_run_sums, METH_VARARGS, NULL},
+    {"region_sums", py_region_sums, METH_VARARGS, NULL},
+    {NULL, NULL, 0, NULL},
+};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
+
+PyMODINIT_FUNC PyInit__native(void) {
+    crc32c_init();
+    ccsds_init();
+    strips_init();
+    PyObject *module = PyModule_Create(&definition);
+    if (module && PyModule_AddFunctions(module, sheet_methods) < 0) Py_CLEAR(module);
+    return module;
+}

@@ -1,0 +1,285 @@
+/* The Python binding of the sealed form. */
+#include "binding.h"
+#include "sheets/sheet_takers.h"
+#include "sheets/sheet_write.h"
+
+#define PIECE_WIDTH 6
+#define PART_WIDTH 8 /* a piece, its fate and its first field */
+
+static PyObject *py_read_headers(PyObject *module, PyObject *args) {
+    HeldBatch held;
+    Py_buffer headers;
+    if (!PyArg_ParseTuple(args, BATCH_FORMAT "w*", BATCH_BUFFERS(held), &headers)) return NULL;
+    Batch batch = batch_of(&held);
+    Py_BEGIN_ALLOW_THREADS
+    read_headers(&batch, headers.buf);
+    Py_END_ALLOW_THREADS
+    release_batch(&held);
+    PyBuffer_Release(&headers);
+    Py_RETURN_NONE;
+}
+
+/* The slab's chunks, with SLACK, in what `take(length)` returns. */
+static PyObject *chunks_of(Slab *slab, PyObject *take) {
+    Py_buffer room;
+    PyObject *chunks = PyObject_CallFunction(take, "n", (Py_ssize_t)(slab_length(slab) + SLACK));
+    if (!chunks || PyObject_GetBuffer(chunks, &room, PyBUF_WRITABLE) < 0) {
+        Py_XDECREF(chunks);
+        return NULL;
+    }
+    Py_BEGIN_ALLOW_THREADS
+    write_chunks(slab, room.buf);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&room);
+    return chunks;
+}
+
+static void release_workspace(PyObject *capsule) {
+    Growing *records = PyCapsule_GetPointer(capsule, "workspace");
+    free(records->at);
+    free(records);
+}
+
+/* Memory that serves slab after slab, since fresh pages cost more than filling them. */
+static PyObject *py_new_workspace(PyObject *module, PyObject *args) {
+    Growing *records = calloc(1, sizeof *records);
+    return records ? PyCapsule_New(records, "workspace", release_workspace) : PyErr_NoMemory();
+}
+
+static int workspace_in(PyObject *capsule, Growing **records) {
+    if ((*records = PyCapsule_GetPointer(capsule, "workspace"))) (*records)->length = 0;
+    return *records != NULL;
+}
+
+static PyObject *py_write_fields(PyObject *module, PyObject *args) {
+    HeldBatch held;
+    Py_buffer headers, cursors, sums, sheet, run_ends;
+    Py_ssize_t first, pieces;
+    Growing *records;
+    unsigned seed;
+    PyObject *take;
+    if (!PyArg_ParseTuple(args, BATCH_FORMAT "y*w*w*O&y*Innw*O", BATCH_BUFFERS(held), &headers,
+                          &cursors, &sums, workspace_in, &records, &sheet, &seed, &first, &pieces,
+                          &run_ends, &take))
+        return NULL;
+    Batch batch = batch_of(&held);
+    Slab slab = {sheet.buf, seed, first, pieces, run_ends.buf, sums.len ? sums.buf : NULL,
+                 *records};
+    bool made;
+    Py_BEGIN_ALLOW_THREADS
+    made = slab_of_fields(&slab, &batch, headers.buf, cursors.buf);
+    Py_END_ALLOW_THREADS PyObject *chunks = !made ? PyErr_NoMemory()
+                                            : memchr(batch.statuses, STATUS_DAMAGED, batch.fields)
+                                                ? Py_NewRef(Py_None)
+                                                : chunks_of(&slab, take);
+    *records = slab.records;
+    slab_free(&slab);
+    release_batch(&held);
+    RELEASE(&headers, &cursors, &sums, &sheet, &run_ends);
+    return chunks;
+}
+
+static PyObject *py_write_integers(PyObject *module, PyObject *args) {
+    Py_buffer integers, sheet, run_ends;
+    Py_ssize_t cells, first, pieces;
+    unsigned seed;
+    PyObject *take;
+    if (!PyArg_ParseTuple(args, "y*ny*Innw*O", &integers, &cells, &sheet, &seed, &first, &pieces,
+                          &run_ends, &take))
+        return NULL;
+    Slab slab = {sheet.buf, seed, first, pieces, run_ends.buf};
+    bool made;
+    Py_BEGIN_ALLOW_THREADS
+    made = slab_of_integers(&slab, integers.buf, cells);
+    Py_END_ALLOW_THREADS
+    PyObject *chunks = made ? chunks_of(&slab, take) : PyErr_NoMemory();
+    free(slab.records.at);
+    slab_free(&slab);
+    RELEASE(&integers, &sheet, &run_ends);
+    return chunks;
+}
+
+typedef struct {
+    SealedVolume volume;
+    Py_buffer tables[5];
+} HeldVolume;
+
+static void release_volume(PyObject *capsule) {
+    HeldVolume *held = PyCapsule_GetPointer(capsule, NULL);
+    for (size_t i = 0; i < 5; i++) PyBuffer_Release(held->tables + i);
+    PyMem_Free(held);
+}
+
+static PyObject *py_open_volume(PyObject *module, PyObject *args) {
+    HeldVolume *held = PyMem_Calloc(1, sizeof *held);
+    if (!held) return PyErr_NoMemory();
+    Py_buffer *table = held->tables;
+    int fd;
+    unsigned seed;
+    long long start, stop, offset;
+    if (!PyArg_ParseTuple(args, "iILLLy*y*y*y*y*", &fd, &seed, &start, &stop, &offset, table,
+                          table + 1, table + 2, table + 3, table + 4)) {
+        PyMem_Free(held);
+        return NULL;
+    }
+    held->volume = (SealedVolume){fd,           seed,         start,        stop,
+                                  offset,       table[0].buf, table[0].len / sizeof(Stretch),
+                                  table[1].buf, table[2].buf, table[3].buf, table[4].buf};
+    return PyCapsule_New(held, NULL, release_volume);
+}
+
+/* Looks each piece's volume up in a dict of objects with a `handle`. Returns a list that keeps
+ * those alive, and their files open. */
+static PyObject *find_parts(Reading *reading, PyObject *volumes, const Py_buffer *pieces) {
+    static PyObject *name;
+    if (!name && !(name = PyUnicode_InternFromString("handle"))) return NULL;
+    PyObject *kept = PyList_New(0);
+    const int64_t *piece = pieces->buf, *end = piece + pieces->len / sizeof *piece;
+    const SealedVolume *held = NULL;
+    for (; kept && piece < end; piece += PIECE_WIDTH) {
+        if (piece == pieces->buf || *piece != piece[-PIECE_WIDTH]) {
+            PyObject *number = PyLong_FromLongLong(*piece);
+            PyObject *volume = number ? PyDict_GetItemWithError(volumes, number) : NULL;
+            PyObject *handle =
+                volume && !PyList_Append(kept, volume) ? PyObject_GetAttr(volume, name) : NULL;
+            held = handle ? PyCapsule_GetPointer(handle, NULL) : NULL;
+            Py_XDECREF(number);
+            Py_XDECREF(handle);
+        }
+        if (piece[2] < 0 || piece[4] < 1 || (piece[2] | piece[3] | piece[4]) >> 31)
+            fail("a piece's position, count or stride is out of range");
+        if (PyErr_Occurred())
+            Py_CLEAR(kept);
+        else
+            add_parts(reading, piece, held);
+    }
+    if (kept) make_jobs(reading);
+    return kept;
+}
+
+/* `first`, which it takes over, then the spans that were served, the other parts, the wanted
+ * ranges and the bytes read. */
+static PyObject *outcome_of(const Reading *reading, PyObject *first) {
+    const Part *parts = reading->parts.at;
+    Growing spans = {0}, others = {0};
+    bool room = !reading->out_of_memory && room_in(&spans, 0) && room_in(&others, 0);
+    for (size_t i = 0; room && i < COUNT_OF(reading->parts, Part); i++) {
+        int64_t span[] = {parts[i].row, parts[i].count};
+        int64_t *next = (int64_t *)((uint8_t *)spans.at + spans.length);
+        if (parts[i].fate != SERVED)
+            room = push(&others, parts + i, PART_WIDTH * sizeof(int64_t));
+        else if (spans.length && next[-2] + next[-1] == span[0])
+            next[-1] += span[1];
+        else
+            room = push(&spans, span, sizeof span);
+    }
+    const Growing *wanted = &reading->wanted;
+    PyObject *outcome =
+        !room ? PyErr_NoMemory()
+              : Py_BuildValue("Oy#y#y#K", first, spans.at, spans.length, others.at, others.length,
+                              wanted->length ? wanted->at : "", wanted->length,
+                              (unsigned long long)reading->read_bytes);
+    free(spans.at);
+    free(others.at);
+    Py_DECREF(first);
+    return outcome;
+}
+
+static PyObject *py_locate(PyObject *module, PyObject *args) {
+    PyObject *volumes;
+    Py_buffer pieces;
+    Reading reading = {0};
+    long long plane;
+    if (!PyArg_ParseTuple(args, "O!y*L", &PyDict_Type, &volumes, &pieces, &plane)) return NULL;
+    reading.plane = plane;
+    PyObject *kept = find_parts(&reading, volumes, &pieces);
+    PyObject *outcome = kept ? outcome_of(&reading, Py_NewRef(Py_None)) : NULL;
+    Py_XDECREF(kept);
+    reading_free(&reading);
+    PyBuffer_Release(&pieces);
+    return outcome;
+}
+
+static PyObject *tile_of(Tiling *tiling, const Py_buffer *ranges, PyObject *take) {
+    const uint64_t *edge = ranges->buf, *end = edge + ranges->len / sizeof *edge;
+    for (uint64_t before = 0; edge < end; before = *edge++)
+        if (*edge < before || *edge > UINT32_MAX)
+            return fail("ranges must be ascending, disjoint and within a field");
+    choose_cells(tiling, ranges->buf, ranges->len / sizeof(Range));
+    size_t capacity = plan_tile(tiling), length;
+    Py_buffer room;
+    PyObject *tile = PyObject_CallFunction(take, "n", (Py_ssize_t)capacity), *outcome = NULL;
+    if (tile && PyObject_GetBuffer(tile, &room, PyBUF_WRITABLE) == 0) {
+        Py_BEGIN_ALLOW_THREADS
+        length = make_tile(tiling, room.buf);
+        Py_END_ALLOW_THREADS
+        PyBuffer_Release(&room);
+        PyObject *used = PySequence_GetSlice(tile, 0, length);
+        if (used) outcome = outcome_of(&tiling->reading, used);
+    }
+    Py_XDECREF(tile);
+    return outcome;
+}
+
+static PyObject *py_sealed_tile(PyObject *module, PyObject *args) {
+    PyObject *volumes, *take;
+    Py_buffer pieces, patches, ranges;
+    long long plane;
+    if (!PyArg_ParseTuple(args, "O!y*y*y*LO", &PyDict_Type, &volumes, &pieces, &patches, &ranges,
+                          &plane, &take))
+        return NULL;
+    Tiling tiling = {{patches.buf, patches.len / sizeof(Fetched), plane}};
+    PyObject *kept = find_parts(&tiling.reading, volumes, &pieces);
+    PyObject *outcome = kept ? tile_of(&tiling, &ranges, take) : NULL;
+    Py_XDECREF(kept);
+    tiling_free(&tiling);
+    RELEASE(&pieces, &patches, &ranges);
+    return outcome;
+}
+
+static PyObject *py_restore(PyObject *module, PyObject *args) {
+    PyObject *volumes;
+    Py_buffer pieces, patches, destinations;
+    long long start, stop;
+    if (!PyArg_ParseTuple(args, "O!y*y*w*LL", &PyDict_Type, &volumes, &pieces, &patches,
+                          &destinations, &start, &stop))
+        return NULL;
+    Restoring restoring = {
+        {patches.buf, patches.len / sizeof(Fetched)}, {start, stop}, destinations.buf};
+    PyObject *kept = find_parts(&restoring.reading, volumes, &pieces), *outcome = NULL;
+    if (kept) {
+        Py_BEGIN_ALLOW_THREADS
+        restore_fields(&restoring);
+        Py_END_ALLOW_THREADS
+        outcome = outcome_of(&restoring.reading, Py_NewRef(Py_None));
+    }
+    Py_XDECREF(kept);
+    reading_free(&restoring.reading);
+    RELEASE(&pieces, &patches, &destinations);
+    return outcome;
+}
+
+static PyObject *py_read_ranges(PyObject *module, PyObject *args) {
+    int fd;
+    Py_buffer ranges, out;
+    if (!PyArg_ParseTuple(args, "iy*w*", &fd, &ranges, &out)) return NULL;
+    bool read;
+    Py_BEGIN_ALLOW_THREADS
+    read = read_ranges(fd, ranges.buf, ranges.len / (2 * sizeof(int64_t)), out.buf);
+    Py_END_ALLOW_THREADS
+    RELEASE(&ranges, &out);
+    return PyBool_FromLong(read);
+}
+
+PyMethodDef sheet_methods[] = {
+    {"read_headers", py_read_headers, METH_VARARGS, NULL},
+    {"new_workspace", py_new_workspace, METH_NOARGS, NULL},
+    {"write_fields", py_write_fields, METH_VARARGS, NULL},
+    {"write_plane", py_write_integers, METH_VARARGS, NULL},
+    {"open_volume", py_open_volume, METH_VARARGS, NULL},
+    {"locate", py_locate, METH_VARARGS, NULL},
+    {"sealed_tile", py_sealed_tile, METH_VARARGS, NULL},
+    {"restore", py_restore, METH_VARARGS, NULL},
+    {"read_ranges", py_read_ranges, METH_VARARGS, NULL},
+    {NULL, NULL, 0, NULL},
+};

@@ -1,0 +1,98 @@
+/* A sheet of the sealed form: fields of one grid, stored piece by piece. A piece's chunk has a
+ * record for each row, in runs that are checksummed apart. docs/sealed-form.md has the format. */
+#pragma once
+
+#include "common/bitpack.h"
+#include "common/crc32c.h"
+#include "fields/index.h"
+#include "common/scaling.h"
+
+#define MOST_ROWS 1024
+#define MOST_PIECE_CELLS 8192
+#define GROUP_VALUES 32 /* share a base and a width, where a row is not CCSDS */
+#define LONG_RECORD 255 /* in place of a record's length, which then follows in 4 bytes */
+#define SUMMED_CELLS 64 /* in a small block of the block sums */
+
+typedef struct {
+    int64_t cells; /* 0 if only ecCodes can decode its fields */
+    int64_t piece_cells, band_pieces;
+    int64_t rows, run_rows;
+    int64_t first_row, first_chunk; /* in the volume's tables */
+    int64_t planes;                 /* of block sums: the sheets that follow this one */
+} Sheet;
+
+/* How a row's records are coded. Rows are compared by these 8 bytes. */
+typedef struct __attribute__((packed)) {
+    uint8_t kind, bits, has_bitmap, ccsds_flags;
+    uint16_t ccsds_block_size, ccsds_interval;
+} Coding;
+
+#define PLANE_CODING ((Coding){KIND_SIMPLE, 32})
+
+typedef struct {
+    double reference;
+    int16_t binary_scale, decimal_scale;
+    uint32_t greatest; /* of its integers, in a sheet with block sums */
+    Coding coding;
+} SheetRow;
+
+typedef struct __attribute__((packed)) {
+    uint32_t checksum; /* of the run's place, its length and its records */
+    uint32_t length;
+} RunHeader;
+
+typedef struct {
+    const uint8_t *at; /* with SLACK */
+    size_t length;
+} Bytes;
+
+INLINE size_t runs_in(const Sheet *sheet) { return divide_up(sheet->rows, sheet->run_rows); }
+
+INLINE size_t cells_in(const Sheet *sheet, size_t piece) {
+    return MIN(sheet->piece_cells, sheet->cells - (int64_t)piece * sheet->piece_cells);
+}
+
+/* `run` points at its header. */
+INLINE uint32_t sealed_run_checksum(uint32_t seed, const Sheet *sheet, size_t piece, size_t number,
+                                    const uint8_t *run, size_t length) {
+    uint64_t place = (sheet->first_chunk + piece) * MOST_ROWS + number;
+    return crc32c(crc32c(seed, &place, sizeof place), run + 4, 4 + length);
+}
+
+INLINE Scaling row_scaling(const SheetRow *row) {
+    return (Scaling){row->reference, row->binary_scale, row->decimal_scale, !row->coding.bits};
+}
+
+/* Appends bits `start` to `stop` of `data`. */
+INLINE void copy_bits(BitWriter *writer, const uint8_t *data, uint64_t start, uint64_t stop) {
+    BitWriter own = *writer;
+    for (; start + 56 <= stop; start += 56) write_bits(&own, bits_from(data, start) >> 8, 56);
+    if (start < stop)
+        write_bits(&own, bits_from(data, start) >> (64 - (stop - start)), stop - start);
+    *writer = own;
+}
+
+/* An array that grows. It starts zeroed, always has SLACK, and ends with free(at). */
+typedef struct {
+    void *at;
+    size_t length, capacity; /* in bytes */
+} Growing;
+
+/* Room for so many more bytes, or NULL. The length is unchanged. */
+static inline void *room_in(Growing *array, size_t more) {
+    if (array->length + more + SLACK > array->capacity) {
+        size_t capacity = MAX(array->length + more + SLACK, 2 * array->capacity);
+        void *moved = realloc(array->at, capacity);
+        if (!moved) return NULL;
+        array->at = moved, array->capacity = capacity;
+    }
+    return (uint8_t *)array->at + array->length;
+}
+
+static inline bool push(Growing *array, const void *item, size_t size) {
+    void *room = room_in(array, size);
+    if (room) memcpy(room, item, size), array->length += size;
+    return room;
+}
+
+#define COUNT_OF(array, Type) ((array).length / sizeof(Type))

@@ -1,0 +1,390 @@
+#define _GNU_SOURCE
+#define _FILE_OFFSET_BITS 64
+#include "sheet_read.h"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/uio.h>
+
+#include "fields/pieces.h"
+
+#define LONGEST_EXTENT (128 << 10) /* of several chunks; stays in the processor's cache */
+#define WORTH_A_TABLE (96 << 10)   /* bytes that looking up a few runs must save */
+#define HARMLESS_GAP (8 << 10)     /* which a cold disk reads faster than it skips */
+/* One read: whole chunks that adjoin, or some runs of one. */
+typedef struct {
+    int64_t start, length;
+    size_t first_piece, pieces;
+} Extent;
+
+static void add(Reading *reading, Growing *array, const void *item, size_t size) {
+    reading->out_of_memory |= !push(array, item, size);
+}
+
+/* The first stretch that ends after this address. */
+static const Stretch *find_stretch(const SealedVolume *held, int64_t column, int64_t position) {
+    const Stretch *low = held->stretches, *high = low + held->stretch_count;
+    while (low < high) {
+        const Stretch *middle = low + (high - low) / 2;
+        if (middle->column < column ||
+            (middle->column == column && middle->position + middle->count <= position))
+            low = middle + 1;
+        else
+            high = middle;
+    }
+    return low < held->stretches + held->stretch_count && low->column == column ? low : NULL;
+}
+
+void add_parts(Reading *reading, const int64_t *piece, const SealedVolume *held) {
+    Part rest = {piece[0], piece[1], piece[2], piece[3], piece[4], piece[5], ABSENT, 0, held};
+    while (rest.count > 0) {
+        const Stretch *stretch = held ? find_stretch(held, rest.column, rest.position) : NULL;
+        Part part = rest;
+        if (stretch) {
+            bool inside = stretch->position <= rest.position;
+            int64_t edge = stretch->position + inside * stretch->count;
+            part.count = MIN(rest.count, (edge - rest.position - 1) / rest.stride + 1);
+            const Sheet *sheet = held->sheets + stretch->sheet;
+            if (inside && reading->plane <= sheet->planes) {
+                part.sheet = sheet;
+                part.first_field =
+                    sheet->first_row + stretch->row + rest.position - stretch->position;
+                part.fate = sheet->cells ? WAITING : ONLY_WHOLE;
+            }
+        }
+        add(reading, &reading->parts, &part, sizeof part);
+        rest.count -= part.count, rest.row += part.count, rest.position += part.count * rest.stride;
+    }
+}
+
+#define ORDER_BY(field) \
+    if (one->field != other->field) return one->field < other->field ? -1 : 1
+
+static int compare_parts(const void *a, const void *b) {
+    const Part *one = a, *other = b;
+    ORDER_BY(volume);
+    ORDER_BY(fate);
+    ORDER_BY(first_field);
+    ORDER_BY(row);
+    return 0;
+}
+
+static int compare_fetched(const void *a, const void *b) {
+    const Fetched *one = a, *other = b;
+    ORDER_BY(volume);
+    ORDER_BY(start);
+    ORDER_BY(length);
+    return 0;
+}
+
+void make_jobs(Reading *reading) {
+    Part *part = reading->parts.at;
+    size_t count = COUNT_OF(reading->parts, Part);
+    if (count) qsort(part, count, sizeof *part, compare_parts);
+    for (size_t at = 0; at < count;) {
+        if (part[at].fate != WAITING) {
+            at++;
+            continue;
+        }
+        const Sheet *own = part[at].sheet, *sheet = own + reading->plane;
+        Job job = {part + at, 0, 0, part[at].held, sheet};
+        job.first_run = (part[at].first_field - own->first_row) / sheet->run_rows;
+        for (; at < count && part[at].sheet == own && part[at].volume == job.parts->volume &&
+               job.row_count + part[at].count <= MOST_ROWS;
+             at++) {
+            size_t last = part[at].first_field + (part[at].count - 1) * part[at].stride;
+            job.stop_run = MAX(job.stop_run, (last - own->first_row) / sheet->run_rows + 1);
+            job.part_count++, job.row_count += part[at].count;
+        }
+        add(reading, &reading->jobs, &job, sizeof job);
+    }
+}
+
+/* Ranges that will be read soon, told to the disk so that cold reads overlap. */
+typedef struct {
+    int fd;
+    int64_t start, stop;
+} Announcer;
+
+static void flush(Announcer *announcer) {
+#ifdef POSIX_FADV_WILLNEED
+    if (announcer->stop > announcer->start)
+        posix_fadvise(announcer->fd, announcer->start, announcer->stop - announcer->start,
+                      POSIX_FADV_WILLNEED);
+#endif
+    announcer->start = announcer->stop;
+}
+
+static void announce(Announcer *announcer, int64_t start, int64_t length) {
+    if (start < announcer->start || start > announcer->stop + HARMLESS_GAP ||
+        announcer->start == announcer->stop || start + length > announcer->start + LONGEST_EXTENT) {
+        flush(announcer);
+        announcer->start = announcer->stop = start;
+    }
+    announcer->stop = MAX(announcer->stop, start + length);
+}
+
+/* Consecutive fields share pages, and threads that bring in the same ones at once spin on a lock.
+ */
+#define MANY_RANGES 1024
+static pthread_mutex_t announcing_many = PTHREAD_MUTEX_INITIALIZER;
+
+/* False unless the page cache has all of it. Until then, announcing would only cost time. */
+static bool read_cached(int fd, int64_t offset, size_t length, void *to) {
+#ifdef RWF_NOWAIT
+    return preadv2(fd, &(struct iovec){to, length}, 1, offset, RWF_NOWAIT) == (ssize_t)length;
+#else
+    return false;
+#endif
+}
+
+bool read_ranges(int fd, const int64_t *ranges, size_t count, uint8_t *out) {
+    for (; count > 1 && read_cached(fd, ranges[0], ranges[1], out); ranges += 2, count--)
+        out += ranges[1];
+    Announcer announcer = {fd};
+    if (count > MANY_RANGES) pthread_mutex_lock(&announcing_many);
+    for (size_t i = 0; count > 1 && i < count; i++)
+        announce(&announcer, ranges[2 * i], ranges[2 * i + 1]);
+    flush(&announcer);
+    if (count > MANY_RANGES) pthread_mutex_unlock(&announcing_many);
+    for (size_t i = 0; i < count; out += ranges[2 * i++ + 1])
+        if (!read_fully(fd, ranges[2 * i], ranges[2 * i + 1], out)) return false;
+    return true;
+}
+
+static const Fetched *find_patch(const Reading *reading, const Job *job, Extent extent) {
+    Fetched key = {job->parts->volume, extent.start, extent.length};
+    if (!reading->patch_count) return NULL;
+    return bsearch(&key, reading->patches, reading->patch_count, sizeof key, compare_fetched);
+}
+
+static void want(Reading *reading, Job *job, Extent extent, bool damaged) {
+    Fetched wanted = {job->parts->volume, extent.start, extent.length, damaged};
+    if (extent.length) add(reading, &reading->wanted, &wanted, sizeof wanted);
+    job->waiting = true;
+}
+
+static bool is_local(const SealedVolume *held, Extent extent) {
+    return held->start <= extent.start && extent.start + extent.length <= held->stop;
+}
+
+static int64_t offset_of(const SealedVolume *held, Extent extent) {
+    return extent.start - held->start + held->offset;
+}
+
+/* Wants it unless it is in the local file, or has come from elsewhere. */
+static void require(Reading *reading, Job *job, Extent extent) {
+    if (extent.length && !is_local(job->held, extent) && !find_patch(reading, job, extent))
+        want(reading, job, extent, false);
+}
+
+/* All that this job and the later ones will read of their own files. */
+static void announce_rest(Reading *reading, const Job *job, size_t first) {
+    const Extent *extents = reading->extents.at;
+    bool many = job->stop_extent - first > MANY_RANGES;
+    if (many) pthread_mutex_lock(&announcing_many);
+    for (; job < (Job *)reading->jobs.at + COUNT_OF(reading->jobs, Job); job++) {
+        Announcer announcer = {job->held->fd};
+        for (size_t i = MAX(first, job->first_extent); !job->waiting && i < job->stop_extent; i++)
+            if (is_local(job->held, extents[i]))
+                announce(&announcer, offset_of(job->held, extents[i]), extents[i].length);
+        flush(&announcer);
+    }
+    if (many) pthread_mutex_unlock(&announcing_many);
+    reading->announced = true;
+}
+
+/* Of one that was required. `number` is its place among the extents, or SIZE_MAX for a table.
+ * It is wanted again if the disk fails. */
+static bool load(Reading *reading, Job *job, Extent extent, size_t number, void *to) {
+    const Fetched *patch = find_patch(reading, job, extent);
+    int64_t offset = offset_of(job->held, extent);
+    reading->read_bytes += extent.length;
+    if (patch) return memcpy(to, (const void *)(intptr_t)patch->detail, extent.length);
+    if (number != SIZE_MAX && !reading->announced) {
+        if (read_cached(job->held->fd, offset, extent.length, to)) return true;
+        announce_rest(reading, job, number);
+    }
+    if (read_fully(job->held->fd, offset, extent.length, to)) return true;
+    return want(reading, job, extent, true), false;
+}
+
+static Extent chunk_of(const Job *job, size_t piece) {
+    size_t chunk = job->sheet->first_chunk + piece;
+    return (Extent){job->held->chunk_starts[chunk], job->held->chunk_lengths[chunk], piece, 1};
+}
+
+/* Where a run starts in each chunk of a piece's band. Empty for the first run, and past the last.
+ */
+static Extent table_of(const Job *job, size_t piece, size_t run) {
+    const Sheet *sheet = job->sheet;
+    size_t first = piece - piece % sheet->band_pieces;
+    size_t count =
+        MIN((size_t)sheet->band_pieces, divide_up(sheet->cells, sheet->piece_cells) - first);
+    Extent last = chunk_of(job, first + count - 1);
+    int64_t length = run && run < runs_in(sheet) ? count * sizeof(uint32_t) : 0;
+    return (Extent){last.start + last.length + ((int64_t)run - 1) * length, length, first, count};
+}
+
+static void distrust_tables(Reading *reading, Job *job, size_t piece) {
+    want(reading, job, table_of(job, piece, job->first_run), true);
+    want(reading, job, table_of(job, piece, job->stop_run), true);
+}
+
+static void plan_runs(Reading *reading, Job *job, const size_t *pieces, size_t count) {
+    size_t band = job->sheet->band_pieces;
+    Announcer announcer = {job->held->fd};
+    for (size_t i = 0; i < count; i++) {
+        if (i && pieces[i] / band == pieces[i - 1] / band) continue;
+        for (size_t end = 0; end < 2; end++) {
+            Extent table = table_of(job, pieces[i], end ? job->stop_run : job->first_run);
+            require(reading, job, table);
+            if (table.length && is_local(job->held, table))
+                announce(&announcer, offset_of(job->held, table), table.length);
+        }
+    }
+    flush(&announcer);
+    uint32_t *starts = room_in(&reading->bytes, 2 * band * sizeof *starts);
+    reading->out_of_memory |= !starts;
+    if (job->waiting || !starts) return;
+    for (size_t i = 0; i < count;) {
+        Extent one = table_of(job, pieces[i], job->first_run);
+        Extent other = table_of(job, pieces[i], job->stop_run);
+        bool sound = load(reading, job, one, SIZE_MAX, starts) &
+                     load(reading, job, other, SIZE_MAX, starts + band);
+        for (; i < count && pieces[i] < one.first_piece + one.pieces; i++) {
+            if (!sound) continue;
+            Extent extent = chunk_of(job, pieces[i]);
+            int64_t start = one.length ? starts[pieces[i] - one.first_piece] : 0;
+            int64_t stop =
+                other.length ? starts[band + pieces[i] - one.first_piece] : extent.length;
+            if (!(sound = start < stop && stop <= extent.length))
+                distrust_tables(reading, job, pieces[i]);
+            extent.start += start, extent.length = stop - start;
+            if (sound) add(reading, &reading->extents, &extent, sizeof extent);
+        }
+    }
+}
+
+static void plan_chunks(Reading *reading, Job *job, const size_t *pieces, size_t count) {
+    for (size_t i = 0; i < count;) {
+        Extent extent = chunk_of(job, pieces[i]);
+        for (i++; i < count && pieces[i] == pieces[i - 1] + 1; i++) {
+            Extent next = chunk_of(job, pieces[i]);
+            if (next.start != extent.start + extent.length ||
+                extent.length + next.length > LONGEST_EXTENT)
+                break;
+            extent.length += next.length, extent.pieces++;
+        }
+        add(reading, &reading->extents, &extent, sizeof extent);
+    }
+}
+
+static void plan(Reading *reading, Job *job, const Taker *taker) {
+    uint64_t bytes = 0, runs = runs_in(job->sheet), spanned = job->stop_run - job->first_run;
+    reading->pieces.length = 0;
+    for (size_t piece = 0, hint = 0;
+         (piece = taker->next_piece(reading, job->sheet, piece, &hint)) != SIZE_MAX; piece++) {
+        add(reading, &reading->pieces, &piece, sizeof piece);
+        bytes += chunk_of(job, piece).length;
+    }
+    size_t count = COUNT_OF(reading->pieces, size_t);
+    job->by_table = 2 * spanned <= runs && bytes / runs * (runs - spanned) > WORTH_A_TABLE;
+    job->first_extent = COUNT_OF(reading->extents, Extent);
+    (job->by_table ? plan_runs : plan_chunks)(reading, job, reading->pieces.at, count);
+    job->stop_extent = COUNT_OF(reading->extents, Extent);
+    if (job->waiting) return;
+    for (size_t i = job->first_extent; i < job->stop_extent; i++)
+        require(reading, job, ((Extent *)reading->extents.at)[i]);
+}
+
+INLINE bool find_records(const uint8_t *at, const uint8_t *end, size_t rows, Bytes *records) {
+    for (size_t row = 0; row < rows; row++) {
+        size_t length = *at++;
+        if (__builtin_expect(length == LONG_RECORD, 0)) length = load_little(at, 4), at += 4;
+        if (at > end || length > (size_t)(end - at)) return false;
+        records[row] = (Bytes){at, length};
+        at += length;
+    }
+    return at == end;
+}
+
+/* Verifies the runs that are `needed`, and finds their records. */
+static bool open_chunk(const Job *job, size_t piece, Bytes chunk, const bool *needed,
+                       Bytes *records) {
+    const Sheet *sheet = job->sheet;
+    for (size_t run = job->by_table ? job->first_run : 0; run < job->stop_run; run++) {
+        RunHeader header;
+        memcpy(&header, chunk.at, sizeof header);
+        size_t length = sizeof header + header.length, first = run * sheet->run_rows;
+        if (length > chunk.length) return false;
+        if (needed[run] &&
+            (header.checksum !=
+                 sealed_run_checksum(job->held->seed, sheet, piece, run, chunk.at, header.length) ||
+             !find_records(chunk.at + sizeof header, chunk.at + length,
+                           MIN((size_t)sheet->run_rows, sheet->rows - first), records + first)))
+            return false;
+        chunk.at += length, chunk.length -= length;
+    }
+    return true;
+}
+
+static void list_rows(Reading *reading, const Job *job, bool *needed) {
+    uint16_t *row = reading->rows;
+    unsigned shift = __builtin_ctzll(job->sheet->run_rows);
+    memset(needed, 0, job->stop_run);
+    for (const Part *part = job->parts; part < job->parts + job->part_count; part++) {
+        size_t first = part->first_field - part->sheet->first_row, stride = part->stride;
+        for (int64_t i = 0, count = part->count; i < count; i++) *row++ = first + i * stride;
+    }
+    for (size_t i = 0; i < job->row_count; i++) needed[reading->rows[i] >> shift] = true;
+}
+
+/* Goes on past damage, so that all of it is wanted at once. */
+static void execute(Reading *reading, Job *job, const Taker *taker) {
+    bool needed[MOST_ROWS];
+    Bytes records[MOST_ROWS];
+    list_rows(reading, job, needed);
+    taker->open(reading, job);
+    for (size_t i = job->first_extent; i < job->stop_extent; i++) {
+        Extent extent = ((Extent *)reading->extents.at)[i];
+        uint8_t *bytes = room_in(&reading->bytes, extent.length);
+        if (!bytes) {
+            reading->out_of_memory = job->waiting = true;
+            break;
+        }
+        if (!load(reading, job, extent, i, bytes)) continue;
+        Bytes chunk = {bytes, 0};
+        for (size_t piece = extent.first_piece; piece < extent.first_piece + extent.pieces;
+             piece++) {
+            chunk.at += chunk.length;
+            chunk.length = job->by_table ? extent.length : chunk_of(job, piece).length;
+            start_piece(reading->decoder, job->sheet, piece);
+            if (!open_chunk(job, piece, chunk, needed, records) ||
+                !(job->waiting || taker->take(reading, job, piece, records))) {
+                want(reading, job, extent, true);
+                if (job->by_table) distrust_tables(reading, job, piece);
+                break;
+            }
+        }
+    }
+    taker->close(reading, job, !job->waiting);
+    for (size_t i = 0; !job->waiting && i < job->part_count; i++) job->parts[i].fate = SERVED;
+}
+
+void run_jobs(Reading *reading, const Taker *taker) {
+    Job *jobs = reading->jobs.at;
+    size_t count = COUNT_OF(reading->jobs, Job);
+    reading->out_of_memory |= !(reading->decoder = malloc(sizeof(Decoder)));
+    for (size_t i = 0; i < count && !reading->out_of_memory; i++)
+        if (!jobs[i].waiting) plan(reading, jobs + i, taker);
+    for (size_t i = 0; i < count && !reading->out_of_memory; i++)
+        if (!jobs[i].waiting) execute(reading, jobs + i, taker);
+}
+
+void reading_free(Reading *reading) {
+    Growing *arrays[] = {&reading->parts,   &reading->jobs,   &reading->wanted,
+                         &reading->extents, &reading->pieces, &reading->bytes};
+    for (size_t i = 0; i < sizeof arrays / sizeof *arrays; i++) free(arrays[i]->at);
+    free(reading->decoder);
+}

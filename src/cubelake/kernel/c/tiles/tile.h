@@ -1,0 +1,80 @@
+/* Tiles: rows of values as they travel. docs/kernel.md describes the format. */
+#pragma once
+
+#include "common/scaling.h"
+
+typedef enum { TILE_FLOAT = 1, TILE_PACKED = 2, TILE_STRIPS = 3, TILE_SERIES = 4 } Encoding;
+
+/* Zeros that end a tile of strips, so that its last records can be read by whole vectors. */
+#define STRIPS_PADDING SLACK
+
+typedef struct __attribute__((packed)) {
+    uint8_t encoding;
+    uint32_t rows;
+    uint32_t cells;
+} TileHeader;
+
+/* A packed row starts with this. Its flags say what follows. */
+typedef struct __attribute__((packed)) {
+    uint8_t flags;
+    uint8_t width;
+    int16_t binary_scale;
+    int16_t decimal_scale;
+} RowHeader;
+
+enum {
+    ROW_WIDE_REFERENCE = 1,
+    ROW_BASE = 2,
+    ROW_MASK = 4,
+    ROW_HOLES = 8,
+    ROW_CONSTANT = 16,
+    ROW_ALL_FLAGS = 31,
+};
+
+/* The cells cut from one field. */
+typedef struct {
+    Scaling scaling;
+    const uint32_t *integers; /* of the present cells; unused in a constant field */
+    size_t present;
+    const uint8_t *mask; /* unused if all cells are present */
+} Row;
+
+typedef struct {
+    TileHeader header;
+    uint8_t *start, *at;
+} TileWriter;
+
+size_t tile_capacity(size_t rows, size_t cells);
+TileWriter tile_start(uint8_t *buffer, size_t cells);
+void tile_add(TileWriter *tile, const Row *row);
+size_t tile_finish(TileWriter *tile);
+
+/* Writes a row's header and reference, and returns where they end. */
+uint8_t *add_scaling(uint8_t *start, const Scaling *scaling);
+
+/* Makes a tile of series from a whole tile of floats, and returns its length. */
+size_t series_capacity(const TileHeader *header);
+size_t write_series(const uint8_t *floats, uint8_t *tile);
+
+/* Consecutive rows of a matrix. */
+typedef struct {
+    int64_t first, count;
+} Span;
+
+typedef struct {
+    double *values;
+    size_t rows, cells;
+} Matrix;
+
+typedef enum {
+    DECODED,
+    DECODE_NO_MEMORY,
+    UNKNOWN_ENCODING,
+    SHAPE_DISAGREES,
+    TILE_DAMAGED,
+} DecodeResult;
+
+void strips_init(void);
+
+DecodeResult tile_decode(const uint8_t *tile, size_t length, const Matrix *out, const Span *spans,
+                         size_t span_count);

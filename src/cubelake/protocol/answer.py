@@ -1,0 +1,163 @@
+"""The frames of an answer, as they travel from gateway to client.
+
+An answer is a Share from each site, then Values or Messages in any order,
+then End or Failure. A later Share from the same site replaces the earlier one and all
+that was sent under it. A site that End does not list is withdrawn whole.
+
+A reduced answer has a Basis, and Partials for values. A later Basis replaces all before it.
+"""
+
+import struct
+from typing import NamedTuple
+
+import msgspec
+
+from cubelake.errors import Missing, Problem
+from cubelake.model.field import GridSpec, Variable
+from cubelake.model.reduction import Reduction
+from cubelake.protocol.api import Sighting
+from cubelake.protocol.job import JobGround, PartialHead
+
+CONTENT_TYPE = "application/vnd.cubelake.frames.v1"
+PREFIX = struct.Struct("<II")  # bytes of MessagePack header, bytes of body
+
+
+class Cells(msgspec.Struct, array_like=True):
+    """The cells cut from one grid. Columns of values are distinct cells in storage order."""
+
+    count: int
+    index: bytes  # int64 for each column: the cell's place in the field
+    latitude: bytes  # float64 for each column
+    longitude: bytes
+    order: bytes | None = None  # int64 columns in the order asked, duplicates kept
+    areas: bytes | None = None  # on an unstructured grid, float64 m² for each column
+    grid: GridSpec | None = None  # for an area, and in a listing of keys
+    rim: bytes | None = None  # there, float64 latitudes and then longitudes of the cells around
+    blend: "Blend | None" = None
+
+
+class Blend(msgspec.Struct, array_like=True):
+    """How a client interpolates the columns to the places that were asked for."""
+
+    method: str
+    places: Cells  # their `index` is on the grid asked for, or -1
+    nearest: bytes  # int32 column for each place; -1 if it is off the grid
+    corners: bytes  # int32 [place, corner] columns; none for the method `nearest`
+    weights: bytes  # float64, alike
+
+
+class Series(msgspec.Struct, array_like=True, omit_defaults=True):
+    """One variable of one stream. Its fields are consecutive rows of its grid's matrix."""
+
+    variable: Variable
+    stream: str
+    timeline: int  # in Share.timelines: the moments delivered, ascending
+    expired: int  # in Share.timelines: the moments asked for that have expired
+    cadence: int  # in Share.cadences
+    row: int  # the first
+    context: int = -1  # in Share.contexts
+    precedence: int = 0  # under `join`: of two series that hold a time, the lower is taken
+    own_keys: dict[str, str] | None = None  # under `join`: the stored values that it replaced
+
+
+class Context(NamedTuple):
+    """Packed moments, in any order, at and around the times asked. Expired ones count."""
+
+    own: bytes  # of a variable, in all its streams
+    others: bytes  # of those streams, where the variable lacks some
+
+
+class Reach(msgspec.Struct, array_like=True):
+    """What a reduction takes of each field of one grid."""
+
+    columns: int  # the cells
+    seconds: float  # of a node's work
+    regions: int = 0  # if it is over an area
+    shares: bytes = b""  # float64 share of each region that is on the grid, unless all are 1
+    grid: GridSpec | None = None  # from which the client can list a region's cells
+
+
+class Share(msgspec.Struct, tag="share"):
+    """What one site holds of a request, in one snapshot."""
+
+    site: str
+    series: list[Series] = []
+    timelines: list[bytes] = []  # Moments.pack()
+    cadences: list[bytes] = []  # Cadence.pack(), of all that the series ever held
+    contexts: list[Context] = []
+    holes: list[Sighting] = []  # members or levels that are not stored, though siblings are
+    rows: dict[str, int] = {}  # of each grid's matrix, by gridspec
+    cells: dict[str, Cells] = {}  # by gridspec; empty unless values follow
+    whole_bytes: int = 0  # about the size of these fields as GRIB
+    # For each key of the request that matched nothing here, values that the site does hold.
+    alternatives: dict[str, list[str]] = {}
+    reach: dict[str, Reach] = {}  # by gridspec, for a reduction
+    off_grid: dict[str, str] = {}  # why the feature takes nothing from a grid
+
+
+class Values(msgspec.Struct, tag="values"):
+    """The body is a tile, whose rows belong at `spans` of one grid's matrix."""
+
+    site: str
+    grid: str
+    spans: bytes  # int64 (first row, count) pairs
+
+
+class Partials(msgspec.Struct, tag="partials"):
+    """Results of a reduction, and states of the groups that one site could not finish."""
+
+    flow: int
+    heads: list[PartialHead]
+    fields: int  # that went into them
+    ground: JobGround | None = None  # if some states are yet to be reduced over an area
+
+
+class Messages(msgspec.Struct, tag="messages"):
+    """The body is whole GRIB messages, end to end, one for each row of `spans`."""
+
+    site: str
+    grid: str
+    spans: bytes
+    lengths: bytes  # int64 for each row
+
+
+class Omission(msgspec.Struct, array_like=True):
+    """Rows that were announced and are not part of the answer, such as a second site's twins."""
+
+    site: str
+    series: int
+    rows: bytes | None = None  # int64, counted within the series; None for all of it
+
+
+class Basis(msgspec.Struct, tag="basis"):
+    """All that the plan of a reduction follows from."""
+
+    reduction: Reduction
+    points: bool  # whether the feature is
+    shares: list[Share]  # without their cells
+    omitted: list[Omission] = []
+    sightings: list[Sighting] = []  # of the sites that are silent
+    lacking: bool = False  # some key that was asked for is not delivered
+
+
+class End(msgspec.Struct, tag="end"):
+    sites: list[str]
+    missing: list[Missing] = []
+    omitted: list[Omission] = []
+    site_bytes: int = 0  # received from other sites
+    read_bytes: int = 0  # read by storage nodes
+    snapshot: str | None = None  # for `as_of`; None while a site uses format 1
+
+
+class Failure(msgspec.Struct, tag="failure"):
+    problem: Problem
+
+
+Frame = Share | Basis | Values | Partials | Messages | End | Failure
+decode_header = msgspec.msgpack.Decoder(Frame).decode
+
+
+def frame_head(frame: Frame, body_length: int = 0) -> bytes:
+    """All of a frame but its body."""
+    header = msgspec.msgpack.encode(frame)
+    return PREFIX.pack(len(header), body_length) + header

@@ -1,0 +1,120 @@
+"""Fields that a site announced and then could not read: they leave the answer, and are listed."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+import msgspec
+import numpy as np
+
+from cubelake.errors import Missing
+from cubelake.model.arrays import Flags
+from cubelake.model.field import SOFT_KEYS
+from cubelake.model.moments import Moments
+from cubelake.model.pieces import rows_of
+from cubelake.protocol.answer import Omission, Series, Share
+from cubelake.query.completeness.compact import boxes, merge_missing
+from cubelake.query.completeness.verdict import Verdict
+from cubelake.query.selection import column
+
+LOST, UNREACHABLE = "lost", "unreachable"
+Place = tuple[str, int]  # a site, and a series of its Share
+
+
+class Gap(msgspec.Struct, array_like=True):
+    """Rows of one grid's matrix."""
+
+    grid: str
+    spans: bytes
+    reason: str  # lost, uncovered, or unreachable if a node that may hold them did not answer
+
+
+def with_gaps(verdict: Verdict, shares: list[Share], gaps: dict[str, list[Gap]]) -> Verdict:
+    """`gaps` are by site. Another site's copy of a key takes a gap's place."""
+    if not any(gaps.values()):
+        return verdict
+    by_site = {share.site: share for share in shares}
+    unread: dict[Place, dict[str, Flags]] = defaultdict(dict)
+    for share in shares:
+        found = list(_by_series(share, gaps.get(share.site, [])))
+        for number, reason, rows in [*found, *_rest_of_steps(share, found)]:
+            unread[share.site, number][reason] = rows
+    omitted: dict[Place, Flags] = {}
+
+    def omitted_at(place: Place) -> Flags:
+        if place not in omitted:
+            share = by_site[place[0]]
+            omitted[place] = np.zeros(len(_moments(share, share.series[place[1]])), bool)
+        return omitted[place]
+
+    def unread_at(place: Place) -> Flags:
+        none = np.zeros_like(omitted_at(place))
+        return np.any([none, *unread.get(place, {}).values()], axis=0)
+
+    for one in verdict.omitted:
+        which = slice(None) if one.rows is None else np.frombuffer(one.rows, "<i8")
+        omitted_at((one.site, one.series))[which] = True
+    for twin in verdict.twins:
+        a, b = (twin.site_a, twin.series_a), (twin.site_b, twin.series_b)
+        swap = (unread_at(a) & ~omitted_at(a))[twin.rows_a] & ~unread_at(b)[twin.rows_b]
+        omitted_at(a)[twin.rows_a[swap]], omitted_at(b)[twin.rows_b[swap]] = True, False
+        neither = unread_at(a)[twin.rows_a] & unread_at(b)[twin.rows_b]  # Both sites are named.
+        omitted_at(a)[twin.rows_a[neither]] = omitted_at(b)[twin.rows_b[neither]] = False
+    missing = []
+    for (site, number), reasons in unread.items():
+        for reason, rows in sorted(reasons.items()):  # A lost field is listed as that alone.
+            missing += _spell(by_site[site], number, rows & ~omitted_at((site, number)), reason)
+            omitted_at((site, number))[rows] = True
+    omissions = [
+        Omission(*place, None if rows.all() else np.flatnonzero(rows).astype("<i8").tobytes())
+        for place, rows in omitted.items()
+        if rows.any()
+    ]
+    return Verdict(verdict.missing + merge_missing(missing), omissions, [], verdict.hints)
+
+
+def _by_series(share: Share, gaps: list[Gap]) -> Iterator[tuple[int, str, Flags]]:
+    """Each series that has a gap, the reason, and which of its rows."""
+    spans: dict[tuple[str, str], list[bytes]] = defaultdict(list)
+    for gap in gaps:
+        spans[gap.grid, gap.reason].append(gap.spans)
+    for (grid, reason), own in spans.items():
+        unread = np.zeros(share.rows[grid], bool)
+        unread[rows_of(b"".join(own))] = True
+        for number, series in enumerate(share.series):
+            if series.variable.key["gridspec"] == grid:
+                rows = unread[series.row :][: len(_moments(share, series))]
+                if rows.any():
+                    yield number, reason, rows
+
+
+def _rest_of_steps(
+    share: Share, found: list[tuple[int, str, Flags]]
+) -> Iterator[tuple[int, str, Flags]]:
+    """A step is seen whole or not at all, so one unreachable field takes its step with it."""
+    steps: dict[str, list[np.ndarray]] = defaultdict(list)
+    for number, reason, rows in found:
+        if reason == UNREACHABLE:
+            steps[share.series[number].stream].append(_pairs(share, share.series[number])[rows])
+    for number, series in enumerate(share.series):
+        if series.stream in steps:
+            rows = np.isin(_pairs(share, series), np.concatenate(steps[series.stream]))
+            yield number, UNREACHABLE, rows
+
+
+def _pairs(share: Share, series: Series) -> np.ndarray:
+    moments = _moments(share, series)
+    return moments.base + 1j * moments.lead  # exact, and something that numpy can sort
+
+
+def _moments(share: Share, series: Series) -> Moments:
+    return Moments.unpack(share.timelines[series.timeline])
+
+
+def _spell(share: Share, number: int, rows: Flags, reason: str) -> list[Missing]:
+    if not rows.any():
+        return []
+    series = share.series[number]
+    moments = _moments(share, series)[rows]
+    key = {name: value for name, value in series.variable.key.items() if name not in SOFT_KEYS}
+    times = boxes({axis: column(axis, moments) for axis in series.variable.axes})
+    return [Missing(key | box.key, reason, box.moments, share.site) for box in times]

@@ -1,0 +1,249 @@
+"""One value of one key: every way that people spell it, and the one way that it is stored."""
+
+import calendar
+import re
+import reprlib
+from collections.abc import Callable
+from datetime import UTC, date, datetime, timedelta
+from decimal import Decimal
+from functools import lru_cache
+
+from cubelake.errors import BadRequest
+from cubelake.model.moments import DAY, duration_text, time_key
+from cubelake.query.parse.synonyms import SYNONYMS
+
+EPOCH_DAY = date(1970, 1, 1).toordinal()
+FIRST_DAY, LAST_DAY = date.min.toordinal() - EPOCH_DAY, date.max.toordinal() - EPOCH_DAY
+LONGEST_STEP = 2**36  # seconds; keeps all arithmetic on moments inside int64
+
+KEY_ALIASES = {
+    "level": "levelist",
+    "leve": "levelist",
+    "levels": "levelist",
+    "levellist": "levelist",
+    "parameter": "param",
+    "parameters": "param",
+    "paramid": "param",
+    "shortname": "param",
+    "levtyp": "levtype",
+    "leveltype": "levtype",
+    "dates": "date",
+    "times": "time",
+    "steps": "step",
+    "realisation": "realization",
+}
+LONG_NAMES = {
+    "type": {
+        "analysis": "an",
+        "forecast": "fc",
+        "control forecast": "cf",
+        "perturbed forecast": "pf",
+        "ensemble mean": "em",
+        "ensemble standard deviation": "es",
+        "first guess": "fg",
+    },
+    "levtype": {
+        "surface": "sfc",
+        "pressure level": "pl",
+        "pressure levels": "pl",
+        "model level": "ml",
+        "model levels": "ml",
+        "height level": "hl",
+        "height levels": "hl",
+        "potential temperature": "pt",
+        "potential vorticity": "pv",
+    },
+    "class": {"operations": "od", "operational": "od", "research": "rd", "era5": "ea"},
+    "domain": {"global": "g", "globe": "g"},
+}
+NUMERIC_KEYS = frozenset(
+    {"levelist", "number", "realization", "generation", "frequency", "direction", "channel"}
+    | {"method", "system", "fcmonth", "iteration", "anoffset", "levelend", "percentile"}
+)
+_CASED_KEYS = ("expver", "gridspec")
+_MONTHS = "january february march april may june july august september october november december"
+_MONTH_NUMBERS = {
+    spelled: number
+    for number, name in enumerate(_MONTHS.split(), 1)
+    for spelled in (name, name[:3])
+}
+_UNITS = {"w": 7 * DAY, "d": DAY, "h": 3600, "m": 60, "s": 1}
+_AMOUNT = r"[0-9]{1,12}(?:\.[0-9]{1,9})?"
+_DURATION = re.compile("".join(f"(?:({_AMOUNT}){unit})?" for unit in _UNITS))
+_UNIT_WORD = re.compile(r" ?(week|day|hour|minute|min|second|sec)s? ?")
+_NUMBER = re.compile(r"[+-]?(?:[0-9]{1,18}(?:\.[0-9]{0,24})?|\.[0-9]{1,24})(?:e[+-]?[0-9]{1,2})?")
+_INTEGER = re.compile(r"[+-]?[0-9]{1,18}")
+
+
+def bad_value(key: str, value: object, why: str) -> BadRequest:
+    shown = reprlib.repr(value) if isinstance(value, list | dict) else str(value)  # It may be huge.
+    return BadRequest(f"{shorten(key)}={shorten(shown)}: {why}")
+
+
+def shorten(text: str, limit: int = 80) -> str:
+    return text if len(text) <= limit else text[: limit - 3] + "..."
+
+
+def canonical_key(name: str) -> str:
+    name = name.strip().lower()
+    return KEY_ALIASES.get(name, name)
+
+
+def parse_integer(text: str) -> int | None:
+    return int(text) if _INTEGER.fullmatch(text) else None
+
+
+def parse_number(text: str) -> Decimal | None:
+    return Decimal(text) if _NUMBER.fullmatch(text) else None
+
+
+def number_text(number: Decimal) -> str:
+    return format(number.normalize(), "f") if number else "0"
+
+
+def parse_date(text: str, today: date | None = None) -> int:
+    """Days since 1970."""
+    try:
+        if match := re.fullmatch(r"([0-9]{4})([0-9]{2})([0-9]{2})", text) or re.fullmatch(
+            r"([0-9]{4})-([0-9]{1,2})-([0-9]{1,2})", text
+        ):
+            day = date(*map(int, match.groups()))
+        elif match := re.fullmatch(r"([0-9]{4})-([0-9]{3})", text):
+            year, nth = map(int, match.groups())
+            if not 1 <= nth <= 365 + calendar.isleap(year):
+                raise ValueError(f"{year} has no day {nth}")
+            day = date(year, 1, 1) + timedelta(nth - 1)
+        elif re.fullmatch(r"0|-[0-9]{1,6}", text):
+            day = (today or datetime.now(UTC).date()) + timedelta(int(text))
+        else:
+            raise ValueError("write 20200131, 2020-01-31, 2020-031, 0 (today) or -1 (yesterday)")
+    except (ValueError, OverflowError) as error:
+        raise bad_value("date", text, f"not a date: {error}") from None
+    return day.toordinal() - EPOCH_DAY
+
+
+def parse_time(text: str) -> int:
+    """Seconds since midnight. One or two digits are hours, three or four HHMM, six HHMMSS."""
+    match = (
+        re.fullmatch(r"([0-9]{1,2})(?::([0-9]{2})(?::([0-9]{2}))?)?", text)
+        or re.fullmatch(r"([0-9]{1,2})([0-9]{2})()", text)
+        or re.fullmatch(r"([0-9]{2})([0-9]{2})([0-9]{2})", text)
+    )
+    if match:
+        hour, minute, second = (int(part or 0) for part in match.groups())
+        if hour < 24 and minute < 60 and second < 60:
+            return hour * 3600 + minute * 60 + second
+    if (seconds := _seconds_with_units(text)) is not None and seconds < DAY and not seconds % 1:
+        return int(seconds)
+    raise bad_value("time", text, "not a time of day: write 6, 0600 or 06:00, up to 2359")
+
+
+def _seconds_with_units(text: str) -> Decimal | None:
+    if not text or not (match := _DURATION.fullmatch(text)):
+        return None
+    parts = zip(match.groups(), _UNITS.values(), strict=True)
+    seconds = sum((Decimal(amount) * unit for amount, unit in parts if amount), Decimal())
+    return seconds if seconds <= LONGEST_STEP else None
+
+
+def parse_duration(text: str) -> int | None:
+    """Whole seconds, from hours (`6`, `1.5`) or units (`1h30m`, `1:30`, `28d`); else None."""
+    text = re.sub(r"^([0-9]+):([0-5][0-9])$", r"\1h\2m", text)
+    seconds = _seconds_with_units(text + "h" if re.fullmatch(_AMOUNT, text) else text)
+    return None if seconds is None or seconds % 1 else int(seconds)
+
+
+def parse_step(text: str) -> int:
+    """Seconds. GRIB allows steps before the start."""
+    seconds = parse_duration(text.removeprefix("-"))
+    if seconds is None:
+        raise bad_value("step", text, "not a step: write hours (6), 30m, 1h30m or a period (0-24)")
+    return -seconds if text.startswith("-") else seconds
+
+
+def parse_year(text: str) -> int:
+    year = parse_integer(text)
+    if year is None or not 1 <= year <= 9999:
+        raise bad_value("year", text, "not a year from 1 to 9999")
+    return year
+
+
+def parse_month(text: str) -> int:
+    month = _MONTH_NUMBERS.get(text) or parse_integer(text)
+    if month is None or not 1 <= month <= 12:
+        raise bad_value("month", text, "not a month from 1 to 12")
+    return month
+
+
+AXIS_PARSERS: dict[str, Callable[[str], int]] = {
+    "date": parse_date,
+    "time": parse_time,
+    "step": parse_step,
+    "year": parse_year,
+    "month": parse_month,
+}
+
+
+def axis_text(axis: str, value: int) -> str:
+    """The inverse of `AXIS_PARSERS`."""
+    if axis in ("year", "month"):
+        return str(value)
+    if axis == "step":
+        return duration_text(value)
+    return time_key((axis,), value * DAY if axis == "date" else value, 0)[axis]
+
+
+def timespan_text(seconds: int) -> str:
+    text = duration_text(seconds)
+    return text if text[-1].isalpha() else text + "h"
+
+
+def canonical_value(key: str, value: object) -> str:
+    """How one value of `key` is stored. A short name stays a name: its id depends on the data."""
+    key, typed = canonical_key(key), str(value).strip()
+    text = typed.lower()
+    if not text:
+        raise bad_value(key, "", "the value is empty")
+    if key in AXIS_PARSERS:
+        return axis_text(key, AXIS_PARSERS[key](text))
+    if key == "expver" and re.fullmatch(r"[0-9]+", text):
+        return text.lstrip("0").zfill(4)
+    if key in _CASED_KEYS:
+        return typed
+    if key == "param" and (match := re.fullmatch(r"([0-9]{1,12})(?:\.([0-9]{1,3}))?", text)):
+        table = int(match[2] or 128)
+        return str(int(match[1]) + (0 if table == 128 else table * 1000))
+    if key == "timespan" and (seconds := parse_duration(text)) is not None:
+        return timespan_text(seconds)
+    if key in NUMERIC_KEYS and (number := parse_number(text)) is not None:
+        return number_text(number)
+    return LONG_NAMES[key].get(text, text) if key in LONG_NAMES else text
+
+
+@lru_cache(maxsize=65536)
+def fold(key: str, stored: str) -> str:
+    """The form in which values are compared, whichever way ingest spelled them."""
+    if not stored.strip():
+        return stored
+    value = canonical_value(key, stored)
+    if key == "expver":
+        return value.rjust(4, "0")
+    return SYNONYMS.get((key, value.lower()), value.lower())
+
+
+def parse_expiry(text: str, now: float) -> float:
+    """Seconds since 1970, from a lifetime (`28d`) or an ISO date-time, UTC unless it says so."""
+    text = text.strip()
+    short = _UNIT_WORD.sub(lambda word: word[1][0], text.lower())
+    if (seconds := _seconds_with_units(short)) is not None:
+        expiry = now + float(seconds)
+    else:
+        try:
+            when = datetime.fromisoformat(text)
+        except ValueError:
+            why = "write a lifetime (28d, 12h, 30m, 90s) or a time (2030-01-31T12:00:00Z)"
+            raise bad_value("expires", text, why) from None
+        expiry = (when if when.tzinfo else when.replace(tzinfo=UTC)).timestamp()
+    if expiry <= now:
+        raise bad_value("expires", text, "not in the future")
+    return expiry

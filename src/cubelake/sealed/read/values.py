@@ -1,0 +1,38 @@
+"""Cutting cells from sealed fields."""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from cubelake import kernel
+from cubelake.kernel import sheets
+from cubelake.model.arrays import Ints, aranges
+from cubelake.model.pieces import spans_of
+from cubelake.sealed.read.fetching import Part, Served, Task, until_served
+from cubelake.sealed.read.messages import each_message
+from cubelake.sealed.read.volume import Sealed
+
+
+def values(
+    volumes: Mapping[int, Sealed], pieces: Ints, ranges: Ints, plane: int = 0
+) -> Task[Served]:
+    """Tiles of these ranges of cells, or of a plane of block sums. `volumes` must be a dict."""
+    served = Served()
+    only_whole = yield from until_served(
+        lambda left, patches: sheets.cut_tile(volumes, left, patches, ranges, plane), pieces, served
+    )
+    if len(only_whole):
+        from cubelake.grib import decode  # ecCodes is slow to load, and most nodes never need it.
+
+        cells, cut = aranges(ranges[:, 0], ranges[:, 1] - ranges[:, 0]), {}
+
+        def take(row: int, message: memoryview) -> None:
+            if len(whole := decode(message)) <= cells.max(initial=-1):
+                raise ValueError("a range lies outside a field's cells")
+            cut[row] = whole[cells]
+
+        yield from each_message(volumes, only_whole, served, take)
+        if cut:
+            tile = kernel.float_tile(np.array(list(cut.values())))
+            served.parts.append(Part(spans_of(np.array(list(cut))), [tile]))
+    return served

@@ -1,0 +1,40 @@
+"""A sealed volume, open for reading."""
+
+import bisect
+from collections.abc import Sequence
+
+import numpy as np
+
+from cubelake.kernel import sheets
+from cubelake.model.arrays import Buffer, Ints
+from cubelake.sealed.head import WHOLE_GRID, Head, lay_out
+
+
+class Sealed:
+    """Bytes `start` to `stop` of its body lie at `offset` of `fd`. A read keeps it alive."""
+
+    def __init__(
+        self, head: Buffer, fd: int = -1, start: int = 0, stop: int = 0, offset: int = 0
+    ) -> None:
+        self.head = own = Head.decode(head)
+        body = lay_out(own)
+        self.fd, self.start, self.stop, self.offset = fd, start, stop, offset
+        self.note_starts = body.note_starts
+        self.fields = len(own.rows)
+        self.length = int(body.note_starts[-1])
+        self.memory = sum(table.nbytes for table in (*own[1:], body.chunk_starts))
+        tables = own.stretches, own.sheets, own.rows, body.chunk_starts, own.chunk_lengths
+        self.handle = sheets.open_volume(fd, own.seed, (start, stop, offset), tables)
+
+    def pieces(self, number: int) -> Ints:
+        """Of all its fields, by address."""
+        column, position, count = (self.head.stretches[n] for n in ("column", "position", "count"))
+        ones = np.ones_like(count)
+        return np.column_stack(
+            [number * ones, column, position, count, ones, count.cumsum() - count]
+        )
+
+
+def shard_of(cuts: Sequence[int], cell: int, cells: int) -> int:
+    """The data shard that nearly always has this cell, on a grid of so many."""
+    return bisect.bisect_right(cuts, cell * WHOLE_GRID // max(cells, 1))

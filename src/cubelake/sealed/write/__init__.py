@@ -1,0 +1,1 @@
+"""From GRIB messages to a sealed body, with proof that it gives them back."""

@@ -1,0 +1,244 @@
+"""Sealing a volume's fields."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import xxhash
+
+from cubelake import kernel
+from cubelake.kernel import StoredFields, sheets
+from cubelake.kernel.sheets import OPAQUE, ROW, Records, read_ranges
+from cubelake.model.arrays import Buffer, Ints
+from cubelake.sealed import notes
+from cubelake.sealed.errors import BadScratch, Unsealable
+from cubelake.sealed.head import NOTE, WHOLE_GRID, Body, Head, lay_out
+from cubelake.sealed.notes import Frame, Outline
+from cubelake.sealed.parity import Code
+from cubelake.sealed.read.fetching import FAILURES, START, Served, run
+from cubelake.sealed.read.volume import Sealed
+from cubelake.sealed.write.checking import SheetCheck, check_tables
+from cubelake.sealed.write.planning import plan
+from cubelake.sealed.write.restating import restate
+from cubelake.sealed.write.scratch import Scattered, Scratch
+from cubelake.sealed.write.sheets import SheetWriter, Written, write_sheet
+
+UNCACHED_FROM = 1 << 30  # bytes of fields, whose scratch file would flush the page cache
+DIGESTS_A_NOTE = 512
+FRAMES_A_NOTE = 128
+FRAME_NOTE_BYTES = 1 << 18  # at which a note ends early
+
+
+@dataclass(frozen=True)
+class Built:
+    """Valid while the scratch file is open."""
+
+    head: bytes
+    length: int  # of the body
+    _body: Body
+    _scattered: Scattered
+
+    def read(self, start: int, length: int) -> Buffer:
+        """Zeros past the body's end."""
+        held = max(0, min(length, self.length - start))
+        data = self._scattered.read(np.array([[min(start, self.length), held]]))
+        return data if held == length else bytes(data) + bytes(length - held)
+
+    def stripes(self, code: Code, size: int = 1 << 20) -> Iterator[tuple[int, list[Buffer]]]:
+        """An offset, and so many bytes of each shard from there."""
+        length = code.shard_length(self.length)
+        for offset in range(0, length, size):
+            now = min(size, length - offset)
+            data = [self.read(shard * length + offset, now) for shard in range(code.data)]
+            yield offset, data + code.parity(data)
+
+    def cuts(self, shard_length: int, shards: int) -> list[int]:
+        """The places on the grid at which each data shard but the first starts."""
+        order = self._body.chunk_starts.argsort()
+        places = np.append(self._body.chunk_places[order], WHOLE_GRID)
+        after = self._body.chunk_starts[order].searchsorted(shard_length * np.arange(1, shards))
+        return np.maximum.accumulate(places[after]).tolist()
+
+
+def build(
+    fields: StoredFields,
+    addresses: Ints,
+    digests: Ints,
+    scratch_fd: int,
+    go_on: Callable[[], object] = lambda: None,
+) -> Built:
+    """Returns once every message has come back with its digest. `go_on` may raise to stop it.
+
+    `addresses` are rows of column and position, and `digests` rows of two int64.
+    """
+    if not len(addresses):
+        raise ValueError("there is nothing to seal")
+    is_large = bool(fields.message_lengths.sum() >= UNCACHED_FROM)
+    scratch, digests = (
+        Scratch(scratch_fd, go_on, uncached=is_large),
+        np.ascontiguousarray(digests, np.int64),
+    )
+    headers, status = sheets.read_headers(fields)
+    if (status == kernel.DAMAGED).any():
+        raise Unsealable(np.flatnonzero(status == kernel.DAMAGED))
+    opaque = status == kernel.OPAQUE
+    sources, source_digests = restate(fields, digests, addresses[:, 0], opaque, scratch)
+    if opaque.any():
+        headers = sheets.read_headers(sources)[0]
+    order, stretches, shapes = plan(addresses, headers)
+    originals = _Messages(_some(fields, order), digests[order])
+    coded = _Messages(_some(sources, order), source_digests[order])
+    builder = _Builder(scratch, originals, coded, headers[order], opaque[order])
+    try:
+        return builder.run(stretches, shapes)
+    except Unsealable as error:
+        raise Unsealable(order[error.fields]) from None
+
+
+def _some(fields: StoredFields, which: Ints | slice) -> StoredFields:
+    return StoredFields(*(column[which] for column in fields))  # type: ignore[arg-type]
+
+
+@dataclass(frozen=True)
+class _Messages:
+    fields: StoredFields
+    digests: Ints
+
+    def frame(self, row: int, outline: Outline) -> Frame:
+        offset = int(self.fields.offsets[row])
+        ranges = np.array([(offset + start, stop - start) for start, stop in outline.framing])
+        try:
+            return Frame(outline, read_ranges(int(self.fields.fds[row]), ranges))
+        except (OSError, ValueError):
+            raise Unsealable(np.array([row])) from None
+
+    def verify(self, rows: Sequence[int], digests: Sequence[bytes]) -> None:
+        found = np.frombuffer(b"".join(digests), np.int64).reshape(-1, 2)
+        if (wrong := (found != self.digests[rows]).any(axis=1)).any():
+            raise Unsealable(np.array(rows)[wrong])
+
+
+class _Builder:
+    """`coded` are what the sheets take: the originals, or for opaque ones their restatements."""
+
+    def __init__(
+        self,
+        scratch: Scratch,
+        originals: _Messages,
+        coded: _Messages,
+        headers: Records,
+        opaque: Ints,
+    ) -> None:
+        self._scratch, self._originals, self._coded = scratch, originals, coded
+        self._headers, self._opaque = headers, opaque
+        self._seed = xxhash.xxh32_intdigest(originals.digests.tobytes())
+        self._rows = np.zeros(len(headers), ROW)
+        for name in set(ROW.names or ()) & set(headers.dtype.names or ()):
+            self._rows[name] = headers[name]
+        self._rows["has_bitmap"] = headers["bitmap_offset"] > 0
+        self._data_bytes = np.zeros(len(headers), np.int64)
+        self._note_offsets: list[int] = []
+
+    def run(self, stretches: Records, shapes: Records) -> Built:
+        writers = [SheetWriter(self._scratch, shape, self._seed) for shape in shapes]
+        numbers = [n for n in np.unique(stretches["sheet"]).tolist() if shapes["cells"][n]]
+        written = {n: self._write(writers[n : n + 1 + shapes["planes"][n]]) for n in numbers}
+        chunk_lengths = np.concatenate([writer.chunk_lengths for writer in writers])
+        tables = self._save(self._digest_notes()), self._save(self._frame_notes())
+        head = Head(self._seed, stretches, shapes, self._rows, chunk_lengths, *tables)
+        body = lay_out(head)
+        offsets = [writer.chunk_offsets for writer in writers]
+        offsets += [np.array(writer.table_offsets, np.int64) for writer in writers]
+        scattered = Scattered(
+            self._scratch,
+            np.concatenate([body.chunk_starts, body.table_starts, body.note_starts[:-1]]),
+            np.concatenate([*offsets, self._note_offsets]),
+            np.concatenate([chunk_lengths, body.table_lengths, np.diff(body.note_starts)]),
+        )
+        built = Built(head.encode(), int(body.note_starts[-1]), body, scattered)
+        check_tables(scattered, body, [d for writer in writers for d in writer.table_digests])
+        self._check(Sealed(built.head), scattered, written)
+        return built
+
+    def _write(self, writers: Sequence[SheetWriter]) -> Written:
+        own = _rows_of(writers[0].sheet)
+        fields = _some(self._coded.fields, own)
+        written = write_sheet(writers, fields, self._headers[own], self._scratch)
+        self._data_bytes[own] = written.bit_edges[-1] // 8
+        self._rows["greatest"][own] = written.greatest
+        return written
+
+    def _outline(self, row: int) -> Outline:
+        """Of the message that the sheet took."""
+        header = self._headers[row]
+        bitmap = int(header["bitmap_offset"])
+        return Outline(
+            int(header["message_length"]),
+            bitmap,
+            int(header["cells"]) // 8 if bitmap else 0,
+            int(header["data_offset"]),
+            int(self._data_bytes[row]),
+        )
+
+    def _digest_notes(self) -> Iterator[tuple[int, bytes]]:
+        for first in range(0, len(self._rows), DIGESTS_A_NOTE):
+            yield first, self._originals.digests[first : first + DIGESTS_A_NOTE].tobytes()
+
+    def _frame_notes(self) -> Iterator[tuple[int, bytes]]:
+        frames, size = [], 0
+        for row, length in enumerate(self._originals.fields.message_lengths.tolist()):
+            outline = Outline(length) if self._opaque[row] else self._outline(row)
+            frames.append(self._originals.frame(row, outline))
+            size += len(frames[-1].data)
+            if (
+                len(frames) == FRAMES_A_NOTE
+                or size >= FRAME_NOTE_BYTES
+                or row == len(self._rows) - 1
+            ):
+                self._scratch.go_on()
+                yield row + 1 - len(frames), notes.encode_frames(frames)
+                frames, size = [], 0
+
+    def _save(self, made: Iterable[tuple[int, bytes]]) -> Records:
+        table = []
+        for first, note in made:
+            self._note_offsets.append(self._scratch.append(note))
+            table.append((first, len(note), notes.checksum(note)))
+        return np.array(table, NOTE)
+
+    def _check(self, volume: Sealed, body: Scattered, written: dict[int, Written]) -> None:
+        def fetch(wants: Ints) -> Buffer:
+            self._scratch.go_on()
+            return body.read(wants[:, START:FAILURES])
+
+        def read(note: notes.Note) -> memoryview:
+            if not (found := run(notes.read_notes({0: volume}, [note], Served()), fetch)):
+                raise BadScratch
+            return found[note]
+
+        def each_frame() -> Iterator[Frame | None]:
+            """None for an opaque message, which is its own frame and is verified here."""
+            for note in notes.notes_of({0: volume}, 0, frames=True):
+                for row, frame in enumerate(notes.decode_frames(read(note)), note.first_field):
+                    if self._opaque[row]:
+                        self._originals.verify([row], [xxhash.xxh3_128_digest(frame.data)])
+                    yield None if self._opaque[row] else frame
+
+        for note in notes.notes_of({0: volume}, 0, frames=False):
+            read(note)
+        stored = each_frame()
+        for number in np.unique(volume.head.stretches["sheet"]).tolist():
+            rows = range(len(self._rows))[_rows_of(volume.head.sheets[number])]
+            own = [next(stored) for _ in rows]
+            if self._headers["kind"][rows[0]] != OPAQUE:
+                frames = [
+                    frame or self._coded.frame(row, self._outline(row))
+                    for row, frame in zip(rows, own, strict=True)
+                ]
+                check = SheetCheck(volume, number, fetch)
+                check.read_planes()
+                self._coded.verify(rows, check.digests(frames, written[number]))
+
+
+def _rows_of(sheet: np.void) -> slice:
+    return slice(int(sheet["first_row"]), int(sheet["first_row"] + sheet["rows"]))

@@ -1,0 +1,96 @@
+"""Proof that a body gives every message back. It is read as any reader would, a slab at a time."""
+
+from collections.abc import Callable, Sequence
+from itertools import pairwise
+
+import numpy as np
+import xxhash
+
+from cubelake.host import buffers
+from cubelake.kernel import sheets
+from cubelake.kernel.sheets import DESTINATION, SLACK, Records
+from cubelake.model.arrays import Buffer, Ints
+from cubelake.sealed.errors import BadScratch
+from cubelake.sealed.head import Body
+from cubelake.sealed.notes import Frame
+from cubelake.sealed.read.fetching import Served, run, until_served
+from cubelake.sealed.read.values import values
+from cubelake.sealed.read.volume import Sealed
+from cubelake.sealed.write.scratch import Scattered
+from cubelake.sealed.write.sheets import Written
+
+TABLES_AT_ONCE = 64
+RECORDS_AT_ONCE = 1 << 16
+
+
+class SheetCheck:
+    def __init__(self, volume: Sealed, sheet: int, fetch: Callable[[Ints], Buffer]) -> None:
+        self._volumes, self._fetch = {0: volume}, fetch
+        self._planes = volume.head.sheets[sheet + 1 :][: volume.head.sheets["planes"][sheet]]
+        own = volume.head.stretches["sheet"] == sheet
+        self._pieces = volume.pieces(0)[own]
+        self._pieces[:, -1] = volume.head.stretches["row"][own]
+
+    def digests(self, frames: Sequence[Frame], written: Written) -> list[bytes]:
+        """Of the messages that these frames and the sheet's records make."""
+        parts = [frame.parts() for frame in frames]
+        hashes = [xxhash.xxh3_128(first) for first, _, _ in parts]
+        masked = np.array([frame.outline.bitmap_bytes > 0 for frame in frames])
+        if masked.any():  # A bitmap comes before the data, so it takes a pass of its own.
+            self._add(hashes, written, masked, bitmaps=True)
+        for own, (_, second, _) in zip(hashes, parts, strict=True):
+            own.update(second)
+        self._add(hashes, written, masked, bitmaps=False)
+        for own, (_, _, last) in zip(hashes, parts, strict=True):
+            own.update(last)
+        return [own.digest() for own in hashes]
+
+    def read_planes(self) -> None:
+        """A cell of each piece of block sums, which takes every run through its checksum."""
+        for plane, sheet in enumerate(self._planes, 1):
+            cells = np.arange(0, sheet["cells"], sheet["piece_cells"])
+            for some in np.array_split(cells, -(-len(cells) * sheet["rows"] // RECORDS_AT_ONCE)):
+                task = values(self._volumes, self._pieces, some[:, None] + [0, 1], plane)
+                if len(run(task, self._fetch).damaged):
+                    raise BadScratch
+
+    def _add(
+        self, hashes: Sequence[xxhash.xxh3_128], written: Written, masked: Ints, *, bitmaps: bool
+    ) -> None:
+        carried = np.zeros(len(hashes), np.uint8)  # each row's unfinished byte
+        for cells, (first, last) in zip(
+            pairwise(written.cell_edges), pairwise(written.bit_edges), strict=True
+        ):
+            mask_bytes, data_bytes = (cells[1] - cells[0]) // 8 * masked, last // 8 - first // 8
+            sizes = mask_bytes + data_bytes + SLACK
+            room = buffers.take(int(sizes.sum()))
+            view, masks = np.frombuffer(room, np.uint8), sizes.cumsum() - sizes
+            data, base = masks + mask_bytes, sheets.address_of(room)
+            view[data] = carried
+            places = [base + masks, base + data, base + data + data_bytes, first % 8]
+            self._restore(np.column_stack(places).view(DESTINATION), cells)
+            carried = view[data + data_bytes]
+            starts, stops = (masks, data) if bitmaps else (data, data + data_bytes)
+            for own, start, stop in zip(hashes, starts.tolist(), stops.tolist(), strict=True):
+                own.update(room[start:stop])
+
+    def _restore(self, to: Records, cells: tuple[int, int]) -> None:
+        served = Served()
+        task = until_served(
+            lambda left, patches: sheets.restore(self._volumes, left, patches, to, cells),
+            self._pieces,
+            served,
+        )
+        run(task, self._fetch)
+        if len(served.damaged):
+            raise BadScratch
+
+
+def check_tables(scattered: Scattered, body: Body, digests: Sequence[bytes]) -> None:
+    """Only reads of a few steps use the tables of runs, so no message vouches for them."""
+    tables = np.column_stack([body.table_starts, body.table_lengths])
+    for first in range(0, len(tables), TABLES_AT_ONCE):
+        some, expected = tables[first:][:TABLES_AT_ONCE], digests[first : first + TABLES_AT_ONCE]
+        data, edges = scattered.read(some), pairwise([0, *some[:, 1].cumsum().tolist()])
+        if [xxhash.xxh3_64_digest(data[start:stop]) for start, stop in edges] != expected:
+            raise BadScratch

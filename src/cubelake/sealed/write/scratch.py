@@ -1,0 +1,100 @@
+"""The file in which a body's parts are made, in whatever order suits the making."""
+
+import contextlib
+import io
+import os
+from collections.abc import Callable
+
+import numpy as np
+
+from cubelake.host import buffers
+from cubelake.host.buffers import PAGE, take_pages, to_next_page
+from cubelake.kernel.sheets import new_workspace, read_ranges
+from cubelake.model.arrays import Buffer, Ints, aranges
+from cubelake.runtime import runtime
+
+LEAST_DIRECT = 1 << 18  # bytes that are worth a transfer past the page cache
+
+
+class Scratch:
+    """If `uncached`, large transfers go past the page cache, where the file system allows it."""
+
+    def __init__(self, fd: int, go_on: Callable[[], object], *, uncached: bool) -> None:
+        self.fd, self.go_on, self._end = fd, go_on, 0
+        self.workspace = new_workspace()
+        self._direct: io.FileIO | None = None
+        with contextlib.suppress(OSError, AttributeError):
+            if uncached:
+                self._direct = io.FileIO(
+                    os.open(f"/proc/self/fd/{fd}", os.O_RDWR | os.O_DIRECT), "r+"
+                )
+
+    def __del__(self) -> None:
+        if self._direct:
+            self._direct.close()
+
+    def append(self, data: Buffer) -> int:
+        """Returns where it starts."""
+        start, view, done = self._end, memoryview(data), 0
+        if self._direct and len(view) >= LEAST_DIRECT and not to_next_page(view):
+            start += -start % PAGE
+            with contextlib.suppress(
+                OSError
+            ):  # The plain write then says what is wrong, if anything.
+                done = runtime().pwrite(
+                    self._direct.fileno(), view[: len(view) // PAGE * PAGE], start
+                )
+        while done < len(view):
+            done += runtime().pwrite(self.fd, view[done:], start + done)
+        self._end = start + done
+        return start
+
+    def read(self, offsets: Ints, lengths: Ints) -> memoryview:
+        """End to end."""
+        firsts = np.flatnonzero(offsets != np.append(-1, offsets + lengths)[:-1])
+        ranges = np.column_stack([offsets[firsts], np.add.reduceat(lengths, firsts)])
+        if self._direct and lengths.sum() >= LEAST_DIRECT * len(ranges):
+            with contextlib.suppress(OSError):
+                return _read_directly(self._direct.fileno(), ranges)
+        return read_ranges(self.fd, ranges)
+
+
+def _read_directly(fd: int, ranges: Ints) -> memoryview:
+    if len(ranges) == 1:
+        return read_pages(fd, *ranges[0].tolist())
+    out, done = buffers.take(int(ranges[:, 1].sum())), 0
+    for offset, length in ranges.tolist():
+        out[done : done + length], done = read_pages(fd, offset, length), done + length
+    return out
+
+
+def read_pages(fd: int, offset: int, length: int) -> memoryview:
+    """Any range of a file that is open for direct reads. Raises OSError."""
+    skipped = offset % PAGE
+    stop = skipped + length
+    pages = take_pages(stop + -stop % PAGE)
+    if runtime().preadv(fd, [pages], offset - skipped) < stop:
+        raise OSError("the read fell short")
+    return pages[skipped:stop]
+
+
+class Scattered:
+    """A body whose parts lie at `offsets` of the scratch file."""
+
+    def __init__(self, scratch: Scratch, starts: Ints, offsets: Ints, lengths: Ints) -> None:
+        order = np.flatnonzero(lengths)
+        order = order[starts[order].argsort()]
+        shifts = (offsets - starts)[order]
+        firsts = np.flatnonzero(np.diff(shifts, prepend=shifts[:1] - 1))
+        self._scratch, self._shifts = scratch, shifts[firsts]
+        self._edges = np.append(starts[order][firsts], lengths.sum())
+
+    def read(self, ranges: Ints) -> memoryview:
+        """Rows of start and length, end to end."""
+        start, stop = ranges[:, 0], ranges[:, 0] + ranges[:, 1]
+        first = self._edges.searchsorted(start, "right") - 1
+        counts = (self._edges.searchsorted(stop) - first) * (stop > start)
+        part = aranges(first, counts)
+        low = np.maximum(self._edges[part], start.repeat(counts))
+        high = np.minimum(self._edges[part + 1], stop.repeat(counts))
+        return self._scratch.read(low + self._shifts[part], high - low)

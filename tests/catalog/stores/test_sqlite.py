@@ -1,0 +1,77 @@
+import asyncio
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing as closing_db
+
+import pytest
+
+from cubelake.catalog.stores import Page, SqliteStore
+from cubelake.errors import CubelakeError, Unavailable
+from tests.catalog.stores.etcd_site import asynchronous, begin, closing, commit, whole_log
+
+WRITER = """
+import asyncio, sys
+from pathlib import Path
+from cubelake.catalog.stores import Checkpoint, SqliteStore
+
+async def main(path, name):
+    store = SqliteStore(Path(path), patience=100)
+    await store.restore(0, Checkpoint(1, 0, b""))
+    for count in range(40):
+        entry = f"{name} {count}".encode()
+        while not await store.append(1, (await store.read(2**62)).head + 1, entry):
+            pass
+
+asyncio.run(main(*sys.argv[1:]))
+"""
+
+
+@asynchronous
+async def test_processes_create_and_share_one_file(tmp_path):
+    path = tmp_path / "new" / "catalog.db"
+    writers = [subprocess.Popen([sys.executable, "-c", WRITER, path, name]) for name in "abc"]
+    assert [writer.wait() for writer in writers] == [0, 0, 0]
+    async with closing(SqliteStore(path)) as store:
+        expected = [f"{name} {count}".encode() for name in "abc" for count in range(40)]
+        assert sorted(await whole_log(store)) == sorted(expected)
+
+
+@asynchronous
+async def test_a_stuck_writer_fails_writes_and_spares_reads(tmp_path):
+    async with closing(SqliteStore(tmp_path / "catalog.db", patience=0.2)) as store:
+        await begin(store)
+        await commit(store, 1, b"one")
+        with closing_db(sqlite3.connect(tmp_path / "catalog.db")) as stuck:
+            stuck.execute("UPDATE state SET head = 99")
+            writes = [asyncio.create_task(store.append(1, 2, b"two")) for _ in range(3)]
+            assert await store.read(1) == Page(1, 1, 0, 0, [])
+            assert await store.read(0) == Page(1, 1, 0, 0, [b"one"])
+            for write in writes:
+                with pytest.raises(Unavailable, match="locked"):
+                    await write
+        await commit(store, 2, b"two")
+
+
+@asynchronous
+async def test_a_deleted_file_is_not_used_further(tmp_path):
+    async with closing(SqliteStore(tmp_path / "catalog.db")) as store:
+        await begin(store)
+        await commit(store, 1, b"one")
+        for path in tmp_path.iterdir():
+            path.unlink()
+        assert await store.read(1) == Page()
+        await begin(store, generation=2)
+        async with closing(SqliteStore(tmp_path / "catalog.db")) as newcomer:
+            assert (await newcomer.read(0)).generation == 2
+
+
+@asynchronous
+async def test_other_files_are_refused(tmp_path):
+    with closing_db(sqlite3.connect(tmp_path / "later.db")) as later:
+        later.execute("PRAGMA user_version = 2")
+    (tmp_path / "text.db").write_text("not a database " * 100)
+    for name, cause in [("later.db", "has version 2"), ("text.db", "not a database")]:
+        async with closing(SqliteStore(tmp_path / name)) as store:
+            with pytest.raises(CubelakeError, match=cause):
+                await store.read(0)

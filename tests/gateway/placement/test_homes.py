@@ -1,0 +1,141 @@
+"""Where volumes go, and which copies a read asks, on a site without processes."""
+
+import random
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from cubelake.errors import Unavailable
+from cubelake.gateway.upkeep.decisions import growth
+from cubelake.gateway.writing.placement import choose_nodes
+from cubelake.layout.placement import Predecessor
+from cubelake.model.pieces import VOLUME as IN_VOLUME
+from tests.gateway.placement.paper_site import VOLUME, VOLUME_STEPS, PaperSite
+
+
+@pytest.fixture(autouse=True)
+def seeded():
+    random.seed(0)
+
+
+def write(site, lanes, depth):
+    """The lanes write side by side. Returns each one's volumes."""
+    written = [[] for _ in range(lanes)]
+    for _ in range(depth):
+        for own in written:
+            after = Predecessor(own[-1], site.holders(own[-1]), VOLUME) if own else None
+            nodes = choose_nodes(site, VOLUME, after, closing=own[-1:])
+            if own:
+                site.close(own[-1])
+            own.append(site.open(list(nodes)))
+        busiest = Counter(name for own in written for name in site.holders(own[-1])).most_common(1)
+        assert busiest[0][1] <= 2 + 6 * lanes / len(site.nodes.all)
+    for own in written:
+        site.close(own[-1])
+    return written
+
+
+def next_after(site, names):
+    return list(choose_nodes(site, 1, Predecessor(1, names, 0)))
+
+
+@pytest.mark.parametrize("nodes", [30, 100, 300])
+def test_a_request_calls_few_nodes_however_many_there_are(nodes):
+    site = PaperSite(nodes)
+    numbers = [number for own in write(site, 8, 32) for number in own]
+    assert len(site.route(numbers)) <= 16
+
+
+def test_a_long_series_moves_on_and_disks_fill_by_their_size():
+    site = PaperSite(20, capacity=300 * VOLUME)
+    for number in range(10):
+        site.add_node(f"large{number}", 600 * VOLUME)
+    written = write(site, 4, 800)
+    assert min(node.room for node in site.nodes.up()) > 0.1  # of a site that has 0.2
+    assert all(len({name for n in own for name in site.holders(n)}) > 15 for own in written)
+
+
+def test_a_series_moves_to_added_nodes_before_its_small_ones_are_full():
+    site = PaperSite(3, capacity=20 * VOLUME)
+    site.add_node("added1", 100 * VOLUME)
+    site.add_node("added2", 100 * VOLUME)
+    own = [site.open(["n0", "n1", "n2"])]
+    for _ in range(39):
+        site.close(own[-1])
+        nodes = choose_nodes(site, VOLUME, Predecessor(own[-1], site.holders(own[-1]), VOLUME))
+        own.append(site.open(list(nodes)))
+    assert {len(site.holders(number)) for number in own} == {3}
+
+
+def test_the_lanes_of_one_stream_get_nodes_of_their_own():
+    site = PaperSite(100)
+    assert len({name for [n] in write(site, 32, 1) for name in site.holders(n)}) >= 90
+
+
+def test_a_home_stays_in_three_domains():
+    site = PaperSite(12, domains=3)
+    for number in write(site, 1, 200)[0]:
+        assert len({node.domain for node in site.nodes.holding(site.holders(number))}) == 3
+
+
+@pytest.mark.parametrize("trouble", ["down", "shunned", "lagging", "draining", "fuller", "busy"])
+def test_only_the_node_in_trouble_leaves_a_home(trouble):
+    site, home = PaperSite(30), ["n1", "n2", "n3"]
+    assert next_after(site, home) == home
+    node = site.nodes.all["n2"]
+    match trouble:
+        case "down":
+            node.up = False
+        case "shunned":
+            node.shun()
+        case "lagging":
+            node._lagging_until = float("inf")
+        case "draining":
+            site.state.tables.draining.add("n2")
+        case "fuller":
+            site.take_space(["n2"], 300 * VOLUME)
+        case "busy":
+            for other in range(10, 18, 2):
+                site.open(["n2", f"n{other}", f"n{other + 1}"])
+    *kept, added = next_after(site, home)
+    assert kept == ["n1", "n3"] and added not in home
+
+
+def test_repair_spreads_over_the_site_but_keeps_neighbours_together():
+    site = PaperSite(40)
+    number, volumes = site.open(["n0", "n1", "n2"]), site.state.tables.volumes
+    site.state.tables.draining |= {"n0", "n3"}
+    added, health = [], site.nodes.health()
+    for first in range(1, 600 * VOLUME_STEPS, VOLUME_STEPS):
+        volumes[number] = replace(volumes[number], spans=(("s", first, first),))
+        added += growth(site.view, number, site.layout_of(number), health)[-1].disks[3:]
+    assert len(added) == 600 and len(set(added[:6])) == 1
+    assert len(set(added)) > 30 and not {"n0", "n1", "n2", "n3"} & set(added)
+
+
+def test_each_piece_goes_once_to_a_holder_that_can_be_asked():
+    site = PaperSite(40)
+    numbers = [site.open(random.sample(sorted(site.nodes.all), 3)) for _ in range(300)]
+    site.nodes.all["n0"].up, tried = False, frozenset(site.nodes.holding(["n1"]))
+    routes = site.route(numbers * 2, tried=tried)
+    asked = [(node.name, n) for node, own in routes.items() for n in own[:, IN_VOLUME].tolist()]
+    assert sorted(number for _, number in asked) == sorted(numbers * 2)
+    assert all(name in set(site.holders(n)) - {"n0", "n1"} for name, n in asked)
+    with pytest.raises(Unavailable):
+        site.route([site.open(["n0", "n1"])], tried=tried)
+
+
+def test_every_copy_of_a_hot_series_serves_it():
+    site = PaperSite(3)
+    numbers = [site.open(["n0", "n1", "n2"]) for _ in range(10)]
+    assert (
+        len({node for cell in range(30) for node in site.route(numbers, cells=b"%d" % cell)}) == 3
+    )
+    assert len(site.route(numbers, cost=1e-4)) == 3  # A heavy read is shared out.
+    [first] = site.route(numbers)
+    first.reading = 0.02
+    [second] = site.route(numbers)
+    second.observe(1.0, 0.001, finished=True)
+    [third] = site.route(numbers)
+    assert len({first, second, third}) == 3

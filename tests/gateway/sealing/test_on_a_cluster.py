@@ -1,0 +1,163 @@
+"""Sealed storage through real processes: space, losses, repair, merging and expiry."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from cubelake.catalog.records import Drain
+from cubelake.errors import Conflict, Incomplete
+from cubelake.gateway.writing.fields import Terms
+from cubelake.node.calls import BuildStripe
+from cubelake.transport import Peer
+from tests.cluster.failures.test_unlucky_timing import body, gateway_here, until
+from tests.lake import Simulation, eventually, is_mended
+
+ON_DEMAND = {"sealing": True, "seal_after": 3600, "scrub_pause": 0.5}
+RUN, DAYS = Simulation(nside=32), range(48)
+
+
+def node(number):
+    return f"kestrel-node-{number}"
+
+
+def files(cluster, pattern="*.shard"):
+    return sorted(cluster.folder.glob(f"data/*/v1/volumes/{pattern}"))
+
+
+def stored(cluster):
+    try:
+        return sum(path.stat().st_blocks * 512 for path in files(cluster, "*"))
+    except FileNotFoundError:
+        return stored(cluster)
+
+
+def total(lake, name):
+    return sum(one["counters"].get(name, 0) for one in lake.status()["nodes"])
+
+
+def check_all(lake, run=RUN, days=DAYS):
+    run.check_readable(lake, days)
+    for latitude in (80, 20, -20, -80):
+        point = {"type": "timeseries", "points": [[latitude, 2 * latitude]]}
+        run.check(lake.extract(run.request(days, feature=point)), days)
+    whole = lake.download(run.request(days[:3], ["2t"])).messages()
+    assert list(map(bytes, whole)) == [run.field(day) for day in days[:3]]
+
+
+def sealed_lake(make_cluster, nodes, **settings):
+    cluster = make_cluster(nodes=nodes, settings=ON_DEMAND | settings)
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(DAYS))
+    assert lake.status()["unsealed_share"] == 1
+    lake.seal()
+    assert lake.status()["unsealed_share"] == 0
+    assert not files(cluster, "*.data")
+    return cluster, lake
+
+
+def test_six_nodes_hold_under_two_bytes_a_byte_and_any_two_may_fail(make_cluster):
+    cluster, lake = sealed_lake(make_cluster, 6, repair_after=3600)
+    assert lake.status()["code"] == [4, 2]
+    assert stored(cluster) < 1.85 * len(RUN.steps(DAYS))
+    check_all(lake)
+    for pair in ((1, 2), (3, 4), (5, 6)):
+        cluster.kill(*map(node, pair))
+        check_all(lake)
+        cluster.start(*map(node, pair))
+        eventually(lambda: all(one["up"] for one in lake.status()["nodes"]))
+    cluster.pause(node(1), node(4))
+    check_all(lake)
+    cluster.resume(node(1), node(4))
+    assert {step.status for step in lake.ingest(RUN.steps(DAYS[:2])).steps} == {"replayed"}
+    with pytest.raises(Conflict):
+        lake.ingest(Simulation(nside=32, seed=1).steps(DAYS[:1]))
+
+
+def test_shards_that_are_lost_or_damaged_come_back_the_same(make_cluster):
+    cluster, lake = sealed_lake(make_cluster, 5)
+    before = {path: path.read_bytes() for path in files(cluster)}
+    first, second, third, *_ = before
+    cluster.kill(node(1))
+    shutil.rmtree(cluster.data(node(1)))
+    with second.open("r+b") as file:
+        file.seek(len(before[second]) // 2)
+        file.write(b"rot" * 100)
+    cluster.start(node(1))
+    check_all(lake)
+    eventually(lambda: first.exists() and second.read_bytes() == before[second])
+    with third.open("r+b") as file:
+        file.write(b"its header")
+    eventually(lambda: {path: path.read_bytes() for path in files(cluster)} == before)
+    eventually(lambda: is_mended(lake))
+
+
+def test_the_code_narrows_for_a_drain_and_widens_again(make_cluster):
+    cluster, lake = sealed_lake(make_cluster, 4)
+    lake.drain(node(4))
+    eventually(lambda: not lake.status()["nodes"][3]["volumes"] and len(files(cluster)) == 3)
+    check_all(lake)
+    narrow = stored(cluster)
+    lake.drain(node(4), drain=False)
+    eventually(lambda: len(files(cluster)) == 4 and stored(cluster) < 0.7 * narrow)
+    check_all(lake)
+
+
+def test_a_drain_that_begins_while_a_stripe_is_built_still_ends(make_cluster, monkeypatch):
+    cluster, ask = make_cluster(nodes=4, settings={"seal_after": 0.5}), Peer.ask
+
+    async def main():
+        async with gateway_here(cluster) as gateway:
+            site = gateway.site
+
+            async def drain_first(peer, call, timeout=None):
+                if isinstance(call, BuildStripe) and not site.view.draining:
+                    await site.catalog.propose(Drain(node(4), True))
+                    await asyncio.sleep(1)  # for the janitor to look at what the node holds
+                return await ask(peer, call, timeout)
+
+            monkeypatch.setattr(Peer, "ask", drain_first)
+            await gateway.ingest.save(body(RUN.steps(DAYS)), Terms())
+            await until(lambda: len(files(cluster)) == len(files(cluster, "*")) == 3)
+            await until(lambda: not site.view.volumes_on[node(4)])
+
+    asyncio.run(main())
+
+
+def test_runs_merge_into_one_stripe_and_expired_ones_leave_it(make_cluster):
+    cluster = make_cluster(nodes=4, settings=ON_DEMAND | {"abandon_after": 3})
+    lake, days = cluster.connect(), range(8)
+    for day in days:
+        lake.ingest(RUN.steps([day]), stream=f"run{day}", expires="1d" if day >= 4 else "15s")
+        if day % 2:
+            lake.seal()
+    assert len(files(cluster, "*")) <= 2 * 4
+    check_all(lake, days=days)
+    full = stored(cluster)
+    eventually(lambda: lake.status()["catalog"]["live_steps"] == 4)
+    lake.seal()
+    eventually(lambda: stored(cluster) < 0.65 * full)  # once the stripes that it replaced have gone
+    check_all(lake, days=days[4:])
+
+
+def test_a_pause_in_ingest_is_enough_and_expiry_frees_it_all(make_cluster):
+    cluster = make_cluster(settings={"sealing": True, "seal_after": 0.5})
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(DAYS), expires="12s")
+    eventually(lambda: len(files(cluster)) == len(files(cluster, "*")) == 3)
+    RUN.check_readable(lake, DAYS)
+    eventually(lambda: not files(cluster, "*") and not lake.status()["catalog"]["volumes"])
+
+
+def test_fields_of_a_lost_stripe_are_called_lost_until_sent_again(make_cluster):
+    cluster, lake = sealed_lake(make_cluster, 4)
+    for path in files(cluster)[:3]:
+        path.unlink()
+    eventually(lambda: lake.status()["lost_fields"] == 2 * len(DAYS))
+    with pytest.raises(Incomplete, match="lost"):
+        lake.download(RUN.request(DAYS[:1]))
+    lake.ingest(RUN.steps(DAYS))
+    check_all(lake)
+    eventually(lambda: lake.seal() or len(files(cluster)) == len(files(cluster, "*")) == 4)
+    eventually(lambda: is_mended(lake) and not lake.status()["lost_fields"])
+    check_all(lake)

@@ -1,0 +1,68 @@
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from cubelake.host import buffers
+from cubelake.host.buffers import GRAIN, Recycler
+
+
+def address(view):
+    return np.frombuffer(view, np.uint8).ctypes.data
+
+
+@pytest.mark.parametrize(
+    "derive",
+    [
+        lambda view: view[:9].toreadonly(),
+        lambda view: np.frombuffer(view, np.uint8)[:9],
+        lambda view: view.obj[:9],
+    ],
+)
+def test_a_buffer_is_used_again_only_once_its_last_view_is_gone(derive):
+    recycler = Recycler()
+    first = recycler.take(GRAIN + 1)
+    first[:9] = b"precious!"
+    place, kept = address(first), derive(first)
+    del first
+    second = recycler.take(GRAIN + 1)
+    second[:9] = bytes(9)
+    assert bytes(kept) == b"precious!"
+    del kept
+    third = recycler.take(GRAIN + 2)
+    assert (address(third), len(third)) == (place, GRAIN + 2)
+
+
+def test_only_so_much_is_kept(monkeypatch):
+    monkeypatch.setattr(buffers, "MOST_IDLE_BYTES", 3 * GRAIN)
+    monkeypatch.setattr(buffers, "KEPT_FOR", 1000)
+    recycler = Recycler()
+    taken = [recycler.take(GRAIN) for _ in range(8)]
+    taken.clear()
+    assert len(recycler._idle) == 3
+
+
+def test_a_buffer_in_use_is_not_handed_out_again_while_the_program_exits():
+    program = """
+import atexit
+atexit.register(lambda: print(overwrite()))  # as a writer that saves its last step on exit
+from cubelake.host.buffers import GRAIN, take
+
+def overwrite():
+    take(GRAIN)[0] = 2
+    return held[0]
+
+held = take(GRAIN)
+held[0] = 1
+"""
+    assert subprocess.check_output([sys.executable, "-c", program]) == b"1\n"
+
+
+@pytest.mark.parametrize("size", [GRAIN, 2 * GRAIN - 1, 2 * GRAIN])
+def test_a_page_starts_where_it_is_asked_for(size):
+    recycler = Recycler()
+    for page_at in (0, 1, 77, buffers.PAGE + 1, size):
+        view = recycler.take(size, page_at)
+        assert len(view) == size
+        assert not (address(view) + page_at) % buffers.PAGE
