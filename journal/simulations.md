@@ -86,4 +86,14 @@ place only in memory, so a new janitor goes through overlapping simulations agai
 ## Expired keys
 
 Nodes forget a field's digest with its bytes, so a rerun cannot be told from a replay. Both are saved.
-The price: a retry that comes after its step has expired is announced a second time.
+The price was that a retry which came after its step had expired was saved and announced a second time. That
+looked too rare to matter, until the simulator showed it in 3 of 375 seeds: a part completed its step, the reply was lost for
+14 s, the step lived for 4, and the client's own retry was told `pending`.
+
+| Option | Why not |
+| --- | --- |
+| Keep digests of expired steps for a while | Someone who sends the same files again on purpose wants them saved |
+| A retry says how old its call is | A first attempt that waited in a paused gateway's socket has no age, and can come last |
+| An idempotency key on every upload | Chosen. The catalog keeps the steps of the last 10,000 keys, 250 s at 40 commits a second |
+
+It also keeps a retry from undoing a withdrawal or a restart that came between two attempts.

@@ -138,6 +138,7 @@ class Stage(Record):
     fields: bytes  # rows of STAGED_FIELD
     expires: float
     at: float
+    upload: int = 0  # as in Commit
 
 
 class Restart(Record):
@@ -187,6 +188,7 @@ class Commit(Record):
     at: float = 0.0  # the site's time
     ownership: Ownership | None = None
     behind: bool = False  # whether another site was known to have later steps
+    upload: int = 0  # a hash of the idempotency key, if it had one
 
 
 class Selection(msgspec.Struct, array_like=True, forbid_unknown_fields=True):

@@ -104,6 +104,15 @@ class View(StorageView):
         saved = self._state.locate(variable, moment, self.as_of)
         return saved if saved and self.may_see(saved.stream.source) else None
 
+    def saved_by(self, upload: int, variable: int, moment: Moment) -> tuple[str, int] | None:
+        """The stream and sequence in which a recent upload saved a key, even if it has gone."""
+        for name, first, last in self._tables.uploads.get(upload, ()):
+            stream = self.stream(name)
+            sequence = stream.find(moment) if stream and stream.roster.seat(variable) else None
+            if sequence and first <= sequence <= last:
+                return name, sequence
+        return None
+
     # Simulations
 
     def may_see(self, simulation: str) -> bool:

@@ -7,6 +7,7 @@ import msgspec
 from cubelake.errors import Missing
 from cubelake.model.field import Variable
 
+IDEMPOTENCY_KEY = "Idempotency-Key"  # a header that is the same in every attempt at an upload
 EventKind = Literal["step", "backfill", "withdrawn"]
 
 

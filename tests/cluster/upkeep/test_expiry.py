@@ -73,3 +73,29 @@ def test_a_full_site_refuses_ingest_and_still_reads(make_cluster):
         lake.ingest(run.steps(range(2, 12)))
     run.check(lake.extract(run.request([0, 1], feature=BOX)), [0, 1])
     assert lake.ingest(run.steps([1])).steps[0].status == "replayed"
+
+
+@pytest.mark.parametrize("parts", [1, 2])
+def test_a_late_retry_brings_nothing_back(make_cluster, parts):
+    cluster, run = make_cluster(), Simulation()
+    lake, gateway = cluster.connect(), cluster.config.sites["kestrel"].gateways[0]
+
+    def send(day, key, expires):
+        statuses = []
+        for part, param in enumerate(["2t", "msl"][:parts]):
+            path = f"/v1/ingest?mode=step&expires={expires}" + f"&part={part}&of=2" * (parts - 1)
+            headers = {"Authorization": f"Bearer {cluster.token}", "Idempotency-Key": key + param}
+            connection = http.client.HTTPConnection(gateway.host, gateway.port)
+            connection.request("POST", path, run.field(day, param), headers)
+            statuses += [step["status"] for step in json.load(connection.getresponse())["steps"]]
+            connection.close()
+        return statuses
+
+    assert send(0, "brief", "1s")[-1] == send(1, "withdrawn", "1h")[-1] == "saved"
+    eventually(lambda: expired_steps(lake) == 1)
+    lake.withdraw(run.request([1]), reason="a slip")
+    assert send(0, "brief", "1h") == ["expired"] * parts
+    assert send(1, "withdrawn", "1h") == ["replayed"] * parts
+    with pytest.raises(cubelake.Incomplete):
+        lake.extract(run.request([1], feature=BOX, param="2t"))
+    assert send(0, "on purpose", "1h")[-1] == "saved"

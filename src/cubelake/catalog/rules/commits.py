@@ -16,10 +16,12 @@ from cubelake.catalog.simulations import numbering as simulations
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.runs import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.stream import SAVING, Stream
-from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Staged
+from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Staged, Tables
 from cubelake.model.field import UNDATED_AXES, UNDATED_KEY
 from cubelake.model.moments import Moment, Moments
 from cubelake.query import Cadence
+
+UPLOADS_KEPT = 10_000
 
 
 def stage(state: State, record: r.Stage) -> bool:
@@ -90,6 +92,7 @@ def commit(state: State, record: r.Commit) -> bool:
     completed = [record.completes, *record.also_completes] if record.completes else []
     if any(step not in tables.staged or tables.staged[step].begun != at for step, at in completed):
         return False
+    parts = [part for step, _ in completed for part in tables.staged[step].parts.values()]
     for step, begun in completed:
         _unstage(state, step, begun)
     for restart in record.restarts:
@@ -99,6 +102,7 @@ def commit(state: State, record: r.Commit) -> bool:
     _fill_volumes(state, record)
     if tables.format >= 2:
         _log_steps(state, record)
+        _remember_uploads(tables, [record.upload, *(part.upload for part in parts)], record.appends)
         for append in record.appends:
             simulation = tables.streams[append.stream].simulation
             projects.give(state, simulation, ownership.of_stream(append.stream))
@@ -124,6 +128,15 @@ def _log_steps(state: State, record: r.Commit) -> None:
         before = state.tables.simulations[name].last
         simulations.log_saved(state, name, own)
         stamps.stamp(state, name, before, record.at, behind=record.behind)
+
+
+def _remember_uploads(tables: Tables, uploads: list[int], appends: list[r.Append]) -> None:
+    """So that a retry is recognised even if its steps have since expired or been withdrawn."""
+    spans = tuple((one.stream, one.after + 1, one.after + len(one.expires)) for one in appends)
+    for upload in filter(None, dict.fromkeys(uploads)):
+        tables.uploads[upload] = tables.uploads.get(upload, ()) + spans
+    while len(tables.uploads) > UPLOADS_KEPT:
+        del tables.uploads[next(iter(tables.uploads))]
 
 
 def _may_append(state: State, append: r.Append, restarts: list[r.Restart]) -> bool:

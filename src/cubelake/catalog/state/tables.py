@@ -108,6 +108,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     volumes: dict[int, Volume] = {}
     next_volume: int = 1
     staged: dict[str, Staged] = {}
+    uploads: dict[int, tuple[Span, ...]] = {}  # what the latest saved, oldest first
     cursors: dict[str, dict[str, int]] = {}  # of format 1, and so nobody's: by stream, then name
     own_cursors: dict[str, Cursors] = {}  # by subject; each is replaced when it changes
     # What an older release named, until it has been read again.

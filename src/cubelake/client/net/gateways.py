@@ -18,7 +18,7 @@ import msgspec
 from cubelake.client.net.connection import Endpoint, Timeouts
 from cubelake.client.net.exchange import Exchange
 from cubelake.errors import BadRequest, CubelakeError, Unavailable
-from cubelake.protocol.api import Sites
+from cubelake.protocol.api import IDEMPOTENCY_KEY, Sites
 
 T = TypeVar("T")
 RECHECK_EVERY = 1.0  # seconds between health checks of a gateway that failed
@@ -137,9 +137,14 @@ class Gateways:
                 return name
         raise BadRequest(f"no site is named {site!r}; there are {', '.join(self.sites)}")
 
-    def open(self, endpoint: Endpoint, method: str, path: str, body: bytes | None) -> Exchange:
-        kind = "application/octet-stream" if body is None else "application/json"
-        return Exchange(endpoint, method, path, self._authorization | {"Content-Type": kind}, body)
+    def open(self, endpoint: Endpoint, method: str, path: str, body: bytes) -> Exchange:
+        headers = self._authorization | {"Content-Type": "application/json"}
+        return Exchange(endpoint, method, path, headers, body)
+
+    def upload(self, endpoint: Endpoint, path: str, key: str) -> Exchange:
+        """Its body follows in chunks. Every attempt at one upload gives the same `key`."""
+        headers = {"Content-Type": "application/octet-stream", IDEMPOTENCY_KEY: key}
+        return Exchange(endpoint, "POST", path, self._authorization | headers, None)
 
     def json(
         self, kind: type[T], method: str, path: str, body: Any = None, site: str | None = None

@@ -1,6 +1,7 @@
 """Sorts GRIB into whole steps, and sends them in batches."""
 
 import threading
+import uuid
 import zlib
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -107,8 +108,10 @@ class _Upload:
         return receipts
 
     def _send_batch(self, batch: list[Kept], affinity: int) -> Receipt:
+        key = uuid.uuid4().hex
+
         def attempt(endpoint: Endpoint) -> Receipt:
-            with self._gateways.open(endpoint, "POST", self._target, None) as exchange:
+            with self._gateways.upload(endpoint, self._target, key) as exchange:
                 for chunk in chunks(batch):
                     exchange.send_chunk(chunk)
                 exchange.end_chunks()

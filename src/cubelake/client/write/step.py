@@ -1,6 +1,7 @@
 """One step of a running simulation, streamed as it is written."""
 
 import threading
+import uuid
 from types import TracebackType
 
 from cubelake.client.net.connection import Endpoint
@@ -18,6 +19,7 @@ class Step:
 
     def __init__(self, gateways: Gateways, site: str, target: str, affinity: Affinity) -> None:
         self._gateways, self._site, self._target, self._affinity = gateways, site, target, affinity
+        self._key = ""
         self._spool = Spool()
         self._kept: list[Kept] = []
         self._call: tuple[Endpoint, Exchange] | None = None
@@ -27,7 +29,7 @@ class Step:
         self.receipt: Receipt | None = None  # set by the commit
 
     def __enter__(self) -> "Step":
-        self._open = True
+        self._open, self._key = True, uuid.uuid4().hex
         return self
 
     def put(self, message: Buffer) -> None:
@@ -82,7 +84,7 @@ class Step:
 
     def _send_all(self, endpoint: Endpoint) -> Exchange:
         self._hang_up()
-        exchange = self._gateways.open(endpoint, "POST", self._target, None)
+        exchange = self._gateways.upload(endpoint, self._target, self._key)
         self._call = endpoint, exchange
         for chunk in chunks(self._kept):
             exchange.send_chunk(chunk)

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 from typing import Any, Literal
 
 import msgspec
+import xxhash
 from aiohttp import web
 
 from cubelake.errors import BadRequest, Unavailable
@@ -13,7 +14,7 @@ from cubelake.gateway.http.common import GATEWAY, authorize, note, read_body, re
 from cubelake.gateway.simulations.calls import Steps
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.fields import Terms
-from cubelake.protocol.api import Extension, Publication, Withdrawal
+from cubelake.protocol.api import IDEMPOTENCY_KEY, Extension, Publication, Withdrawal
 from cubelake.query import parse_request
 from cubelake.security import tokens
 
@@ -59,6 +60,7 @@ async def ingest(request: web.Request) -> web.Response:
         query.supersede,
         query.project,
         writer.sees,
+        _upload(writer, request.headers.get(IDEMPOTENCY_KEY)),
     )
     chunks = _chunks(request, gateway.site.settings.abandon_after)
     return reply(await gateway.ingest.save(chunks, terms, query.schedule))
@@ -101,6 +103,10 @@ async def publish(request: web.Request) -> web.Response:
     done = await request.app[GATEWAY].amender.publish(steps)
     note(published=done.simulations)
     return reply(done)
+
+
+def _upload(writer: tokens.Identity, key: str | None) -> int:
+    return xxhash.xxh3_64_intdigest(ascii((writer.subject, key)).encode()) if key else 0
 
 
 def _selected(selector: dict[str, Any] | str, writer: tokens.Identity) -> Steps:

@@ -59,7 +59,9 @@ class Committer:
                 restored.add((lost.stream.name, lost.sequence))
             view = site.view
             unsaved = (one for one in sorting.new if one.key not in replacing)
-            if view.index != seen and any(view.locate(*one.key) for one in unsaved):
+            if view.index != seen and any(
+                view.locate(*one.key) or view.saved_by(terms.upload, *one.key) for one in unsaved
+            ):
                 continue  # An earlier attempt was committed while digests were read.
             if any(s not in view.staged or view.staged[s].begun != at for s, at in completes):
                 return None
@@ -82,6 +84,7 @@ class Committer:
                 site.nodes.now() if site.catalog.format >= 2 else 0.0,
                 owners.for_commit({name: own[0] for (name, _), own in steps.items()}, charges),
                 any(elsewhere.is_ahead(run, own) for run, own in keys.items()),
+                terms.upload if steps and site.catalog.format >= 2 else 0,
             )
             if not (steps or record.lengthen or completes):
                 if len((await site.catalog.sync()).restarts) != restarts_seen:
@@ -89,6 +92,7 @@ class Committer:
             elif not await site.catalog.propose(record):
                 continue
             counts = replayed + Counter({step: len(members) for step, members in steps.items()})
+            counts.update(sorting.gone.values())
             told = receipts(site.view, counts, {*steps, *restored})
             if restarts:
                 await self._comparer.tell_others(restarts_of(site.view, set(runs)))
@@ -106,6 +110,7 @@ class Committer:
         site, view = self._site, self._site.view
         doubled = [one for one in sorting.new if one.key in elsewhere.digests]
         alike: set[Key] = {one.key for one, _ in sorting.replayed}
+        alike.update(one.key for one in sorting.gone)
         for one, digest in zip(doubled, await digests_of(site, doubled), strict=True):
             rivals = [
                 name for name, theirs in elsewhere.digests[one.key].items() if theirs != digest

@@ -31,6 +31,7 @@ class Terms:
     supersede: bool = False
     project: str | None = None
     projects: Projects = ()  # that the writer is a member of
+    upload: int = 0  # a hash of the idempotency key, which a retry repeats; 0 if there is none
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,11 +50,13 @@ class Field:
 
 @dataclass
 class Sorting:
-    """Each key is in one of the first three."""
+    """Each key is in one of the first four."""
 
     new: list[Field] = field(default_factory=list)
     replayed: list[tuple[Field, Saved]] = field(default_factory=list)
     differing: list[Field] = field(default_factory=list)  # only with `supersede`
+    # Saved in that step by an earlier attempt at this upload, and since expired or hidden.
+    gone: dict[Field, tuple[str, int]] = field(default_factory=dict)
     lost: list[tuple[Address, Saved]] = field(default_factory=list)  # a copy that was sent again
 
 
@@ -84,8 +87,13 @@ async def sort_out(site: Site, fields: list[Field], terms: Terms) -> Sorting:
     pairs: list[tuple[Field, Field | Saved]] = []
     for one in fields:
         first = firsts.setdefault(one.key, one)
-        if other := first if first is not one else view.locate(*one.key):
-            pairs.append((one, other))
+        saved, earlier = view.locate(*one.key), view.saved_by(terms.upload, *one.key)
+        if first is not one:
+            pairs.append((one, first))
+        elif earlier and not (saved and (saved.stream.name, saved.sequence) == earlier):
+            sorting.gone[one] = earlier
+        elif saved:
+            pairs.append((one, saved))
         elif one.address is None:
             raise Unavailable(
                 "a saved key expired or was withdrawn during the upload; send it again"

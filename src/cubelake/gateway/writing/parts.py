@@ -64,7 +64,9 @@ class Parts:
             (step, self._terms.part, self._terms.of),
             np.array(rows, STAGED_FIELD).tobytes(),
         )
-        return Stage(*place, digest(b"".join(sums)), table, self._expires, self._site.nodes.now())
+        upload = self._terms.upload if self._site.catalog.format >= 2 else 0
+        now = self._site.nodes.now()
+        return Stage(*place, digest(b"".join(sums)), table, self._expires, now, upload)
 
     async def _settle_those_there(self) -> None:
         """A replay, or too late. With `supersede`, a step that is there may be the old run's."""
@@ -78,8 +80,13 @@ class Parts:
                 and (not supersede or (step in self._staged_once and step not in view.staged))
             )
         ]
+        await self._abandon([(s, view.staged[s].begun) for s in there if s in view.staged])
+        there += [
+            step
+            for step, (first, *_) in self._waiting.items()
+            if step not in there and view.saved_by(self._terms.upload, *first.key)
+        ]
         if there:
-            await self._abandon([(s, view.staged[s].begun) for s in there if s in view.staged])
             fields = [one for step in there for one in self._waiting[step]]
             terms = replace(self._terms, supersede=False)
             self._settle(
