@@ -29,7 +29,7 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.reading.plan import Planner
 from cubelake.gateway.writing.commit import Committer
-from cubelake.gateway.writing.fields import Field, Terms
+from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.local import LocalCluster
 from cubelake.local.control import fetch_from_gateway
 from cubelake.query import parse_request
@@ -61,7 +61,7 @@ def time_plans(small: State, large: State, requests: dict[str, dict]) -> None:
                 plan = Planner(View(state), SITE, request, 10**7).plan()
                 taken.append(time.perf_counter() - began)
         medians = " against ".join(ms(statistics.median(t)) for t in reversed(times.values()))
-        print(f"plan {name} ({sum(plan.share.rows.values()):,} fields): {medians}")
+        print(f"plan {name} ({sum(plan.site_result.rows.values()):,} fields): {medians}")
 
 
 async def install(cluster: LocalCluster, index: int, packed: bytes) -> None:
@@ -158,7 +158,10 @@ async def simulate(
             volume.uploads += 1
             address = volume.allot(identity, size)
             placed.append(
-                (volume, Field(site.view.numbers[identity], name, moment, address, size, None))
+                (
+                    volume,
+                    UploadedField(site.view.numbers[identity], name, moment, address, size, None),
+                )
             )
         committing = time.monotonic()
         await Committer(site, gateway.comparer).commit(

@@ -52,7 +52,7 @@ def basin(cells: int) -> np.ndarray:
     return edges.reshape(-1, 2) + 4096 * rng.integers(12)
 
 
-def cut(places: np.ndarray, ranges: np.ndarray) -> list[kernel.Extraction]:
+def cut(places: np.ndarray, ranges: np.ndarray) -> list[kernel.Extracted]:
     starts = range(0, places.shape[1], ROWS_A_CALL)
     return [kernel.extract(*places[:, i : i + ROWS_A_CALL], ranges) for i in starts]
 

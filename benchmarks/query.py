@@ -7,7 +7,7 @@ import numpy as np
 
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
-from cubelake.protocol.answer import Series, Share
+from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.query import Cadence, Timing, VariableIndex, judge, parse_request
 
 SIMULATION = {"class": "d1", "dataset": "climate-dt", "activity": "baseline", "experiment": "hist"}
@@ -34,8 +34,8 @@ def report(name, work, repeats):
 
 
 def share_of(site, variables, moments):
-    series = [Series(v, "run", 0, 1, 0, 0) for v in variables]
-    return Share(site, series, [moments.pack(), b""], [Cadence.of(moments).pack()])
+    series = [SeriesRows(v, "run", 0, 1, 0, 0) for v in variables]
+    return SiteResult(site, series, [moments.pack(), b""], [Cadence.of(moments).pack()])
 
 
 def index_of(variables):

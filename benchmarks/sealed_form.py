@@ -159,12 +159,12 @@ def small(options):
         print(f"{param}: {body.tell() / fields.bytes:.3f} of the messages, {cost:.1f} CPU s/GB")
         volumes |= {number + 8 * copy: opened(head, body) for copy in range(4)}
     steps = options.steps
-    pieces = np.array([(n, 0, 0, steps, 1, n * steps) for n in volumes])
+    slices = np.array([(n, 0, 0, steps, 1, n * steps) for n in volumes])
     print("cells   ns a field   read a field   tile a field")
     for cells, calls in [(1, 300), (125, 60), (1000, 30)]:
-        own, spent, read, sent = pieces[: 4 if cells == 1000 else None], [], 0, 0
+        own, spent, read, sent = slices[: 4 if cells == 1000 else None], [], 0, 0
         for call in range(calls):
-            ranges, own = disc(rng, options.nside, cells), np.roll(pieces, 4 * call, 0)[: len(own)]
+            ranges, own = disc(rng, options.nside, cells), np.roll(slices, 4 * call, 0)[: len(own)]
             start = time.thread_time()
             found = served(sealed.values(volumes, own, ranges))
             spent.append(time.thread_time() - start)
@@ -204,8 +204,8 @@ def large(options):
     def steps(first, count):
         return np.array([[0, 0, first, count, 1, 0]])
 
-    def cut(pieces, ranges):
-        return lambda: served(sealed.values(volumes, pieces, ranges))
+    def cut(slices, ranges):
+        return lambda: served(sealed.values(volumes, slices, ranges))
 
     def in_order():
         for step in range(16):

@@ -23,8 +23,8 @@ import numpy as np
 
 from cubelake.bench.driving.machine import Meter, evict_page_cache, warm_page_cache
 from cubelake.bench.driving.target import Target
-from cubelake.bench.figures.records import Run, merge_runs
-from cubelake.bench.figures.summary import Summary, summarise
+from cubelake.bench.figures.records import Recording, merge_runs
+from cubelake.bench.figures.summary import Figures, summarise
 from cubelake.bench.load import await_sealing
 from cubelake.bench.workload.classes import CLASSES, MISSION_RATE
 from cubelake.local import LocalCluster
@@ -144,7 +144,7 @@ class Trials:
             if any(waits[kind].p99 > most for kind, most in HELD.items() if kind in waits):
                 break
 
-    def _mix(self, rate: float, *options: object) -> Run:
+    def _mix(self, rate: float, *options: object) -> Recording:
         records = self._cluster.folder / "records.json"
         records.unlink(missing_ok=True)
         asked = ["--rate", rate, "--seconds", self._seconds, "--records", records]
@@ -176,7 +176,7 @@ def bench(*words: object) -> None:
     subprocess.run(command, stdout=subprocess.DEVNULL)
 
 
-def one_line(summary: Summary) -> str:
+def one_line(summary: Figures) -> str:
     words = []
     for kind, waits in summary.waits.items():
         label = kind[0] if kind in CLASSES else f"{kind}*{waits.requests}"

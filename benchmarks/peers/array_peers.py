@@ -80,7 +80,7 @@ def measure(options: argparse.Namespace) -> dict:
         "runs": options.runs,
         "results": results,
         # In the form that the GribJump measurement takes.
-        "ranges": [",".join(f"{a}-{b}" for a, b in runs_of(cells, 1)) for cells in places],
+        "ranges": [",".join(f"{a}-{b}" for a, b in segments_of(cells, 1)) for cells in places],
     }
 
 
@@ -88,7 +88,7 @@ def disc(directions: np.ndarray, size: int, rng: np.random.Generator) -> np.ndar
     return np.sort(np.argsort(directions @ rng.normal(size=3))[:size])
 
 
-def runs_of(cells: np.ndarray, chunk: int) -> list[tuple[int, int]]:
+def segments_of(cells: np.ndarray, chunk: int) -> list[tuple[int, int]]:
     """Ranges over the cells, joined wherever they touch the same or neighbouring chunks."""
     groups = np.split(cells, np.flatnonzero(np.diff(cells // chunk) > 1) + 1)
     return [(int(group[0]), int(group[-1]) + 1) for group in groups]
@@ -97,7 +97,7 @@ def runs_of(cells: np.ndarray, chunk: int) -> list[tuple[int, int]]:
 def timed_run(peer: str, stores: Path, cells: np.ndarray, cache: str, threads: int):
     store = STORES[peer](stores / peer)
     scales = dict(np.load(stores / "scales.npz"))
-    ranges = runs_of(cells, store.chunk_cells)
+    ranges = segments_of(cells, store.chunk_cells)
     covered = np.concatenate([np.arange(start, stop) for start, stop in ranges])
     keep = np.searchsorted(covered, cells)
 

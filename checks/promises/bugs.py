@@ -7,7 +7,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from cubelake.catalog.records import Selection
+from cubelake.catalog.records import FieldSelection
 from cubelake.catalog.simulations import hiding
 from cubelake.catalog.view import View
 from cubelake.gateway.following import merging
@@ -30,7 +30,7 @@ def keep_the_old_run() -> None:
     """A restart hides only the step at which it begins."""
     hide = hiding._hide
 
-    def hide_one(state: Any, selections: list[Selection], kind: Any, reason: str) -> Any:
+    def hide_one(state: Any, selections: list[FieldSelection], kind: Any, reason: str) -> Any:
         if kind == "superseded":
             selections = [replace(one, steps=((one.steps[0][0],) * 2,)) for one in selections]
         return hide(state, selections, kind, reason)

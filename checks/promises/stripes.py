@@ -113,7 +113,7 @@ def _decode(shards: list[Shard]) -> Stripe | None:
         return b"".join(body[start : start + length] for _, start, length, _ in wants.tolist())
 
     volumes: dict[int, int] = {}
-    for piece in form.pieces(1):
+    for piece in form.slices(1):
         volume = header.volumes[piece[2] // SLOT_POSITIONS]
         for part in sealed.run(sealed.messages({1: form}, piece[None]), fetch).parts:
             volumes |= {digest(bytes(message)): volume for message in part.buffers}

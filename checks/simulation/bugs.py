@@ -16,7 +16,7 @@ from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.membership.link import Link
 from cubelake.node.copies.repairing import CopyRepairer
-from cubelake.node.storage.label import Label
+from cubelake.node.storage.label import DiskLabel
 
 
 def _never_seal() -> None:
@@ -43,9 +43,9 @@ def rollback() -> None:
 
 def last_copy_deletion() -> None:
     """A disk is known by its node's name, and a copy that is out of place goes unchecked."""
-    read_label = Label.__init__
+    read_label = DiskLabel.__init__
 
-    def label_by_name(label: Label, *arguments: Any) -> None:
+    def label_by_name(label: DiskLabel, *arguments: Any) -> None:
         read_label(label, *arguments)
         label.serial = xxhash.xxh64_hexdigest(current().process.name.encode())
 
@@ -56,7 +56,7 @@ def last_copy_deletion() -> None:
     async def unchecked(*_: object) -> bool:
         return True
 
-    Label.__init__, Strays._is_complete = label_by_name, unchecked
+    DiskLabel.__init__, Strays._is_complete = label_by_name, unchecked
     rebind(fate_of_stray, never_adopt)
     _never_seal()
 

@@ -8,7 +8,7 @@ import shapely
 
 from cubelake.bench.load import load_archives, numbered_archives
 from cubelake.bench.workload.fingerprints import fingerprints
-from cubelake.bench.workload.oracle import Part, read_oracles
+from cubelake.bench.workload.oracle import OraclePart, read_oracles
 from cubelake.errors import BadRequest
 from cubelake.grib import decode
 
@@ -90,7 +90,7 @@ def test_every_bit_counts_and_spans_of_days_add_up():
 
 
 def test_fingerprints_of_part_of_an_archive_are_refused(folder, tmp_path):
-    part = Part.read(next(folder.iterdir()))
+    part = OraclePart.read(next(folder.iterdir()))
     part.files.pop()
     part.save(tmp_path, "kestrel")
     with pytest.raises(BadRequest, match="lacks the fingerprints of 1 files"):

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cubelake.bench.workload.oracle import Part
+from cubelake.bench.workload.oracle import OraclePart
 
 SHAPE = ("--years", "1", "--nside", "32", "--processes", "2")
 
@@ -41,7 +41,7 @@ def test_once_times_every_class_warm_and_cold(cluster, bench):
 def test_a_wrong_answer_fails_the_command(cluster, run_cli, tmp_path):
     shutil.copytree(cluster.folder / "bench", tmp_path, dirs_exist_ok=True)
     path = next(tmp_path.iterdir())
-    part = Part.read(path)
+    part = OraclePart.read(path)
     part.sums = bytes(len(part.sums))
     part.save(tmp_path, path.stem)
     done = run_cli(

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from cubelake.bench.figures import render
-from cubelake.bench.figures.records import Record, Run, Usage, merge_runs
+from cubelake.bench.figures.records import Measurement, Recording, Usage, merge_runs
 from cubelake.bench.figures.summary import summarise
 from cubelake.bench.workload.places import Atlas
 from cubelake.bench.workload.schedule import Traffic, draw_arrivals
@@ -19,11 +19,11 @@ def atlas():
 
 
 def run_of(records, rate=50_000, cpu=None):
-    return Run(rate, 1000.0, 20, 0, 80_000, records, Usage(cpu or {}))
+    return Recording(rate, 1000.0, 20, 0, 80_000, records, Usage(cpu or {}))
 
 
 def points(waits, outcome="ok", due=1001.0):
-    return [Record("point", due, 0, wait, outcome) for wait in waits]
+    return [Measurement("point", due, 0, wait, outcome) for wait in waits]
 
 
 def test_arrivals_are_poisson_in_the_design_s_shares(atlas):

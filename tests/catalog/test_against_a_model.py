@@ -13,11 +13,11 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.summaries.listing import list_streams
 from cubelake.catalog.view import View
 from cubelake.gateway.reading.plan import Planner
-from cubelake.gateway.writing.fields import Field
+from cubelake.gateway.writing.fields import UploadedField
 from cubelake.gateway.writing.steps import appends_for
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moments, time_key
-from cubelake.model.pieces import expand
+from cubelake.model.slices import expand
 from cubelake.node.calls import digest_volumes
 from cubelake.query import parse_request
 
@@ -51,7 +51,7 @@ class Site:
                     self.columns[variable],
                     position,
                 )
-                field = Field(variable, stream, (base, 0), address, 100, None)
+                field = UploadedField(variable, stream, (base, 0), address, 100, None)
                 numbered.setdefault((stream, sequence), []).append(field)
         sizes = {self.volume: 100 * len(addresses)}
         return (
@@ -62,15 +62,15 @@ class Site:
 
     def plan(self, request):
         plan = Planner(View(self.state), "site", parse_request(request), 10**6).plan()
-        addresses = expand(plan.pieces["g"]).T.tolist() if plan.pieces else []
+        addresses = expand(plan.slices["g"]).T.tolist() if plan.slices else []
         assert [row for *_, row in addresses] == list(range(len(addresses)))
         live, expired = {}, set()
-        for series in plan.share.series:
+        for series in plan.site_result.series:
             variable = VARIABLES.index(series.variable)
-            delivered = Moments.unpack(plan.share.timelines[series.timeline]).base.tolist()
+            delivered = Moments.unpack(plan.site_result.timelines[series.timeline]).base.tolist()
             for row, base in enumerate(delivered, series.row):
                 live[variable, base] = tuple(addresses[row][:3])
-            gone = Moments.unpack(plan.share.timelines[series.expired]).base.tolist()
+            gone = Moments.unpack(plan.site_result.timelines[series.expired]).base.tolist()
             expired |= {(variable, base) for base in gone}
         return live, expired
 
@@ -154,7 +154,7 @@ def test_a_plan_is_of_the_state_in_which_its_planner_was_made():
     site.apply(records.Expire(10))
     found = late.plan()
     assert found.share == expected.share and found.share.rows == {"g": 4}
-    assert (found.pieces["g"] == expected.pieces["g"]).all()
+    assert (found.slices["g"] == expected.slices["g"]).all()
 
 
 def test_runs_of_a_forecast_share_their_roster_through_a_checkpoint():

@@ -4,18 +4,18 @@ import shutil
 
 import pytest
 
-from cubelake.catalog.log.belief import Standing, doubt
+from cubelake.catalog.log.belief import ReplicaStanding, doubt
 from cubelake.errors import Conflict
 from cubelake.node.journal import ENTRY, Journal
 
 NODES = {
-    "running": Standing("running", True, logged=9, confirmed=True),
-    "restarted": Standing("restarted", True, logged=9),
-    "behind": Standing("behind", True, logged=5),
-    "copy": Standing("copy", True, logged=9, restored=True),
-    "blank": Standing("blank", True),
-    "slow": Standing("slow", False),
-    "dead": Standing("dead", False, overdue=True),
+    "running": ReplicaStanding("running", True, logged=9, confirmed=True),
+    "restarted": ReplicaStanding("restarted", True, logged=9),
+    "behind": ReplicaStanding("behind", True, logged=5),
+    "copy": ReplicaStanding("copy", True, logged=9, restored=True),
+    "blank": ReplicaStanding("blank", True),
+    "slow": ReplicaStanding("slow", False),
+    "dead": ReplicaStanding("dead", False, overdue=True),
 }
 
 

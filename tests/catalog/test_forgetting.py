@@ -6,7 +6,7 @@ from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.gateway.other_sites.summaries import Heard, Summarize, Summary
-from cubelake.gateway.writing.fields import Field
+from cubelake.gateway.writing.fields import UploadedField
 from cubelake.gateway.writing.steps import appends_for
 from cubelake.model.field import Variable
 from cubelake.protocol.api import StreamListing
@@ -20,7 +20,7 @@ def write(state, name, day, expires):
     apply(state, records.Define([variable(name)], []))
     volume = apply(state, records.Open(["a"], "gateway", 1))
     number = state.numbers[variable(name).identity]
-    field = Field(number, name, (day * 86400, 0), (volume, 0, 0), 1, None)
+    field = UploadedField(number, name, (day * 86400, 0), (volume, 0, 0), 1, None)
     step = name, 1
     assert apply(state, records.Commit(appends_for({step: [field]}, expires), [], {volume: 1}))
     state.index += 1

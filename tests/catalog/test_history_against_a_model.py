@@ -12,13 +12,13 @@ from cubelake.catalog.state.stream import ranges_of
 from cubelake.catalog.summaries.listing import list_streams
 from cubelake.catalog.view import View
 from cubelake.gateway.reading.plan import Planner
-from cubelake.gateway.simulations.calls import Steps
+from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.simulations.selecting import select
-from cubelake.gateway.writing.fields import Field, Terms
+from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.gateway.writing.steps import appends_for, number_steps
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moments, time_key
-from cubelake.model.pieces import expand
+from cubelake.model.slices import expand
 from cubelake.query import parse_request
 
 DAY, NAME = 86400, "0001"
@@ -49,7 +49,7 @@ class Site:
         for variable, day in keys:
             self.position += 1
             address = self.volume, variable, self.position
-            fields.append(Field(variable, NAME, (day * DAY, 0), address, 1, None))
+            fields.append(UploadedField(variable, NAME, (day * DAY, 0), address, 1, None))
         steps = number_steps(self.view, fields, Terms(), ())
         sizes = {self.volume: len(fields)}
         assert self.apply(
@@ -60,11 +60,11 @@ class Site:
     def read(self, as_of=None):
         view = self.view.narrowed(as_of=as_of)
         plan = Planner(view, "site", parse_request({"expver": NAME}), 10**6).plan()
-        addresses = expand(plan.pieces["g"]).T.tolist() if plan.pieces else []
+        addresses = expand(plan.slices["g"]).T.tolist() if plan.slices else []
         found = [
             ((VARIABLES.index(series.variable), base // DAY), tuple(addresses[row][:3]))
-            for series in plan.share.series
-            for timeline in [Moments.unpack(plan.share.timelines[series.timeline])]
+            for series in plan.site_result.series
+            for timeline in [Moments.unpack(plan.site_result.timelines[series.timeline])]
             for row, base in enumerate(timeline.base.tolist(), series.row)
         ]
         assert len(dict(found)) == len(found)
@@ -76,8 +76,10 @@ def restart(day, issued, site="here", members=None):
 
 
 def withdraw(site, selector):
-    chosen = select(site.view, Steps(request=parse_request(selector)))
-    selections = [records.Selection(c.stream.name, ranges_of(c.steps), c.variables) for c in chosen]
+    chosen = select(site.view, StepQuery(request=parse_request(selector)))
+    selections = [
+        records.FieldSelection(c.stream.name, ranges_of(c.steps), c.variables) for c in chosen
+    ]
     site.apply(records.Withdraw(selections, "why"))
 
 

@@ -7,10 +7,10 @@ import pytest
 from cubelake.catalog import records as r
 from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.state.indexed import State
-from cubelake.gateway.writing.fields import Field
+from cubelake.gateway.writing.fields import UploadedField
 from cubelake.gateway.writing.steps import appends_for
 from cubelake.model.field import Variable
-from cubelake.model.pieces import expand
+from cubelake.model.slices import expand
 from cubelake.query import parse_request
 
 STEPS, OLD, ALL = 30, range(4), range(7)
@@ -35,7 +35,7 @@ def stored(random):
         for number in (n for n in OLD if n < 2 or random.random() < 0.6):
             depths[volume, number] = depths.get((volume, number), -1) + 1
             addresses[number, sequence] = address = volume, number, depths[volume, number]
-            fields.append(Field(number, "s", moment(sequence), address, 1, None))
+            fields.append(UploadedField(number, "s", moment(sequence), address, 1, None))
         appends = appends_for({("s", sequence): fields}, sequence)
         assert rules.apply(state, r.Commit(appends, [], {volume: len(fields)}))
     for record in (r.Expire(12), r.Close([1, 2, 3]), r.Drop(1), r.Upgrade(2)):

@@ -9,7 +9,7 @@ from cubelake.client.read.assembly import assemble
 from cubelake.kernel import float_tile
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
-from cubelake.protocol.answer import Cells, End, Series, Share, Values, frame_head
+from cubelake.protocol.answer import Cells, End, SeriesRows, SiteResult, Values, frame_head
 
 DAY = 86400
 NAMES = {"167": ("2t", "K"), "130": ("t", "K"), "228": ("tp", "m")}
@@ -36,18 +36,18 @@ TWO_CELLS = cells([10, 20], [30, 40])
 
 
 def site_frames(site, held, grids=None):
-    """A Share, then a frame for each (variable, moments, values) of `held`, last first."""
-    share, frames = Share(site, cells=grids or {"h4": TWO_CELLS}), []
+    """A SiteResult, then a frame for each (variable, moments, values) of `held`, last first."""
+    site_result, frames = SiteResult(site, cells=grids or {"h4": TWO_CELLS}), []
     for own, moments, values in held:
         grid = own.key["gridspec"]
-        row = share.rows.get(grid, 0)
-        share.series.append(Series(own, "stream", len(share.timelines), 0, 0, row))
-        share.timelines.append(moments.pack())
-        share.rows[grid] = row + len(moments)
+        row = site_result.rows.get(grid, 0)
+        site_result.series.append(SeriesRows(own, "stream", len(site_result.timelines), 0, 0, row))
+        site_result.timelines.append(moments.pack())
+        site_result.rows[grid] = row + len(moments)
         tile = float_tile(np.array(values, float))
         spans = np.array([row, len(moments)]).tobytes()
         frames.insert(0, frame_head(Values(site, grid, spans), len(tile)) + tile)
-    return [frame_head(share), *frames]
+    return [frame_head(site_result), *frames]
 
 
 def read(frames, end, feature=None, **options):

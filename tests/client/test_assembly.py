@@ -66,10 +66,12 @@ def test_omitted_rows_are_dropped_and_need_not_arrive(sent):
 
 
 def test_a_repeated_frame_neither_doubles_rows_nor_stands_for_others():
-    share, second, first = site_frames("orca", [(T2, days(0), [[1, 1]]), (T2, days(1), [[2, 2]])])
-    assert len(read([share, first, first, second], End(["orca"]))) == 2
+    site_result, second, first = site_frames(
+        "orca", [(T2, days(0), [[1, 1]]), (T2, days(1), [[2, 2]])]
+    )
+    assert len(read([site_result, first, first, second], End(["orca"]))) == 2
     with pytest.raises(Unavailable):
-        read([share, first, first], End(["orca"]))
+        read([site_result, first, first], End(["orca"]))
 
 
 def test_an_answer_cut_anywhere_is_an_error():
@@ -114,9 +116,15 @@ def test_downloaded_messages_come_in_key_order(tmp_path):
             frame_head(Messages("orca", "h4", np.array(rows).tobytes(), lengths), len(body)) + body
         )
 
-    share = site_frames("orca", [(T2, days(0, 1, 2), np.zeros((3, 2)))])[0]
+    site_result = site_frames("orca", [(T2, days(0, 1, 2), np.zeros((3, 2)))])[0]
     stale = messages([0, 1], b"replaced")
-    frames = [share, stale, share, messages([1, 2], b"bb", b"ccc"), messages([0, 1], b"a")]
+    frames = [
+        site_result,
+        stale,
+        site_result,
+        messages([1, 2], b"bb", b"ccc"),
+        messages([0, 1], b"a"),
+    ]
     answer = b"".join([*frames, frame_head(End(["orca"]))])
     assert download_bytes(io.BytesIO(answer), None).messages() == [b"a", b"bb", b"ccc"]
     path = tmp_path / "out.grib"

@@ -52,7 +52,7 @@ def test_a_bad_field_among_new_variables_is_named_by_its_place(tmp_path):
 
 
 def test_further_children_join_after_so_many_calls():
-    children = Children(size=2, patience=60, calls_each=5)
+    children = Children(size=2, time_limit=60, calls_each=5)
     seen = {children.call(os.getpid) for _ in range(4)}
     assert len(seen) == 1
     deadline = time.monotonic() + 60

@@ -9,7 +9,7 @@ import pytest
 import xarray
 from covjson_pydantic.coverage import CoverageCollection
 
-from cubelake.client.export.lazy_json import Joined, write_json
+from cubelake.client.export.lazy_json import Chained, write_json
 from tests.frontends.holdings import CLIMATE, DAYS, PARIS, assert_exact, climate, values_at
 
 POINT = {"type": "timeseries", "points": [PARIS]}
@@ -133,7 +133,7 @@ def test_bad_requests(http, path, body, words):
 def test_every_float64_survives_json(tmp_path):
     values = np.random.default_rng(0).integers(0, 2**64, 100_000, np.uint64).view(np.float64)
     values = np.append(values[np.isfinite(values)], [-0.0, 5e-324, np.nan])
-    parts = Joined([values[:10], values[:0], values[10:]])
+    parts = Chained([values[:10], values[:0], values[10:]])
     write_json({"joined": parts, "lazy": iter([{"strided": values[::2]}])}, tmp_path / "a.json")
     got = json.loads((tmp_path / "a.json").read_text())
     assert got["joined"][-1] is None

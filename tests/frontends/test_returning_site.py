@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 from cubelake.frontends.edr.collections import Collections, Listed
 from cubelake.frontends.edr.queries import read_order
-from cubelake.gateway.listing.directory import Survey
+from cubelake.gateway.listing.directory import LiveFields
 from cubelake.protocol.simulations import SiteState
 from tests.frontends.test_edr import FORECAST
 
@@ -13,7 +13,7 @@ from tests.frontends.test_edr import FORECAST
 class WithoutOrca(Collections):
     async def list(self, projects):
         sites = [SiteState("kestrel", True, None), SiteState("orca", False, None)]
-        return Listed(Survey(sites, {}), {})
+        return Listed(LiveFields(sites, {}), {})
 
 
 def test_the_empty_answer_names_the_site(http):

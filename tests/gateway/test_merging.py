@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from cubelake.gateway.following.calls import Entry, Source
+from cubelake.gateway.following.calls import Entry, SiteSource
 from cubelake.gateway.following.merging import Doubt, Log, merge
 from cubelake.gateway.following.position import Position
 from cubelake.model.moments import DAY, Moments
@@ -25,7 +25,7 @@ def heard(sites):
     for site, entries in sites:
         for number, entry in enumerate(entries, 1):
             entry.number = number
-        source = Source("run", "run", 0, len(entries), entries)
+        source = SiteSource("run", "run", 0, len(entries), entries)
         source.variables = {"run": bytes(8)}
         withdrawn = [entry.moment for entry in entries if entry.kind == "withdrawn"]
         source.withdrawing = Moments.of(withdrawn).pack()

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from cubelake.geometry.grids.base import Found
+from cubelake.geometry.grids.base import FoundCells
 from cubelake.geometry.interpolation import stencil_of
 from cubelake.geometry.selection import grids
 from cubelake.geometry.sphere import to_vectors
@@ -58,7 +58,9 @@ def test_weights_add_up_anywhere_on_the_globe(name):
     random = np.random.default_rng(0)
     latitude = np.append(random.uniform(-90, 90, 2000), [90, -90, 0, 0])
     longitude = np.append(random.uniform(0, 360, 2000), [0, 17, 0, 360 - 1e-11])
-    stencil = stencil_of(grids.get(case(name).spec), Found(latitude, latitude, longitude), "linear")
+    stencil = stencil_of(
+        grids.get(case(name).spec), FoundCells(latitude, latitude, longitude), "linear"
+    )
     assert stencil.weights.min() >= 0 and stencil.weights.sum(axis=1) == pytest.approx(1)
 
 
@@ -68,7 +70,7 @@ def test_halving_the_cells_quarters_the_error():
     for nside in (16, 32):
         spec, *centres = healpix(nside, "nested")
         _, corners, weights = stencil_of(
-            grids.get(spec), Found(latitude, latitude, longitude), "linear"
+            grids.get(spec), FoundCells(latitude, latitude, longitude), "linear"
         )
         blended = (to_vectors(*centres)[corners, 0] * weights).sum(axis=1)
         errors.append(np.abs(blended - to_vectors(latitude, longitude)[:, 0]).mean())

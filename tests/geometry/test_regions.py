@@ -1,4 +1,4 @@
-"""Regions as runs of cells against the cells listed one by one, and fractions against shapely."""
+"""Regions as segments of cells against the cells listed one by one, and fractions against shapely."""
 
 import numpy as np
 import pytest
@@ -46,14 +46,14 @@ def true_area(shape):
 
 
 def assert_runs_are_the_listed_cells(spec, feature, stage):
-    runs, listed = (
-        select_regions(spec, feature, None, stage).runs,
+    segments, listed = (
+        select_regions(spec, feature, None, stage).segments,
         list_regions(spec, feature, None, stage),
     )
-    counts, kept = runs["stop"] - runs["start"], listed.weights > 0
-    assert np.array_equal(aranges(runs["start"], counts), listed.cells.index[kept])
-    assert np.array_equal(runs["region"].repeat(counts), listed.regions[kept])
-    assert np.array_equal(runs["weight"].repeat(counts), listed.weights[kept])
+    counts, kept = segments["stop"] - segments["start"], listed.weights > 0
+    assert np.array_equal(aranges(segments["start"], counts), listed.cells.index[kept])
+    assert np.array_equal(segments["region"].repeat(counts), listed.regions[kept])
+    assert np.array_equal(segments["weight"].repeat(counts), listed.weights[kept])
 
 
 @pytest.mark.parametrize("stage", [CENTRE, FRACTION])
@@ -78,7 +78,7 @@ def test_nested_ranges_of_shapes_anywhere(seed):
 
 def test_the_globe_is_one_run_at_any_resolution():
     found = select_regions(healpix(8192), parse_feature(WORLD)[0], None, CENTRE)
-    assert found.runs[["start", "stop"]].tolist() == [(0, 12 * 8192**2)]
+    assert found.segments[["start", "stop"]].tolist() == [(0, 12 * 8192**2)]
     assert found.areas[0] == pytest.approx(4 * np.pi * EARTH_RADIUS**2, 1e-6)
 
 

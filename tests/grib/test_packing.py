@@ -125,7 +125,7 @@ def test_damaged_headers_are_described_or_refused_quietly(capfd):
 
 
 def test_a_child_that_crashes_or_hangs_is_replaced():
-    children = Children(size=1, patience=60)
+    children = Children(size=1, time_limit=60)
     first = children.call(os.getpid)
     with pytest.raises(BadGrib, match="crashed"):
         children.call(os.abort)
@@ -134,11 +134,11 @@ def test_a_child_that_crashes_or_hangs_is_replaced():
     assert children.call(os.getpid) not in (first, os.getpid())
     children.close()
     with pytest.raises(BadGrib, match="still on it"):
-        Children(size=1, patience=0.1).call(time.sleep, 60)
+        Children(size=1, time_limit=0.1).call(time.sleep, 60)
 
 
 def test_a_forked_process_starts_children_of_its_own():
-    children = Children(size=1, patience=60)
+    children = Children(size=1, time_limit=60)
     ours = children.call(os.getpid)
 
     def in_fork():

@@ -8,7 +8,7 @@ import xarray as xr
 
 import cubelake
 from cubelake import grib
-from cubelake.client.lazy.fields import Source
+from cubelake.client.lazy.fields import LazySource
 from cubelake.grib.synthetic import climate_field
 from tests import gribs
 from tests.frontends import holdings as ensemble
@@ -29,14 +29,14 @@ def two_years(lake):
 @pytest.fixture
 def answers(monkeypatch):
     """The number of values in each answer that the view asks for."""
-    sizes, extract = [], Source.extract
+    sizes, extract = [], LazySource.extract
 
     def counting(*arguments):
         result = extract(*arguments)
         sizes.append(sum(each.values.size for each in result.series()))
         return result
 
-    monkeypatch.setattr(Source, "extract", counting)
+    monkeypatch.setattr(LazySource, "extract", counting)
     return sizes
 
 

@@ -5,14 +5,14 @@ from concurrent.futures import CancelledError
 import psutil
 import pytest
 
-from cubelake.host.pool import ChildEnded, ProcessPool, Work
+from cubelake.host.pool import ChildEnded, Invocation, ProcessPool
 
 
 def test_a_call_goes_to_the_first_child_that_is_free(tmp_path):
     gate = tmp_path / "gate"
     gate.touch()
     wait = f"import os, time\nwhile not os.path.exists({str(gate)!r}): time.sleep(0.01)"
-    pool = ProcessPool(2, setup=Work(exec, (wait,)))
+    pool = ProcessPool(2, setup=Invocation(exec, (wait,)))
     ready = pool.call(os.getpid)
     gate.unlink()  # so that a second child never gets ready
     jobs = [pool.submit(time.sleep, 0.2), pool.submit("os:getpid")]
@@ -35,7 +35,7 @@ def test_a_job_that_is_given_up_ends_whether_it_waits_or_runs():
 
 
 def test_calls_fail_if_no_child_can_be_set_up():
-    pool = ProcessPool(2, setup=Work(int, ("no number",)))
+    pool = ProcessPool(2, setup=Invocation(int, ("no number",)))
     for job in [pool.submit(os.getpid) for _ in range(5)]:
         with pytest.raises(ChildEnded, match="could not start"):
             job.result()

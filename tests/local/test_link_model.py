@@ -2,11 +2,11 @@ import random
 
 import pytest
 
-from cubelake.local.links.model import PACKET, Conditions, Flow, Wire
+from cubelake.local.links.model import PACKET, Conditions, OneWay, Wire
 
 
 def flow(wire=None, **conditions):
-    return Flow(wire or Wire(Conditions(**conditions)), random.Random(1))
+    return OneWay(wire or Wire(Conditions(**conditions)), random.Random(1))
 
 
 def test_a_packet_takes_half_the_round_trip():

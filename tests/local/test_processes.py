@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from cubelake.local import processes
-from cubelake.local.processes import ProcessTable, Record
+from cubelake.local.processes import ProcessRecord, ProcessTable
 
 SLEEP = "import signal; print('ready'); signal.pause()"
 SLEEPING_CHILD = f'import subprocess, sys; subprocess.Popen([sys.executable, "-c", "{SLEEP}"])'
@@ -70,7 +70,7 @@ def test_a_reused_pid_is_left_alone(table, tmp_path, differs):
     ) as stranger:
         try:
             stranger.stdout.readline()
-            record = Record(
+            record = ProcessRecord(
                 stranger.pid, processes._started(psutil.Process(stranger.pid)), command[2:], 0
             )
             setattr(record, differs, {"started": record.started - 60, "arguments": ["x"]}[differs])

@@ -3,24 +3,34 @@
 import pytest
 
 from cubelake.gateway.upkeep.decisions import names_by_contents
-from cubelake.membership.belonging import Evidence, Owner, judge_contents, judge_label, judge_twins
+from cubelake.membership.belonging import (
+    CatalogIdentity,
+    DiskEvidence,
+    judge_contents,
+    judge_label,
+    judge_twins,
+)
 from cubelake.membership.register import Claim, Enrolled, assign_disks
 
 OURS, OLDER, THEIRS = (
-    Evidence("", frozenset([generation]), frozenset([1]), logged)
+    DiskEvidence("", frozenset([generation]), frozenset([1]), logged)
     for generation, logged in ((1, 20), (2, 10), (3, 30))
 )
-TRIMMED = Evidence(volumes=frozenset([1]))  # In a large site, most journals hold no entry.
-UNREAD, STARTING, RUNNING = Owner(), Owner(generation=1), Owner("", 1, True, next_volume=5)
+TRIMMED = DiskEvidence(volumes=frozenset([1]))  # In a large site, most journals hold no entry.
+UNREAD, STARTING, RUNNING = (
+    CatalogIdentity(),
+    CatalogIdentity(generation=1),
+    CatalogIdentity("", 1, True, next_volume=5),
+)
 
 
 @pytest.mark.parametrize(
     ("label", "owner", "labels", "refused"),
     [
-        ("a", Owner("a", trusted=True), "abb", False),
-        ("a", Owner("a"), "abb", True),  # a whole machine from another lake
-        ("a", Owner("a"), "aabb", False),
-        ("b", Owner("a"), "abb", True),
+        ("a", CatalogIdentity("a", trusted=True), "abb", False),
+        ("a", CatalogIdentity("a"), "abb", True),  # a whole machine from another lake
+        ("a", CatalogIdentity("a"), "aabb", False),
+        ("b", CatalogIdentity("a"), "abb", True),
         ("b", UNREAD, "abb", False),
         ("a", UNREAD, "abb", True),
         ("a", UNREAD, "ab", True),
@@ -45,8 +55,13 @@ def test_a_label_is_held_to_the_catalog_or_else_to_most_disks(label, owner, labe
         (RUNNING, [TRIMMED, TRIMMED, TRIMMED], [False, False], True),
         (RUNNING, [TRIMMED, TRIMMED, TRIMMED], [True, False], False),
         (RUNNING, [TRIMMED], [], False),
-        (RUNNING, [Evidence(volumes=frozenset([9]))], [], True),
-        (Owner(generation=7), [OURS], [], False),  # The store was set back, to an older generation.
+        (RUNNING, [DiskEvidence(volumes=frozenset([9]))], [], True),
+        (
+            CatalogIdentity(generation=7),
+            [OURS],
+            [],
+            False,
+        ),  # The store was set back, to an older generation.
     ],
 )
 def test_the_first_of_these_disks_is_judged_by_its_contents(owner, disks, agrees, refused):

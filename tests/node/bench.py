@@ -3,7 +3,7 @@
 import numpy as np
 
 from cubelake import kernel
-from cubelake.model.pieces import rows_of, table_of
+from cubelake.model.slices import rows_of, table_of
 from cubelake.node import table
 from cubelake.node.calls import Read
 from cubelake.node.reads.reading import Reading

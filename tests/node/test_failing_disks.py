@@ -13,10 +13,10 @@ import pytest
 
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
-from cubelake.model.pieces import pieces_at
+from cubelake.model.slices import slices_at
 from cubelake.node import calls, table
 from cubelake.node.copies.repairing import CopyRepairer, read_verified, serve_fetch
-from cubelake.node.copies.volume import Volume
+from cubelake.node.copies.volume import VolumeCopy
 from cubelake.node.journal import ENTRY, Journal
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.watchdog import Watchdog
@@ -37,13 +37,13 @@ def test_a_field_whose_bytes_were_never_synced_is_not_held_after_a_restart(tmp_p
 
     with monkeypatch.context() as patch, pytest.raises(OSError):
         patch.setattr(os, "fdatasync", lose_power)
-        Volume(tmp_path, 1).append(*field(0))
-    assert not len(Volume(tmp_path, 1).entries())
+        VolumeCopy(tmp_path, 1).append(*field(0))
+    assert not len(VolumeCopy(tmp_path, 1).entries())
 
 
 def test_a_failed_sync_fails_every_append_that_it_may_have_covered(tmp_path, monkeypatch):
     """Linux reports a write-back error to one caller on a descriptor, and drops the pages."""
-    volume, write = Volume(tmp_path, 1), os.pwrite
+    volume, write = VolumeCopy(tmp_path, 1), os.pwrite
     both_written, told = threading.Barrier(2), set()
 
     def write_together(fd, data, offset):
@@ -83,8 +83,8 @@ def test_a_field_that_cannot_be_mended_does_not_have_the_others_fetched_again(tm
         credentials = Credentials(b"secret")
         server = Server("theirs", credentials, {calls.Fetch: fetch})
         await server.start("127.0.0.1", 0)
-        source = calls.Source("theirs", *server._listener.sockets[0].getsockname())
-        call = calls.Fill(1, 0, pieces_at([(1, 0, 0), (1, 0, 1)]).tobytes(), [source])
+        source = calls.SourceNode("theirs", *server._listener.sockets[0].getsockname())
+        call = calls.Fill(1, 0, slices_at([(1, 0, 0), (1, 0, 1)]).tobytes(), [source])
         mender = CopyRepairer(ours, credentials, Settings())
         lacking = [await mender.fill(call) for _ in range(3)]
         server.close()

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from cubelake.gateway.writing.fields import Terms
-from cubelake.node.calls import Fill, Source
+from cubelake.node.calls import Fill, SourceNode
 from cubelake.node.copies.repairing import CopyRepairer
 from cubelake.node.storage.disk import Disk
 from tests.cluster.failures.test_unlucky_timing import ONE, body, gateway_here, until
@@ -23,7 +23,7 @@ def test_two_fills_store_a_field_once(make_cluster, tmp_path, first_is_cancelled
             await gateway.ingest.save(body(Simulation().field(0)), Terms())
             ((number, volume),) = site.view.volumes.items()
             source = site.nodes.all[ONE].section
-            sources = [Source(source.name, source.host, source.port)]
+            sources = [SourceNode(source.name, source.host, source.port)]
             call = Fill(number, volume.placed, site.view.contents(number)[0].tobytes(), sources)
             disk = Disk(tmp_path, None)
             append = disk.append

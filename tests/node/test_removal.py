@@ -9,7 +9,7 @@ import pytest
 import cubelake
 from cubelake.config import Settings
 from cubelake.errors import Conflict
-from cubelake.model.pieces import pieces_at
+from cubelake.model.slices import slices_at
 from cubelake.node.calls import Delete, Release
 from cubelake.node.copies.volume import volume_files
 from cubelake.node.storage.disk import Disk
@@ -33,8 +33,8 @@ MAY_DESTROY = {
 }
 
 
-def pieces(*positions, volume=1):
-    return pieces_at([(volume, 0, position) for position in positions]).tobytes()
+def slices(*positions, volume=1):
+    return slices_at([(volume, 0, position) for position in positions]).tobytes()
 
 
 def positions(disk, volume=1):
@@ -67,7 +67,7 @@ def test_only_removal_takes_fields_off_a_disk():
 
 def test_expired_fields_are_freed_and_unnamed_ones_kept(disk):
     remover = Remover(disk, Settings())
-    remover.release(Release(1, pieces(2, 3), others=True, expired=pieces(0, 1)))
+    remover.release(Release(1, slices(2, 3), others=True, expired=slices(0, 1)))
     assert positions(disk) == [2, 3]
     assert [(kept.volume, kept.reason) for kept in remover.kept()] == [(1, "unnamed")]
     remover.restore()
@@ -78,9 +78,9 @@ def test_expired_fields_are_freed_and_unnamed_ones_kept(disk):
 def test_a_dropped_volume_goes_at_once_only_if_all_of_it_expired(disk):
     disk.append(2, *field(0))
     remover = Remover(disk, Settings())
-    remover.delete(2, Delete([2], 0, "expired", pieces(0, volume=2)))
+    remover.delete(2, Delete([2], 0, "expired", slices(0, volume=2)))
     assert not remover.kept()
-    remover.delete(1, Delete([1], 0, "expired", pieces(0, 1, 2, 3)))
+    remover.delete(1, Delete([1], 0, "expired", slices(0, 1, 2, 3)))
     assert not list(disk.folder.iterdir())
     Remover(disk, Settings()).restore()  # as after a restart
     assert (disk.numbers(), positions(disk)) == ([1], [4, 5])
@@ -89,7 +89,7 @@ def test_a_dropped_volume_goes_at_once_only_if_all_of_it_expired(disk):
 
 def test_an_older_gateway_can_delete_nothing_outright(disk):
     remover = Remover(disk, Settings())
-    remover.release(Release(1, pieces(0), others=True))
+    remover.release(Release(1, slices(0), others=True))
     remover.delete(1, Delete([1], 0))
     remover.restore()
     assert positions(disk) == list(range(6))
@@ -113,7 +113,7 @@ def test_a_field_whose_row_is_damaged_keeps_its_bytes(disk):
         os.pwrite(file.fileno(), b"\xff", 3 * ROW_BYTES + 20)
     disk._claim.close()
     disk = Disk(disk.root.parent, None)
-    Remover(disk, Settings()).release(Release(1, pieces(3, 4, 5), True, pieces(0, 1, 2)))
+    Remover(disk, Settings()).release(Release(1, slices(3, 4, 5), True, slices(0, 1, 2)))
     assert bytes(field(3)[1]) in data.read_bytes()
     assert bytes(field(1)[1]) not in data.read_bytes()
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from cubelake.model.field import Variable
 from cubelake.model.moments import EPOCH, Moments
-from cubelake.protocol.answer import Context, Series, Share
+from cubelake.protocol.answer import Context, SeriesRows, SiteResult
 from cubelake.protocol.api import Sighting
 from cubelake.query import Cadence, Request, VariableIndex, judge, parse_request
 from cubelake.query.joins import joined
@@ -58,23 +58,23 @@ class Site:
             cadence = cadence.declaring(schedule_of(read_schedule(schedule), variable))
         self.held.append((variable, as_moments(live), as_moments(expired), cadence.pack()))
 
-    def share(self, request):
-        share = Share(self.name, alternatives=self.index.alternatives(request))
+    def site_result(self, request):
+        site_result = SiteResult(self.name, alternatives=self.index.alternatives(request))
         low, high = request.base_bounds()
         for number in self.index.match(request):
             variable, live, expired, cadence = self.held[number]
-            at = len(share.timelines)
+            at = len(site_result.timelines)
             for moments in (live, expired):
                 moments = moments[(moments.base >= low) & (moments.base <= high)]
                 mask = request.mask(request.timing(variable), moments)
-                share.timelines.append((moments if mask is None else moments[mask]).pack())
+                site_result.timelines.append((moments if mask is None else moments[mask]).pack())
             variable, *origin = joined(request, variable)
-            share.series.append(
-                Series(variable, f"s{number}", at, at + 1, at // 2, 0, at // 2, *origin)
+            site_result.series.append(
+                SeriesRows(variable, f"s{number}", at, at + 1, at // 2, 0, at // 2, *origin)
             )
-            share.contexts.append(Context(live.pack() + expired.pack(), b""))
-            share.cadences.append(cadence)
-        return share
+            site_result.contexts.append(Context(live.pack() + expired.pack(), b""))
+            site_result.cadences.append(cadence)
+        return site_result
 
     def sightings(self):
         return [Sighting(variable, cadence) for variable, _, _, cadence in self.held]
@@ -92,16 +92,18 @@ class Lake:
         """The keys delivered, and the verdict."""
         packed = msgspec.msgpack.encode(parse_request(raw))
         request = msgspec.msgpack.decode(packed, type=Request)
-        shares = {n: site.share(request) for n, site in self.sites.items() if n not in down}
+        site_results = {
+            n: site.site_result(request) for n, site in self.sites.items() if n not in down
+        }
         silent = {name: self.sites[name].sightings() if heard else [] for name in down}
-        verdict = judge(request, list(shares.values()), silent, listing=listing)
+        verdict = judge(request, list(site_results.values()), silent, listing=listing)
         omitted = {(o.site, o.series): o.rows for o in verdict.omitted}
         keys = []
-        for name, share in shares.items():
-            for number, series in enumerate(share.series):
+        for name, site_result in site_results.items():
+            for number, series in enumerate(site_result.series):
                 rows = omitted.get((name, number), b"")
                 if rows is not None:
-                    moments = Moments.unpack(share.timelines[series.timeline])
+                    moments = Moments.unpack(site_result.timelines[series.timeline])
                     kept = np.delete(np.arange(len(moments)), np.frombuffer(rows, "<i8"))
                     pairs = zip(
                         moments.base[kept].tolist(), moments.lead[kept].tolist(), strict=True

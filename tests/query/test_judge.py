@@ -262,7 +262,7 @@ def test_a_great_many_gaps_stay_valid_requests():
     minutes = np.flatnonzero(np.random.default_rng(0).random(300_000) < 0.5)
     lake = Lake().add(variable("date time step"), [(0, 60 * n) for n in minutes.tolist()])
     request = parse_request("step=0/to/299999m/by/1m")
-    missing = judge(request, [lake.sites["kestrel"].share(request)], {}).missing
+    missing = judge(request, [lake.sites["kestrel"].site_result(request)], {}).missing
     listed = np.concatenate([parse_request(m.key).axes["step"].listed for m in missing])
     assert np.array_equal(listed // 60, np.setdiff1d(np.arange(300_000), minutes))
     assert len(str(incomplete(missing))) < 2000

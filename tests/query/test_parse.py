@@ -180,7 +180,7 @@ def test_bad_requests_name_the_cause(raw, cause):
 
 def test_a_century_of_hours_is_ordinary_and_stays_symbolic():
     request = parse_request("date=19000101/to/19991231/by/1, time=0/to/23/by/1, number=1/to/50")
-    assert [len(axis.runs) for axis in request.axes.values()] == [1, 1]
+    assert [len(axis.progressions) for axis in request.axes.values()] == [1, 1]
 
 
 @pytest.mark.parametrize(

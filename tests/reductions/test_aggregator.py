@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 from cubelake.model.reduction import Stage
-from cubelake.model.regions import runs_of
+from cubelake.model.regions import segments_of
 from cubelake.reductions import wire
 from cubelake.reductions.aggregator import VALUES
-from cubelake.reductions.cascade import Cascade, Ground, Program, Step
+from cubelake.reductions.cascade import Cascade, Ground, GroupedStage, Program
 from cubelake.reductions.exact import rounded, sum_terms
 from tests.reductions.definition import DEFINED, statistic
 
@@ -35,9 +35,9 @@ def test_sums_are_those_of_fsum(spread, length):
 def over_area(statistics, weights):
     cells = np.arange(len(weights))
     ground = Ground(
-        len(weights), np.array([math.fsum(weights)]), runs_of(0, cells, cells + 1, weights)
+        len(weights), np.array([math.fsum(weights)]), segments_of(0, cells, cells + 1, weights)
     )
-    return Step(Stage("area", statistics), cells[:0]), ground
+    return GroupedStage(Stage("area", statistics), cells[:0]), ground
 
 
 def scattered(program, values, random):
@@ -87,7 +87,7 @@ def test_any_split_by_rows_and_columns_gives_the_same_bits(seed, width, names):
     random, starts = np.random.default_rng(seed), np.array([0, 1, 30, 60, 90, 200])
     values = awkward(random, (width, 200), 60).T.copy()
     values[17, 1::7] = np.nan
-    program = Program((Step(Stage("time", names, ABOVE), starts),), (), False)
+    program = Program((GroupedStage(Stage("time", names, ABOVE), starts),), (), False)
     expected = np.stack([by_group(name, values, starts) for name in names], axis=1)
     np.testing.assert_array_equal(scattered(program, values, random), expected)
 
@@ -99,7 +99,10 @@ def test_chained_stages_on_fields_that_are_split_by_region(seed, area_first):
     values, weights = awkward(random, (200, 30), 30), random.choice([1, 3, 0.5], 30)
     values[:, 3] = np.nan
     area, ground = over_area(("mean",), weights)
-    daily, monthly = Step(Stage("time", ("p25",)), days), Step(Stage("time", ("sum",)), months)
+    daily, monthly = (
+        GroupedStage(Stage("time", ("p25",)), days),
+        GroupedStage(Stage("time", ("sum",)), months),
+    )
 
     def mean(rows):
         return np.array([[DEFINED.over_area(row, weights)["mean"]] for row in rows])
@@ -137,6 +140,6 @@ def test_missing_and_infinite_cells():
 
 def test_a_small_spread_about_a_large_mean_is_kept():
     values = 1e9 + np.array([[0.0, 0], [1e-6, 0], [2e-6, 0]])
-    program = Program((Step(Stage("time", ("std",)), np.array([0, 3])),), (), False)
+    program = Program((GroupedStage(Stage("time", ("std",)), np.array([0, 3])),), (), False)
     got = scattered(program, values, np.random.default_rng(0))[0, 0]
     assert got == pytest.approx((values - 1e9).std(axis=0), rel=1e-15)

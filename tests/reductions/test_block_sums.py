@@ -12,9 +12,9 @@ from cubelake import sealed
 from cubelake.grib.synthetic import climate_field
 from cubelake.kernel import blocks
 from cubelake.model.arrays import aranges
-from cubelake.model.regions import runs_of
+from cubelake.model.regions import segments_of
 from cubelake.node.shards.summing import sealed_sums
-from cubelake.reductions.blocks import fold_blocks, split_runs
+from cubelake.reductions.blocks import fold_blocks, split_segments
 from tests.kernel.fields import encode, with_holes
 from tests.node.bench import varied_fields
 from tests.reductions.definition import check
@@ -42,8 +42,8 @@ def random_runs(random):
         edges = np.unique(random.integers(0, CELLS + 1, 2 * random.choice([1, 3, 30])))
         starts, stops = edges[: len(edges) // 2 * 2].reshape(-1, 2).T
         weights = random.uniform(1e7, 1e8, 2).astype(np.float32)[random.integers(0, 2, len(starts))]
-        several.append(runs_of(region, starts, stops, weights))
-    return np.concatenate([*several, runs_of(3, np.array([0]), np.array([CELLS]), 40535856.0)])
+        several.append(segments_of(region, starts, stops, weights))
+    return np.concatenate([*several, segments_of(3, np.array([0]), np.array([CELLS]), 40535856.0)])
 
 
 def test_a_continent_reads_only_its_outline(make_cluster):
@@ -74,8 +74,8 @@ def test_sealed_sums_have_the_defined_bits(tmp_path, fields, monkeypatch, seed):
     monkeypatch.setattr(blocks, "FEWEST_CELLS", 4096)
     site = Site(tmp_path, {(0, at): field for at, field in enumerate(fields)}, sealed.Code(3, 1))
     shards = {NUMBER: SimpleNamespace(sealed=site.volumes[NUMBER], info=None)}
-    runs = random_runs(np.random.default_rng(seed))
-    split, piece = split_runs(runs), np.array([[NUMBER, 0, seed, 30, 2, 100]])
+    segments = random_runs(np.random.default_rng(seed))
+    split, piece = split_segments(segments), np.array([[NUMBER, 0, seed, 30, 2, 100]])
     steps, got = sealed_sums(shards, piece, split), None
     with pytest.raises(StopIteration) as stop:
         while True:

@@ -6,7 +6,7 @@ import pytest
 from cubelake import sealed
 from cubelake.kernel import sheets
 from cubelake.model.arrays import aranges
-from cubelake.model.pieces import expand
+from cubelake.model.slices import expand
 from cubelake.sealed.head import lay_out
 from cubelake.sealed.write.scratch import Scratch
 from tests import gribs

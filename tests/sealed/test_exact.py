@@ -9,7 +9,7 @@ import xxhash
 from cubelake import sealed
 from cubelake.grib.messages.skimming import header_of
 from cubelake.grib.synthetic import climate_field
-from cubelake.model.pieces import expand
+from cubelake.model.slices import expand
 from cubelake.sealed.write import building, planning, scratch
 from cubelake.sealed.write import sheets as writing
 from tests import gribs

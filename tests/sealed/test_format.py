@@ -6,17 +6,17 @@ import numpy as np
 import xxhash
 
 from cubelake import grib, kernel, sealed
-from cubelake.model.pieces import rows_of
+from cubelake.model.slices import rows_of
 
 STORED = np.load(Path(__file__).with_name("sealed-1.npz"))
 CODE, LOST = sealed.Code(4, 2), (0, 2)
 
 
-def served(read, pieces, *more):
+def served(read, slices, *more):
     left = {n: STORED["shards"][n].tobytes() for n in range(6) if n not in LOST}
     body = b"".join(CODE.rebuild(left, n) for n in range(4))
     volumes = {0: sealed.Sealed(STORED["head"].tobytes())}
-    task = read(volumes, volumes[0].pieces(0) if pieces is None else np.array([pieces]), *more)
+    task = read(volumes, volumes[0].slices(0) if slices is None else np.array([slices]), *more)
     return sealed.run(task, lambda wants: b"".join(body[a : a + n] for _, a, n, _ in wants)).parts
 
 
@@ -32,7 +32,7 @@ def test_the_messages_and_their_values_come_back():
     assert b"".join(map(xxhash.xxh3_128_digest, part.buffers)) == STORED["digests"].tobytes()
     addresses = [
         (c, p + i)
-        for _, c, p, n, *_ in sealed.Sealed(STORED["head"].data).pieces(0)
+        for _, c, p, n, *_ in sealed.Sealed(STORED["head"].data).slices(0)
         for i in range(n)
     ]
     for address, message in zip(addresses, part.buffers, strict=True):

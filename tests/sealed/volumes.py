@@ -4,7 +4,7 @@ import numpy as np
 import xxhash
 
 from cubelake import grib, kernel, sealed
-from cubelake.model.pieces import pieces_at, rows_of
+from cubelake.model.slices import rows_of, slices_at
 from tests.kernel.fields import Field, Shelf, decode_by_both
 
 NUMBER = 7
@@ -70,8 +70,8 @@ class Site:
         return b"".join(found)
 
     def serve(self, read, addresses, *more):
-        pieces = pieces_at([(NUMBER, *address) for address in addresses])
-        return sealed.run(read(self.volumes, pieces, *more), self.fetch)
+        slices = slices_at([(NUMBER, *address) for address in addresses])
+        return sealed.run(read(self.volumes, slices, *more), self.fetch)
 
     def values(self, addresses, ranges, plane=0):
         """By row, for those that were served."""

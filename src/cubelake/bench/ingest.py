@@ -8,9 +8,9 @@ import msgspec
 import numpy as np
 
 from cubelake.bench.driving import machine
-from cubelake.bench.driving.simulation import FIRST_STEP, STEP_PARAMS, Simulation, write_step
+from cubelake.bench.driving.simulation import FIRST_STEP, STEP_PARAMS, ModelRun, write_step
 from cubelake.bench.driving.target import Target, process_pool
-from cubelake.bench.figures.records import Record, Usage
+from cubelake.bench.figures.records import Measurement, Usage
 from cubelake.bench.figures.summary import Waits, commonest_causes, waits_of
 from cubelake.client import Lake
 from cubelake.errors import TooLarge
@@ -56,7 +56,7 @@ def time_ingest(
     if fields * 24 * workload.nside**2 > MOST_BYTES:
         raise TooLarge(f"these fields could take more than {MOST_BYTES >> 30} GiB of memory")
     params = STEP_PARAMS[: workload.fields_per_step]
-    simulations = [Simulation(workload.nside, params) for _ in range(workload.writers)]
+    simulations = [ModelRun(workload.nside, params) for _ in range(workload.writers)]
     lakes, cluster = [target.connect(site) for _ in simulations], target.cluster()
     with process_pool(processes) as pool:
         outputs = [_run_ahead(simulation, workload.steps, pool) for simulation in simulations]
@@ -84,13 +84,13 @@ def time_ingest(
     )
 
 
-def _run_ahead(simulation: Simulation, steps: int, pool: Executor) -> Steps:
+def _run_ahead(simulation: ModelRun, steps: int, pool: Executor) -> Steps:
     numbers, params = zip(*itertools.product(range(steps), simulation.params), strict=True)
     messages = pool.map(simulation.field, numbers, params, chunksize=1 + steps // 16)
     return [list(itertools.islice(messages, len(simulation.params))) for _ in range(steps)]
 
 
-def _write(lake: Lake, steps: Steps) -> list[Record]:
+def _write(lake: Lake, steps: Steps) -> list[Measurement]:
     records = []
     for messages in steps:
         records.append(write_step(lake, messages, "1h", time.time()))
@@ -99,7 +99,7 @@ def _write(lake: Lake, steps: Steps) -> list[Record]:
     return records
 
 
-def _read_back(lake: Lake, simulation: Simulation, steps: Steps) -> ReadBack:
+def _read_back(lake: Lake, simulation: ModelRun, steps: Steps) -> ReadBack:
     request = simulation.keys | {"param": list(simulation.params), "date": "all", "feature": POINT}
     result = lake.extract(request)
     cell = result.series()[0].index[0]

@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 
 from cubelake.bench.driving.target import Target, process_pool
-from cubelake.bench.workload.oracle import SUFFIX, Part
+from cubelake.bench.workload.oracle import SUFFIX, OraclePart
 from cubelake.demo.archive import Archive, Year, load
 from cubelake.errors import BadRequest, Forbidden
 
@@ -50,7 +50,7 @@ def load_archives(
                 folder = Path(name)
                 source = _Source(**asdict(archive), plain=archive, only=tuple(sites), keep=keep)
                 report.bytes += source.deliver(target, pool, folder)
-                part = Part.total(archive, map(Part.read, folder.glob(f"*{SUFFIX}")))
+                part = OraclePart.total(archive, map(OraclePart.read, folder.glob(f"*{SUFFIX}")))
             part.save(oracle_folder, "-".join([archive.keys["expver"], *sites]))
             days = sum(len(archive.days(file.year)) for file in part.files)
             report.fields += days * len(archive.params)
@@ -96,7 +96,7 @@ class _Source(Archive):
             if self.keep
             else super().write(file, folder)
         )
-        Part.of_file(self.plain, file, path).save(folder, path.stem)
+        OraclePart.of_file(self.plain, file, path).save(folder, path.stem)
         return path
 
     def _link_to_kept(self, file: Year, keep: Path, folder: Path) -> Path:

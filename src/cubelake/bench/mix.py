@@ -10,11 +10,11 @@ import msgspec
 
 from cubelake.bench.driving import machine
 from cubelake.bench.driving.analysts import Analysts, BasinReader
-from cubelake.bench.driving.crew import Crew, Job, sleep_until
+from cubelake.bench.driving.crew import Crew, Duty, sleep_until
 from cubelake.bench.driving.fan_out import CallMeter
 from cubelake.bench.driving.simulation import Writer
 from cubelake.bench.driving.target import Target
-from cubelake.bench.figures.records import Run
+from cubelake.bench.figures.records import Recording
 from cubelake.bench.workload.oracle import Oracle
 from cubelake.bench.workload.schedule import Arrival, Traffic, draw_arrivals
 from cubelake.errors import BadRequest
@@ -43,14 +43,14 @@ def run_mix(
     sites: Sequence[str] = (),
     processes: int | None = None,
     start_at: float | None = None,
-) -> Run:
+) -> Recording:
     """A request still unanswered `patience` seconds after the run's end is a miss."""
     fields = oracles[0].fields
     arrivals = draw_arrivals(traffic, oracles[0].atlas(), len(oracles))
     entries = sites or target.sites()
     tokens = _issue_tokens(target, entries[0], sorted({arrival.identity for arrival in arrivals}))
     hands = _deal(arrivals, traffic.seconds, processes)
-    jobs: list[Job] = [Analysts(target, entries, oracles, hand, tokens) for hand in hands]
+    jobs: list[Duty] = [Analysts(target, entries, oracles, hand, tokens) for hand in hands]
     calls, meter = CallMeter(target), machine.Meter(target.cluster())  # slow, so before the start
     with Crew(jobs + _side_jobs(target, oracles[0], traffic, side)) as crew:
         start = start_at or time.time() + 0.2
@@ -60,7 +60,9 @@ def run_mix(
         with meter:
             records, client_seconds = crew.run(start, start + traffic.seconds, patience)
     usage, fan_out = meter.usage(client_seconds), calls.lap()
-    return Run(traffic.rate, start, traffic.seconds, traffic.seed, fields, records, usage, fan_out)
+    return Recording(
+        traffic.rate, start, traffic.seconds, traffic.seed, fields, records, usage, fan_out
+    )
 
 
 def _issue_tokens(target: Target, site: str, identities: list[int]) -> dict[int, str]:
@@ -81,7 +83,7 @@ def _deal(arrivals: list[Arrival], seconds: float, processes: int | None) -> lis
     return hands
 
 
-def _side_jobs(target: Target, oracle: Oracle, traffic: Traffic, side: SideLoad) -> list[Job]:
+def _side_jobs(target: Target, oracle: Oracle, traffic: Traffic, side: SideLoad) -> list[Duty]:
     """The generators of one run share the side load between them."""
     sites = target.sites()
 
@@ -92,7 +94,7 @@ def _side_jobs(target: Target, oracle: Oracle, traffic: Traffic, side: SideLoad)
         return BasinReader(replace(target, token=token), site, oracle, seed, pace)
 
     nside, written = oracle.archive.nside, sites if side.ingest else []
-    jobs: list[Job] = [Writer(target, site, nside, side.ingest, side.expires) for site in written]
+    jobs: list[Duty] = [Writer(target, site, nside, side.ingest, side.expires) for site in written]
     jobs += [reader("bench-greedy", n, 0) for n in range(side.greedy)]
     jobs += [reader(f"bench-slow-{n}", n, side.slow_pace) for n in range(side.slow_readers)]
     return jobs[traffic.generator :: traffic.generators]

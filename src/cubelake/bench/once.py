@@ -13,10 +13,10 @@ from cubelake.bench.figures.records import Usage
 from cubelake.bench.figures.summary import Waits, commonest_causes, waits_of
 from cubelake.bench.workload.classes import CLASSES
 from cubelake.bench.workload.oracle import Oracle
-from cubelake.bench.workload.places import Atlas, Place
+from cubelake.bench.workload.places import Atlas, Spot
 
 
-class Timing(msgspec.Struct):
+class TimedRequest(msgspec.Struct):
     kind: str
     page_cache: str
     waits: Waits
@@ -27,7 +27,7 @@ class Timing(msgspec.Struct):
 class Timings(msgspec.Struct):
     fields: int
     seed: int
-    timings: list[Timing]
+    timings: list[TimedRequest]
     fan_outs: dict[str, FanOut]  # of one more request of each class
 
 
@@ -54,7 +54,9 @@ def time_single_requests(
                     records.append(ask(lakes[turn % len(lakes)], oracle, kind, place))
                     client_seconds += time.process_time() - before
             usage = meter.usage(client_seconds)
-            timings.append(Timing(kind, cache, waits_of(records), usage, commonest_causes(records)))
+            timings.append(
+                TimedRequest(kind, cache, waits_of(records), usage, commonest_causes(records))
+            )
     calls, fan_outs = CallMeter(target), {}
     for kind in kinds:
         ask(lakes[0], oracle, kind, _new_places(atlas, kind, 1, rng)[0])
@@ -62,7 +64,7 @@ def time_single_requests(
     return Timings(oracle.fields, seed, timings, fan_outs)
 
 
-def _new_places(atlas: Atlas, kind: str, count: int, rng: np.random.Generator) -> list[Place]:
+def _new_places(atlas: Atlas, kind: str, count: int, rng: np.random.Generator) -> list[Spot]:
     if kind == "point":
         cells = rng.choice(len(atlas), count, replace=count > len(atlas))
         return [atlas.point_near(cell, rng) for cell in cells]

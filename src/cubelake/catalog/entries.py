@@ -22,7 +22,7 @@ FIELDS_IN_FORMAT_1: dict[type, int] = {
     r.Drop: 1,
     r.Append: 5,
     r.Lengthen: 4,
-    r.Stage: 7,
+    r.StagePart: 7,
     r.Commit: 4,
     r.Abandon: 2,
     r.Expire: 1,

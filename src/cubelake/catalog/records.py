@@ -13,9 +13,9 @@ from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
 from cubelake.node.calls import ShardInfo
 
-# Rows of `Stage.fields` and of `Append.runs`. A run is as in state/runs.py.
+# Rows of `StagePart.fields` and of `Append.runs`. A run is as in state/runs.py.
 STAGED_FIELD = np.dtype([(n, "<i8") for n in ("variable", "volume", "column", "position", "size")])
-APPENDED_RUN = np.dtype([("variable", "<i8"), ("run", "<i8", 6)])
+APPENDED_EXTENT = np.dtype([("variable", "<i8"), ("extent", "<i8", 6)])
 
 
 class Record(msgspec.Struct, tag=True, array_like=True, forbid_unknown_fields=True):
@@ -118,7 +118,7 @@ class Append(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     after: int  # the stream's last sequence, as the proposer saw it
     moments: bytes
     expires: list[float]
-    runs: bytes  # rows of APPENDED_RUN, by variable and sequence
+    extents: bytes  # rows of APPENDED_RUN, by variable and sequence
 
 
 class Lengthen(Record):
@@ -128,7 +128,7 @@ class Lengthen(Record):
     expires: float
 
 
-class Stage(Record):
+class StagePart(Record, tag="Stage"):
     """One writer's part of a step, saved and not yet visible."""
 
     step: str  # names the stream and moment
@@ -191,7 +191,7 @@ class Commit(Record):
     upload: int = 0  # a hash of the idempotency key, if it had one
 
 
-class Selection(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+class FieldSelection(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     """Fields of one stream."""
 
     stream: str
@@ -200,7 +200,7 @@ class Selection(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
 
 
 class Withdraw(Record):
-    selections: list[Selection]
+    selections: list[FieldSelection]
     reason: str
     at: float = 0.0
 
@@ -309,7 +309,7 @@ AnyRecord = (
     | Seal
     | Drop
     | Lengthen
-    | Stage
+    | StagePart
     | Commit
     | Restart
     | Withdraw

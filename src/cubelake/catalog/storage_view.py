@@ -5,8 +5,8 @@ from collections.abc import Collection, Iterator, Mapping, Set
 import numpy as np
 
 from cubelake.catalog.rules import forgetting
+from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.runs import IN_VOLUME
 from cubelake.catalog.state.tables import Staged, Volume, Writer
 from cubelake.membership.register import Enrolled
 from cubelake.model.arrays import Ints
@@ -96,7 +96,7 @@ class StorageView:
         return self._state.holdings(disk)
 
     def contents(self, number: int) -> tuple[Ints, Ints]:
-        """The pieces of a volume that must be kept, and those that have expired."""
+        """The slices of a volume that must be kept, and those that have expired."""
         return self._state.contents(number)
 
     def staged_in(self, number: int) -> Ints:
@@ -119,8 +119,8 @@ class StorageView:
         lowest = []
         for name, first, last in self._tables.volumes[number].spans:
             stream = self._tables.streams[name]
-            runs, tracks = stream.runs_around(first, last)
-            own = np.isin(stream.roster.tracks, tracks[runs[:, IN_VOLUME] == number])
+            extents, tracks = stream.extents_around(first, last)
+            own = np.isin(stream.roster.tracks, tracks[extents[:, IN_VOLUME] == number])
             lowest += stream.roster.variables[own][:1].tolist()
         return int(min(lowest, default=0))
 

@@ -17,7 +17,7 @@ from cubelake.catalog.simulations.changes import Change
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.state.indexed import Saved, State, Streams
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Restarted, Simulation
+from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Restarted, SimulationRow
 from cubelake.catalog.storage_view import StorageView
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints
@@ -120,7 +120,7 @@ class View(StorageView):
             return True
         return not known.project or known.published or known.project in self._projects
 
-    def simulation(self, name: str) -> Simulation | None:
+    def simulation(self, name: str) -> SimulationRow | None:
         """The name of a side stream, which format 1 showed, gives that stream alone."""
         if simulation := self._tables.simulations.get(name):
             return simulation if self.may_see(name) else None
@@ -133,7 +133,7 @@ class View(StorageView):
         allowed = (s for group in groups.values() for s in group if is_asked(request, s))
         return sorted({stream.source for stream in allowed})
 
-    def streams_in(self, simulation: Simulation) -> list[Stream]:
+    def streams_in(self, simulation: SimulationRow) -> list[Stream]:
         return simulations.streams_of(self._tables, simulation)
 
     def streams_by_default_name(self, name: str) -> list[Stream]:
@@ -152,14 +152,14 @@ class View(StorageView):
         return 0 if hidden else forgetting.forgotten_steps(self._tables, name)
 
     def changes(self, name: str, after: int, limit: int) -> list[Change]:
-        simulation = self.simulation(name) or Simulation(name, last=self.last_change(name))
+        simulation = self.simulation(name) or SimulationRow(name, last=self.last_change(name))
         return changes.read(self._tables, simulation, after, limit)
 
     def stamps(self, name: str) -> Stamps:
         return Stamps(simulation.stamps if (simulation := self.simulation(name)) else b"")
 
     def standing(self, name: str, after: int) -> tuple[dict[str, Ints], Moments]:
-        return changes.standing(self._tables, self.simulation(name) or Simulation(name), after)
+        return changes.standing(self._tables, self.simulation(name) or SimulationRow(name), after)
 
     def last_of_series(
         self, variables: Sequence[Variable], first: Moment, last: tuple[float, float]

@@ -15,15 +15,15 @@ import msgspec
 from cubelake.client.inputs.requests import RequestLike, encode_query, schedule_text
 from cubelake.client.net.connection import Endpoint, Timeouts
 from cubelake.client.net.exchange import Exchange
-from cubelake.client.net.gateways import Gateways, Recipe, target
+from cubelake.client.net.gateways import Endpoints, Recipe, target
 from cubelake.client.progress import Progress, reporting
 from cubelake.client.read.assembly import assemble
 from cubelake.client.read.download import Download, GribBytes, download_bytes, download_file
 from cubelake.client.read.listing import Keys
-from cubelake.client.read.subscription import Followed, Subscription
+from cubelake.client.read.subscription import Interest, Subscription
 from cubelake.client.resources.files import drafting
 from cubelake.client.result import Result
-from cubelake.client.results.regions import Asked
+from cubelake.client.results.regions import SentQuery
 from cubelake.client.write.affinity import Affinity
 from cubelake.client.write.sealing import seal_sites
 from cubelake.client.write.step import Step
@@ -72,7 +72,7 @@ def connect(
     address, timeouts = os.fspath(lake), timeouts or Timeouts()
     authority = Path(ca) if ca else None
     if "://" in address:
-        gateways = Gateways(_given_or_set(token), authority, timeouts)
+        gateways = Endpoints(_given_or_set(token), authority, timeouts)
         gateways.entry = gateways.discover(address.rstrip("/"))
     else:
         folder = Path(address).expanduser()
@@ -83,7 +83,7 @@ def connect(
             token = (folder / "token").read_text()
         if not authority and config.tls:
             authority = folder / "tls" / "ca.pem"
-        gateways = Gateways(_given_or_set(token), authority, timeouts)
+        gateways = Endpoints(_given_or_set(token), authority, timeouts)
         gateways.adopt(config.urls())
         gateways.entry = next(iter(config.sites))
     gateways.entry = gateways.site_named(site)
@@ -93,7 +93,7 @@ def connect(
 class Lake:
     """Safe to share between threads. Wherever `site` is optional, it is the entry site."""
 
-    def __init__(self, gateways: Gateways, memory_limit: int | None = None) -> None:
+    def __init__(self, gateways: Endpoints, memory_limit: int | None = None) -> None:
         self._gateways, self._memory_limit = gateways, memory_limit
         self._own_turn = random.SystemRandom().getrandbits(32)
         self._affinity = functools.lru_cache(WRITERS_KEPT)(lambda site, turn: Affinity(turn))
@@ -167,7 +167,7 @@ class Lake:
                     progress=report,
                     memory_limit=self._memory_limit,
                     most_values=most_values,
-                    asked=Asked(query, self.download),
+                    asked=SentQuery(query, self.download),
                 ),
             )
         result.query = query
@@ -185,9 +185,9 @@ class Lake:
         as_of: str | None = None,
     ) -> "xarray.Dataset":
         """A lazy view of a simulation, by its name or a selector, as the lake is now."""
-        from cubelake.client.lazy.view import View
+        from cubelake.client.lazy.view import LazyView
 
-        return View(self, selector, feature, partial, as_of).opened(chunks)
+        return LazyView(self, selector, feature, partial, as_of).opened(chunks)
 
     def download(
         self,
@@ -422,7 +422,7 @@ class Lake:
         query = encode_query({} if name else stream, False, feature, reduce)
         keys, extraction = split_selector(msgspec.json.decode(query)["request"])
         selector = None if name else msgspec.json.encode(keys).decode()
-        followed = Followed(name, selector, site and self._gateways.site_named(site), extraction)
+        followed = Interest(name, selector, site and self._gateways.site_named(site), extraction)
         extract = functools.partial(self.extract, partial=True)
         return Subscription(self._gateways, followed, start, cursor, timeout, extract)
 
@@ -449,7 +449,7 @@ class Lake:
 @functools.lru_cache(16)
 def _unpickled(recipe: Recipe, memory_limit: int | None) -> Lake:
     """Shared, so that a worker's tasks reuse its connections."""
-    return Lake(Gateways.from_recipe(recipe), memory_limit)
+    return Lake(Endpoints.from_recipe(recipe), memory_limit)
 
 
 def _given_or_set(token: str | None) -> str:

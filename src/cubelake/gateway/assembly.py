@@ -9,7 +9,7 @@ from cubelake.gateway.following.logs import Logs
 from cubelake.gateway.listing.directory import Directory
 from cubelake.gateway.operations.access import Access
 from cubelake.gateway.operations.status import Reporter
-from cubelake.gateway.other_sites.summaries import Federation
+from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.gateway.simulations.amending import Amender
 from cubelake.gateway.simulations.comparing import Comparer
@@ -36,7 +36,7 @@ class Gateway:
     def __init__(self, config_path: Path, name: str) -> None:
         self.site = site = Site(config_path, name)
         self.access = Access(site)
-        self.federation = Federation(site)
+        self.federation = Summaries(site)
         self.directory = Directory(site, self.federation)
         self.judge = Judge(site, self.federation)
         self.admission = Admission()

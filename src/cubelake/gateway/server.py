@@ -15,7 +15,7 @@ from cubelake.config import GatewayConfig
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.app import make_app
 from cubelake.gateway.http.listening import listen
-from cubelake.gateway.reading.calls import OpenShare
+from cubelake.gateway.reading.calls import OpenResult
 from cubelake.host.process import log_as, until_stopped
 from cubelake.security import tls
 from cubelake.transport import Server
@@ -57,7 +57,7 @@ async def serve(
     await _load_undisturbed(gateway.site.catalog)
     gateway.start()
     handlers = gateway.site.handlers
-    logged = {OpenShare: traced(handlers[OpenShare], attrgetter("request_id"))}
+    logged = {OpenResult: traced(handlers[OpenResult], attrgetter("request_id"))}
     peers = Server(name, gateway.site.credentials, handlers | logged)
     await peers.start(address, section.peer_port, distant=True)
     app = make_app(gateway)

@@ -14,8 +14,8 @@ from cubelake.config import load_config
 from cubelake.errors import BadRequest
 from cubelake.gateway.operations.metrics import Metrics
 from cubelake.host.process import Background
-from cubelake.layout import Layout, Replicated, Sealed
-from cubelake.membership.belonging import Owner
+from cubelake.layout import Layout, ReplicatedLayout, SealedLayout
+from cubelake.membership.belonging import CatalogIdentity
 from cubelake.membership.gateways import Gateways, Greet
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Enrolled, Register
@@ -72,13 +72,13 @@ class Site:
     def siblings_agree(self) -> bool:
         return all(link.agrees_on(self.config_fingerprint) for link in self.gateways.siblings)
 
-    def layout_of(self, number: int) -> Replicated | Sealed | None:
+    def layout_of(self, number: int) -> ReplicatedLayout | SealedLayout | None:
         """None for a volume that the catalog has dropped."""
         volume = self.view.volumes.get(number)
         if volume and volume.stripe:
-            return Sealed(volume.disks, volume.stripe.data_shards)
+            return SealedLayout(volume.disks, volume.stripe.data_shards)
         copies = self.nodes.copies if volume and volume.disks else 0  # Else it is in a stripe.
-        return Replicated(volume.disks, copies) if volume else None
+        return ReplicatedLayout(volume.disks, copies) if volume else None
 
     def knows_all(self, layout: Layout) -> bool:
         """Whether any of its disks that no node has is gone for good, and not just unheard."""
@@ -107,11 +107,11 @@ class _Register(Register):
     def __init__(self, site: Site) -> None:
         self._site = site
 
-    def owner(self) -> Owner:
+    def owner(self) -> CatalogIdentity:
         site, view = self._site, self._site.view
         other_site = "" if view.site == site.name else view.site
         generation, trusted = site.view.generation, site.catalog.ready
-        return Owner(view.lake, generation, trusted, view.next_volume, other_site)
+        return CatalogIdentity(view.lake, generation, trusted, view.next_volume, other_site)
 
     def disks(self) -> Mapping[str, Enrolled]:
         return self._site.view.disks

@@ -6,7 +6,7 @@ import msgspec
 
 from cubelake.gateway.site import Site
 from cubelake.membership.node_link import NodeLink
-from cubelake.model.pieces import SLOT_POSITIONS
+from cubelake.model.slices import SLOT_POSITIONS
 from cubelake.node.calls import Holders, Origin
 from cubelake.runtime import runtime
 

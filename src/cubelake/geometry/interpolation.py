@@ -7,7 +7,7 @@ import numpy as np
 from cubelake.errors import BadRequest
 from cubelake.geometry.arrays import batches, to_ranges
 from cubelake.geometry.features import Feature, Points
-from cubelake.geometry.grids.base import Found, Grid
+from cubelake.geometry.grids.base import FoundCells, Grid
 from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.limits import MAX_TARGETS, check_limit
 from cubelake.geometry.selection import (
@@ -44,7 +44,7 @@ def check_regriddable(variable: Variable) -> None:
         )
 
 
-def stencil_of(grid: Grid, places: Found, method: str) -> Stencil:
+def stencil_of(grid: Grid, places: FoundCells, method: str) -> Stencil:
     parts = []
     for some in batches(len(places.index), _BATCH):
         latitude, longitude = places.latitude[some], places.longitude[some]
@@ -84,16 +84,16 @@ def select_to_interpolate(
 
 def _places(
     grid: Grid, name: str, feature: Feature, how: Interpolation
-) -> tuple[Found, GridSpec | None]:
+) -> tuple[FoundCells, GridSpec | None]:
     if how.grid is None:
         assert isinstance(feature, Points)
         stations_on(grid, name, feature)  # refuses one that is off the grid
         latitude, longitude = feature.coordinates.T.copy()
-        return Found(np.full(len(latitude), -1), latitude, fold(longitude)), None
+        return FoundCells(np.full(len(latitude), -1), latitude, fold(longitude)), None
     target = target_grid(how.grid, feature)
     if isinstance(feature, Points):
         chosen = select(target, feature)
-        places = Found(chosen.index, chosen.latitude, chosen.longitude)
+        places = FoundCells(chosen.index, chosen.latitude, chosen.longitude)
         return places.take(chosen.order if chosen.order is not None else slice(None)), None
     check_limit(count_about(target, feature), MAX_TARGETS, f"points of the grid {how.grid}")
     places = cells_under(grids.get(target), feature)

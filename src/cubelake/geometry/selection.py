@@ -8,7 +8,7 @@ from cubelake.errors import BadRequest
 from cubelake.geometry.areas import Area, Corridor, Discs, Outline
 from cubelake.geometry.arrays import to_ranges
 from cubelake.geometry.features import Circles, Feature, Points, Polygons, Trajectory
-from cubelake.geometry.grids.base import Found, Grid
+from cubelake.geometry.grids.base import FoundCells, Grid
 from cubelake.geometry.grids.cache import Coordinates, GridCache
 from cubelake.geometry.grids.unstructured import UnstructuredGrid
 from cubelake.geometry.sphere import separation
@@ -38,7 +38,7 @@ class Selection:
 
     def weights(self) -> Floats:
         """The cells' areas in m². They depend on the grid and the cell, never the feature."""
-        return self.grid.weights(Found(self.index, self.latitude, self.longitude))
+        return self.grid.weights(FoundCells(self.index, self.latitude, self.longitude))
 
     def cells(self) -> Cells:
         return Cells(
@@ -78,7 +78,7 @@ def select(grid: GridSpec, feature: Feature, coordinates: Coordinates | None = N
     return Selection(*cells, to_ranges(cells.index), order, placed)
 
 
-def cells_under(grid: Grid, feature: Polygons | Circles | Trajectory) -> Found:
+def cells_under(grid: Grid, feature: Polygons | Circles | Trajectory) -> FoundCells:
     if is_line(feature):
         assert isinstance(feature, Trajectory)
         passed, outside = grid.nearest(*sample_path(feature, grid.spacing).T)
@@ -91,7 +91,7 @@ def is_line(feature: Feature) -> bool:
     return isinstance(feature, Trajectory) and feature.inflation is None
 
 
-def _distinct(cells: Found) -> tuple[Found, Ints]:
+def _distinct(cells: FoundCells) -> tuple[FoundCells, Ints]:
     if len(cells.index) == 1:
         return cells, np.zeros(1, dtype=np.int64)
     _, first, order = np.unique(cells.index, return_index=True, return_inverse=True)
@@ -110,7 +110,7 @@ def area_of(feature: Polygons | Circles | Trajectory) -> Area:
     return Corridor(starts[:, :2], ends[:, :2], half, feature.inflate == "round")
 
 
-def stations_on(grid: Grid, name: str, feature: Points) -> Found:
+def stations_on(grid: Grid, name: str, feature: Points) -> FoundCells:
     points = feature.coordinates
     cells, outside = grid.nearest(points[:, 0], points[:, 1])
     if outside is None or not outside.any():

@@ -16,9 +16,9 @@ CRASHES = [
 class Children:
     """Up to `size` processes. With `calls_each`, a further one only after each so many calls."""
 
-    def __init__(self, size: int, patience: float, calls_each: int = 0) -> None:
-        self._patience = patience
-        self._pool = ProcessPool(size, patience=patience, calls_each=calls_each, quiet=True)
+    def __init__(self, size: int, time_limit: float, calls_each: int = 0) -> None:
+        self._time_limit = time_limit
+        self._pool = ProcessPool(size, time_limit=time_limit, calls_each=calls_each, quiet=True)
 
     def call(self, function: Callable[..., Result], *arguments: Any) -> Result:
         """Blocks, and is thread-safe. A crash or a hang is the input's fault: BadGrib."""
@@ -26,7 +26,7 @@ class Children:
             return self._pool.call(function, *arguments)
         except ChildEnded as ended:
             if ended.hung:
-                why = f"ecCodes was still on it after {self._patience:g} s"
+                why = f"ecCodes was still on it after {self._time_limit:g} s"
             elif ended.status in CRASHES:
                 why = "ecCodes crashed on it"
             else:

@@ -26,7 +26,7 @@ LOOK_EVERY = 2.0  # seconds, for an idle child that has died
 _is_last_call = False  # in a child
 
 
-class Work(NamedTuple):
+class Invocation(NamedTuple):
     function: Function
     arguments: tuple = ()
 
@@ -39,8 +39,8 @@ class ChildEnded(Exception):
         self.status, self.hung = status, hung
 
 
-class Job(Future[Any]):
-    def __init__(self, work: Work) -> None:
+class PendingCall(Future[Any]):
+    def __init__(self, work: Invocation) -> None:
         super().__init__()
         self.work = work
         self.child: _Child | None = None
@@ -57,22 +57,22 @@ class ProcessPool:
         self,
         size: int,
         *,
-        patience: float | None = None,  # seconds for a call, after which its child is killed
+        time_limit: float | None = None,  # seconds for a call, after which its child is killed
         idle_life: float = math.inf,
-        setup: Work | None = None,  # a child does this before it takes calls
+        setup: Invocation | None = None,  # a child does this before it takes calls
         calls_each: int = 0,
         quiet: bool = False,  # what children print is dropped
     ) -> None:
-        self._size, self._patience, self._idle_life = size, patience, idle_life
+        self._size, self._time_limit, self._idle_life = size, time_limit, idle_life
         self._setup, self._calls_each, self._quiet = setup, calls_each, quiet
         self._start_afresh()
         if hasattr(os, "register_at_fork"):
             os.register_at_fork(after_in_child=self._start_afresh)
         atexit.register(self.close)
 
-    def submit(self, function: Function, *arguments: Any) -> Job:
+    def submit(self, function: Function, *arguments: Any) -> PendingCall:
         """Its result is the function's, or raises what that raised, or ChildEnded."""
-        job = Job(Work(function, arguments))
+        job = PendingCall(Invocation(function, arguments))
         with self._changed:
             self._calls += 1
             self._waiting.append(job)
@@ -86,7 +86,7 @@ class ProcessPool:
         finally:
             self.give_up(job)
 
-    def give_up(self, job: Job) -> None:
+    def give_up(self, job: PendingCall) -> None:
         """Unless it is done, it is taken from the queue or its child is killed."""
         with self._changed:
             if not job.cancel() and job.child:
@@ -103,7 +103,7 @@ class ProcessPool:
     def _start_afresh(self) -> None:
         self._changed = threading.Condition()
         self._calls = 0
-        self._waiting: deque[Job] = deque()
+        self._waiting: deque[PendingCall] = deque()
         self._children: list[_Child] = []
         self._starting: list[_Child] = []
         self._idle: list[_Child] = []  # The last used goes first, so that others can retire.
@@ -119,11 +119,11 @@ class ProcessPool:
             self._starting.append(child)
             threading.Thread(target=self._tend, args=(child, work), daemon=True).start()
 
-    def _tend(self, child: "_Child", first: Work | None) -> None:
+    def _tend(self, child: "_Child", first: Invocation | None) -> None:
         has_failed = False
         try:
             child.start(self._quiet, first)
-            _, error = child.run(first or Work(int), self._patience)
+            _, error = child.run(first or Invocation(int), self._time_limit)
             if error and first is self._setup:
                 raise ChildEnded(None) from error
             while self._serve_next(child):
@@ -142,7 +142,7 @@ class ProcessPool:
                 return False
             job.child = child
         try:
-            result, error = child.run(job.work, self._patience)
+            result, error = child.run(job.work, self._time_limit)
         except Exception as failure:
             result, error = None, failure
             child.kill()
@@ -156,7 +156,7 @@ class ProcessPool:
             job.set_result(result)
         return True
 
-    def _await_job(self, child: "_Child") -> Job | None:
+    def _await_job(self, child: "_Child") -> PendingCall | None:
         def is_called() -> bool:
             return child.is_killed or bool(self._waiting and self._idle[-1] is child)
 
@@ -192,7 +192,7 @@ class _Child:
         self.is_killed = False
         self._process: subprocess.Popen[bytes] | None = None
 
-    def start(self, quiet: bool, first: Work | None) -> None:
+    def start(self, quiet: bool, first: Invocation | None) -> None:
         label = [first.function] if first and isinstance(first.function, str) else []  # for `ps`
         environment = {"PYTHONPATH": os.pathsep.join(sys.path), "OPENBLAS_NUM_THREADS": "1"}
         try:
@@ -209,7 +209,7 @@ class _Child:
     def is_alive(self) -> bool:
         return not self.is_killed and self._process is not None and self._process.poll() is None
 
-    def run(self, work: Work, patience: float | None) -> tuple[Any, Exception | None]:
+    def run(self, work: Invocation, time_limit: float | None) -> tuple[Any, Exception | None]:
         process, hung = self._process, threading.Event()
         assert process and process.stdin and process.stdout
 
@@ -217,9 +217,9 @@ class _Child:
             hung.set()
             self.kill()
 
-        watchdog = threading.Timer(patience or 0, give_up)
+        watchdog = threading.Timer(time_limit or 0, give_up)
         watchdog.daemon = True
-        if patience:
+        if time_limit:
             watchdog.start()
         try:
             pickle.dump(work, process.stdin, protocol=5)
@@ -260,14 +260,14 @@ def serve() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is the parent's to act on.
     replies = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)  # What a library prints must not pass for a reply.
-    calls: queue.SimpleQueue[Work] = queue.SimpleQueue()
+    calls: queue.SimpleQueue[Invocation] = queue.SimpleQueue()
     threading.Thread(target=_listen, args=[calls], daemon=True).start()
     while True:
         replies.write(pickle.dumps((*_outcome(calls.get()), _is_last_call)))
         replies.flush()
 
 
-def _listen(calls: queue.SimpleQueue[Work]) -> None:
+def _listen(calls: queue.SimpleQueue[Invocation]) -> None:
     """The pipe closes however the parent ends, and the child then ends, even within a call."""
     try:
         while True:
@@ -276,7 +276,7 @@ def _listen(calls: queue.SimpleQueue[Work]) -> None:
         os._exit(0)
 
 
-def _outcome(work: Work) -> tuple[Any, Exception | None]:
+def _outcome(work: Invocation) -> tuple[Any, Exception | None]:
     function = work.function
     try:
         function = pkgutil.resolve_name(function) if isinstance(function, str) else function

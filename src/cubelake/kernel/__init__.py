@@ -5,7 +5,7 @@ try:
 except ImportError:  # A client does without it: see `portable`.
     _native = None  # type: ignore[assignment]
 
-from cubelake.kernel.extraction import DAMAGED, OK, OPAQUE, Extraction, StoredFields, extract
+from cubelake.kernel.extraction import DAMAGED, OK, OPAQUE, Extracted, StoredFields, extract
 from cubelake.kernel.index import build_index, seal
 from cubelake.kernel.tiles import compact_tile, decode_tile, float_tile
 
@@ -13,7 +13,7 @@ __all__ = [
     "DAMAGED",
     "OK",
     "OPAQUE",
-    "Extraction",
+    "Extracted",
     "StoredFields",
     "build_index",
     "compact_tile",

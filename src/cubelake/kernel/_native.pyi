@@ -42,7 +42,7 @@ def series_tile(floats: Buffer, /) -> bytes: ...
 def decode_tile(
     tile: Buffer, out: NDArray[np.float64], rows: int, cells: int, spans: NDArray[np.int64], /
 ) -> None: ...
-def run_sums(
+def group_sums(
     values: NDArray[np.float64],
     width: int,
     bounds: NDArray[np.int64],
@@ -84,10 +84,10 @@ def open_volume(
     chunk_lengths: NDArray[np.uint32],
     /,
 ) -> object: ...
-def locate(volumes: _Volumes, pieces: NDArray[np.int64], plane: int, /) -> _Outcome: ...
+def locate(volumes: _Volumes, slices: NDArray[np.int64], plane: int, /) -> _Outcome: ...
 def sealed_tile(
     volumes: _Volumes,
-    pieces: NDArray[np.int64],
+    slices: NDArray[np.int64],
     patches: NDArray[np.int64],
     ranges: NDArray[np.int64],
     plane: int,
@@ -96,7 +96,7 @@ def sealed_tile(
 ) -> _Outcome: ...
 def restore(
     volumes: _Volumes,
-    pieces: NDArray[np.int64],
+    slices: NDArray[np.int64],
     patches: NDArray[np.int64],
     destinations: NDArray[np.void],
     start: int,

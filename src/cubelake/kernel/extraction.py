@@ -12,7 +12,7 @@ DAMAGED = 1  # unreadable, or not the bytes that were indexed: ask another copy
 OPAQUE = 2  # only ecCodes decodes this field; its message has not been verified
 
 
-class Extraction(NamedTuple):
+class Extracted(NamedTuple):
     tile: bytes  # the OK rows only, in order
     status: NDArray[np.uint8]
     read_bytes: int
@@ -43,14 +43,14 @@ def extract(
     index_lengths: ArrayLike,
     seals: ArrayLike,
     ranges: ArrayLike,
-) -> Extraction:
+) -> Extracted:
     """Cut `ranges`, ascending disjoint [start, stop) pairs of cells, from every field."""
     fields = StoredFields.of(fds, offsets, message_lengths, index_lengths, seals)
     pairs = checked_ranges(ranges)
     cells = int((pairs[:, 1] - pairs[:, 0]).sum())
     status = np.empty(fields[0].size, np.uint8)
     tile, read_bytes = _native.extract(*fields, status, pairs, cells)
-    return Extraction(tile, status, read_bytes)
+    return Extracted(tile, status, read_bytes)
 
 
 def checked_ranges(ranges: ArrayLike) -> NDArray[np.int64]:

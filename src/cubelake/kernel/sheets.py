@@ -16,7 +16,7 @@ MOST_ROWS = 1024
 FEWEST_PIECE_CELLS, MOST_PIECE_CELLS = 32, 8192
 OPAQUE, SIMPLE, CCSDS = range(3)  # kinds
 ABSENT, WAITING, ONLY_WHOLE = 1, 2, 3  # fates
-FATE, FIRST_FIELD = 6, 7  # the columns that a part has beyond those of a piece
+FATE, FIRST_FIELD = 6, 7  # the columns that a part has beyond those of a slice
 
 Records = NDArray[np.void]
 
@@ -66,7 +66,7 @@ class Slab(NamedTuple):
 
 class Chunks(NamedTuple):
     data: memoryview
-    run_ends: NDArray[np.uint32]  # [piece, run], from the start of each chunk
+    run_ends: NDArray[np.uint32]  # [slice, run], from the start of each chunk
 
 
 def new_workspace() -> object:
@@ -108,14 +108,14 @@ def open_volume(
     return _native.open_volume(fd, seed, start, stop, offset, *tables)
 
 
-class Opened(Protocol):
+class OpenBody(Protocol):
     handle: object  # from open_volume
 
 
 class Outcome(NamedTuple):
     tile: memoryview | None
     spans: bytes  # the rows that were served, in the tile's order
-    others: Ints  # parts: pieces, each with its FATE and FIRST_FIELD
+    others: Ints  # parts: slices, each with its FATE and FIRST_FIELD
     wanted: Ints  # volume, start, length, and whether those bytes were found damaged
     read_bytes: int
 
@@ -130,30 +130,30 @@ def _table(packed: bytes, width: int) -> Ints:
     return np.ndarray((len(packed) // (8 * width), width), np.int64, packed)
 
 
-def locate(volumes: Mapping[int, Opened], pieces: Ints, plane: int = 0) -> Ints:
-    """The parts of the pieces. Nothing is read."""
-    return _outcome(*_native.locate(volumes, _packed(pieces), plane)).others
+def locate(volumes: Mapping[int, OpenBody], slices: Ints, plane: int = 0) -> Ints:
+    """The parts of the slices. Nothing is read."""
+    return _outcome(*_native.locate(volumes, _packed(slices), plane)).others
 
 
 def cut_tile(
-    volumes: Mapping[int, Opened], pieces: Ints, patches: Ints, ranges: Ints, plane: int
+    volumes: Mapping[int, OpenBody], slices: Ints, patches: Ints, ranges: Ints, plane: int
 ) -> Outcome:
     """`patches` are ascending rows of volume, start, length and the address of those bytes."""
     cells = _packed(ranges)
     return _outcome(
-        *_native.sealed_tile(volumes, _packed(pieces), patches, cells, plane, buffers.take)
+        *_native.sealed_tile(volumes, _packed(slices), patches, cells, plane, buffers.take)
     )
 
 
 def restore(
-    volumes: Mapping[int, Opened],
-    pieces: Ints,
+    volumes: Mapping[int, OpenBody],
+    slices: Ints,
     patches: Ints,
     destinations: Records,
     cells: tuple[int, int],
 ) -> Outcome:
     """Writes the messages' own bits for whole pieces of cells, to each row's destination."""
-    return _outcome(*_native.restore(volumes, _packed(pieces), patches, destinations, *cells))
+    return _outcome(*_native.restore(volumes, _packed(slices), patches, destinations, *cells))
 
 
 def _packed(table: Ints) -> Ints:

@@ -24,7 +24,7 @@ class DiskHealth:
 
 
 @dataclass(frozen=True, slots=True)
-class Health:
+class SiteHealth:
     disks: Mapping[str, DiskHealth]  # of the nodes in the config
     # Some node has yet to say which disk it has, so one that no node is known to have may turn up.
     awaiting_disks: bool = False

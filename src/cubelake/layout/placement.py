@@ -1,7 +1,7 @@
 """Which disks hold a volume.
 
-A volume goes where its lane's last one is, so that a series has a home and a request calls few
-nodes. Homes move, a disk at a time, so that disks fill evenly and no two share much.
+A volume goes where its lane's last one is, so that a series has a replica set and a request calls few
+nodes. Replica sets move, a disk at a time, so that disks fill evenly and no two share much.
 """
 
 import math
@@ -13,9 +13,9 @@ from typing import NamedTuple, Protocol, TypeVar
 import xxhash
 
 from cubelake.errors import StorageFull, Unavailable
-from cubelake.layout.health import DiskHealth, Health
+from cubelake.layout.health import DiskHealth, SiteHealth
 
-STAY_VOLUMES = 64  # full ones for which a disk stays in a home, on average
+STAY_VOLUMES = 64  # full ones for which a disk stays in a replica set, on average
 MOST_OF_FREE = 0.25  # It stays for less where that would take more of a disk's free space.
 LEAST_ROOM = 0.8  # of the median disk's share of free space
 MOST_CROWDING = 2  # times a disk's fair share of the open volumes
@@ -48,7 +48,7 @@ class Policy(NamedTuple):
 
 def choose_disks(
     policy: Policy,
-    health: Health,
+    health: SiteHealth,
     writing: Counter[str],
     size: int,
     after: Predecessor | None,
@@ -61,10 +61,10 @@ def choose_disks(
     roomy = [disk for disk in up if disk.free > size]
     if len(roomy) < min(copies, len(up)):
         raise StorageFull(f"{policy.site} is full: only {len(roomy)} of its nodes have disk space")
-    home = _home(policy, after, roomy, writing) if after else []
+    replica_set = _replica_set(policy, after, roomy, writing) if after else []
 
     def rank(disk: DiskHealth) -> tuple[bool, bool, int, float]:
-        seniority = home.index(disk.name) if disk.name in home else len(home)
+        seniority = replica_set.index(disk.name) if disk.name in replica_set else len(replica_set)
         load = (writing[disk.name] + random()) / disk.free
         return disk.draining, disk.lagging, seniority, load
 
@@ -79,7 +79,7 @@ def choose_disks(
 
 
 def choose_replacements(
-    health: Health,
+    health: SiteHealth,
     holders: Collection[str],
     staying: Collection[str],
     wanted: int,
@@ -119,7 +119,7 @@ def spread(candidates: Sequence[T], beside: Sequence[T], wanted: int) -> list[T]
     return chosen[len(beside) :]
 
 
-def _home(
+def _replica_set(
     policy: Policy, after: Predecessor, roomy: list[DiskHealth], writing: Counter[str]
 ) -> list[str]:
     """The predecessor's disks, less any that has had its turn or is fuller or busier than most."""

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from cubelake.layout.base import Layout
-from cubelake.layout.health import Health
+from cubelake.layout.health import SiteHealth
 from cubelake.layout.placement import choose_replacements
 
 
@@ -17,7 +17,7 @@ class Refill(NamedTuple):
 
 
 @dataclass(slots=True)
-class Replicated(Layout):
+class ReplicatedLayout(Layout):
     disks: tuple[str, ...]
     copies: int  # that it should have. It has more disks while it moves.
 
@@ -27,7 +27,7 @@ class Replicated(Layout):
     def lacking(self, sound: Container[str]) -> int:
         return max(0, self.copies - sum(name in sound for name in self.disks))
 
-    def grown(self, health: Health, size: int, neighbours: object) -> tuple[str, ...]:
+    def grown(self, health: SiteHealth, size: int, neighbours: object) -> tuple[str, ...]:
         """Its disks, and any new ones that it needs: mostly the same for equal `neighbours`.
 
         One that is up and fails writes is replaced at once. A silent one is waited for.
@@ -46,7 +46,7 @@ class Replicated(Layout):
             *choose_replacements(health, self.disks, staying, wanted, size, neighbours),
         )
 
-    def refills(self, health: Health) -> list[Refill]:
+    def refills(self, health: SiteHealth) -> list[Refill]:
         up = [name for name in self.disks if health.is_up(name)]
         return [
             Refill(name, tuple(other for other in up if other != name))

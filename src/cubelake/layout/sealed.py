@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from cubelake.layout.base import Layout
-from cubelake.layout.health import DiskHealth, Health
+from cubelake.layout.health import DiskHealth, SiteHealth
 from cubelake.layout.placement import LEAST_ROOM, rendezvous, spread
 
 MOST_DATA_SHARDS = 10  # A repair reads this many bytes for each that it makes.
@@ -15,7 +15,7 @@ EXTRA_PARITY_FROM = 10  # domains
 LEAST_FILL = 0.75  # of the site's mean, below which a disk is given shards of others
 
 
-class Code(NamedTuple):
+class StripeCode(NamedTuple):
     data: int
     parity: int
 
@@ -24,16 +24,16 @@ class Code(NamedTuple):
         return self.data + self.parity
 
 
-def code_for(domains: int, copies: int) -> Code:
+def code_for(domains: int, copies: int) -> StripeCode:
     """It survives the loss of as many domains as copies do, or more. One data shard is copies."""
     if copies == 1 or domains <= copies:
-        return Code(1, copies - 1)
+        return StripeCode(1, copies - 1)
     parity = copies - 1 + (domains >= EXTRA_PARITY_FROM)
     shards = domains - (domains >= SPARE_FROM)
-    return Code(max(1, min(MOST_DATA_SHARDS, shards - parity)), parity)
+    return StripeCode(max(1, min(MOST_DATA_SHARDS, shards - parity)), parity)
 
 
-def site_code(health: Health, copies: int, size: int = 0) -> Code:
+def site_code(health: SiteHealth, copies: int, size: int = 0) -> StripeCode:
     """For `size` bytes. A disk that is only briefly down still counts, and is waited for."""
     domains = _domains(health)
     usable = {
@@ -45,7 +45,7 @@ def site_code(health: Health, copies: int, size: int = 0) -> Code:
 
 
 def choose_shard_disks(
-    health: Health, code: Code, size: int, after: Sequence[str], family: int
+    health: SiteHealth, code: StripeCode, size: int, after: Sequence[str], family: int
 ) -> tuple[str, ...] | None:
     """For a new stripe, if so many disks can take one.
 
@@ -68,13 +68,13 @@ def choose_shard_disks(
 
 
 @dataclass(slots=True)
-class Sealed(Layout):
+class SealedLayout(Layout):
     disks: tuple[str, ...]  # by shard, the data first
     data_shards: int
 
     @property
-    def code(self) -> Code:
-        return Code(self.data_shards, len(self.disks) - self.data_shards)
+    def code(self) -> StripeCode:
+        return StripeCode(self.data_shards, len(self.disks) - self.data_shards)
 
     def lacking(self, sound: Container[str]) -> int:
         return sum(name not in sound for name in self.disks)
@@ -83,13 +83,13 @@ class Sealed(Layout):
         return self.code.parity - self.lacking(sound)
 
     def repaired(
-        self, health: Health, found: Mapping[str, int], size: int, neighbours: object
+        self, health: SiteHealth, found: Mapping[str, int], size: int, neighbours: object
     ) -> list[str | None]:
         """The disk that should have each shard, if any can.
 
         `found` has the shard that each disk says that it has, whatever the catalog thought.
         """
-        plan = [self._keeper(index, health, found) for index in range(len(self.disks))]
+        plan = [self._holder(index, health, found) for index in range(len(self.disks))]
         beside = [health.disks[name] for name in plan if name and name in health.disks]
         candidates = [
             disk
@@ -108,14 +108,14 @@ class Sealed(Layout):
         ]
         return _filled(kept, self.disks)
 
-    def may_move(self, health: Health, giver: str, taker: str) -> bool:
+    def may_move(self, health: SiteHealth, giver: str, taker: str) -> bool:
         domains = _domains(health)
         if taker in self.disks or not all(map(health.is_up, (*self.disks, taker))):
             return False
         others = {domains[name] for name in self.disks if name != giver}
         return domains[taker] == domains[giver] or domains[taker] not in others
 
-    def _keeper(self, index: int, health: Health, found: Mapping[str, int]) -> str | None:
+    def _holder(self, index: int, health: SiteHealth, found: Mapping[str, int]) -> str | None:
         holder = self.disks[index]
         for name in (holder, *found):
             if found.get(name) == index and health.is_staying(name):
@@ -131,18 +131,22 @@ def underfilled(disks: Collection[DiskHealth]) -> list[DiskHealth]:
     return sorted((d for d in disks if d.fill < LEAST_FILL * mean), key=lambda disk: disk.fill)
 
 
-def _takers(health: Health, size: int) -> list[DiskHealth]:
+def _takers(health: SiteHealth, size: int) -> list[DiskHealth]:
     return [d for d in health.up() if d.writable and not d.draining and d.free > size]
 
 
-def _domains(health: Health) -> dict[str, str]:
+def _domains(health: SiteHealth) -> dict[str, str]:
     """A site that is all one domain can survive only the loss of nodes."""
     is_one = len({disk.domain for disk in health.disks.values()}) == 1
     return {name: name if is_one else disk.domain for name, disk in health.disks.items()}
 
 
 def _apart(
-    health: Health, candidates: list[DiskHealth], beside: list[DiskHealth], wanted: int, code: Code
+    health: SiteHealth,
+    candidates: list[DiskHealth],
+    beside: list[DiskHealth],
+    wanted: int,
+    code: StripeCode,
 ) -> list[str]:
     """Only whole copies may share a domain."""
     if code.data == 1:

@@ -21,7 +21,7 @@ from cubelake.host.files import write_whole
 GRACE = 10.0  # seconds between SIGTERM and SIGKILL
 
 
-class Record(msgspec.Struct):
+class ProcessRecord(msgspec.Struct):
     pid: int
     started: float  # seconds since boot, which setting the clock does not move
     arguments: list[str]
@@ -49,7 +49,9 @@ class ProcessTable:
                 env={**os.environ, "PYTHONUNBUFFERED": "1", **env},
                 start_new_session=True,
             )
-        record = Record(child.pid, _started(psutil.Process(child.pid)), [*arguments], log_start)
+        record = ProcessRecord(
+            child.pid, _started(psutil.Process(child.pid)), [*arguments], log_start
+        )
         write_whole(self._record_path(name), msgspec.json.encode(record), sync=False)
         self._children.append(child)
 
@@ -57,9 +59,9 @@ class ProcessTable:
         """Every process that was ever started here."""
         return sorted(path.stem for path in self._folder.glob("run/*.pid"))
 
-    def record(self, name: str) -> Record | None:
+    def record(self, name: str) -> ProcessRecord | None:
         try:
-            return msgspec.json.decode(self._record_path(name).read_bytes(), type=Record)
+            return msgspec.json.decode(self._record_path(name).read_bytes(), type=ProcessRecord)
         except (FileNotFoundError, msgspec.DecodeError):
             return None
 

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 
 @dataclass(frozen=True, slots=True)
-class Evidence:
+class DiskEvidence:
     """Of one disk."""
 
     lake: str = ""  # on its label
@@ -21,7 +21,7 @@ class Evidence:
 
 
 @dataclass(frozen=True, slots=True)
-class Owner:
+class CatalogIdentity:
     """What the gateway knows of its catalog. At its start that may be nothing."""
 
     lake: str = ""
@@ -31,12 +31,12 @@ class Owner:
     other_site: str = ""  # that the catalog belongs to, if not to the gateway's own
 
 
-def judge_catalog(owner: Owner) -> str | None:
+def judge_catalog(owner: CatalogIdentity) -> str | None:
     """Why no disk may be used with this catalog, if so."""
     return f"the catalog belongs to the site {owner.other_site}" if owner.other_site else None
 
 
-def lake_of_site(owner: Owner, labels: Iterable[str]) -> str | None:
+def lake_of_site(owner: CatalogIdentity, labels: Iterable[str]) -> str | None:
     """The catalog's, or else that of most disks. Empty if nothing has one, and None on a tie."""
     if owner.lake:
         return owner.lake
@@ -47,7 +47,7 @@ def lake_of_site(owner: Owner, labels: Iterable[str]) -> str | None:
     return None if most and most == next_most else lake
 
 
-def judge_label(label: str, owner: Owner, labels: Iterable[str]) -> str | None:
+def judge_label(label: str, owner: CatalogIdentity, labels: Iterable[str]) -> str | None:
     """Why the disk is refused, if it is. `labels` are those of all that answer."""
     counts = Counter(filter(None, labels))
     lake = lake_of_site(owner, counts.elements())
@@ -61,12 +61,12 @@ def judge_label(label: str, owner: Owner, labels: Iterable[str]) -> str | None:
     return f"its disk belongs to another lake, {label}; {whose} to {lake}"
 
 
-def is_proven(disk: Evidence, owner: Owner) -> bool:
+def is_proven(disk: DiskEvidence, owner: CatalogIdentity) -> bool:
     return disk.lake == owner.lake != "" or owner.generation in disk.generations
 
 
 def judge_contents(
-    node: str, disks: Mapping[str, Evidence], agrees: Mapping[str, bool], owner: Owner
+    node: str, disks: Mapping[str, DiskEvidence], agrees: Mapping[str, bool], owner: CatalogIdentity
 ) -> str | None:
     """Why a disk without a label is refused, if it is.
 
@@ -98,7 +98,7 @@ def judge_twins(node: str, twins: Collection[str], enrolled_at: str | None) -> s
     return None if node == original else f"its disk is a copy of that of {original}"
 
 
-def _strangers(disks: Mapping[str, Evidence], owner: Owner) -> set[str]:
+def _strangers(disks: Mapping[str, DiskEvidence], owner: CatalogIdentity) -> set[str]:
     """Those whose journal is of a catalog with no more support than some other has."""
     support = Counter[int](one for disk in disks.values() for one in disk.generations)
     parties = [disk.generations for disk in disks.values() if disk.generations]

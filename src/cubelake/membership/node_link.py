@@ -9,7 +9,7 @@ from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
 from cubelake.flow.decay import Decaying
 from cubelake.membership.link import Link
-from cubelake.node.calls import Source, Vitals, addressee
+from cubelake.node.calls import SourceNode, Vitals, addressee
 from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials, Peer
@@ -62,9 +62,9 @@ class NodeLink(Link):
         return self.vitals.serial if self.vitals else ""
 
     @property
-    def source(self) -> Source:
+    def source(self) -> SourceNode:
         """How another node reaches its disk."""
-        return Source(addressee(self.name, self.serial), self.section.host, self.section.port)
+        return SourceNode(addressee(self.name, self.serial), self.section.host, self.section.port)
 
     def has_accepted(self, vitals: Vitals) -> bool:
         return self.is_for(vitals) and not self.refusal

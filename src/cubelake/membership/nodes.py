@@ -13,7 +13,7 @@ from cubelake.config import NodeConfig, Settings, SiteConfig
 from cubelake.errors import Unavailable
 from cubelake.flow.hedging import HedgeBudget, Pace
 from cubelake.host.process import Background
-from cubelake.layout import DiskHealth, Health
+from cubelake.layout import DiskHealth, SiteHealth
 from cubelake.membership.link import look_for_restarts
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.recognition import POLL, Recogniser
@@ -125,7 +125,7 @@ class Nodes:
         new = new_disk_name(node.name, node.serial)
         node.wishes, self._assigned_from = (name, new) if name else (new,), None
 
-    def health(self) -> Health:
+    def health(self) -> SiteHealth:
         draining, repair_after = self._register.draining(), self._settings.repair_after
         former: dict[str, set[str]] = {name: {name} for name in self.all}
         for enrolled in self._register.disks().values():
@@ -148,7 +148,7 @@ class Nodes:
         }
         named = set(self.by_disk.values())
         unknown = [node for node in self.all.values() if node not in named]
-        return Health(disks, any(node.silent_for() < repair_after for node in unknown))
+        return SiteHealth(disks, any(node.silent_for() < repair_after for node in unknown))
 
     async def recheck(self) -> None:
         """Before settling for fewer copies, look for a node that started since its last beat."""

@@ -10,11 +10,11 @@ import numpy as np
 
 from cubelake.errors import Unavailable
 from cubelake.membership import belonging
-from cubelake.membership.belonging import Evidence
+from cubelake.membership.belonging import DiskEvidence
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.register import Register
 from cubelake.model.arrays import Ints
-from cubelake.model.pieces import table_of
+from cubelake.model.slices import table_of
 from cubelake.node.calls import Contents, DumpLog, Inventory, Vitals
 from cubelake.node.table import AT_COLUMN, AT_POSITION, DIGEST, ENTRY_WIDTH
 from cubelake.runtime import runtime
@@ -27,17 +27,17 @@ POLL = 0.02
 
 
 @dataclass(frozen=True, slots=True)
-class Survey:
+class DiskSurvey:
     incarnation: int
     began: float
-    evidence: asyncio.Task[Evidence | None]
+    evidence: asyncio.Task[DiskEvidence | None]
 
 
 class Recogniser:
     def __init__(self, nodes: Mapping[str, NodeLink], register: Register) -> None:
         self._nodes = nodes
         self._register = register
-        self._surveys: dict[str, Survey] = {}
+        self._surveys: dict[str, DiskSurvey] = {}
         self._refused: dict[str, tuple[object, float, str]] = {}  # on what grounds, when and why
 
     async def refusal(self, node: NodeLink, vitals: Vitals) -> str | None:
@@ -103,7 +103,7 @@ class Recogniser:
             self._refused[node.name] = grounds, runtime().monotonic(), refusal
         return refusal
 
-    async def _compare(self, node: NodeLink, disks: dict[str, Evidence]) -> dict[str, bool]:
+    async def _compare(self, node: NodeLink, disks: dict[str, DiskEvidence]) -> dict[str, bool]:
         """For each other node with an address in common, whether the fields there are the same."""
         others = {name: disk.volumes for name, disk in disks.items() if name != node.name}
         shared = sorted(disks[node.name].volumes & frozenset().union(*others.values()))
@@ -117,12 +117,12 @@ class Recogniser:
                         agrees[name] = agrees.get(name, True) and same
         return agrees
 
-    async def _survey(self, node: NodeLink, vitals: Vitals) -> Evidence | None:
+    async def _survey(self, node: NodeLink, vitals: Vitals) -> DiskEvidence | None:
         """One serves all who ask at about the same time, as a starting gateway's heartbeats do."""
         last, now = self._surveys.get(node.name), runtime().monotonic()
         if not last or last.incarnation != vitals.incarnation or last.began + HOLDS_FOR < now:
             asking = asyncio.create_task(_evidence(node, vitals))
-            last = self._surveys[node.name] = Survey(vitals.incarnation, now, asking)
+            last = self._surveys[node.name] = DiskSurvey(vitals.incarnation, now, asking)
         evidence = await asyncio.shield(last.evidence)
         if evidence is None:
             self._surveys.pop(node.name, None)
@@ -137,14 +137,14 @@ class Recogniser:
         return {name: node.reported for name, node in self._nodes.items() if node.reported}
 
 
-async def _evidence(node: NodeLink, vitals: Vitals) -> Evidence | None:
+async def _evidence(node: NodeLink, vitals: Vitals) -> DiskEvidence | None:
     try:
         dump = await node.inquiry.ask(DumpLog(), CALL_WAIT)
         volumes = await node.inquiry.ask(Inventory(), CALL_WAIT)
     except Unavailable:
         return None
     generations = {one for one, _ in dump.checkpoints} | {e[0] for e in dump.entries}
-    return Evidence(vitals.lake, frozenset(generations), frozenset(volumes), vitals.logged)
+    return DiskEvidence(vitals.lake, frozenset(generations), frozenset(volumes), vitals.logged)
 
 
 async def _contents(node: NodeLink, volume: int) -> Ints:

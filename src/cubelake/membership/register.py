@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from cubelake.membership.belonging import Owner
+from cubelake.membership.belonging import CatalogIdentity
 
 
 class Enrolled(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -19,8 +19,8 @@ class Enrolled(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
 class Register:
     """As it is before the catalog has been read. A gateway overrides this with its replica."""
 
-    def owner(self) -> Owner:
-        return Owner()
+    def owner(self) -> CatalogIdentity:
+        return CatalogIdentity()
 
     def disks(self) -> Mapping[str, Enrolled]:
         """By serial. Another object whenever it changes."""

@@ -21,8 +21,8 @@ def aranges(first: Ints | int, counts: Ints) -> Ints:
     return values
 
 
-def run_starts(*columns: Ints) -> Ints:
-    """Where to cut equally long columns so that each piece has one stride in every column."""
+def stride_starts(*columns: Ints) -> Ints:
+    """Where to cut equally long columns so that each slice has one stride in every column."""
     count = len(columns[0])
     if count < 3:
         return np.zeros(min(count, 1), np.int64)

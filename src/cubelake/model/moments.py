@@ -12,7 +12,7 @@ from datetime import datetime, timedelta
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.model.arrays import Flags, Ints, ramps, run_starts
+from cubelake.model.arrays import Flags, Ints, ramps, stride_starts
 
 Moment = tuple[int, int]  # base and lead
 TIME_AXES = ("date", "time", "step", "year", "month")
@@ -47,7 +47,7 @@ class Moments:
         """Little-endian int64 rows of (count, base, base stride, lead, lead stride)."""
         if not len(self):
             return b""
-        starts = run_starts(self.base, self.lead)
+        starts = stride_starts(self.base, self.lead)
         counts = np.diff(starts, append=len(self))
         second = starts + (counts > 1)
         base, lead = self.base[starts], self.lead[starts]

@@ -1,4 +1,4 @@
-"""Regions as runs of cells, so that their size follows their outlines."""
+"""Regions as segments of cells, so that their size follows their outlines."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -6,8 +6,8 @@ from numpy.typing import NDArray
 from cubelake.model.arrays import Floats, Ints
 
 # Consecutive cells [start, stop) that each have this weight, in m², in one region.
-RUN = np.dtype([("region", "<i8"), ("start", "<i8"), ("stop", "<i8"), ("weight", "<f8")])
-Runs = NDArray[np.void]  # sorted by region, then by start
+SEGMENT = np.dtype([("region", "<i8"), ("start", "<i8"), ("stop", "<i8"), ("weight", "<f8")])
+Segments = NDArray[np.void]  # sorted by region, then by start
 
 
 def ranges_between(ranges: Ints, start: int, stop: int) -> Ints:
@@ -20,14 +20,24 @@ def ranges_between(ranges: Ints, start: int, stop: int) -> Ints:
     return part
 
 
-def in_cells(runs: Runs, ranges: Ints, first: int) -> Runs:
-    """From runs by their places in the ranges, whose first cell has the place `first`."""
+def in_cells(segments: Segments, ranges: Ints, first: int) -> Segments:
+    """From segments by their places in the ranges, whose first cell has the place `first`."""
     ends = first + np.cumsum(ranges[:, 1] - ranges[:, 0])
-    skipped = (ranges[:, 1] - ends)[ends.searchsorted(runs["start"], "right")]
-    return runs_of(runs["region"], runs["start"] + skipped, runs["stop"] + skipped, runs["weight"])
+    skipped = (ranges[:, 1] - ends)[ends.searchsorted(segments["start"], "right")]
+    return segments_of(
+        segments["region"],
+        segments["start"] + skipped,
+        segments["stop"] + skipped,
+        segments["weight"],
+    )
 
 
-def runs_of(region: Ints | int, start: Ints, stop: Ints, weight: Floats | float) -> Runs:
-    runs = np.empty(len(start), RUN)
-    runs["region"], runs["start"], runs["stop"], runs["weight"] = region, start, stop, weight
-    return runs
+def segments_of(region: Ints | int, start: Ints, stop: Ints, weight: Floats | float) -> Segments:
+    segments = np.empty(len(start), SEGMENT)
+    segments["region"], segments["start"], segments["stop"], segments["weight"] = (
+        region,
+        start,
+        stop,
+        weight,
+    )
+    return segments

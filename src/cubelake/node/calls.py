@@ -1,4 +1,4 @@
-"""What gateways and other nodes can ask of a storage node. `pieces` are packed int64 rows."""
+"""What gateways and other nodes can ask of a storage node. `slices` are packed int64 rows."""
 
 import functools
 import operator
@@ -64,7 +64,7 @@ class Pulse(Call[Vitals]):
         return self.format
 
 
-class Append(Call[None]):
+class AppendFields(Call[None], tag="Append"):
     """Save and sync fields. The body is each message followed by its index."""
 
     volume: int
@@ -88,14 +88,14 @@ class Tiles(msgspec.Struct, array_like=True):
     """The body is the tiles, end to end."""
 
     tiles: list[Tile]
-    lacking: bytes = b""  # pieces that another copy must serve
+    lacking: bytes = b""  # slices that another copy must serve
     read_bytes: int = 0
     unsure: bool = False  # Another node did not answer, so what is lacking need not be lost.
 
 
 class Read(Call[Tiles]):
     want: Literal["values", "messages", "digests", "headers"]
-    pieces: bytes
+    slices: bytes = msgspec.field(name="pieces")
     ranges: bytes = b""  # int64 [start, stop) of cells
     request: str = ""
     bulk: bool = False  # part of a large answer, which small reads must not wait behind
@@ -113,14 +113,14 @@ class Read(Call[Tiles]):
 class Fetch(Call[bytes]):
     """Verified fields for another node, as the entries and body of an Append. May stop short."""
 
-    pieces: bytes
+    slices: bytes = msgspec.field(name="pieces")
     holders: bytes = b""  # as in Read
 
     def needs_format(self) -> int:
         return 2 if self.holders else 1
 
 
-class Source(msgspec.Struct, array_like=True):
+class SourceNode(msgspec.Struct, array_like=True):
     name: str
     host: str
     port: int
@@ -130,27 +130,27 @@ class Holders(msgspec.Struct, array_like=True):
     """Where the shards of some stripes are."""
 
     stripes: list[int]
-    sources: list[Source | None]  # by shard; None if its node is down
+    sources: list[SourceNode | None]  # by shard; None if its node is down
     slow: list[int]  # shards that are quicker to rebuild than to ask for
 
 
 class Origin(msgspec.Struct, array_like=True):
     """A node from which a volume's fields can be fetched: from a copy, or from their stripe."""
 
-    source: Source
+    source: SourceNode
     volume: int
     shift: int = 0  # of their positions there
     holders: bytes = b""
 
 
 class Fill(Call[int]):
-    """Fetch whichever of the pieces are absent or damaged. Replies how many still are."""
+    """Fetch whichever of the slices are absent or damaged. Replies how many still are."""
 
     volume: int
     index: int  # of the catalog state that made this node a holder
-    pieces: bytes
-    sources: list[Source]
-    closed: bool = False  # and with no unfinished step, so only expiry will change these pieces
+    slices: bytes = msgspec.field(name="pieces")
+    sources: list[SourceNode]
+    closed: bool = False  # and with no unfinished step, so only expiry will change these slices
     sealed: list[Origin] = []  # for what no copy has
 
     def needs_format(self) -> int:
@@ -173,9 +173,9 @@ class ShardInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     bytes: int  # of GRIB
 
 
-class Member(msgspec.Struct, array_like=True):
+class StripeMember(msgspec.Struct, array_like=True):
     volume: int
-    pieces: bytes
+    slices: bytes
     origins: list[Origin]
 
 
@@ -185,8 +185,8 @@ class BuildStripe(Call[ShardInfo]):
     stripe: int
     family: int
     data_shards: int
-    targets: list[Source]
-    members: list[Member]  # by slot
+    targets: list[SourceNode]
+    members: list[StripeMember]  # by slot
     bytes: int
 
 
@@ -247,10 +247,10 @@ class FillShard(Call[int]):
 
 
 class Release(Call[None]):
-    """Free the pieces, which have expired. With `others`, keep only them, and take no more."""
+    """Free the slices, which have expired. With `others`, keep only them, and take no more."""
 
     volume: int
-    pieces: bytes
+    slices: bytes = msgspec.field(name="pieces")
     others: bool
     expired: bytes = b""  # those of the others that are freed at once. The rest are kept aside.
 
@@ -261,7 +261,7 @@ class Delete(Call[None]):
     volumes: list[int]
     index: int
     reason: Literal["expired", "replaced", "surplus", "drained", "unnamed", "unstated"] = "unstated"
-    expired: bytes = b""  # pieces that are freed at once. Whatever else it holds is kept aside.
+    expired: bytes = b""  # slices that are freed at once. Whatever else it holds is kept aside.
 
     def needs_format(self) -> int:
         """An older node keeps nothing aside."""
@@ -269,10 +269,10 @@ class Delete(Call[None]):
 
 
 class Verify(Call[int]):
-    """Replies how many of the pieces are absent or damaged."""
+    """Replies how many of the slices are absent or damaged."""
 
     volume: int
-    pieces: bytes
+    slices: bytes = msgspec.field(name="pieces")
     reread: bool  # every byte, now. Otherwise only the volume's table is looked at.
 
 

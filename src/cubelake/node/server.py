@@ -12,7 +12,7 @@ from typing import Any
 from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import Unavailable
 from cubelake.host.process import Background, halt, log_as, until_stopped
-from cubelake.model.pieces import COUNT, VOLUME, table_of
+from cubelake.model.slices import COUNT, VOLUME, table_of
 from cubelake.node import calls
 from cubelake.node.copies.repairing import CopyRepairer, restore, serve_fetch
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
@@ -24,7 +24,7 @@ from cubelake.node.shards.reading import drive, fetch_sealed
 from cubelake.node.shards.repairing import ShardRepairer
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk
-from cubelake.node.storage.label import Label
+from cubelake.node.storage.label import DiskLabel
 from cubelake.node.storage.removal import Remover
 from cubelake.node.storage.watchdog import PROBE_PAUSE, Watchdog
 from cubelake.node.table import ENTRY_WIDTH
@@ -55,7 +55,7 @@ def threaded(work: Callable[[Any, memoryview], Any], pool: Executor | None) -> H
 class Node:
     def __init__(self, config: LakeConfig, section: NodeConfig) -> None:
         self.disk = Disk(Path(section.data), section.capacity)
-        self.label = Label(self.disk.root, config.locate(section.name)[0])
+        self.label = DiskLabel(self.disk.root, config.locate(section.name)[0])
         self.accepted = asyncio.Event()  # by a gateway, as a disk of its lake
         self.remover = Remover(self.disk, config.settings)
         self._settings = config.settings
@@ -95,7 +95,7 @@ class Node:
         return {
             calls.Pulse: self._pulse,
             calls.Read: traced(self._read, lambda call: call.request, SLOW_READ),
-            calls.Append: threaded(self._append, self._writers),
+            calls.AppendFields: threaded(self._append, self._writers),
             calls.Restore: threaded(lambda call, body: restore(disk, call, body), self._writers),
             calls.Fetch: self._fetch,
             calls.BuildStripe: lambda call, _: self._builder.build(call),
@@ -218,11 +218,11 @@ class Node:
         return await asyncio.get_running_loop().run_in_executor(pool, self.shards.serve, call)
 
     async def _fetch(self, call: calls.Fetch, body: memoryview) -> Reply[bytes]:
-        pieces = table_of(call.pieces)
-        stripe = int(pieces[0, VOLUME])
+        slices = table_of(call.slices)
+        stripe = int(slices[0, VOLUME])
         if call.holders and (shard := await asyncio.to_thread(self.shards.get, stripe)):
             gatherer = Gatherer(self._peers, call.holders)
-            return await drive(fetch_sealed(shard, pieces), self._builder.pool, gatherer)
+            return await drive(fetch_sealed(shard, slices), self._builder.pool, gatherer)
         return await asyncio.to_thread(serve_fetch, self.disk, call)
 
     def _put_shard(self, call: calls.PutShard, body: memoryview) -> None:
@@ -243,7 +243,7 @@ class Node:
             self._log_writer, self.journal.set_fence, number, entry
         )
 
-    def _append(self, call: calls.Append, body: memoryview) -> None:
+    def _append(self, call: calls.AppendFields, body: memoryview) -> None:
         if call.volume in self.disk.finished:
             raise Unavailable("the volume was closed")
         self.disk.append(call.volume, table_of(call.entries, ENTRY_WIDTH), body)

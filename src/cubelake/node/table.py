@@ -10,7 +10,7 @@ import numpy as np
 import xxhash
 
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.model.pieces import COLUMN, COUNT, POSITION, STRIDE
+from cubelake.model.slices import COLUMN, COUNT, POSITION, STRIDE
 
 # An entry. DIGEST takes two columns. A row on disk is an entry and its checksum.
 ENTRY_WIDTH = 9
@@ -55,8 +55,8 @@ def decode_rows(stored: bytes, volume: int) -> tuple[Ints, bool]:
     return rows[good, :-1], bool(good.all())
 
 
-class Table:
-    """The entries in memory, a dense array a column, so that a piece is a slice."""
+class FieldTable:
+    """The entries in memory, a dense array a column, so that a slice is a slice."""
 
     def __init__(self) -> None:
         self.columns: dict[int, Ints] = {}
@@ -74,11 +74,11 @@ class Table:
             column[group[:, AT_POSITION]] = group
             self.columns[number] = column
 
-    def look_up(self, pieces: Ints) -> Ints:
-        """An entry for each field of the pieces, all zero where there is none."""
-        found = np.zeros((int(pieces[:, COUNT].sum()), ENTRY_WIDTH), np.int64)
+    def look_up(self, slices: Ints) -> Ints:
+        """An entry for each field of the slices, all zero where there is none."""
+        found = np.zeros((int(slices[:, COUNT].sum()), ENTRY_WIDTH), np.int64)
         at = 0
-        for number, first, count, stride in pieces[:, [COLUMN, POSITION, COUNT, STRIDE]].tolist():
+        for number, first, count, stride in slices[:, [COLUMN, POSITION, COUNT, STRIDE]].tolist():
             if number in self.columns:
                 held = self.columns[number][first : first + count * stride : stride]
                 found[at : at + len(held)] = held

@@ -1,7 +1,7 @@
 """The frames of an answer, as they travel from gateway to client.
 
-An answer is a Share from each site, then Values or Messages in any order,
-then End or Failure. A later Share from the same site replaces the earlier one and all
+An answer is a SiteResult from each site, then Values or Messages in any order,
+then End or Failure. A later SiteResult from the same site replaces the earlier one and all
 that was sent under it. A site that End does not list is withdrawn whole.
 
 A reduced answer has a Basis, and Partials for values. A later Basis replaces all before it.
@@ -46,16 +46,16 @@ class Blend(msgspec.Struct, array_like=True):
     weights: bytes  # float64, alike
 
 
-class Series(msgspec.Struct, array_like=True, omit_defaults=True):
+class SeriesRows(msgspec.Struct, array_like=True, omit_defaults=True):
     """One variable of one stream. Its fields are consecutive rows of its grid's matrix."""
 
     variable: Variable
     stream: str
-    timeline: int  # in Share.timelines: the moments delivered, ascending
-    expired: int  # in Share.timelines: the moments asked for that have expired
-    cadence: int  # in Share.cadences
+    timeline: int  # in SiteResult.timelines: the moments delivered, ascending
+    expired: int  # in SiteResult.timelines: the moments asked for that have expired
+    cadence: int  # in SiteResult.cadences
     row: int  # the first
-    context: int = -1  # in Share.contexts
+    context: int = -1  # in SiteResult.contexts
     precedence: int = 0  # under `join`: of two series that hold a time, the lower is taken
     own_keys: dict[str, str] | None = None  # under `join`: the stored values that it replaced
 
@@ -77,11 +77,11 @@ class Reach(msgspec.Struct, array_like=True):
     grid: GridSpec | None = None  # from which the client can list a region's cells
 
 
-class Share(msgspec.Struct, tag="share"):
+class SiteResult(msgspec.Struct, tag="share"):
     """What one site holds of a request, in one snapshot."""
 
     site: str
-    series: list[Series] = []
+    series: list[SeriesRows] = []
     timelines: list[bytes] = []  # Moments.pack()
     cadences: list[bytes] = []  # Cadence.pack(), of all that the series ever held
     contexts: list[Context] = []
@@ -134,7 +134,7 @@ class Basis(msgspec.Struct, tag="basis"):
 
     reduction: Reduction
     points: bool  # whether the feature is
-    shares: list[Share]  # without their cells
+    site_results: list[SiteResult] = msgspec.field(name="shares")  # without their cells
     omitted: list[Omission] = []
     sightings: list[Sighting] = []  # of the sites that are silent
     lacking: bool = False  # some key that was asked for is not delivered
@@ -153,7 +153,7 @@ class Failure(msgspec.Struct, tag="failure"):
     problem: Problem
 
 
-Frame = Share | Basis | Values | Partials | Messages | End | Failure
+Frame = SiteResult | Basis | Values | Partials | Messages | End | Failure
 decode_header = msgspec.msgpack.Decoder(Frame).decode
 
 

@@ -1,4 +1,4 @@
-"""The rows of Shares that are part of the answer, once omissions are taken out."""
+"""The rows of SiteResults that are part of the answer, once omissions are taken out."""
 
 from collections.abc import Iterable, Iterator
 
@@ -7,12 +7,12 @@ import numpy as np
 
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moments
-from cubelake.protocol.answer import Omission, Series, Share
+from cubelake.protocol.answer import Omission, SeriesRows, SiteResult
 
 
 class Delivery(msgspec.Struct, frozen=True, gc=False):
-    share: Share
-    series: Series
+    site_result: SiteResult
+    series: SeriesRows
     moments: Moments
     rows: Ints  # of its grid's matrix, one for each moment
 
@@ -21,20 +21,22 @@ class Delivery(msgspec.Struct, frozen=True, gc=False):
         return self.series.variable.key["gridspec"]
 
 
-def deliveries(shares: Iterable[Share], omissions: Iterable[Omission] = ()) -> Iterator[Delivery]:
+def deliveries(
+    site_results: Iterable[SiteResult], omissions: Iterable[Omission] = ()
+) -> Iterator[Delivery]:
     """One for each series that has a row left."""
     omitted: dict[tuple[str, int], list[bytes | None]] = {}
     for omission in omissions:
         omitted.setdefault((omission.site, omission.series), []).append(omission.rows)
-    for share in shares:
-        timelines = [Moments.unpack(packed) for packed in share.timelines]
-        for number, series in enumerate(share.series):
+    for site_result in site_results:
+        timelines = [Moments.unpack(packed) for packed in site_result.timelines]
+        for number, series in enumerate(site_result.series):
             moments = timelines[series.timeline]
             rows = np.arange(series.row, series.row + len(moments.base))
-            if omitted and (cuts := omitted.get((share.site, number))):
+            if omitted and (cuts := omitted.get((site_result.site, number))):
                 kept = np.ones(len(moments), bool)
                 for cut in cuts:
                     kept[slice(None) if cut is None else np.frombuffer(cut, "<i8")] = False
                 moments, rows = moments[kept], rows[kept]
             if len(rows):
-                yield Delivery(share, series, moments, rows)
+                yield Delivery(site_result, series, moments, rows)

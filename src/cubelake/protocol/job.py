@@ -19,7 +19,7 @@ class JobStep(msgspec.Struct, array_like=True):
 class JobGround(msgspec.Struct, array_like=True):
     columns: int
     areas: bytes  # float64
-    runs: bytes  # of model.regions.RUN
+    segments: bytes  # of model.regions.SEGMENT
 
 
 class Job(msgspec.Struct):

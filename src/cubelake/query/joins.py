@@ -13,7 +13,7 @@ from cubelake.errors import Missing
 from cubelake.model.dating import RUN_KEYS
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import TIME_AXES
-from cubelake.protocol.answer import Share
+from cubelake.protocol.answer import SiteResult
 from cubelake.protocol.api import Sighting
 from cubelake.query.parse.spelling import bad_value, canonical_key, fold, shorten
 from cubelake.query.request import Request
@@ -65,7 +65,7 @@ def as_joined(
     }
 
 
-def unjoined(request: Request, shares: list[Share], silent: list[str]) -> list[Missing]:
+def unjoined(request: Request, site_results: list[SiteResult], silent: list[str]) -> list[Missing]:
     """Values that nothing has. Where the request gives its dates, what those lack says it all."""
     dates = [request.axes[name] for name in ("date", "year") if name in request.axes]
     is_bounded = any(not axis.every for axis in dates) or (
@@ -74,7 +74,7 @@ def unjoined(request: Request, shares: list[Share], silent: list[str]) -> list[M
     if not request.join or is_bounded:
         return []
     name = request.join[0]
-    stored = {series.precedence for share in shares for series in share.series}
+    stored = {series.precedence for site_result in site_results for series in site_result.series}
     reason, sites = "unreachable" if silent else "absent", "/".join(silent) or None
     return [
         Missing(request.selector(request.parts[0]) | {name: value}, reason, None, sites)

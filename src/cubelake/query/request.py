@@ -12,13 +12,13 @@ from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import Reduction
 from cubelake.query.parse.spelling import DAY, FIRST_DAY, LAST_DAY
-from cubelake.query.selection import Axis, Values, column, days_of_years
+from cubelake.query.selection import Axis, KeyValues, column, days_of_years
 from cubelake.query.window import Window
 
 SURFACE_LEVEL_TYPES = ("sfc", "o2d")
 
 
-class Part(msgspec.Struct, frozen=True, array_like=True):
+class StepPart(msgspec.Struct, frozen=True, array_like=True):
     """Steps that go with one timespan. `step=0-24/18-24` is two parts, not a cross product."""
 
     timespan: str | None = None
@@ -33,9 +33,9 @@ class Timing(NamedTuple):
 
 
 class Request(msgspec.Struct, omit_defaults=True):
-    keys: dict[str, Values] = {}
+    keys: dict[str, KeyValues] = {}
     axes: dict[str, Axis] = {}
-    parts: tuple[Part, ...] = (Part(),)
+    parts: tuple[StepPart, ...] = (StepPart(),)
     feature: Feature | None = None
     sites: list[str] | None = None
     streams: list[str] | None = None
@@ -93,13 +93,13 @@ class Request(msgspec.Struct, omit_defaults=True):
 
     def surface_level_types(self) -> list[str]:
         """The level types asked for whose variables need no `levelist`."""
-        asked = self.keys.get("levtype", Values()).listed
+        asked = self.keys.get("levtype", KeyValues()).listed
         return [levtype for levtype in SURFACE_LEVEL_TYPES if levtype in asked]
 
-    def axes_of(self, part: Part) -> dict[str, Axis]:
+    def axes_of(self, part: StepPart) -> dict[str, Axis]:
         return self.axes if part.step is None else self.axes | {"step": part.step}
 
-    def selector(self, part: Part) -> dict[str, str]:
+    def selector(self, part: StepPart) -> dict[str, str]:
         """One part's selecting keys as MARS strings."""
         key = {name: "/".join(values.terms) for name, values in self.keys.items()}
         if part.timespan:

@@ -13,7 +13,7 @@ from cubelake.query.parse.spelling import DAY, axis_text, parse_number
 ALL = "all"
 
 
-class Values(msgspec.Struct, frozen=True, array_like=True, dict=True):
+class KeyValues(msgspec.Struct, frozen=True, array_like=True, dict=True):
     """Of a key that is not a time axis. With neither field, `all`."""
 
     listed: tuple[str, ...] = ()  # folded
@@ -53,30 +53,30 @@ class Values(msgspec.Struct, frozen=True, array_like=True, dict=True):
 class Axis(msgspec.Struct, frozen=True, array_like=True, dict=True):
     """Of a time axis, in the units of `column`. With neither field, `all`."""
 
-    runs: tuple[tuple[int, int, int], ...] = ()  # (first, last, stride), ascending
+    progressions: tuple[tuple[int, int, int], ...] = ()  # (first, last, stride), ascending
     spans: tuple[tuple[int, int], ...] = ()  # ranges without `by`: ascending, disjoint
 
     @property
     def every(self) -> bool:
-        return not (self.runs or self.spans)
+        return not (self.progressions or self.spans)
 
     @property
     def listed_count(self) -> int:
         """At least the number of listed values, without expanding them."""
-        return sum((last - first) // stride + 1 for first, last, stride in self.runs)
+        return sum((last - first) // stride + 1 for first, last, stride in self.progressions)
 
     @cached_property
     def listed(self) -> Ints:
-        if len(self.runs) == 1:
-            first, last, stride = self.runs[0]
+        if len(self.progressions) == 1:
+            first, last, stride = self.progressions[0]
             return np.arange(first, last + 1, stride)
-        firsts, lasts, strides = np.array(self.runs, np.int64).reshape(-1, 3).T
+        firsts, lasts, strides = np.array(self.progressions, np.int64).reshape(-1, 3).T
         counts = (lasts - firsts) // strides + 1
         return distinct(np.repeat(firsts, counts) + ramps(counts) * np.repeat(strides, counts))
 
     @cached_property
     def bounds(self) -> tuple[int, int]:
-        pieces = self.runs + self.spans
+        pieces = self.progressions + self.spans
         return min(piece[0] for piece in pieces), max(piece[1] for piece in pieces)
 
     def contains(self, values: Ints) -> Flags:
@@ -85,7 +85,9 @@ class Axis(msgspec.Struct, frozen=True, array_like=True, dict=True):
         low, high = self.bounds
         if low == high:
             return values == low
-        if len(self.runs) + len(self.spans) == 1 and (self.spans or self.runs[0][2] == 1):
+        if len(self.progressions) + len(self.spans) == 1 and (
+            self.spans or self.progressions[0][2] == 1
+        ):
             return (values >= low) & (values <= high)
         found = np.isin(values, self.listed)
         if self.spans:
@@ -96,7 +98,7 @@ class Axis(msgspec.Struct, frozen=True, array_like=True, dict=True):
     def text(self, name: str) -> str:
         pieces = [
             axis_text(name, first) if first == last else range_text(name, first, last, stride)
-            for first, last, stride in self.runs
+            for first, last, stride in self.progressions
         ]
         pieces += [f"{axis_text(name, a)}/to/{axis_text(name, b)}" for a, b in self.spans]
         return "/".join(pieces) or ALL

@@ -10,7 +10,7 @@ from functools import partial
 
 import numpy as np
 
-from cubelake.kernel.run_sums import run_sums
+from cubelake.kernel.group_sums import group_sums
 from cubelake.model.arrays import Flags, Floats, Ints, ramps
 from cubelake.model.reduction import Stage, Threshold, branches, quantile_of
 from cubelake.reductions.exact import canonical, fewest_terms, products, rounded, sum_terms
@@ -26,7 +26,7 @@ SIGNS = "signs"  # its factor in a difference
 
 VALUES = "values"
 COVER = "cover"  # the least share of a region that had values; absent if it is all
-LOOP_FROM = 1024  # values in a run, from which `reduceat` is the slower way
+LOOP_FROM = 1024  # values in a group, from which `reduceat` is the slower way
 
 _INGREDIENTS = {
     "sum": ("sum",),
@@ -142,11 +142,11 @@ class Aggregator:
         area = self.stage.over == "area"  # where missing cells are left out
         match ingredient:
             case "min" | "cover":
-                return by_run(np.fmin if area else np.minimum, own[0], starts)[None]
+                return by_group(np.fmin if area else np.minimum, own[0], starts)[None]
             case "max":
-                return by_run(np.fmax if area else np.maximum, own[0], starts)[None]
+                return by_group(np.fmax if area else np.maximum, own[0], starts)[None]
             case "hits":
-                return by_run(np.add, own[0], starts)[None]
+                return by_group(np.add, own[0], starts)[None]
             case "spell":
                 return _merged_spells(own, starts, counts)
         return _sums(own, starts)
@@ -198,12 +198,12 @@ def hits(values: Floats, thresholds: Sequence[Threshold]) -> Floats:
     return met
 
 
-def by_run(operation: np.ufunc, values: Floats, starts: Ints) -> Floats:
+def by_group(operation: np.ufunc, values: Floats, starts: Ints) -> Floats:
     """Reduces values[starts[i]:starts[i + 1]] for each i."""
     if values[0].size == 1 or values.size < LOOP_FROM:
         return operation.reduceat(values, starts)
     out = np.empty((len(starts), *values.shape[1:]))
-    for which, block in _equal_runs(values, starts, np.diff(starts, append=len(values))):
+    for which, block in _equal_groups(values, starts, np.diff(starts, append=len(values))):
         out[which] = operation.reduce(block, axis=1)
     return out
 
@@ -227,12 +227,12 @@ def joined(several: Sequence[States]) -> States:
 def _sums(terms: Floats, starts: Ints, *, squares: bool = False) -> Floats:
     """Of [term, state, ...], or of its squares, over the states from each of `starts` on."""
     flat, starts = terms.swapaxes(0, 1).reshape(-1, *terms.shape[2:]), starts * len(terms)
-    if (sums := run_sums(flat, starts, squares=squares)) is not None:
+    if (sums := group_sums(flat, starts, squares=squares)) is not None:
         return sums
     if squares:
         return _sums(np.stack(products([flat], [flat])), starts)
     longest = int(np.diff(starts, append=len(flat)).max())
-    return np.stack(sum_terms(flat, longest, partial(by_run, np.add, starts=starts)))
+    return np.stack(sum_terms(flat, longest, partial(by_group, np.add, starts=starts)))
 
 
 def _rows(statistics: list[Floats], cover: Floats | None) -> States:
@@ -240,8 +240,8 @@ def _rows(statistics: list[Floats], cover: Floats | None) -> States:
     return rows if cover is None else rows | {COVER: cover}
 
 
-def _equal_runs(values: Floats, starts: Ints, counts: Ints) -> Iterator[tuple[Ints, Floats]]:
-    """Some runs of one length, and their values as [run, input, ...]."""
+def _equal_groups(values: Floats, starts: Ints, counts: Ints) -> Iterator[tuple[Ints, Floats]]:
+    """Some groups of one length, and their values as [group, input, ...]."""
     changes = np.flatnonzero(np.diff(counts, prepend=-1))
     if values.size >= LOOP_FROM * len(changes):  # Neighbours need no copy.
         for which in np.split(np.arange(len(starts)), changes[1:]):
@@ -259,7 +259,7 @@ def _of_all_inputs(
 ) -> Floats:
     if (quantile := quantile_of(name)) is not None:
         out = np.empty((len(starts), *values.shape[1:]))
-        for which, block in _equal_runs(values, starts, counts):
+        for which, block in _equal_groups(values, starts, counts):
             out[which] = np.quantile(block, quantile, axis=1)
         return out
     combine: Callable[[Floats, Floats], Floats] = _speed
@@ -274,7 +274,7 @@ def _speed(u: Floats, v: Floats) -> Floats:
 
 
 def _merged_spells(spells: Floats, starts: Ints, counts: Ints) -> Floats:
-    """Joins neighbours in pairs, until one is left of each run."""
+    """Joins neighbours in pairs, until one is left of each group."""
     sizes, lengths = np.diff(starts, append=len(counts)), counts[:, None, None]
     while len(lengths) > len(sizes):
         rank = ramps(sizes)

@@ -4,28 +4,31 @@ import numpy as np
 
 from cubelake.kernel.sums import Entries, region_sums
 from cubelake.model.arrays import Floats, Ints, aranges
-from cubelake.model.regions import RUN, Runs
+from cubelake.model.regions import SEGMENT, Segments
 from cubelake.reductions.aggregator import Aggregator, States, component
 from cubelake.reductions.exact import sum_terms
 
 _EXTREMES = {"min": np.fmin, "max": np.fmax}
 
 
-def within(runs: Runs, start: int, stop: int) -> Runs:
+def within(segments: Segments, start: int, stop: int) -> Segments:
     """Their parts from `start` up to `stop`."""
-    runs = runs[(runs["start"] < stop) & (runs["stop"] > start)].astype(RUN)
-    runs["start"], runs["stop"] = runs["start"].clip(start), runs["stop"].clip(None, stop)
-    return runs
+    segments = segments[(segments["start"] < stop) & (segments["stop"] > start)].astype(SEGMENT)
+    segments["start"], segments["stop"] = (
+        segments["start"].clip(start),
+        segments["stop"].clip(None, stop),
+    )
+    return segments
 
 
-def entries_of(runs: Runs, regions: int, start: int, stop: int) -> Entries:
+def entries_of(segments: Segments, regions: int, start: int, stop: int) -> Entries:
     """For a matrix of the columns from `start` up to `stop`."""
-    runs = within(runs, start, stop)
-    counts = runs["stop"] - runs["start"]
-    columns = aranges(runs["start"] - start, counts)
-    bounds = np.append(0, counts.cumsum())[runs["region"].searchsorted(np.arange(regions + 1))]
+    segments = within(segments, start, stop)
+    counts = segments["stop"] - segments["start"]
+    columns = aranges(segments["start"] - start, counts)
+    bounds = np.append(0, counts.cumsum())[segments["region"].searchsorted(np.arange(regions + 1))]
     plain = np.array_equal(columns, np.arange(stop - start))
-    return Entries(None if plain else columns, runs["weight"].repeat(counts), bounds)
+    return Entries(None if plain else columns, segments["weight"].repeat(counts), bounds)
 
 
 def fold_cells(aggregator: Aggregator, values: Floats, entries: Entries) -> States:

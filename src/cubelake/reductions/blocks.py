@@ -8,16 +8,16 @@ from cubelake.geometry.regions.selection import in_columns
 from cubelake.kernel.blocks import FEWEST_CELLS, LARGE, SMALL
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.reduction import Reduction
-from cubelake.model.regions import Runs, runs_of
+from cubelake.model.regions import Segments, segments_of
 from cubelake.reductions.aggregator import States
 from cubelake.reductions.exact import products, sum_terms
 
 
 class Blocks(NamedTuple):
-    """Those of one size that some runs hold whole."""
+    """Those of one size that some segments hold whole."""
 
     ranges: Ints  # of the blocks to read
-    starts: Ints  # [part, run] among those
+    starts: Ints  # [part, segment] among those
     stops: Ints
 
     @property
@@ -25,7 +25,7 @@ class Blocks(NamedTuple):
         return int(np.diff(self.ranges).sum())
 
     def totals(self, stored: Floats) -> Floats:
-        """[row, run], from whole numbers [row, block]."""
+        """[row, segment], from whole numbers [row, block]."""
         before = np.zeros((len(stored), stored.shape[1] + 1))
         np.cumsum(stored, axis=1, out=before[:, 1:])
         return (before[:, self.stops] - before[:, self.starts]).sum(axis=1)
@@ -33,8 +33,8 @@ class Blocks(NamedTuple):
 
 class Split(NamedTuple):
     edge_ranges: Ints  # the cells that must be read all the same
-    edges: Runs  # by their places in those
-    inner: Runs  # in cells, and all of whole blocks
+    edges: Segments  # by their places in those
+    inner: Segments  # in cells, and all of whole blocks
     small: Blocks
     large: Blocks
 
@@ -45,10 +45,10 @@ class Split(NamedTuple):
 
 
 class Summed(NamedTuple):
-    """The inner runs of some fields that have exact sums."""
+    """The inner segments of some fields that have exact sums."""
 
     rows: Ints
-    integers: Floats  # [row, run]
+    integers: Floats  # [row, segment]
     missing: Floats
     units: Floats
     references: Floats
@@ -60,15 +60,15 @@ def may_use_blocks(reduction: Reduction, cells: int) -> bool:
     return cells >= FEWEST_CELLS and first.over == "area" and {*first.statistics} <= {"mean", "sum"}
 
 
-def split_runs(runs: Runs) -> Split:
-    """`runs` are in cells."""
-    start, stop = -(-runs["start"] // SMALL), runs["stop"] // SMALL
+def split_segments(segments: Segments) -> Split:
+    """`segments` are in cells."""
+    start, stop = -(-segments["start"] // SMALL), segments["stop"] // SMALL
     whole = start < stop
-    inner = runs[whole]
+    inner = segments[whole]
     inner["start"], inner["stop"] = start[whole] * SMALL, stop[whole] * SMALL
-    sides = runs.repeat(2)
-    sides["stop"][::2] = np.where(whole, start * SMALL, runs["stop"])
-    sides["start"][1::2] = np.where(whole, stop * SMALL, runs["stop"])
+    sides = segments.repeat(2)
+    sides["stop"][::2] = np.where(whole, start * SMALL, segments["stop"])
+    sides["start"][1::2] = np.where(whole, stop * SMALL, segments["stop"])
     start, stop, each = start[whole], stop[whole], LARGE // SMALL
     first, end = -(-start // each), stop // each
     first, end = np.where(first < end, [first, end], 0)
@@ -78,7 +78,7 @@ def split_runs(runs: Runs) -> Split:
     return Split(edge_ranges, edges, inner, small, _blocks(first[None], end[None]))
 
 
-def fold_blocks(inner: Runs, regions: int, summed: Summed) -> States:
+def fold_blocks(inner: Segments, regions: int, summed: Summed) -> States:
     _, integers, missing, units, references, _ = summed
     alike = (np.diff(inner["region"]) == 0) & (np.diff(inner["weight"]) == 0)
     firsts = np.flatnonzero(np.append(True, ~alike))
@@ -103,7 +103,7 @@ def fold_blocks(inner: Runs, regions: int, summed: Summed) -> States:
 
 def _blocks(starts: Ints, stops: Ints) -> Blocks:
     some = starts < stops
-    ranges, placed = in_columns(runs_of(0, starts[some], stops[some], 1.0))
+    ranges, placed = in_columns(segments_of(0, starts[some], stops[some], 1.0))
     starts, stops = np.zeros((2, *some.shape), np.int64)
     starts[some], stops[some] = placed["start"], placed["stop"]
     return Blocks(ranges, starts, stops)

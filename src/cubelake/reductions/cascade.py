@@ -10,7 +10,7 @@ import numpy as np
 from cubelake.kernel.sums import Entries
 from cubelake.model.arrays import Flags, Floats, Ints
 from cubelake.model.reduction import Stage
-from cubelake.model.regions import Runs
+from cubelake.model.regions import Segments
 from cubelake.reductions.aggregator import COVER, VALUES, Aggregator, Factors, States, joined
 from cubelake.reductions.area import entries_of, fold_cells
 from cubelake.reductions.exact import rounded
@@ -21,7 +21,7 @@ Columns = tuple[int, int]  # [start, stop) of the cells that are read, or of the
 
 
 @dataclass(frozen=True, slots=True)
-class Step:
+class GroupedStage:
     """A stage, and which of its inputs form groups. Inputs and groups are numbered from 0.
 
     It may be a window on the whole. A stage over an area makes a group of each input's cells.
@@ -48,12 +48,12 @@ class Ground:
 
     columns: int  # all the cells that are read
     areas: Floats  # of each region, before any mask
-    runs: Runs  # in columns; only of those that will be folded here
+    segments: Segments  # in columns; only of those that will be folded here
 
 
 @dataclass(frozen=True, slots=True)
 class Program:
-    steps: tuple[Step, ...]
+    steps: tuple[GroupedStage, ...]
     earlier: tuple[Stage, ...]  # those that its inputs have been through
     direction: bool
     ground: Ground | None = None
@@ -138,7 +138,7 @@ class Cascade:
         if step.stage.over == "area":
             return self._fold_cells(rows)
         rows = _in_order([rows])
-        starts = self._run_starts(rows)
+        starts = self._group_starts(rows)
         states = aggregator.fold(rows.states, starts, step.factors_of(rows.firsts))
         counts = np.diff(starts, append=len(rows.firsts))
         return Partial(rows.level, rows.columns, rows.firsts[starts], counts, states)
@@ -147,12 +147,12 @@ class Cascade:
         assert self.ground
         regions, (start, stop) = len(self.ground.areas), rows.columns
         if rows.columns not in self._entries:
-            self._entries[rows.columns] = entries_of(self.ground.runs, regions, start, stop)
+            self._entries[rows.columns] = entries_of(self.ground.segments, regions, start, stop)
         aggregator, entries = self._aggregators[rows.level], self._entries[rows.columns]
         states = fold_cells(aggregator, rows.states[VALUES][0], entries)
         return Partial(rows.level, (0, regions), rows.firsts, rows.counts * (stop - start), states)
 
-    def _run_starts(self, partial: Partial) -> Ints:
+    def _group_starts(self, partial: Partial) -> Ints:
         """Which of these states, in order, cannot merge with the one before."""
         groups = self._steps[partial.level].groups_of(partial.firsts)
         apart = groups[1:] != groups[:-1]
@@ -169,7 +169,7 @@ class Cascade:
                 return
         held = _in_order(waiting)
         if not aggregator.keeps_inputs:
-            starts = self._run_starts(held)
+            starts = self._group_starts(held)
             states = aggregator.merge(held.states, starts, held.counts)
             counts = np.add.reduceat(held.counts, starts)
             held = Partial(level, held.columns, held.firsts[starts], counts, states)
@@ -179,7 +179,7 @@ class Cascade:
         if whole.any():
             self.add(self._folded(self._finished(held.take(whole))))
 
-    def _are_whole(self, step: Step, firsts: Ints, counts: Ints) -> Flags:
+    def _are_whole(self, step: GroupedStage, firsts: Ints, counts: Ints) -> Flags:
         """For states in order, whether their groups have all their inputs."""
         if step.stage.over == "area":
             assert self.ground

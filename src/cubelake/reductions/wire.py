@@ -7,11 +7,11 @@ import numpy as np
 
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.moments import Moments
-from cubelake.model.regions import RUN
+from cubelake.model.regions import SEGMENT
 from cubelake.protocol.job import Job, JobGround, JobStep, PartialHead
 from cubelake.reductions.aggregator import COVER
 from cubelake.reductions.area import within
-from cubelake.reductions.cascade import Cascade, Columns, Ground, Partial, Program, Step
+from cubelake.reductions.cascade import Cascade, Columns, Ground, GroupedStage, Partial, Program
 
 
 def job_for(program: Program, rows: Ints, inputs: Ints, columns: Columns) -> Job:
@@ -28,7 +28,7 @@ def job_for(program: Program, rows: Ints, inputs: Ints, columns: Columns) -> Job
 
 def cascade_for(job: Job) -> Cascade:
     steps = tuple(
-        Step(
+        GroupedStage(
             step.stage,
             np.frombuffer(step.starts, "<i8"),
             {name: np.frombuffer(own) for name, own in step.factors.items()},
@@ -43,12 +43,12 @@ def cascade_for(job: Job) -> Cascade:
 
 def pack_ground(ground: Ground, columns: Columns) -> JobGround:
     return JobGround(
-        ground.columns, ground.areas.tobytes(), within(ground.runs, *columns).tobytes()
+        ground.columns, ground.areas.tobytes(), within(ground.segments, *columns).tobytes()
     )
 
 
 def unpack_ground(sent: JobGround) -> Ground:
-    return Ground(sent.columns, np.frombuffer(sent.areas), np.frombuffer(sent.runs, RUN))
+    return Ground(sent.columns, np.frombuffer(sent.areas), np.frombuffer(sent.segments, SEGMENT))
 
 
 def rows_and_inputs(job: Job) -> tuple[Ints, Ints]:

@@ -17,7 +17,7 @@ from cubelake.sealed.read.volume import Sealed
 DIGEST_BYTES = 16
 
 
-class Outline(NamedTuple):
+class MessageOutline(NamedTuple):
     """Of a message. A section's bytes are those that the frame lacks."""
 
     length: int
@@ -37,7 +37,7 @@ class Outline(NamedTuple):
 
 
 class Frame(NamedTuple):
-    outline: Outline
+    outline: MessageOutline
     data: Buffer
 
     def parts(self) -> list[Buffer]:
@@ -57,10 +57,10 @@ def encode_frames(frames: Sequence[Frame]) -> bytes:
 
 def decode_frames(note: Buffer) -> list[Frame]:
     plain = memoryview(zstd.decompress(note))
-    count, width = int.from_bytes(plain[:4], "little"), len(Outline._fields)
+    count, width = int.from_bytes(plain[:4], "little"), len(MessageOutline._fields)
     table = np.frombuffer(plain, "<i8", count * width, 4).reshape(width, count)
     at, frames = 4 + table.nbytes, []
-    for outline in map(Outline._make, table.T.tolist()):
+    for outline in map(MessageOutline._make, table.T.tolist()):
         length = outline.length - outline.bitmap_bytes - outline.data_bytes
         frames.append(Frame(outline, plain[at : at + length]))
         at += length

@@ -13,7 +13,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from cubelake.config import LakeConfig
 from cubelake.errors import BadRequest
 from cubelake.host.files import write_private
-from cubelake.security.tls import Credentials, is_loopback
+from cubelake.security.tls import TlsFiles, is_loopback
 
 AUTHORITY_KEY = Path("authority", "ca.key")  # no process needs it, so it is never shipped
 AUTHORITY_LIFETIME = timedelta(days=3650)
@@ -36,7 +36,7 @@ def issue_federation(config: LakeConfig, folder: Path) -> list[str]:
     authority = _open_authority(folder)
     issued = []
     for section in config.processes():
-        files = Credentials.of(folder, section.name)
+        files = TlsFiles.of(folder, section.name)
         if files.certificate == files.authority:
             raise BadRequest("a process cannot be named 'ca': that is the authority's file")
         addresses = _addresses(section.host)
@@ -68,7 +68,7 @@ def _open_authority(folder: Path) -> _Authority:
 
 
 def _issue(
-    files: Credentials, name: str, addresses: x509.SubjectAlternativeName, authority: _Authority
+    files: TlsFiles, name: str, addresses: x509.SubjectAlternativeName, authority: _Authority
 ) -> None:
     # An etcd member dials its peers, and itself, with the certificate that it serves.
     both_ends = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
@@ -87,7 +87,7 @@ def _issue(
 
 
 def _still_good(
-    files: Credentials, addresses: x509.SubjectAlternativeName, authority: _Authority
+    files: TlsFiles, addresses: x509.SubjectAlternativeName, authority: _Authority
 ) -> bool:
     if not (files.certificate.exists() and files.key.exists()):
         return False

@@ -9,7 +9,7 @@ from cubelake.config import GatewayConfig, LakeConfig, MemberConfig, NodeConfig
 from cubelake.errors import BadRequest
 
 
-class Credentials(NamedTuple):
+class TlsFiles(NamedTuple):
     """The files with which one process proves itself and checks others."""
 
     authority: Path
@@ -17,7 +17,7 @@ class Credentials(NamedTuple):
     key: Path
 
     @classmethod
-    def of(cls, folder: Path | str, name: str) -> "Credentials":
+    def of(cls, folder: Path | str, name: str) -> "TlsFiles":
         root = Path(folder)
         return cls(root / "ca.pem", root / f"{name}.pem", root / f"{name}.key")
 
@@ -40,7 +40,7 @@ def certificate_end(config: LakeConfig, name: str) -> float | None:
         return None
     from cryptography import x509
 
-    pem = Credentials.of(config.tls.folder, name).certificate.read_bytes()
+    pem = TlsFiles.of(config.tls.folder, name).certificate.read_bytes()
     return x509.load_pem_x509_certificate(pem).not_valid_after_utc.timestamp()
 
 
@@ -65,7 +65,7 @@ def is_loopback(host: str) -> bool:
 def _context(config: LakeConfig, name: str, protocol: int) -> ssl.SSLContext | None:
     if config.tls is None:
         return None
-    files = Credentials.of(config.tls.folder, name)
+    files = TlsFiles.of(config.tls.folder, name)
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_2
     try:

@@ -13,7 +13,7 @@ from cubelake.model.arrays import Buffer
 from cubelake.runtime import runtime
 from cubelake.transport.call import Credentials
 from cubelake.transport.congestion import stop_pacing
-from cubelake.transport.connection import CONNECT_WAIT, PREFIX, Kind, Outcome
+from cubelake.transport.connection import CONNECT_WAIT, PREFIX, MessageKind, Outcome
 
 LEAST_BYTES = 1 << 20
 CARRIERS = 4  # to one peer, which thus holds at most so many of this process's bodies
@@ -46,7 +46,7 @@ class Carrier:
         try:
             if self._socket is None:
                 self._connect()
-            self._send(Kind.CALL, head, body)
+            self._send(MessageKind.CALL, head, body)
             kind, _, head_bytes, body_bytes = PREFIX.unpack(self._receive(PREFIX.size))
             return kind, self._receive(head_bytes), self._receive(body_bytes)
         except OSError:
@@ -77,9 +77,9 @@ class Carrier:
         if context := to.credentials.client_tls:
             self._socket = context.wrap_socket(self._socket, server_hostname=to.certified_as)
         self._socket.settimeout(None)
-        self._send(Kind.GREETING, to.credentials.greeting(to.name), ())
+        self._send(MessageKind.GREETING, to.credentials.greeting(to.name), ())
 
-    def _send(self, kind: Kind, head: bytes, body: Sequence[Buffer]) -> None:
+    def _send(self, kind: MessageKind, head: bytes, body: Sequence[Buffer]) -> None:
         assert self._socket
         self._cork(True)
         for part in (PREFIX.pack(kind, 0, len(head), sum(map(len, body))) + head, *body):

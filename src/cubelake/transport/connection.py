@@ -23,7 +23,7 @@ WRITE_BUFFER_BYTES = 4 << 20
 SLICE_BYTES = 512 << 10  # of a large message, sent or received in one turn of the event loop
 
 
-class Kind(IntEnum):
+class MessageKind(IntEnum):
     GREETING = 0
     CALL = 1
     REPLY = 2
@@ -80,7 +80,9 @@ class Connection(asyncio.BufferedProtocol):
         while self._slicer or not self._writable.is_set():
             await (asyncio.shield(self._slicer) if self._slicer else self._writable.wait())
 
-    def send(self, kind: Kind, call_id: int, head: bytes, body: Sequence[Buffer] = ()) -> None:
+    def send(
+        self, kind: MessageKind, call_id: int, head: bytes, body: Sequence[Buffer] = ()
+    ) -> None:
         size = sum(map(len, body))
         parts = [PREFIX.pack(kind, call_id, len(head), size) + head, *body]
         if self._slicer or (size > WRITE_BUFFER_BYTES and self._is_encrypted()):
@@ -91,7 +93,9 @@ class Connection(asyncio.BufferedProtocol):
 
     def trail(self) -> None:
         """TCP sees a loss by the packets after it. For the last one, it would wait for a timer."""
-        asyncio.get_running_loop().call_later(TRAILER_DELAY, self.send, Kind.TRAILER, NO_CALL, b"")
+        asyncio.get_running_loop().call_later(
+            TRAILER_DELAY, self.send, MessageKind.TRAILER, NO_CALL, b""
+        )
 
     def _is_encrypted(self) -> bool:
         return bool(self.transport and self.transport.get_extra_info("ssl_object"))

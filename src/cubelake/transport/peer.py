@@ -11,7 +11,7 @@ from cubelake.errors import CubelakeError, PeerBug, Problem, Unavailable
 from cubelake.model.arrays import Buffer
 from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Destination
 from cubelake.transport.call import Call, Credentials, Reply, encode_call, reply_decoder
-from cubelake.transport.connection import CONNECT_WAIT, Connection, Kind, Outcome
+from cubelake.transport.connection import CONNECT_WAIT, Connection, MessageKind, Outcome
 
 R = TypeVar("R")
 NOT_UNDERSTOOD = "ValidationError"  # begins the reply to a call that could not be decoded
@@ -24,7 +24,7 @@ class Asking(Connection):
 
     def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
         future = self.waiting.get(call_id)
-        if future and not future.done() and kind in (Kind.REPLY, Kind.PROBLEM):
+        if future and not future.done() and kind in (MessageKind.REPLY, MessageKind.PROBLEM):
             future.set_result((kind, head, body))
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -90,7 +90,7 @@ class Peer:
         if outcome is None:
             raise Unavailable(f"{self.name} cannot be reached")
         kind, head, reply_body = outcome
-        if kind == Kind.PROBLEM:
+        if kind == MessageKind.PROBLEM:
             problem = msgspec.msgpack.decode(head, type=Problem)
             if problem.message.startswith(NOT_UNDERSTOOD):
                 raise Unavailable(f"{self.name} runs another release: {problem.message}")
@@ -135,13 +135,13 @@ class Peer:
             return None
         call_id = next(self._ids) & 0xFFFFFFFF
         future = connection.waiting[call_id] = asyncio.get_running_loop().create_future()
-        connection.send(Kind.CALL, call_id, head, body)
+        connection.send(MessageKind.CALL, call_id, head, body)
         if self._distant and connection.leaves_machine:
             connection.trail()
         try:
             return await future
         except asyncio.CancelledError:
-            connection.send(Kind.CANCEL, call_id, b"")
+            connection.send(MessageKind.CANCEL, call_id, b"")
             raise
         finally:
             del connection.waiting[call_id]
@@ -166,8 +166,8 @@ class Peer:
             self.refused = isinstance(error, ConnectionRefusedError)
             return None
         self.refused = False
-        connection.send(Kind.GREETING, 0, self._credentials.greeting(self._destination.name))
+        connection.send(MessageKind.GREETING, 0, self._credentials.greeting(self._destination.name))
         if self._widen:
-            connection.send(Kind.FILLER, 0, b"")
+            connection.send(MessageKind.FILLER, 0, b"")
         line.connection = connection
         return connection

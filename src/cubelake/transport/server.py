@@ -13,7 +13,7 @@ import msgspec
 from cubelake.errors import CubelakeError, PeerBug, Problem, Unavailable
 from cubelake.transport.call import Credentials, Reply, without_format
 from cubelake.transport.congestion import FILLER_BYTES, LongLink
-from cubelake.transport.connection import Connection, Kind
+from cubelake.transport.connection import Connection, MessageKind
 
 log = logging.getLogger(__name__)
 
@@ -77,18 +77,18 @@ class Answering(Connection):
     def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
         if not self._admitted:
             self._admit(kind, head)
-        elif kind == Kind.CALL:
+        elif kind == MessageKind.CALL:
             task = self._running[call_id] = asyncio.create_task(self._answer(call_id, head, body))
             task.add_done_callback(lambda _: self._running.pop(call_id, None))
-        elif kind == Kind.CANCEL and call_id in self._running:
+        elif kind == MessageKind.CANCEL and call_id in self._running:
             self._running[call_id].cancel()
-        elif kind == Kind.FILLER and self._long_link:
+        elif kind == MessageKind.FILLER and self._long_link:
             self._long_link.keep_wide()
-            self.send(Kind.FILLER, 0, b"", [bytes(FILLER_BYTES)])
+            self.send(MessageKind.FILLER, 0, b"", [bytes(FILLER_BYTES)])
 
     def _admit(self, kind: int, greeting: memoryview) -> None:
         known = (hmac.compare_digest(bytes(greeting), one) for one in self._server.greetings)
-        if kind == Kind.GREETING and any(known):
+        if kind == MessageKind.GREETING and any(known):
             self._admitted, self.size_limit = True, Connection.size_limit
             self._eviction.cancel()
         else:
@@ -96,11 +96,11 @@ class Answering(Connection):
             self.abort()
 
     async def _answer(self, call_id: int, head: memoryview, body: memoryview) -> None:
-        kind, call = Kind.PROBLEM, None
+        kind, call = MessageKind.PROBLEM, None
         try:
             call = self._server.decode(without_format(head))
             result = await self._server.handlers[type(call)](call, body)
-            kind = Kind.REPLY
+            kind = MessageKind.REPLY
         except CubelakeError as error:
             result = error.to_problem()
         except Exception as error:

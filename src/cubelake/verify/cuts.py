@@ -15,7 +15,7 @@ POINTS = 12
 
 
 @dataclass(frozen=True)
-class Cut:
+class Probe:
     name: str
     feature: Any
     misplaced: Callable[[Ints], int]  # how many cells are wrong, given those taken
@@ -29,7 +29,7 @@ def arc(one: Centres, other: Centres) -> Floats:
     return np.degrees(2 * np.arcsin(np.sqrt(np.minimum(half, 1))))
 
 
-def cuts(grid: Centres, slack: float, shapes: Mapping[str, shapely.Geometry]) -> Iterator[Cut]:
+def cuts(grid: Centres, slack: float, shapes: Mapping[str, shapely.Geometry]) -> Iterator[Probe]:
     """A cell within `slack` degrees of an edge, or of a tie, may go either way."""
     random = np.random.default_rng(len(grid.latitude))
     yield _points(grid, slack, random)
@@ -52,7 +52,7 @@ def cuts(grid: Centres, slack: float, shapes: Mapping[str, shapely.Geometry]) ->
         yield _area(name, shape, shape, grid, slack)
 
 
-def _points(grid: Centres, slack: float, random: np.random.Generator) -> Cut:
+def _points(grid: Centres, slack: float, random: np.random.Generator) -> Probe:
     """On the first and last cells, and part of the way from a cell to the next in storage."""
     size = len(grid.latitude)
     at = np.append([0, size - 1], random.integers(size, size=POINTS - 2))
@@ -75,16 +75,16 @@ def _points(grid: Centres, slack: float, random: np.random.Generator) -> Cut:
             wrong += bool(chosen > rivals.min() + 2 * slack)
         return wrong
 
-    return Cut("points", {"type": "position", "points": points.tolist()}, misplaced)
+    return Probe("points", {"type": "position", "points": points.tolist()}, misplaced)
 
 
-def _circle(grid: Centres, slack: float, north: float, east: float, radius: float) -> Cut:
+def _circle(grid: Centres, slack: float, north: float, east: float, radius: float) -> Probe:
     beyond = arc(Centres(np.array(north), np.array(east)), grid) - radius
     feature = {"type": "circle", "center": [[north, east]], "radius": radius}
     return _region("circle", feature, beyond <= 0, lambda cells: np.abs(beyond[cells]) <= slack)
 
 
-def _area(name: str, feature: Any, shape: shapely.Geometry, grid: Centres, slack: float) -> Cut:
+def _area(name: str, feature: Any, shape: shapely.Geometry, grid: Centres, slack: float) -> Probe:
     _, south, _, north = shape.bounds
     band = np.flatnonzero((grid.latitude >= south) & (grid.latitude <= north))
     turns = [translate(shape, turn) for turn in (-360, 0, 360)]
@@ -102,11 +102,11 @@ def _area(name: str, feature: Any, shape: shapely.Geometry, grid: Centres, slack
     return _region(name, feature, inside, on_edge)
 
 
-def _region(name: str, feature: Any, inside: Flags, on_edge: Callable[[Ints], Flags]) -> Cut:
+def _region(name: str, feature: Any, inside: Flags, on_edge: Callable[[Ints], Flags]) -> Probe:
     expected = np.flatnonzero(inside)
 
     def misplaced(taken: Ints) -> int:
         unordered = int((np.diff(taken) <= 0).sum())
         return unordered + int((~on_edge(np.setxor1d(taken, expected))).sum())
 
-    return Cut(name, feature, misplaced)
+    return Probe(name, feature, misplaced)

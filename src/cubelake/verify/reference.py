@@ -22,7 +22,7 @@ class NoReferee(Exception):
     """ecCodes gives no answer for this field, or is known to give a wrong one."""
 
 
-class Keys:
+class MessageKeys:
     """One message's. What ecCodes lacks or cannot work out reads as None."""
 
     def __init__(self, message: bytes, handle: Any) -> None:
@@ -58,9 +58,9 @@ class Keys:
 
 
 @contextmanager
-def keys_of(message: bytes) -> Iterator[Keys]:
+def keys_of(message: bytes) -> Iterator[MessageKeys]:
     with _opened(message) as handle:
-        yield Keys(message, handle)
+        yield MessageKeys(message, handle)
 
 
 def messages(path: Path) -> list[bytes]:

@@ -7,7 +7,7 @@ import calendar
 from dataclasses import dataclass, replace
 from datetime import datetime, timedelta
 
-from cubelake.verify.reference import Keys, NoReferee, keys_of
+from cubelake.verify.reference import MessageKeys, NoReferee, keys_of
 
 MONTHLY_STREAMS = ("moda", "mnth", "edmo", "edmm", "wamd", "wamo", "ewmo", "ewmm")
 _MONTHS_IN_UNIT = {3: 1, 4: 12, 5: 120, 6: 360, 7: 1200}
@@ -15,7 +15,7 @@ _MEANS_OF_MANY = ("avgfc", "avgua", "avgia")
 
 
 @dataclass(frozen=True)
-class Times:
+class ReferenceTimes:
     """`start` and `end` are None where ecCodes has no opinion on them."""
 
     valid: datetime
@@ -36,7 +36,7 @@ class Times:
         return ""
 
 
-def times(message: bytes) -> Times:
+def times(message: bytes) -> ReferenceTimes:
     with keys_of(message) as keys:
         if (keys.integer("dataDate") or 0) < 10000:
             raise NoReferee("a climatology has no year")
@@ -44,27 +44,29 @@ def times(message: bytes) -> Times:
             filed = _moment(keys.integer("mars.date"), keys.integer("mars.time"))
             first = filed.replace(day=1, hour=0, minute=0)
             step = _step(keys, "mars.step") if keys.has("mars.step") else timedelta()
-            return Times(filed + step, first, _later(first, 1), "a monthly mean covers its month")
+            return ReferenceTimes(
+                filed + step, first, _later(first, 1), "a monthly mean covers its month"
+            )
         if keys.has("mars.fcmonth") and (month := keys.integer("verifyingMonth")):
             first = datetime(month // 100, month % 100, 1)
-            return Times(_later(first, 1), first, _later(first, 1))
+            return ReferenceTimes(_later(first, 1), first, _later(first, 1))
         found = _by_steps(keys)
         if found.start and keys.has("mars.class") and not _is_filed_by_step(keys):
             return replace(found, valid=found.start, note="periods are dated as filed, by start")
         return found
 
 
-def _by_steps(keys: Keys) -> Times:
+def _by_steps(keys: MessageKeys) -> ReferenceTimes:
     reference = _moment(keys.integer("dataDate"), keys.integer("dataTime"))
     reference += timedelta(seconds=keys.integer("second") or 0)
     if keys.integer("edition") == 1:
         return _grib1(keys, reference)
     if not keys.integer("numberOfTimeRanges"):
         if -(2**30) < keys.integer("forecastTime", 0) < 0:  # ecCodes cannot take minutes away
-            return Times(reference + _step(keys, "endStep"))
-        return Times(_validity(keys))
+            return ReferenceTimes(reference + _step(keys, "endStep"))
+        return ReferenceTimes(_validity(keys))
     if keys.integer("forecastTime", 0) < -(2**30):  # two's complement, which ecCodes misreads
-        return Times(end := _validity(keys), None, end)
+        return ReferenceTimes(end := _validity(keys), None, end)
     start = reference + _step(keys, "startStep")
     length = keys.integer("lengthOfTimeRange", 0)
     months = length * _MONTHS_IN_UNIT.get(keys.integer("indicatorOfUnitForTimeRange", 0), 0)
@@ -75,37 +77,43 @@ def _by_steps(keys: Keys) -> Times:
         if not months and keys.integer("typeOfTimeIncrement") == 1:
             raise NoReferee("the stated end of the period is stale, and the steps give none")
         end = _later(start, months) if months else reference + _step(keys, "endStep")
-        return Times(end, start, end, "" if end == stated else "a stale end of period is ignored")
+        return ReferenceTimes(
+            end, start, end, "" if end == stated else "a stale end of period is ignored"
+        )
     if stated <= start < reference + _step(keys, "endStep"):
-        return Times(stated, stated - (_step(keys, "endStep") - _step(keys, "startStep")), stated)
-    return Times(stated, start if start < stated and not _is_era5_land(keys) else None, stated)
+        return ReferenceTimes(
+            stated, stated - (_step(keys, "endStep") - _step(keys, "startStep")), stated
+        )
+    return ReferenceTimes(
+        stated, start if start < stated and not _is_era5_land(keys) else None, stated
+    )
 
 
-def _grib1(keys: Keys, reference: datetime) -> Times:
+def _grib1(keys: MessageKeys, reference: datetime) -> ReferenceTimes:
     valid = _validity(keys)
     first, last = (reference + _step(keys, name) for name in ("startStep", "endStep"))
     if keys.text("stepType") in _MEANS_OF_MANY or first == last:
-        return Times(valid)
+        return ReferenceTimes(valid)
     if unit := _MONTHS_IN_UNIT.get(keys.integer("unitOfTimeRange", 0)):
         first, last = (_later(reference, unit * keys.integer(name, 0)) for name in ("P1", "P2"))
-        return Times(last, first, last, "periods in months follow the calendar")
-    return Times(valid, None if _is_era5_land(keys) else first, valid)
+        return ReferenceTimes(last, first, last, "periods in months follow the calendar")
+    return ReferenceTimes(valid, None if _is_era5_land(keys) else first, valid)
 
 
-def _is_filed_by_step(keys: Keys) -> bool:
+def _is_filed_by_step(keys: MessageKeys) -> bool:
     return keys.has("mars.step") or (keys.has("mars.time") and bool(_step(keys, "startStep")))
 
 
-def _is_era5_land(keys: Keys) -> bool:
+def _is_era5_land(keys: MessageKeys) -> bool:
     """Its totals run from the start, whatever their messages say."""
     return keys.text("mars.class") == "l5" and keys.text("stepType") == "accum"
 
 
-def _validity(keys: Keys) -> datetime:
+def _validity(keys: MessageKeys) -> datetime:
     return _moment(keys.integer("validityDate"), keys.integer("validityTime") or 0)
 
 
-def _step(keys: Keys, name: str) -> timedelta:
+def _step(keys: MessageKeys, name: str) -> timedelta:
     seconds = keys.seconds(name)
     if seconds is None:
         raise NoReferee(f"ecCodes gives no {name}")

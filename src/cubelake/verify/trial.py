@@ -17,7 +17,7 @@ from cubelake.grib.messages.files import file_chunks, is_compressed
 from cubelake.model.arrays import Floats
 from cubelake.model.field import UNDATED_KEY, key_text
 from cubelake.verify import reference, times
-from cubelake.verify.cuts import Cut, arc, cuts
+from cubelake.verify.cuts import Probe, arc, cuts
 from cubelake.verify.reference import Centres, NoReferee
 
 BAND_CELLS = 8_000_000  # A larger grid is fetched in bands of latitude, to keep within limits.
@@ -106,7 +106,7 @@ class Trial:
         size = len(reference.values(message))
         theirs = _centres(message)
         bands = _bands(size, theirs.latitude if isinstance(theirs, Centres) else None)
-        whole = [Cut("the whole field", band, lambda cells: 0) for band in bands]
+        whole = [Probe("the whole field", band, lambda cells: 0) for band in bands]
         try:
             own = self._own_centres(keys[0], whole, size)
         except Mismatch as error:
@@ -130,7 +130,7 @@ class Trial:
             self._compare(parts, [cut.name for cut, _ in taken])
             self._compare_times(parts[0])
 
-    def _own_centres(self, key: Key, bands: list[Cut], size: int) -> Centres:
+    def _own_centres(self, key: Key, bands: list[Probe], size: int) -> Centres:
         own = Centres(np.full(size, np.nan), np.full(size, np.nan))
         for band in bands:
             for series in self._extract(key, band):
@@ -149,7 +149,7 @@ class Trial:
             raise Mismatch(f"coordinates are up to {apart:.3g}° from ecCodes'")
         return grid, 2 * apart + EDGE
 
-    def _extract(self, request: Key, cut: Cut) -> list[Series]:
+    def _extract(self, request: Key, cut: Probe) -> list[Series]:
         try:
             return self._lake.extract(request, feature=cut.feature).series()
         except BadRequest as error:
@@ -209,7 +209,7 @@ def _bands(size: int, latitudes: Floats | None) -> list[dict[str, object]]:
     return [{"type": "boundingbox", "points": [[s, 0], [n, 360]]} for s, n in pairwise(edges)]
 
 
-def _check_cells(cut: Cut, found: list[Series], own: Centres) -> None:
+def _check_cells(cut: Probe, found: list[Series], own: Centres) -> None:
     index, labels = found[0].index, Centres(found[0].latitude, found[0].longitude)
     if wrong := cut.misplaced(index):
         raise Mismatch(f"{cut.name} takes or leaves {wrong} cells wrongly")

@@ -12,7 +12,7 @@ from cubelake.catalog.stores import Checkpoint, open_store
 from cubelake.catalog.stores.etcd.client import EtcdClient
 from cubelake.catalog.supervisor import find_etcd
 from cubelake.catalog.supervisor.coordinator import statuses
-from cubelake.catalog.supervisor.directory import Directory
+from cubelake.catalog.supervisor.directory import DataDirectory
 from cubelake.config import LakeConfig, MemberConfig, Settings, SiteConfig, TlsConfig, save_config
 from cubelake.errors import Unavailable
 from cubelake.local.ports import reserve_port
@@ -95,7 +95,7 @@ class EtcdSite:
         return EtcdClient.for_site(self.config, "orca", A)
 
     def directory(self, name):
-        return Directory(Path(self.members[name].data), name)
+        return DataDirectory(Path(self.members[name].data), name)
 
     def copy(self, name):
         """A copy of a running member's folder, as a disk snapshot would take it."""

@@ -9,7 +9,7 @@ from cubelake.catalog.stores import ENTRY_LIMIT, Checkpoint, Page, SqliteStore
 from cubelake.catalog.stores.etcd.client import EtcdClient
 from cubelake.catalog.stores.etcd.layout import PIECE_BYTES, REPLY_BYTES
 from cubelake.catalog.stores.etcd.store import EtcdStore
-from cubelake.catalog.stores.etcd.wire import Reply
+from cubelake.catalog.stores.etcd.wire import EtcdReply
 from cubelake.errors import TooLarge, Unavailable
 from tests.catalog.stores.etcd_site import PATIENCE, asynchronous, whole_log
 
@@ -34,19 +34,19 @@ class Stores:
 @pytest.fixture(params=["sqlite", "etcd"])
 def stores(request, tmp_path):
     if request.param == "sqlite":
-        return Stores(lambda: SqliteStore(tmp_path / "catalog.db", patience=PATIENCE))
+        return Stores(lambda: SqliteStore(tmp_path / "catalog.db", time_limit=PATIENCE))
     site = request.getfixturevalue("module_site")
 
     def patient_client():
         client = site.client()
-        return EtcdClient(client.urls, password=client.password, patience=PATIENCE)
+        return EtcdClient(client.urls, password=client.password, time_limit=PATIENCE)
 
     async def empty():
         await site.healthy()
         client = patient_client()
         # To one member, once: a hedged copy could land in the middle of the test.
         everything = {"key": b"\0", "range_end": b"\0"}
-        await client.call_member(client.urls[0], "kv/deleterange", everything, Reply)
+        await client.call_member(client.urls[0], "kv/deleterange", everything, EtcdReply)
         await client.close()
 
     return Stores(lambda: EtcdStore(patient_client()), empty)

@@ -11,7 +11,7 @@ from cubelake.catalog.stores import Checkpoint
 from cubelake.catalog.stores.etcd import layout
 from cubelake.catalog.stores.etcd.client import EtcdClient, Refused
 from cubelake.catalog.stores.etcd.store import EtcdStore
-from cubelake.catalog.stores.etcd.wire import RangeReply, Reply, logged_read, prefix_end
+from cubelake.catalog.stores.etcd.wire import EtcdReply, RangeReply, logged_read, prefix_end
 from cubelake.catalog.supervisor import find_etcd
 from cubelake.catalog.supervisor.audit import holds_damaged_values
 from cubelake.catalog.supervisor.upkeep import Upkeep
@@ -56,7 +56,7 @@ async def test_every_read_is_an_entry_in_the_raft_log(module_site):
         before = await status(client, "raftIndex")
         for _ in range(200):
             await settled(store.read, 0)
-        await settled(client.call_member, client.urls[0], "kv/txn", logged_read(), Reply)
+        await settled(client.call_member, client.urls[0], "kv/txn", logged_read(), EtcdReply)
         assert await status(client, "raftIndex") >= before + 200
 
 
@@ -91,7 +91,7 @@ async def test_every_transaction_may_run_twice(module_site):
 
     plain = module_site.client()
     async with closing(
-        EtcdStore(Doubling(plain.urls, password=plain.password, patience=60))
+        EtcdStore(Doubling(plain.urls, password=plain.password, time_limit=60))
     ) as store:
         old = await restart_log(module_site, store)
         assert await store.restore(old, Checkpoint(old + 1, 4, b"four" * 300_000))
@@ -134,8 +134,8 @@ async def test_abandoned_uploads_are_removed_and_space_comes_back(module_site):
         assert await count_keys(client, layout.CHUNKS) == 1
         assert await count_keys(client, layout.UPLOADS) == 0
 
-        now = (await settled(client.call, "kv/txn", logged_read(), Reply)).header.revision
-        await client.call_member(client.urls[0], "kv/compaction", {"revision": now}, Reply)
+        now = (await settled(client.call, "kv/txn", logged_read(), EtcdReply)).header.revision
+        await client.call_member(client.urls[0], "kv/compaction", {"revision": now}, EtcdReply)
 
         async def small():
             await commit(store, (await store.read(0)).head + 1, b"more", generation)
@@ -152,13 +152,13 @@ async def test_a_catalog_of_another_version_is_refused_and_left_alone(site):
         store = EtcdStore(client)
         for version in (0, 2, 10):
             key = b"cubelake/%d/head" % version
-            await settled(client.call, "kv/put", {"key": key, "value": b"unknown"}, Reply)
+            await settled(client.call, "kv/put", {"key": key, "value": b"unknown"}, EtcdReply)
             for call in ([store.read, 0], [store.restore, 0, Checkpoint(1, 0, b"")]):
                 with pytest.raises(CubelakeError, match=f"version {version}; this release reads 1"):
                     await settled(*call)
             assert await count_keys(client, layout.ALL_VERSIONS) == 1
             assert not await settled(holds_damaged_values, client, client.urls[0])
-            await settled(client.call, "kv/deleterange", {"key": key}, Reply)
+            await settled(client.call, "kv/deleterange", {"key": key}, EtcdReply)
         assert not (await settled(store.read, 0)).generation
 
 
@@ -167,10 +167,10 @@ async def test_no_member_answers_without_the_password(module_site):
     await module_site.healthy()
     for url in module_site.client().urls:
         for password, cause in [(None, "user name is empty"), ("guess", "authentication failed")]:
-            async with closing(EtcdClient([url], password=password, patience=60)) as stranger:
+            async with closing(EtcdClient([url], password=password, time_limit=60)) as stranger:
                 for path in ("kv/range", "kv/put", "kv/deleterange"):
                     with pytest.raises(Refused, match=cause):
-                        await stranger.call_member(url, path, {"key": layout.HEAD}, Reply)
+                        await stranger.call_member(url, path, {"key": layout.HEAD}, EtcdReply)
 
 
 @asynchronous
@@ -188,7 +188,7 @@ async def test_with_tls_only_holders_of_a_certificate_get_in(tmp_path):
         for url in site.client().urls:
             async with closing(EtcdClient([url], tls=no_certificate)) as stranger:
                 with pytest.raises(Unavailable):
-                    await stranger.call_member(url, "kv/range", {"key": layout.HEAD}, Reply)
+                    await stranger.call_member(url, "kv/range", {"key": layout.HEAD}, EtcdReply)
 
 
 @asynchronous
@@ -203,13 +203,13 @@ async def test_a_revision_may_go_back_only_in_a_new_cluster():
     runner = web.AppRunner(app)
     await runner.setup()
     await web.TCPSite(runner, "127.0.0.1", port := reserve_port()).start()
-    async with closing(EtcdClient([f"http://127.0.0.1:{port}"], patience=1)) as client:
-        await settled(client.call, "kv/txn", {}, Reply)
+    async with closing(EtcdClient([f"http://127.0.0.1:{port}"], time_limit=1)) as client:
+        await settled(client.call, "kv/txn", {}, EtcdReply)
         header["revision"] = "8"
         with pytest.raises(Unavailable, match="back from revision 9 to 8"):
-            await client.call("kv/txn", {}, Reply)
+            await client.call("kv/txn", {}, EtcdReply)
         header["cluster_id"] = "2"
-        assert (await settled(client.call, "kv/txn", {}, Reply)).header.revision == 8
+        assert (await settled(client.call, "kv/txn", {}, EtcdReply)).header.revision == 8
     await runner.cleanup()
 
 

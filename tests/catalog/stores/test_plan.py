@@ -1,8 +1,8 @@
-from cubelake.catalog.supervisor.calls import Survey
+from cubelake.catalog.supervisor.calls import DirectoryState
 from cubelake.catalog.supervisor.plan import FoundCluster, ResumeCluster, Wait, make_plan
 from cubelake.catalog.supervisor.raft_log import RaftLog
 
-EMPTY = Survey("", None)
+EMPTY = DirectoryState("", None)
 ANEW = FoundCluster(["a", "b", "c"])
 
 
@@ -10,7 +10,7 @@ def member(id, index, *, term=2, voters=(1, 2, 3), after=None, cluster=1, obstac
     log = RaftLog(
         cluster, id, term, index, index - 1, frozenset(voters), frozenset(after or voters)
     )
-    return Survey("", log, obstacle)
+    return DirectoryState("", log, obstacle)
 
 
 def plan(*surveys, attempt=0):
@@ -24,7 +24,9 @@ def test_the_most_advanced_starts_first_with_one_other():
 
 
 def test_a_later_term_beats_a_longer_log():
-    deposed = Survey("", RaftLog(1, 1, 2, 99, 5, frozenset({1, 2, 3}), frozenset({1, 2, 3})))
+    deposed = DirectoryState(
+        "", RaftLog(1, 1, 2, 99, 5, frozenset({1, 2, 3}), frozenset({1, 2, 3}))
+    )
     assert plan(deposed, member(2, 9, term=3), EMPTY) == ResumeCluster(["b", "a"])
 
 
@@ -58,4 +60,4 @@ def test_a_full_disk_is_worked_around_or_waited_for_but_never_wiped():
     assert plan(full, member(2, 10), member(3, 5)) == ResumeCluster(["b", "c"])
     assert plan(full, member(2, 5), member(3, 5)) == Wait("a: full")
     assert plan(full, member(2, 10), EMPTY) == Wait("a: full")
-    assert plan(Survey("", None, "full"), EMPTY, EMPTY) == FoundCluster(["b", "c"])
+    assert plan(DirectoryState("", None, "full"), EMPTY, EMPTY) == FoundCluster(["b", "c"])

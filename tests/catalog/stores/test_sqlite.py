@@ -39,7 +39,7 @@ async def test_processes_create_and_share_one_file(tmp_path):
 
 @asynchronous
 async def test_a_stuck_writer_fails_writes_and_spares_reads(tmp_path):
-    async with closing(SqliteStore(tmp_path / "catalog.db", patience=0.2)) as store:
+    async with closing(SqliteStore(tmp_path / "catalog.db", time_limit=0.2)) as store:
         await begin(store)
         await commit(store, 1, b"one")
         with closing_db(sqlite3.connect(tmp_path / "catalog.db")) as stuck:

@@ -11,7 +11,7 @@ import pytest
 from cubelake.catalog.stores import Page
 from cubelake.catalog.stores.etcd.client import EtcdClient
 from cubelake.catalog.stores.etcd.store import EtcdStore
-from cubelake.catalog.stores.etcd.wire import Reply, logged_read
+from cubelake.catalog.stores.etcd.wire import EtcdReply, logged_read
 from cubelake.catalog.supervisor.etcd_process import TUNING, EtcdProcess, find_etcd
 from cubelake.catalog.supervisor.raft_log import read_raft_log
 from tests.catalog.stores.etcd_site import (
@@ -102,7 +102,7 @@ async def test_a_member_returns_under_a_new_id_and_etcd_dies_with_it(site):
 
         async def read_often():
             for _ in range(TUNING["snapshot-count"] // 32 + 10):
-                await settled(client.call, "kv/txn", logged_read(), Reply)
+                await settled(client.call, "kv/txn", logged_read(), EtcdReply)
 
         await asyncio.gather(*(read_often() for _ in range(32)))
     before = read_raft_log(site.directory(B).etcd)

@@ -11,7 +11,7 @@ import cubelake
 from cubelake.catalog import records
 from cubelake.catalog.entries import encode_entry
 from cubelake.catalog.stores import open_store
-from cubelake.gateway.writing.fields import Field
+from cubelake.gateway.writing.fields import UploadedField
 from cubelake.gateway.writing.steps import appends_for
 from tests.cluster.failures.test_recovery import FOUR, ONE, RUN, THREE, TWO, forget_catalog
 from tests.lake import PARAMS, Simulation, eventually, is_mended, volume_files
@@ -156,7 +156,7 @@ def test_an_entry_that_cannot_be_applied_stops_the_gateway(make_cluster, rescue,
 
     async def append_a_step_without_its_size():
         """The rules have added the step by the time that they miss it."""
-        step = {("run", 2): [Field(0, "run", (2**32, 0), (1, 0, 1), 1, None)]}
+        step = {("run", 2): [UploadedField(0, "run", (2**32, 0), (1, 0, 1), 1, None)]}
         entry = encode_entry([records.Commit(appends_for(step, 2.0**32), [], {})])
         store = open_store(cluster.config, "kestrel", GATEWAY)
         page = await store.read(0)

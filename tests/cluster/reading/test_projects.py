@@ -18,7 +18,7 @@ from cubelake.frontends.web import routes as page
 from cubelake.gateway.following.calls import AwaitEvents
 from cubelake.gateway.http.app import make_app
 from cubelake.gateway.other_sites.summaries import Summarize
-from cubelake.gateway.reading.calls import OpenShare
+from cubelake.gateway.reading.calls import OpenResult
 from cubelake.query import parse_request
 from cubelake.transport import Credentials, Peer
 from tests.lake import BOX, Simulation, eventually
@@ -189,7 +189,7 @@ def test_no_route_at_any_site_shows_an_outsider_anything(make_cluster):
         try:
             summary = await peer.ask(Summarize(0, 0))
             opened = await peer.ask(
-                OpenShare("t", parse_request({"expver": "all"}), "keys", "a", "r")
+                OpenResult("t", parse_request({"expver": "all"}), "keys", "a", "r")
             )
             return summary, opened, await peer.ask(AwaitEvents(NAME, 0, None, 0.0))
         finally:

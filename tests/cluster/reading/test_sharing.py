@@ -9,7 +9,7 @@ import uvloop
 
 import cubelake
 from cubelake.client.read.assembly import assemble
-from cubelake.gateway.coordinator.admission import OPENING, WAITING_EACH, Admission, Places
+from cubelake.gateway.coordinator.admission import OPENING, WAITING_EACH, Admission, Slots
 from cubelake.gateway.http.listening import listen
 from tests.lake import BOX, Simulation, eventually
 
@@ -132,6 +132,6 @@ def test_an_idle_download_gives_way_and_a_busy_one_does_not():
         clients[3].idle_for = 60
         assert await is_let_in("d")
 
-    places, clients = Places(total=4, each=3), [Client() for _ in range(4)]
+    places, clients = Slots(total=4, each=3), [Client() for _ in range(4)]
     asyncio.run(scenario())
     assert [client.aborted for client in clients] == [False, True, False, True]

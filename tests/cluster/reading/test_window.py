@@ -1,6 +1,6 @@
 import pytest
 
-from cubelake.gateway.coordinator.window import HALF_LIFE, WIDEST_WINDOW, Window
+from cubelake.gateway.coordinator.window import HALF_LIFE, WIDEST_WINDOW, LinkWindow
 from cubelake.runtime import Runtime
 
 
@@ -16,7 +16,7 @@ def clock(monkeypatch):
 
 
 def after(seconds, batches):
-    one = Window()
+    one = LinkWindow()
     for _ in range(batches):
         one.note_short_answer(seconds)
     return one

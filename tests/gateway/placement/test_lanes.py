@@ -3,7 +3,7 @@ from collections import Counter
 
 import pytest
 
-from cubelake.gateway.writing.lanes import MOST_LANES, Lanes, Past
+from cubelake.gateway.writing.lanes import MOST_LANES, Lanes, LastSaved
 
 LANE = 64
 
@@ -20,11 +20,11 @@ def groups(lanes):
 def test_variables_that_shared_a_volume_share_a_lane_in_any_order(variables, size, count):
     first, later = Lanes(LANE), Lanes(LANE)
     for variable in range(variables):
-        first.add(variable, size, Past())
+        first.add(variable, size, LastSaved())
     assert len(groups(first)) == count
     volumes = {lane: number for number, lane in enumerate(dict.fromkeys(first.of.values()), 1)}
     for variable in random.Random(0).sample(range(variables), variables):
-        later.add(variable, size, Past(volumes[first.of[variable]], variables * size))
+        later.add(variable, size, LastSaved(volumes[first.of[variable]], variables * size))
     assert groups(later) == groups(first)
     assert all(later.of[v].continues == volumes[lane] for v, lane in first.of.items())
 
@@ -32,12 +32,12 @@ def test_variables_that_shared_a_volume_share_a_lane_in_any_order(variables, siz
 def test_small_fields_from_many_volumes_join_one_lane():
     lanes = Lanes(LANE)
     for variable in range(20):
-        lanes.add(variable, 1, Past(1 + variable, 20))
+        lanes.add(variable, 1, LastSaved(1 + variable, 20))
     assert len(groups(lanes)) == 1
 
 
 def test_large_fields_from_one_volume_part_and_only_one_keeps_its_nodes():
     lanes = Lanes(LANE)
     for variable in range(8):
-        lanes.add(variable, 100, Past(5, 800))
+        lanes.add(variable, 100, LastSaved(5, 800))
     assert Counter(lane.continues for lane in set(lanes.of.values())) == {5: 1, 0: 7}

@@ -3,7 +3,7 @@
 import numpy as np
 
 from cubelake import kernel
-from cubelake.model.pieces import expand, table_of
+from cubelake.model.slices import expand, table_of
 from cubelake.node import table
 from cubelake.node.calls import Read
 from cubelake.node.copies.volume import volume_files
@@ -31,8 +31,8 @@ def test_values_are_exact_and_what_is_absent_or_damaged_is_handed_back(tmp_path,
     volume_files(disk.folder, damaged)[0].write_bytes(b"")
 
     order = rng.permutation(list(fields)).tolist()
-    pieces = np.array([(number, 0, 0, 1, 1, row) for row, number in enumerate(order)])
-    reply = Reading(disk, Read("values", pieces.tobytes(), RANGES.tobytes())).run()
+    slices = np.array([(number, 0, 0, 1, 1, row) for row, number in enumerate(order)])
+    reply = Reading(disk, Read("values", slices.tobytes(), RANGES.tobytes())).run()
     values = np.full((len(order), 38), -1.0)
     expected = np.array([cut(fields[number].values, RANGES) for number in order])
     lacking = [order.index(absent), order.index(damaged)]

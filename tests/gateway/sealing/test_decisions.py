@@ -8,8 +8,8 @@ import pytest
 from cubelake.gateway.upkeep.decisions import by_danger
 from cubelake.gateway.upkeep.sealing import plan
 from cubelake.gateway.upkeep.sealing.plan import Decay, Unit
-from cubelake.layout import DiskHealth, Health, Sealed
-from cubelake.layout.sealed import Code, choose_shard_disks, code_for, site_code, underfilled
+from cubelake.layout import DiskHealth, SealedLayout, SiteHealth
+from cubelake.layout.sealed import StripeCode, choose_shard_disks, code_for, site_code, underfilled
 
 
 def site(count, domains=None, **changes):
@@ -19,7 +19,7 @@ def site(count, domains=None, **changes):
         )
         for at in range(count)
     }
-    return Health(disks | {name: replace(disks[name], **own) for name, own in changes.items()})
+    return SiteHealth(disks | {name: replace(disks[name], **own) for name, own in changes.items()})
 
 
 GONE = {"up": False, "writable": False, "overdue": True}
@@ -41,7 +41,7 @@ def test_no_code_survives_less_than_copies_or_narrows_as_a_site_grows():
 
 
 def test_shards_are_in_domains_of_their_own_and_follow_their_family():
-    health, code = site(42, 14), Code(10, 3)
+    health, code = site(42, 14), StripeCode(10, 3)
     first = choose_shard_disks(health, code, 10, (), family=1)
     assert len({health.disks[name].domain for name in first}) == 13
     assert choose_shard_disks(health, code, 10, first, family=2) == first
@@ -56,7 +56,7 @@ def test_a_node_that_is_briefly_down_is_waited_for_and_one_that_is_gone_is_not()
 
 
 def test_repair_goes_by_what_disks_have_and_never_overwrites_a_shard():
-    layout = Sealed(("n0", "n1", "n2", "n3"), 2)
+    layout = SealedLayout(("n0", "n1", "n2", "n3"), 2)
     swapped = {"n0": 1, "n1": 0, "n2": 2}
     assert layout.repaired(site(4), swapped, 10, 0) == ["n1", "n0", "n2", "n3"]
     found = {"n1": 1, "n2": 2, "n3": 3, "n4": 1}
@@ -68,9 +68,9 @@ def test_repair_goes_by_what_disks_have_and_never_overwrites_a_shard():
 def test_the_most_endangered_stripe_is_put_foremost():
     names = [f"n{at}" for at in range(8)]
     layouts = {
-        1: Sealed((*names[:6],), 3),
-        2: Sealed((*names[2:],), 3),
-        3: Sealed((*names[1:7],), 3),
+        1: SealedLayout((*names[:6],), 3),
+        2: SealedLayout((*names[2:],), 3),
+        3: SealedLayout((*names[1:7],), 3),
     }
     assert by_danger(layouts, site(8, n0=GONE, n1=GONE, n2=GONE)) == [3, 1]
 

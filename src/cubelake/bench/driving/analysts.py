@@ -7,9 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from cubelake.bench.driving.asking import ask
-from cubelake.bench.driving.crew import Job, sleep_until
+from cubelake.bench.driving.crew import Duty, sleep_until
 from cubelake.bench.driving.target import Target
-from cubelake.bench.figures.records import Record
+from cubelake.bench.figures.records import Measurement
 from cubelake.bench.workload.classes import CLASSES
 from cubelake.bench.workload.oracle import Oracle
 from cubelake.bench.workload.schedule import Arrival
@@ -20,7 +20,7 @@ MOST_BYTES_IN_FLIGHT = 3 << 30
 GREEDY_PAUSE = 0.05  # after a refusal, whatever the lake asked for
 
 
-class Analysts(Job):
+class Analysts(Duty):
     """Open loop: each request leaves when it is due, whatever became of the earlier ones."""
 
     def __init__(
@@ -35,7 +35,7 @@ class Analysts(Job):
         self._target, self._oracles, self._arrivals = target, oracles, arrivals
         self._sites = sites  # to enter by
         self._tokens = {arrival.identity: tokens[arrival.identity] for arrival in arrivals}
-        self._answers: dict[int, Record] = {}
+        self._answers: dict[int, Measurement] = {}
 
     def prepare(self) -> None:
         entries = [self._target.connect(site) for site in self._sites]
@@ -57,10 +57,10 @@ class Analysts(Job):
             for future in asked:
                 future.result()
 
-    def close(self, start: float) -> list[Record]:
-        def unanswered(arrival: Arrival) -> Record:
+    def close(self, start: float) -> list[Measurement]:
+        def unanswered(arrival: Arrival) -> Measurement:
             due = start + arrival.due
-            return Record(arrival.kind, due, 0, time.time() - due, "failed", cause="no answer")
+            return Measurement(arrival.kind, due, 0, time.time() - due, "failed", cause="no answer")
 
         return [self._answers.get(n) or unanswered(each) for n, each in enumerate(self._arrivals)]
 
@@ -69,7 +69,7 @@ class Analysts(Job):
         self._answers[number] = ask(lake, oracle, arrival.kind, arrival.place, due)
 
 
-class BasinReader(Job):
+class BasinReader(Duty):
     """Closed loop: one full basin after another. A slow reader takes `pace` seconds over each."""
 
     def __init__(

@@ -3,9 +3,9 @@
 import time
 from collections.abc import Callable
 
-from cubelake.bench.figures.records import Outcome, Record
+from cubelake.bench.figures.records import Measurement, Outcome
 from cubelake.bench.workload.oracle import Oracle
-from cubelake.bench.workload.places import Place
+from cubelake.bench.workload.places import Spot
 from cubelake.client import Lake
 from cubelake.errors import CubelakeError, Incomplete, Overloaded, TooLarge
 
@@ -14,10 +14,10 @@ def ask(
     lake: Lake,
     oracle: Oracle,
     kind: str,
-    place: Place,
+    place: Spot,
     due: float | None = None,
     progress: Callable[..., None] | None = None,
-) -> Record:
+) -> Measurement:
     """`due` is in seconds since 1970; now if unset."""
     request = oracle.request | {"feature": place.feature}
     sent, began = time.time(), time.perf_counter()
@@ -32,10 +32,10 @@ def ask(
     wait = late + time.perf_counter() - began
     flaw = oracle.flaw(result.series(), place.cells)
     outcome: Outcome = "partial" if result.partial else "wrong" if flaw else "ok"
-    return Record(kind, due, late, wait, outcome, result.read_bytes, result.site_bytes, flaw)
+    return Measurement(kind, due, late, wait, outcome, result.read_bytes, result.site_bytes, flaw)
 
 
-def failure(kind: str, due: float, late: float, error: CubelakeError) -> Record:
+def failure(kind: str, due: float, late: float, error: CubelakeError) -> Measurement:
     refused = isinstance(error, Incomplete | Overloaded | TooLarge)
     outcome: Outcome = "refused" if refused else "failed"
-    return Record(kind, due, late, time.time() - due, outcome, cause=str(error)[:200])
+    return Measurement(kind, due, late, time.time() - due, outcome, cause=str(error)[:200])

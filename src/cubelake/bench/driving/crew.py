@@ -10,15 +10,15 @@ from multiprocessing.connection import Connection
 from typing import Any, Self
 
 from cubelake.bench.driving.target import PROCESSES
-from cubelake.bench.figures.records import Record
+from cubelake.bench.figures.records import Measurement
 from cubelake.errors import CubelakeError
 
 
-class Job(ABC):
+class Duty(ABC):
     """It adds to `records` as it goes, so that what it has done survives being cut short."""
 
     def __init__(self) -> None:
-        self.records: list[Record] = []
+        self.records: list[Measurement] = []
 
     @abstractmethod
     def prepare(self) -> None:
@@ -27,14 +27,14 @@ class Job(ABC):
     @abstractmethod
     def run(self, start: float, end: float) -> None: ...
 
-    def close(self, start: float) -> list[Record]:
+    def close(self, start: float) -> list[Measurement]:
         return list(self.records)
 
 
 class Crew:
     """Within `with`, every job is prepared and waits for `run`."""
 
-    def __init__(self, jobs: list[Job]) -> None:
+    def __init__(self, jobs: list[Duty]) -> None:
         self._jobs = jobs
         self._pipes: list[Connection] = []
         self._processes: list[Any] = []
@@ -60,7 +60,7 @@ class Crew:
             process.kill()
             process.join()
 
-    def run(self, start: float, end: float, patience: float) -> tuple[list[Record], float]:
+    def run(self, start: float, end: float, patience: float) -> tuple[list[Measurement], float]:
         """The jobs' records and CPU seconds. Work left `patience` after `end` is given up."""
         for pipe in self._pipes:
             pipe.send((start, end, patience))
@@ -83,7 +83,7 @@ def sleep_until(moment: float) -> None:
 
 
 def _work(pipe: Connection) -> None:
-    job: Job = pipe.recv()
+    job: Duty = pipe.recv()
     pipe.send(_error_of(job.prepare))
     start, end, patience = pipe.recv()
     before = time.process_time()

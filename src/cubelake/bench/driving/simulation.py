@@ -6,9 +6,9 @@ from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 
 from cubelake.bench.driving.asking import failure
-from cubelake.bench.driving.crew import Job, sleep_until
+from cubelake.bench.driving.crew import Duty, sleep_until
 from cubelake.bench.driving.target import Target
-from cubelake.bench.figures.records import Record
+from cubelake.bench.figures.records import Measurement
 from cubelake.client import Lake
 from cubelake.errors import CubelakeError
 from cubelake.grib.synthetic import climate_field
@@ -19,7 +19,7 @@ MODEL, EXPERIMENT = "icon", "cont"
 
 
 @dataclass(frozen=True)
-class Simulation:
+class ModelRun:
     """Its expver is drawn afresh: steps that an earlier run saved would only be replayed."""
 
     nside: int
@@ -43,7 +43,7 @@ class Simulation:
         return [self.field(step, param) for param in self.params]
 
 
-def write_step(lake: Lake, messages: list[bytes], expires: str, due: float) -> Record:
+def write_step(lake: Lake, messages: list[bytes], expires: str, due: float) -> Measurement:
     """Timed until the durable acknowledgement."""
     late = time.time() - due
     try:
@@ -55,11 +55,11 @@ def write_step(lake: Lake, messages: list[bytes], expires: str, due: float) -> R
     wait = time.time() - due
     statuses = [saved.status for saved in step.receipt.steps] if step.receipt else []
     if statuses != ["saved"]:
-        return Record("ingest", due, late, wait, "wrong", cause=f"the receipt says {statuses}")
-    return Record("ingest", due, late, wait, "ok")
+        return Measurement("ingest", due, late, wait, "wrong", cause=f"the receipt says {statuses}")
+    return Measurement("ingest", due, late, wait, "ok")
 
 
-class Writer(Job):
+class Writer(Duty):
     """Writes to one site at a steady rate."""
 
     def __init__(
@@ -67,7 +67,7 @@ class Writer(Job):
     ) -> None:
         super().__init__()
         self._target, self._site, self._expires = target, site, expires
-        self._simulation = Simulation(nside)
+        self._simulation = ModelRun(nside)
         self._interval = len(STEP_PARAMS) / fields_per_second
 
     def prepare(self) -> None:

@@ -11,7 +11,7 @@ from cubelake.errors import BadRequest
 Outcome = Literal["ok", "refused", "partial", "wrong", "failed"]
 
 
-class Record(msgspec.Struct, array_like=True):
+class Measurement(msgspec.Struct, array_like=True):
     kind: str  # a request class, or a side load: ingest, greedy, slow
     due: float  # seconds since 1970
     late: float  # how long after that the generator sent it
@@ -28,13 +28,13 @@ class Usage(msgspec.Struct):
     load_average: float = 0.0  # of the generator's machine, as the run began
 
 
-class Run(msgspec.Struct):
+class Recording(msgspec.Struct):
     rate: float  # requests an hour, of all generators together
     start: float
     seconds: float
     seed: int
     fields: int  # that one request covers
-    records: list[Record]
+    records: list[Measurement]
     usage: Usage
     fan_out: FanOut = msgspec.field(default_factory=FanOut)
 
@@ -42,7 +42,7 @@ class Run(msgspec.Struct):
         path.write_bytes(msgspec.json.encode(self))
 
 
-def merge_runs(paths: list[Path]) -> Run:
+def merge_runs(paths: list[Path]) -> Recording:
     """The files of generators that ran side by side, as one run."""
     runs = [_read(path) for path in paths]
     if len({(run.rate, run.seconds, run.fields) for run in runs}) > 1:
@@ -63,8 +63,8 @@ def merge_runs(paths: list[Path]) -> Run:
     )
 
 
-def _read(path: Path) -> Run:
+def _read(path: Path) -> Recording:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Run)
+        return msgspec.json.decode(path.read_bytes(), type=Recording)
     except msgspec.DecodeError as error:
         raise BadRequest(f"{path} does not hold a run's records: {error}") from error

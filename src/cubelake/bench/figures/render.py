@@ -8,7 +8,7 @@ from rich.filesize import decimal
 from rich.table import Column, Table
 
 from cubelake.bench.figures.records import Usage
-from cubelake.bench.figures.summary import Summary, Waits
+from cubelake.bench.figures.summary import Figures, Waits
 from cubelake.bench.ingest import IngestReport
 from cubelake.bench.load import Loaded
 from cubelake.bench.once import Timings
@@ -42,7 +42,7 @@ def timings(report: Timings) -> Iterator[str]:
         yield from _causes(each.causes)
 
 
-def summary(report: Summary) -> Iterator[str]:
+def summary(report: Figures) -> Iterator[str]:
     yield (
         f"{report.rate:,.0f} requests an hour for {report.seconds:g} s,"
         f" {report.fields:,} fields each, seed {report.seed}"

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from cubelake.bench.driving.fan_out import FanOut
-from cubelake.bench.figures.records import Record, Run, Usage
+from cubelake.bench.figures.records import Measurement, Recording, Usage
 from cubelake.bench.workload.classes import CLASSES
 
 
@@ -25,12 +25,12 @@ class Waits(msgspec.Struct):
     site_bytes: float
 
 
-class Window(msgspec.Struct):
+class Interval(msgspec.Struct):
     start: float  # seconds into the run
     waits: dict[str, Waits]
 
 
-class Summary(msgspec.Struct):
+class Figures(msgspec.Struct):
     rate: float
     seconds: float
     seed: int
@@ -43,14 +43,14 @@ class Summary(msgspec.Struct):
     fan_out: FanOut  # of the whole run
     usage: Usage
     causes: dict[str, int]  # the commonest reasons for a miss
-    windows: list[Window]
+    windows: list[Interval]
 
 
-def summarise(run: Run, window: float | None = None) -> Summary:
+def summarise(run: Recording, window: float | None = None) -> Figures:
     waits = waits_by_kind(run.records)
     allowed = {name: CLASSES[name].allowed_p99(run.rate) for name in waits if name in CLASSES}
     requests = max(1, sum(waits[name].requests for name in allowed))
-    return Summary(
+    return Figures(
         rate=run.rate,
         seconds=run.seconds,
         seed=run.seed,
@@ -67,19 +67,19 @@ def summarise(run: Run, window: float | None = None) -> Summary:
     )
 
 
-def commonest_causes(records: list[Record]) -> dict[str, int]:
+def commonest_causes(records: list[Measurement]) -> dict[str, int]:
     causes = Counter(f"{r.kind} {r.outcome}: {r.cause}" for r in records if r.outcome != "ok")
     return dict(causes.most_common(5))
 
 
-def waits_by_kind(records: list[Record]) -> dict[str, Waits]:
-    by_kind: defaultdict[str, list[Record]] = defaultdict(list, {name: [] for name in CLASSES})
+def waits_by_kind(records: list[Measurement]) -> dict[str, Waits]:
+    by_kind: defaultdict[str, list[Measurement]] = defaultdict(list, {name: [] for name in CLASSES})
     for record in records:
         by_kind[record.kind].append(record)
     return {kind: waits_of(group) for kind, group in by_kind.items() if group}
 
 
-def waits_of(records: list[Record]) -> Waits:
+def waits_of(records: list[Measurement]) -> Waits:
     right = [record for record in records if record.outcome == "ok"]
     waits = [record.wait if record.outcome == "ok" else math.inf for record in records]
     least, p50, p99, most = _percentiles(waits, 0, 50, 99, 100)
@@ -101,8 +101,8 @@ def _percentiles(values: list[float], *ranks: float) -> list[float]:
     return np.percentile(values, ranks, method="inverted_cdf").tolist()
 
 
-def _windows(run: Run, length: float) -> list[Window]:
+def _windows(run: Recording, length: float) -> list[Interval]:
     grouped = defaultdict(list)
     for record in run.records:
         grouped[(record.due - run.start) // length].append(record)
-    return [Window(index * length, waits_by_kind(grouped[index])) for index in sorted(grouped)]
+    return [Interval(index * length, waits_by_kind(grouped[index])) for index in sorted(grouped)]

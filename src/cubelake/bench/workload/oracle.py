@@ -19,7 +19,7 @@ from cubelake.grib.codes import library, opened
 SUFFIX = ".fingerprints"
 
 
-class Part(msgspec.Struct):
+class OraclePart(msgspec.Struct):
     """The fingerprints of some of an archive's files. Parts made on separate machines add up."""
 
     archive: Archive
@@ -27,7 +27,7 @@ class Part(msgspec.Struct):
     sums: bytes  # uint64[model, param, cell]
 
     @classmethod
-    def of_file(cls, archive: Archive, file: Year, path: Path) -> "Part":
+    def of_file(cls, archive: Archive, file: Year, path: Path) -> "OraclePart":
         sums = _zeros(archive)
         values = np.array([decode(message) for message in scan(path)])
         by_param = values.reshape(-1, len(archive.params), sums.shape[2]).swapaxes(0, 1)
@@ -36,7 +36,7 @@ class Part(msgspec.Struct):
         return cls(archive, [file], sums.tobytes())
 
     @classmethod
-    def total(cls, archive: Archive, parts: Iterable["Part"]) -> "Part":
+    def total(cls, archive: Archive, parts: Iterable["OraclePart"]) -> "OraclePart":
         """A part that repeats the files of an earlier one is passed over."""
         sums, files = _zeros(archive).ravel(), set[Year]()
         for part in parts:
@@ -46,7 +46,7 @@ class Part(msgspec.Struct):
         return cls(archive, sorted(files), sums.tobytes())
 
     @classmethod
-    def read(cls, path: Path) -> "Part":
+    def read(cls, path: Path) -> "OraclePart":
         try:
             return msgspec.msgpack.decode(path.read_bytes(), type=cls)
         except msgspec.DecodeError as error:
@@ -58,7 +58,7 @@ class Part(msgspec.Struct):
 
 
 class Oracle:
-    def __init__(self, whole: Part) -> None:
+    def __init__(self, whole: OraclePart) -> None:
         self.archive = archive = whole.archive
         self.request, self.fields = archive.request(), archive.fields
         sums = np.frombuffer(whole.sums, np.uint64).reshape(_zeros(archive).shape)
@@ -98,13 +98,13 @@ def read_oracles(folder: Path) -> list[Oracle]:
     """One for each archive that has fingerprints in the folder."""
     by_archive = defaultdict(list)
     for path in sorted(folder.glob(f"*{SUFFIX}")):
-        part = Part.read(path)
+        part = OraclePart.read(path)
         by_archive[repr(part.archive)].append(part)
     if not by_archive:
         raise BadRequest(f"{folder} holds no fingerprints; `cubelake bench load` makes them")
     oracles = []
     for parts in by_archive.values():
-        whole = Part.total(parts[0].archive, sorted(parts, key=lambda part: -len(part.files)))
+        whole = OraclePart.total(parts[0].archive, sorted(parts, key=lambda part: -len(part.files)))
         if lacking := len(whole.archive.files()) - len(whole.files):
             raise BadRequest(
                 f"{folder} lacks the fingerprints of {lacking} files;"

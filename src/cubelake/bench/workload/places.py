@@ -15,7 +15,7 @@ BASIN_CORNERS = 24
 BASIN_LATITUDE = 45.0  # centres stay this near the equator
 
 
-class Place(NamedTuple):
+class Spot(NamedTuple):
     feature: dict[str, Any]
     cells: NDArray[np.int64]
 
@@ -28,16 +28,16 @@ class Atlas:
     def __len__(self) -> int:
         return len(self.latitude)
 
-    def point_near(self, cell: int, rng: np.random.Generator) -> Place:
+    def point_near(self, cell: int, rng: np.random.Generator) -> Spot:
         """Off the cell's centre by up to a quarter of its width, so the lake has to search."""
         reach = np.degrees(np.sqrt(4 * np.pi / len(self))) / 4
         north, east = rng.uniform(-reach, reach, 2)
         latitude = float(np.clip(self.latitude[cell] + north, -90, 90))
         longitude = float((self.longitude[cell] + east) % 360)
         nearest = np.argmax(self._directions @ _directions(latitude, longitude))
-        return Place({"type": "timeseries", "points": [[latitude, longitude]]}, np.array([nearest]))
+        return Spot({"type": "timeseries", "points": [[latitude, longitude]]}, np.array([nearest]))
 
-    def basin(self, size: int, rng: np.random.Generator) -> Place:
+    def basin(self, size: int, rng: np.random.Generator) -> Spot:
         """A ragged star-shaped outline, grown until it holds exactly `size` cell centres."""
         if size > len(self) // 12:
             raise BadRequest(f"a grid of {len(self)} cells is too small for basins of {size}")
@@ -60,7 +60,7 @@ class Atlas:
         if np.abs(outline.imag).max() >= 90:  # only on coarse grids
             return self.basin(size, rng)
         shape = np.stack([outline.imag, outline.real], axis=1).tolist()
-        return Place({"type": "polygon", "shape": shape}, np.sort(near[ranked[:size]]))
+        return Spot({"type": "polygon", "shape": shape}, np.sort(near[ranked[:size]]))
 
 
 def _cross(a: NDArray[np.complex128], b: NDArray[np.complex128]) -> Floats:

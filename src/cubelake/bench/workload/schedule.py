@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from cubelake.bench.workload.classes import CLASSES, SHARES
-from cubelake.bench.workload.places import Atlas, Place
+from cubelake.bench.workload.places import Atlas, Spot
 from cubelake.errors import BadRequest, TooLarge
 
 CITIES = 1000
@@ -32,7 +32,7 @@ class Arrival(NamedTuple):
     kind: str
     identity: int
     archive: int
-    place: Place
+    place: Spot
 
 
 def draw_arrivals(traffic: Traffic, atlas: Atlas, archives: int) -> list[Arrival]:
@@ -62,7 +62,7 @@ def draw_arrivals(traffic: Traffic, atlas: Atlas, archives: int) -> list[Arrival
     ]
 
 
-def _points(traffic: Traffic, atlas: Atlas, rng: np.random.Generator) -> Iterator[Place]:
+def _points(traffic: Traffic, atlas: Atlas, rng: np.random.Generator) -> Iterator[Spot]:
     """Half are cities, by Zipf's law. The rest visit no cell twice until the grid is used up."""
     shared = np.random.default_rng([traffic.seed, 0])
     city_cells, other_cells = np.split(

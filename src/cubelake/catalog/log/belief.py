@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 
-class Standing(NamedTuple):
+class ReplicaStanding(NamedTuple):
     """What one node can vouch for."""
 
     name: str
@@ -23,7 +23,7 @@ class Standing(NamedTuple):
         return self.up and (self.confirmed or (self.logged > 0 and not self.restored))
 
 
-def doubt(nodes: Sequence[Standing], least_copies: int, *, replicated: bool) -> str | None:
+def doubt(nodes: Sequence[ReplicaStanding], least_copies: int, *, replicated: bool) -> str | None:
     """Why the log may go further than these nodes know, or None.
 
     `replicated`: the store is intact and has a quorum of its own, which no one machine sets back.
@@ -32,7 +32,7 @@ def doubt(nodes: Sequence[Standing], least_copies: int, *, replicated: bool) -> 
     if not silent:
         return None
 
-    def suffice(heard: list[Standing]) -> bool:
+    def suffice(heard: list[ReplicaStanding]) -> bool:
         by_majority = replicated and 2 * len(heard) >= len(nodes)
         return by_majority or len(nodes) - len(heard) < least_copies
 

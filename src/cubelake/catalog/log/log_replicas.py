@@ -7,7 +7,7 @@ from collections.abc import Callable, Container
 from typing import NamedTuple
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.log.belief import Standing, doubt
+from cubelake.catalog.log.belief import ReplicaStanding, doubt
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.errors import Conflict, Unavailable
@@ -23,7 +23,7 @@ WAY_ON = "If the catalog and those records are lost for good, see `cubelake resc
 WAY_ON_WITHOUT = "To go on without a node that is lost for good, take it out of the config"
 
 
-class History(NamedTuple):
+class LogHistory(NamedTuple):
     generation: int  # 0 if no checkpoint is left
     start: int  # the checkpoint's index
     entries: list[bytes]
@@ -33,10 +33,10 @@ class History(NamedTuple):
 
 class LogReplicas:
     def __init__(
-        self, nodes: Nodes, draining: Callable[[], Container[str]], patience: float = 0.0
+        self, nodes: Nodes, draining: Callable[[], Container[str]], time_limit: float = 0.0
     ) -> None:
-        """`patience`: the seconds that a silent node is waited for, where the others may do."""
-        self._patience = patience
+        """`time_limit`: the seconds that a silent node is waited for, where the others may do."""
+        self._time_limit = time_limit
         self._nodes = nodes
         self._draining = draining
 
@@ -111,7 +111,7 @@ class LogReplicas:
         answers = await asyncio.gather(*asked, return_exceptions=True)
         return {n: a for n, a in zip(nodes, answers, strict=True) if isinstance(a, LogDump)}
 
-    async def recall(self, heard: dict[NodeLink, LogDump], history: History) -> Checkpoint:
+    async def recall(self, heard: dict[NodeLink, LogDump], history: LogHistory) -> Checkpoint:
         """The checkpoint that the history starts from."""
         if not history.generation:
             return Checkpoint(0, 0, b"")
@@ -130,10 +130,12 @@ class LogReplicas:
         cause = "".join(f" {node.name} is not used: {node.refusal}." for node in refused[:1])
         return reason and f"{reason}.{cause} {WAY_ON_WITHOUT}"
 
-    def _standing(self, node: NodeLink, heard: bool) -> Standing:
+    def _standing(self, node: NodeLink, heard: bool) -> ReplicaStanding:
         if not (heard and (vitals := node.vitals)):
-            return Standing(node.name, up=False, overdue=node.silent_for() >= self._patience)
-        return Standing(
+            return ReplicaStanding(
+                node.name, up=False, overdue=node.silent_for() >= self._time_limit
+            )
+        return ReplicaStanding(
             node.name,
             up=True,
             logged=vitals.logged,
@@ -178,7 +180,7 @@ class LogReplicas:
         )
 
 
-def longest_history(dumps: list[LogDump]) -> History:
+def longest_history(dumps: list[LogDump]) -> LogHistory:
     """Where a store that was set back gave one index out twice, the commoner entry is taken."""
     logs: defaultdict[int, dict[int, Counter[bytes]]] = defaultdict(dict)
     for dump in dumps:
@@ -194,4 +196,4 @@ def longest_history(dumps: list[LogDump]) -> History:
     end, _, start, generation = max(histories, default=(-1, False, 0, 0))
     ranked = [logs[generation][index].most_common(2) for index in range(start + 1, end + 1)]
     dissent = max((holders for versions in ranked for _, holders in versions[1:]), default=0)
-    return History(generation, start, [entry for (entry, _), *_ in ranked], known, dissent)
+    return LogHistory(generation, start, [entry for (entry, _), *_ in ranked], known, dissent)

@@ -55,7 +55,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
             elsewhere.note_rivals(tables, record)
         case r.Relabel():
             return revising.apply_relabel(state, record)
-        case r.Stage():
+        case r.StagePart():
             return commits.stage(state, record)
         case r.Open():
             return volumes.open_volume(state, record)

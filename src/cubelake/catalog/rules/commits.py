@@ -13,8 +13,8 @@ from cubelake.catalog.rules.forgetting import forgotten_steps
 from cubelake.catalog.rules.volumes import close
 from cubelake.catalog.simulations import hiding, projects, stamps
 from cubelake.catalog.simulations import numbering as simulations
+from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.runs import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.stream import SAVING, Stream
 from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Staged, Tables
 from cubelake.model.field import UNDATED_AXES, UNDATED_KEY
@@ -24,7 +24,7 @@ from cubelake.query import Cadence
 UPLOADS_KEPT = 10_000
 
 
-def stage(state: State, record: r.Stage) -> bool:
+def stage(state: State, record: r.StagePart) -> bool:
     fields = np.frombuffer(record.fields, r.STAGED_FIELD)
     if not state.open_volumes.issuperset(set(fields["volume"].tolist()) - {0}):
         return False
@@ -159,9 +159,9 @@ def _may_append(state: State, append: r.Append, restarts: list[r.Restart]) -> bo
 
 
 def _extents(append: r.Append) -> Iterator[tuple[int, int, int, int]]:
-    """Each run's variable, first sequence, length and spacing, without a list for each."""
-    rows = np.frombuffer(append.runs, r.APPENDED_RUN)
-    first, length, spacing = rows["run"].T[[FIRST, LENGTH, SPACING]].tolist()
+    """Each extent's variable, first sequence, length and spacing, without a list for each."""
+    rows = np.frombuffer(append.extents, r.APPENDED_EXTENT)
+    first, length, spacing = rows["extent"].T[[FIRST, LENGTH, SPACING]].tolist()
     return zip(rows["variable"].tolist(), first, length, spacing, strict=True)
 
 
@@ -175,8 +175,8 @@ def _append(state: State, append: r.Append) -> None:
     stream.add_steps(moments, append.expires)
     state.note_change(stream)
     state.note_new_steps()
-    rows = np.frombuffer(append.runs, r.APPENDED_RUN)
-    if newcomers := stream.add_runs(rows["variable"], rows["run"]):
+    rows = np.frombuffer(append.extents, r.APPENDED_EXTENT)
+    if newcomers := stream.add_extents(rows["variable"], rows["extent"]):
         _introduce(state, stream, newcomers)
     if newcomers or stream.last.bit_length() > append.after.bit_length():
         pages = np.unique(stream.roster.variables // VARIABLES_A_PAGE).tolist()
@@ -244,7 +244,7 @@ def _fill_volumes(state: State, record: r.Commit) -> None:
 
 
 def _fields_by_volume(append: r.Append) -> dict[int, int]:
-    runs = np.frombuffer(append.runs, r.APPENDED_RUN)["run"]
-    numbers, which = np.unique(runs[:, IN_VOLUME], return_inverse=True)
-    counts = np.bincount(which, runs[:, LENGTH]).astype(np.int64)
+    extents = np.frombuffer(append.extents, r.APPENDED_EXTENT)["extent"]
+    numbers, which = np.unique(extents[:, IN_VOLUME], return_inverse=True)
+    counts = np.bincount(which, extents[:, LENGTH]).astype(np.int64)
     return dict(zip(numbers.tolist(), counts.tolist(), strict=True))

@@ -9,12 +9,12 @@ import numpy as np
 import xxhash
 from msgspec.structs import replace
 
+from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.runs import IN_VOLUME
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Tables
 from cubelake.model.field import Variable
-from cubelake.model.pieces import table_of
+from cubelake.model.slices import table_of
 
 SPENT_KEPT = 1000  # streams with no live step, whose keys still read as `expired`
 FORGOTTEN_AT_ONCE = 250

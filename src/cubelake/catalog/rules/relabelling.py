@@ -5,11 +5,11 @@ from itertools import pairwise
 import numpy as np
 
 from cubelake.catalog.records import Relabelling
+from cubelake.catalog.state.extents import AT, EXTENT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
 from cubelake.catalog.state.roster import Roster
-from cubelake.catalog.state.runs import AT, IN_COLUMN, IN_VOLUME, LENGTH, RUN, sequences_of
 from cubelake.catalog.state.stream import Stream
-from cubelake.model.arrays import Ints, ramps, run_starts
-from cubelake.model.pieces import table_of
+from cubelake.model.arrays import Ints, ramps, stride_starts
+from cubelake.model.slices import table_of
 
 FIELD = np.dtype([(name, np.int64) for name in ("sequence", "volume", "column", "position")])
 Fields = np.ndarray  # of FIELD, by sequence
@@ -18,13 +18,13 @@ Fields = np.ndarray  # of FIELD, by sequence
 def fields_of(stream: Stream, variable: int) -> Fields:
     """Expired ones too. Those of a reclaimed volume have the address (0, 0, 0)."""
     track, column = stream.roster.seat(variable) or (None, 0)
-    runs = table_of(b"" if track is None else stream.tracks[track])
-    fields = np.zeros(runs[:, LENGTH].sum(), FIELD)
-    each = np.repeat(runs, runs[:, LENGTH], axis=0)
+    extents = table_of(b"" if track is None else stream.tracks[track])
+    fields = np.zeros(extents[:, LENGTH].sum(), FIELD)
+    each = np.repeat(extents, extents[:, LENGTH], axis=0)
     stored = each[:, IN_VOLUME] != 0
-    fields["sequence"], fields["volume"] = sequences_of(runs), each[:, IN_VOLUME]
+    fields["sequence"], fields["volume"] = sequences_of(extents), each[:, IN_VOLUME]
     fields["column"] = stored * (each[:, IN_COLUMN] + column)
-    fields["position"] = stored * (each[:, AT] + ramps(runs[:, LENGTH]))
+    fields["position"] = stored * (each[:, AT] + ramps(extents[:, LENGTH]))
     return fields
 
 
@@ -53,7 +53,7 @@ def relabel(stream: Stream, changes: list[Relabelling], last: int) -> dict[int, 
 
 
 def _reseat(stream: Stream, held: dict[int, Fields]) -> None:
-    """Variables with the same runs share a track again, and one with no field leaves."""
+    """Variables with the same extents share a track again, and one with no field leaves."""
     seats = stream.roster.table[:, ~np.isin(stream.roster.variables, list(held))].astype(np.int64)
     tracks = list(stream.tracks)
     numbers = {track: number for number, track in enumerate(tracks)}
@@ -75,12 +75,12 @@ def _track(fields: Fields, column: int) -> bytes:
     volume, position = fields["volume"], fields["position"]
     continues = (np.diff(volume) == 0) & (np.diff(fields["column"]) == 0)
     continues &= np.diff(position) == (volume[1:] != 0)
-    runs = []
+    extents = []
     for start, stop in pairwise([0, *(np.flatnonzero(~continues) + 1).tolist(), len(fields)]):
         sequences: Ints = fields["sequence"][start:stop]
-        for first, end in pairwise([*run_starts(sequences).tolist(), len(sequences)]):
+        for first, end in pairwise([*stride_starts(sequences).tolist(), len(sequences)]):
             sequence, number, own_column, at = fields[start + first].tolist()
             spacing = int(sequences[first + 1]) - sequence if end - first > 1 else 1
             relative = own_column - column if number else 0
-            runs.append(RUN.pack(sequence, end - first, spacing, number, relative, at))
-    return b"".join(runs)
+            extents.append(EXTENT.pack(sequence, end - first, spacing, number, relative, at))
+    return b"".join(extents)

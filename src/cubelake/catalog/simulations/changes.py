@@ -4,9 +4,9 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
-from cubelake.catalog.simulations.numbering import LOG_ROW, Kind, Logged, read_log
+from cubelake.catalog.simulations.numbering import LOG_ROW, ChangeKind, Logged, read_log
 from cubelake.catalog.state.stream import EXPIRED, Hiding, Stream
-from cubelake.catalog.state.tables import Simulation, Tables
+from cubelake.catalog.state.tables import SimulationRow, Tables
 from cubelake.model.arrays import Ints
 from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import Moment, Moments, time_key
@@ -43,7 +43,7 @@ def step_key(stream: Stream, sequence: int) -> dict[str, str]:
     return shared | time_key(stream.axes, *stream.moment(sequence))
 
 
-def read(tables: Tables, simulation: Simulation, after: int, limit: int) -> list[Change]:
+def read(tables: Tables, simulation: SimulationRow, after: int, limit: int) -> list[Change]:
     last = min(simulation.last, after + limit)
     logged, source = read_log(tables, simulation, after + 1, last), {"source": simulation.name}
     return [
@@ -58,9 +58,9 @@ def _change(tables: Tables, number: int, logged: Logged) -> Change:
     kind, stream, sequence = logged
     key, moment = step_key(stream, sequence), stream.moment(sequence)
     expired, hidden = stream.expiry(sequence) == EXPIRED, stream.is_hidden(None, sequence)
-    if kind != Kind.WITHDRAWAL:
-        name: Literal["step", "backfill"] = "step" if kind == Kind.STEP else "backfill"
-        adds = kind == Kind.ADDITION
+    if kind != ChangeKind.WITHDRAWAL:
+        name: Literal["step", "backfill"] = "step" if kind == ChangeKind.STEP else "backfill"
+        adds = kind == ChangeKind.ADDITION
         return Change(number, name, key, moment, expired, hidden, adds, None, stream, sequence)
     hiding = next(one for one in reversed(stream.hidings) if one.has_step(sequence))
     if hiding.variables:
@@ -82,7 +82,9 @@ def _change(tables: Tables, number: int, logged: Logged) -> Change:
     )
 
 
-def standing(tables: Tables, simulation: Simulation, after: int) -> tuple[dict[str, Ints], Moments]:
+def standing(
+    tables: Tables, simulation: SimulationRow, after: int
+) -> tuple[dict[str, Ints], Moments]:
     """By stream, the steps that the first changes leave. Also the moments withdrawn after those."""
     parts: dict[str, list[Ints]] = {}
     later: list[Moment] = []
@@ -90,7 +92,7 @@ def standing(tables: Tables, simulation: Simulation, after: int) -> tuple[dict[s
         if not (stream := tables.streams.get(simulation.streams[place])):
             continue
         steps, heard = np.arange(first, first + count), max(after + 1 - start, 0)
-        if kind != Kind.WITHDRAWAL:
+        if kind != ChangeKind.WITHDRAWAL:
             parts.setdefault(stream.name, []).append(steps[:heard])
             continue
         later += stream.moments(steps[heard:]).pairs()

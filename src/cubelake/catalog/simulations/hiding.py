@@ -11,7 +11,7 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.records import Restart, Selection, Withdraw
+from cubelake.catalog.records import FieldSelection, Restart, Withdraw
 from cubelake.catalog.simulations import numbering as simulations
 from cubelake.catalog.simulations import stamps
 from cubelake.catalog.state.indexed import State
@@ -70,7 +70,7 @@ def apply_restart(state: State, restart: Restart) -> bool:
         if len(steps):
             numbers, axes = stream.roster.variables.tolist(), stream.axes
             among = [n for n in numbers if is_among(restart, state.tables.variables[n].variable)]
-            selections.append(Selection(stream.name, ranges_of(steps), frozenset(among)))
+            selections.append(FieldSelection(stream.name, ranges_of(steps), frozenset(among)))
     reason = f"restarted at {restart.site} from {key_text(time_key(axes, *restart.start))}"
     replaced = _hide(state, selections, "superseded", reason)
     restart = replace(restart, entry=restart.entry or state.index)
@@ -105,12 +105,15 @@ def cadences(variables: Iterable[int], streams: Iterable[Stream]) -> dict[int, b
 
 
 def _hide(
-    state: State, selections: list[Selection], kind: Literal["withdrawn", "superseded"], reason: str
+    state: State,
+    selections: list[FieldSelection],
+    kind: Literal["withdrawn", "superseded"],
+    reason: str,
 ) -> Moment | None:
     """Returns the latest step that lost a field."""
     hidden: defaultdict[str, list[tuple[Stream, Ints]]] = defaultdict(list)
     touched: set[int] = set()
-    by_stream: defaultdict[str, list[Selection]] = defaultdict(list)
+    by_stream: defaultdict[str, list[FieldSelection]] = defaultdict(list)
     for selection in selections:
         by_stream[selection.stream].append(selection)
     for name, own in by_stream.items():
@@ -129,7 +132,7 @@ def _hide(
     return max(ends, default=None)
 
 
-def _hidings(stream: Stream, selections: list[Selection], blank: Hiding) -> tuple[Hiding, ...]:
+def _hidings(stream: Stream, selections: list[FieldSelection], blank: Hiding) -> tuple[Hiding, ...]:
     """Only of fields that could be read. Steps with none left get one that names no variables."""
     everything, none = stream.roster.variables.tolist(), np.zeros(0, np.int64)
     partial = []

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import Simulation, Tables
+from cubelake.catalog.state.tables import SimulationRow, Tables
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints
 from cubelake.model.field import GRID_FILE_KEY, Variable
@@ -29,7 +29,7 @@ ALL_TIME = (-math.inf, 0), (math.inf, 0)
 _SIDE_STREAM = re.compile(r"(.+)\.side[1-9][0-9]*", re.DOTALL)
 
 
-class Kind(IntEnum):
+class ChangeKind(IntEnum):
     STEP = 0  # later than every other
     BACKFILL = 1
     ADDITION = 2  # of variables to a step that was there
@@ -37,7 +37,7 @@ class Kind(IntEnum):
 
 
 class Logged(NamedTuple):
-    kind: Kind
+    kind: ChangeKind
     stream: Stream
     sequence: int
 
@@ -46,18 +46,18 @@ def side_stream_name(simulation: str, number: int) -> str:
     return f"{simulation}.side{number}"
 
 
-def streams_of(tables: Tables, simulation: Simulation) -> list[Stream]:
+def streams_of(tables: Tables, simulation: SimulationRow) -> list[Stream]:
     return [tables.streams[name] for name in simulation.streams if name]
 
 
-def is_sealed(tables: Tables, simulation: Simulation) -> bool:
+def is_sealed(tables: Tables, simulation: SimulationRow) -> bool:
     return any(stream.sealed for stream in streams_of(tables, simulation))
 
 
-def of_one_stream(stream: Stream) -> Simulation:
+def of_one_stream(stream: Stream) -> SimulationRow:
     """As format 1 has it, where each stream is followed by itself."""
-    log = np.array([(1, stream.last, 0, 1, Kind.STEP)], LOG_ROW).tobytes()
-    return Simulation(stream.name, (stream.name,), stream.last, stream.ends, log)
+    log = np.array([(1, stream.last, 0, 1, ChangeKind.STEP)], LOG_ROW).tobytes()
+    return SimulationRow(stream.name, (stream.name,), stream.last, stream.ends, log)
 
 
 def owner_of(tables: Tables, stream: str) -> str:
@@ -70,7 +70,7 @@ def owner_of(tables: Tables, stream: str) -> str:
 def enter(state: State, stream: Stream, numbers_used: int = 0) -> None:
     """A stream that is new, or new to format 2."""
     stream.simulation = name = owner_of(state.tables, stream.name)
-    simulation = state.tables.simulations.get(name) or Simulation(name, last=numbers_used)
+    simulation = state.tables.simulations.get(name) or SimulationRow(name, last=numbers_used)
     state.put_simulation(name, replace(simulation, streams=(*simulation.streams, stream.name)))
 
 
@@ -91,7 +91,7 @@ def begin(state: State) -> None:
         learn_names(state, stream, samples[stream.roster])
         enter(state, stream)
         simulation = tables.simulations[stream.simulation]
-        kind = Kind.BACKFILL if simulation.last else Kind.STEP
+        kind = ChangeKind.BACKFILL if simulation.last else ChangeKind.STEP
         row = (simulation.last + 1, stream.last, len(simulation.streams) - 1, 1, kind)
         grown = replace(
             simulation,
@@ -113,10 +113,10 @@ def log_saved(state: State, name: str, steps: list[tuple[Moment, Stream, int]]) 
     siblings = _reaching(streams_of(state.tables, simulation), steps[0][0], steps[-1][0])
     for moment, stream, sequence in steps:
         if head is None or moment > head:
-            head, kind = moment, Kind.STEP
+            head, kind = moment, ChangeKind.STEP
         else:
             others = (other for other in siblings if other is not stream)
-            kind = Kind.ADDITION if has_step(others, moment) else Kind.BACKFILL
+            kind = ChangeKind.ADDITION if has_step(others, moment) else ChangeKind.BACKFILL
         changes.append(Logged(kind, stream, sequence))
     state.put_simulation(name, replace(_with_changes(simulation, changes), head=head))
 
@@ -128,7 +128,7 @@ def log_hidden(state: State, name: str, steps: list[tuple[Stream, Ints]]) -> Non
     for stream, sequences in steps:
         pairs = zip(stream.moments(sequences).pairs(), sequences.tolist(), strict=True)
         for moment, sequence in pairs:
-            by_moment.setdefault(moment, Logged(Kind.WITHDRAWAL, stream, sequence))
+            by_moment.setdefault(moment, Logged(ChangeKind.WITHDRAWAL, stream, sequence))
     if not is_sealed(state.tables, simulation):
         simulation = _with_changes(simulation, [by_moment[one] for one in sorted(by_moment)])
     head = latest_step(streams_of(state.tables, simulation), *ALL_TIME)
@@ -173,22 +173,22 @@ def share_expiry(state: State, stream: Stream, sequences: Ints) -> None:
             state.note_change(other)
 
 
-def read_log(tables: Tables, simulation: Simulation, first: int, last: int) -> dict[int, Logged]:
+def read_log(tables: Tables, simulation: SimulationRow, first: int, last: int) -> dict[int, Logged]:
     """By number. Those of forgotten streams are left out."""
     rows, changes = np.frombuffer(simulation.log, LOG_ROW), {}
     rows = rows[(rows["number"] <= last) & (rows["number"] + rows["count"] > first)]
     for start, count, place, sequence, kind in rows.tolist():
         if stream := tables.streams.get(simulation.streams[place]):
             for number in range(max(first, start), min(last + 1, start + count)):
-                changes[number] = Logged(Kind(kind), stream, sequence + number - start)
+                changes[number] = Logged(ChangeKind(kind), stream, sequence + number - start)
     return changes
 
 
-def numbers_of(simulation: Simulation, stream: str, sequences: Ints) -> Ints:
+def numbers_of(simulation: SimulationRow, stream: str, sequences: Ints) -> Ints:
     """The changes that saved these steps of one of its streams."""
     rows = np.frombuffer(simulation.log, LOG_ROW)
     place = simulation.streams.index(stream)
-    rows = rows[(rows["place"] == place) & (rows["kind"] != Kind.WITHDRAWAL)]
+    rows = rows[(rows["place"] == place) & (rows["kind"] != ChangeKind.WITHDRAWAL)]
     rows = rows[np.searchsorted(rows["sequence"], sequences, "right") - 1]
     return rows["number"] + sequences - rows["sequence"]
 
@@ -199,7 +199,7 @@ def _reaching(
     return [stream for stream in streams if stream.begins <= last and first <= stream.ends]
 
 
-def _with_changes(simulation: Simulation, changes: list[Logged]) -> Simulation:
+def _with_changes(simulation: SimulationRow, changes: list[Logged]) -> SimulationRow:
     kept = simulation.log[: -LOG_ROW.itemsize]
     rows = [*map(list, np.frombuffer(simulation.log, LOG_ROW, offset=len(kept)).tolist())]
     places = {name: place for place, name in enumerate(simulation.streams)}

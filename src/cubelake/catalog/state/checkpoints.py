@@ -16,7 +16,7 @@ from cubelake.catalog.state.tables import Known, Span, Tables, Volume
 T = TypeVar("T")
 
 
-class Sections(msgspec.Struct, forbid_unknown_fields=True):
+class PackedTables(msgspec.Struct, forbid_unknown_fields=True):
     """Each section is a compressed list."""
 
     rest: bytes
@@ -36,7 +36,7 @@ def pack(tables: Tables) -> bytes:
         return [compress(encoder.encode(some), tables.format) for some in lists]
 
     rest = replace(tables, variables=[], volumes={}, streams={})
-    sections = Sections(
+    sections = PackedTables(
         rest=compress(encoder.encode(rest), tables.format),
         variables=cut(tables.variables, 256),
         volumes=cut(tables.volumes.items(), 512),
@@ -48,7 +48,7 @@ def pack(tables: Tables) -> bytes:
 
 def unpack(packed: bytes) -> Tables:
     """Texts that repeat are made one object, which more than halves the memory."""
-    sections = msgspec.msgpack.decode(packed, type=Sections)
+    sections = msgspec.msgpack.decode(packed, type=PackedTables)
     rosters = [Roster.of(one) for one in _join(sections.rosters, list[bytes])]
     tables = msgspec.msgpack.decode(decompress(sections.rest), type=Tables)
     streams = _join(sections.streams, list[Stream], dec_hook=lambda _, place: rosters[place])

@@ -11,15 +11,15 @@ from msgspec.structs import replace
 from cubelake.catalog.eras import Mark, contradicts, mark_at
 from cubelake.catalog.records import STAGED_FIELD
 from cubelake.catalog.state import checkpoints
+from cubelake.catalog.state.extents import AT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
 from cubelake.catalog.state.ranking import Ranking
 from cubelake.catalog.state.roster import Roster
-from cubelake.catalog.state.runs import AT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
 from cubelake.catalog.state.stream import EXPIRED, Stream
-from cubelake.catalog.state.tables import Restarted, Simulation, Tables, Volume, Writer
+from cubelake.catalog.state.tables import Restarted, SimulationRow, Tables, Volume, Writer
 from cubelake.model.arrays import Ints, ramps
 from cubelake.model.field import Identity, Variable
 from cubelake.model.moments import Moment
-from cubelake.model.pieces import Address, gather, table_of
+from cubelake.model.slices import Address, gather, table_of
 from cubelake.node.calls import Vitals, digest_volumes
 from cubelake.query import VariableIndex
 
@@ -147,7 +147,7 @@ class State:
         self._key_pairs.clear()
         return [variable for variable in variables if not self.streams_of[variable]]
 
-    def put_simulation(self, name: str, simulation: Simulation | None) -> None:
+    def put_simulation(self, name: str, simulation: SimulationRow | None) -> None:
         """None forgets it."""
         before = self.tables.simulations.get(name)
         was, now = (one and (one.project, one.published) for one in (before, simulation))
@@ -158,7 +158,9 @@ class State:
         else:
             del self.tables.simulations[name]
 
-    def _index_project(self, name: str, before: Simulation | None, now: Simulation | None) -> None:
+    def _index_project(
+        self, name: str, before: SimulationRow | None, now: SimulationRow | None
+    ) -> None:
         self.scoped, self.projects_changed = {}, self.index
         for index in self.by_project, self.unpublished:
             if before and before.project in index:
@@ -248,22 +250,22 @@ class State:
         )
 
     def contents(self, number: int, *, staged: bool = True) -> tuple[Ints, Ints]:
-        """The pieces of a volume that must be kept, and those that have expired."""
+        """The slices of a volume that must be kept, and those that have expired."""
         kept, expired = [np.zeros((2, 0), np.int64)], [np.zeros((2, 0), np.int64)]
         for name, first, last in self.tables.volumes[number].spans:
             stream = self.tables.streams[name]
-            runs, tracks = stream.runs_around(first, last)
-            own = runs[:, IN_VOLUME] == number
-            runs = np.repeat(runs[own], stream.roster.sizes[tracks[own]], axis=0)
-            runs[:, IN_COLUMN] += stream.roster.columns_on(tracks[own])
-            places = np.repeat(runs.T[[IN_COLUMN, AT]], runs[:, LENGTH], axis=1)
-            places[1] += ramps(runs[:, LENGTH])
-            live = stream.are_live(sequences_of(runs))
+            extents, tracks = stream.extents_around(first, last)
+            own = extents[:, IN_VOLUME] == number
+            extents = np.repeat(extents[own], stream.roster.sizes[tracks[own]], axis=0)
+            extents[:, IN_COLUMN] += stream.roster.columns_on(tracks[own])
+            places = np.repeat(extents.T[[IN_COLUMN, AT]], extents[:, LENGTH], axis=1)
+            places[1] += ramps(extents[:, LENGTH])
+            live = stream.are_live(sequences_of(extents))
             kept.append(places[:, live])
             expired.append(places[:, ~live])
         if staged:
             kept.append(self.staged_in(number).T)
-        return _pieces(number, kept), _pieces(number, expired)
+        return _slices(number, kept), _slices(number, expired)
 
     def staged_in(self, number: int) -> Ints:
         """The column and position of each field that a volume holds of an unfinished step."""
@@ -330,7 +332,7 @@ def _holders(volume: Volume | None) -> set[str]:
     return set(volume.disks if volume else ())
 
 
-def _pieces(volume: int, places: list[Ints]) -> Ints:
+def _slices(volume: int, places: list[Ints]) -> Ints:
     columns, positions = np.concatenate(places, axis=1)
     if not len(columns):
         return table_of(b"")

@@ -12,22 +12,22 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.catalog.state.roster import NO_TRACK, Roster
-from cubelake.catalog.state.runs import (
+from cubelake.catalog.state.extents import (
+    EXTENT,
     FIRST,
     IN_COLUMN,
     IN_VOLUME,
-    RUN,
-    add_run,
+    add_extent,
     around,
     begun_by,
     count_held,
     sequences_of,
     without_volume,
 )
+from cubelake.catalog.state.roster import NO_TRACK, Roster
 from cubelake.model.arrays import Ints, ramps
 from cubelake.model.moments import Moment, Moments
-from cubelake.model.pieces import Address, table_of
+from cubelake.model.slices import Address, table_of
 
 # A stretch of evenly spaced steps, from the sequence `first` on: as an array, and one at a time.
 STRETCH_ROW = np.dtype(
@@ -35,7 +35,7 @@ STRETCH_ROW = np.dtype(
 )
 STRETCH = struct.Struct("<5q")
 EXPIRED = 0.0
-SHORT_TRACK = 16 * RUN.size  # quicker to take whole than to search
+SHORT_TRACK = 16 * EXTENT.size  # quicker to take whole than to search
 
 
 Ranges = tuple[tuple[int, int], ...]  # of sequences: first and last, ascending
@@ -73,7 +73,7 @@ class Hiding(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
 class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     """Variables that are written together share a track, and differ only by their column.
 
-    A field's column is that of its run plus that of its variable. Members are replaced and never
+    A field's column is that of its extent plus that of its variable. Members are replaced and never
     changed in place, so a shallow copy is a snapshot.
     """
 
@@ -133,8 +133,8 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         """Those of the ascending sequences that have the variable."""
         if not (len(among) and (seat := self.roster.seat(variable))):
             return among[:0]
-        runs = table_of(around(self.tracks[seat[0]], int(among[0]), int(among[-1])))
-        return among[np.isin(among, sequences_of(runs))]
+        extents = table_of(around(self.tracks[seat[0]], int(among[0]), int(among[-1])))
+        return among[np.isin(among, sequences_of(extents))]
 
     def unhidden(self, variable: int | None, sequences: Ints) -> Ints:
         for hiding in self.hidings:
@@ -190,15 +190,15 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         found = begun_by(self.tracks[seat[0]], sequence) if seat else 0
         if not (seat and found):
             return None
-        run = RUN.unpack_from(self.tracks[seat[0]], (found - 1) * RUN.size)
-        first, length, spacing, volume, column, at = run
+        extent = EXTENT.unpack_from(self.tracks[seat[0]], (found - 1) * EXTENT.size)
+        first, length, spacing, volume, column, at = extent
         steps, rest = divmod(sequence - first, spacing)
         return None if rest or steps >= length else (volume, column + seat[1], at + steps)
 
-    def runs_around(self, first: int, last: int) -> tuple[Ints, Ints]:
-        """All the runs that hold any of these steps, and perhaps more; and the track of each."""
+    def extents_around(self, first: int, last: int) -> tuple[Ints, Ints]:
+        """All the extents that hold any of these steps, and perhaps more; and the track of each."""
         parts = [t if len(t) <= SHORT_TRACK else around(t, first, last) for t in self.tracks]
-        counts = np.fromiter(map(len, parts), np.int64, len(parts)) // RUN.size
+        counts = np.fromiter(map(len, parts), np.int64, len(parts)) // EXTENT.size
         return table_of(b"".join(parts)), np.repeat(np.arange(len(parts)), counts)
 
     def expiry(self, sequence: int) -> float:
@@ -233,15 +233,15 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         self.expiries += np.array(expires, "<f8").tobytes()
         self.next_expiry = min(self.next_expiry, *expires)
 
-    def add_runs(self, variables: Ints, runs: Ints) -> list[int]:
-        """Each run is of that variable. Returns the variables that are new to the stream."""
+    def add_extents(self, variables: Ints, extents: Ints) -> list[int]:
+        """Each extent is of that variable. Returns the variables that are new to the stream."""
         order = np.argsort(variables, kind="stable")
         bounds = np.flatnonzero(np.diff(variables[order], prepend=-1, append=-1))
-        runs, distinct = runs[order], variables[order[bounds[:-1]]]
-        seating, seats = self.roster.seating(distinct, runs[bounds[:-1], IN_COLUMN])
+        extents, distinct = extents[order], variables[order[bounds[:-1]]]
+        seating, seats = self.roster.seating(distinct, extents[bounds[:-1], IN_COLUMN])
         _, were_on, columns = seating[:, seats]
-        runs[:, IN_COLUMN] -= np.repeat(columns, np.diff(bounds))
-        packed, ends = runs.tobytes(), (bounds * RUN.size).tolist()
+        extents[:, IN_COLUMN] -= np.repeat(columns, np.diff(bounds))
+        packed, ends = extents.tobytes(), (bounds * EXTENT.size).tolist()
         alike: defaultdict[tuple[int, bytes], list[int]] = defaultdict(list)
         for at, (seat, track) in enumerate(zip(seats.tolist(), were_on.tolist(), strict=True)):
             alike[track, packed[ends[at] : ends[at + 1]]].append(seat)
@@ -256,8 +256,8 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
                 members = []
             if members:
                 seating[1, members] = track = len(tracks) - 1
-            for run in RUN.iter_unpack(added):
-                tracks[track] = add_run(tracks[track], run)
+            for extent in EXTENT.iter_unpack(added):
+                tracks[track] = add_extent(tracks[track], extent)
         if len(tracks) > len(self.tracks):
             self.roster = Roster.of(seating.tobytes())
         self.tracks = tuple(tracks)
@@ -277,23 +277,23 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         expiries[due] = EXPIRED
         sequences = due + self.first_kept
         self._set_expiries(expiries)
-        runs, tracks = self.runs_around(int(sequences[0]), int(sequences[-1]))
-        counts = count_held(runs, sequences)
+        extents, tracks = self.extents_around(int(sequences[0]), int(sequences[-1]))
+        counts = count_held(extents, sequences)
         left = self.live_fields - int(counts @ self.roster.sizes[tracks])
         self.live_fields, self.live_bytes = left, self.live_bytes * left // self.live_fields
-        return runs[counts > 0, IN_VOLUME].tolist()
+        return extents[counts > 0, IN_VOLUME].tolist()
 
     def volumes_with_expired_steps(self) -> set[int]:
         """Those not yet dropped. In a rolling stream, that is the few where expiry has got to."""
         gaps = np.flatnonzero(self.expiry_array() == EXPIRED) + self.first_kept
-        runs, _ = self.runs_around(1, int(gaps.max(initial=self.first_kept - 1)))
-        spent = (runs[:, FIRST] < self.first_kept) | (count_held(runs, gaps) > 0)
-        return set(runs[spent, IN_VOLUME].tolist()) - {0}
+        extents, _ = self.extents_around(1, int(gaps.max(initial=self.first_kept - 1)))
+        spent = (extents[:, FIRST] < self.first_kept) | (count_held(extents, gaps) > 0)
+        return set(extents[spent, IN_VOLUME].tolist()) - {0}
 
     def forget_volume(self, volume: int, first: int, last: int) -> None:
-        runs, on_tracks = self.runs_around(first, last)
+        extents, on_tracks = self.extents_around(first, last)
         tracks = list(self.tracks)
-        for track in set(on_tracks[runs[:, IN_VOLUME] == volume].tolist()):
+        for track in set(on_tracks[extents[:, IN_VOLUME] == volume].tolist()):
             tracks[track] = without_volume(tracks[track], volume)
         self.tracks = tuple(tracks)
 

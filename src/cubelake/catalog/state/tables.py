@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Era
-from cubelake.catalog.records import Restart, Stage
+from cubelake.catalog.records import Restart, StagePart
 from cubelake.catalog.state.stream import Stream
 from cubelake.membership.register import Enrolled
 from cubelake.model.field import GridSpec, Variable
@@ -58,10 +58,10 @@ class Known(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkno
 
 class Staged(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     begun: float
-    parts: dict[int, Stage]
+    parts: dict[int, StagePart]
 
 
-class Simulation(
+class SimulationRow(
     msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True
 ):
     """All that the site has saved under one name. See simulations.py."""
@@ -97,7 +97,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     reshaped: dict[int, int] = {}  # by page of variables: the last entry worth telling other sites
     grids: dict[str, GridSpec] = {}
     streams: dict[str, Stream] = {}
-    simulations: dict[str, Simulation] = {}
+    simulations: dict[str, SimulationRow] = {}
     restarts: list[Restarted] = []  # of every site
     writers: dict[tuple[str, str], None] = {}  # the latest default names and sites of NoteWriter
     rivals: dict[tuple[str, str], bytes] = {}  # packed moments, by default name and site

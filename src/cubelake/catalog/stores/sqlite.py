@@ -46,13 +46,13 @@ Work = Callable[[sqlite3.Connection], T]
 class SqliteStore(LogStore):
     guards_against_rollback = False  # the file may be an old copy
 
-    def __init__(self, path: Path, *, patience: float = 4.0) -> None:
-        """`patience` is how many seconds a call waits for another process's lock."""
+    def __init__(self, path: Path, *, time_limit: float = 4.0) -> None:
+        """`time_limit` is how many seconds a call waits for another process's lock."""
         self._path = path
-        self._writer = _Worker(path, "BEGIN IMMEDIATE", patience)
+        self._writer = _Worker(path, "BEGIN IMMEDIATE", time_limit)
         # Unsynced: after a power loss, each gateway first commits any entry that was decided.
-        self._committer = _Worker(path, "BEGIN IMMEDIATE", patience, synced=False)
-        self._reader = _Worker(path, "BEGIN", patience)
+        self._committer = _Worker(path, "BEGIN IMMEDIATE", time_limit, synced=False)
+        self._reader = _Worker(path, "BEGIN", time_limit)
         self._glance = _Handle(path)  # on the event loop: reads one row and never waits
 
     def glance(self) -> Page | None:
@@ -254,10 +254,10 @@ class _Handle:
 class _Worker:
     """A thread with its own connection, which runs each piece of work as one transaction."""
 
-    def __init__(self, path: Path, begin: str, patience: float, *, synced: bool = True) -> None:
+    def __init__(self, path: Path, begin: str, time_limit: float, *, synced: bool = True) -> None:
         self._path = path
         self._begin = begin
-        self._patience = patience
+        self._time_limit = time_limit
         self._handle = _Handle(path, synced)
         self._thread = runtime().thread_pool(1, "catalog")
         self._closed = False
@@ -267,7 +267,7 @@ class _Worker:
         if self._closed:
             raise Unavailable(f"the catalog {self._path} is closed")
         # Counted from now, so that calls queued behind a stuck one do not each wait in turn.
-        deadline = runtime().monotonic() + self._patience
+        deadline = runtime().monotonic() + self._time_limit
         return await asyncio.wrap_future(self._thread.submit(self._persist, work, deadline))
 
     async def close(self) -> None:

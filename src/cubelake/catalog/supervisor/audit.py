@@ -7,7 +7,7 @@ import xxhash
 
 from cubelake.catalog.stores.etcd import layout
 from cubelake.catalog.stores.etcd.client import EtcdClient
-from cubelake.catalog.stores.etcd.wire import Json, Pair, RangeReply, Reply, logged_read
+from cubelake.catalog.stores.etcd.wire import EtcdReply, Json, Pair, RangeReply, logged_read
 from cubelake.errors import Unavailable
 
 EVERYTHING = b"\0"  # as a range's end, and the lowest key
@@ -16,7 +16,7 @@ EVERYTHING = b"\0"  # as a range's end, and the lowest key
 async def holds_damaged_values(client: EtcdClient, url: str) -> bool:
     spans = [
         (EVERYTHING, layout.ENTRIES, layout.CHUNKS_A_CALL),
-        (layout.ENTRIES, EVERYTHING, layout.PIECES_A_CALL),
+        (layout.ENTRIES, EVERYTHING, layout.SLICES_A_CALL),
     ]
     for start, end, limit in spans:
         async for pair in _scan(client, url, start, {"range_end": end, "limit": limit}):
@@ -27,12 +27,12 @@ async def holds_damaged_values(client: EtcdClient, url: str) -> bool:
 
 async def is_odd_one_out(client: EtcdClient, url: str, other_urls: list[str]) -> bool:
     """Whether its keys and their revisions differ from those of every member that answers."""
-    revision = (await client.call_member(url, "kv/txn", logged_read(), Reply)).header.revision
+    revision = (await client.call_member(url, "kv/txn", logged_read(), EtcdReply)).header.revision
     own = await _digest(client, url, revision)
     differs = False
     for other in other_urls:
         with contextlib.suppress(Unavailable):
-            await client.call_member(other, "kv/txn", logged_read(), Reply)  # let it catch up
+            await client.call_member(other, "kv/txn", logged_read(), EtcdReply)  # let it catch up
             if await _digest(client, other, revision) == own:
                 return False
             differs = True

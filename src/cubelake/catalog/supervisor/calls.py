@@ -18,7 +18,7 @@ class Status(msgspec.Struct):
     note: str  # for operators: what it last did, or waits for
 
 
-class Survey(msgspec.Struct):
+class DirectoryState(msgspec.Struct):
     """A halted member's directory."""
 
     turn: str  # lapses as soon as the member does anything else
@@ -30,7 +30,7 @@ class GetStatus(Call[Status]):
     pass
 
 
-class Halt(Call[Survey]):
+class Halt(Call[DirectoryState]):
     pass
 
 

@@ -14,7 +14,7 @@ RAN_WITH = "ran-with"
 ROOM_NEEDED = 80 << 20  # etcd sets aside 64 MB for its next log segment as it starts
 
 
-class Directory:
+class DataDirectory:
     def __init__(self, folder: Path, member_name: str) -> None:
         self.folder = folder
         # Named for the member, so that a copy of another member's folder counts as empty.

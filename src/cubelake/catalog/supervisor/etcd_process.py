@@ -17,7 +17,7 @@ from typing import IO
 from msgspec.structs import replace
 
 from cubelake.catalog.stores.etcd.client import derive_credential, member_url
-from cubelake.catalog.supervisor.directory import Directory
+from cubelake.catalog.supervisor.directory import DataDirectory
 from cubelake.config import LakeConfig, MemberConfig
 from cubelake.errors import BadRequest
 from cubelake.host.files import write_private
@@ -76,7 +76,7 @@ async def _until_exit(pid: int) -> None:
 
 class EtcdProcess:
     def __init__(
-        self, config: LakeConfig, site: str, member: MemberConfig, directory: Directory
+        self, config: LakeConfig, site: str, member: MemberConfig, directory: DataDirectory
     ) -> None:
         self._config, self._site, self._member = config, site, member
         self._directory = directory
@@ -211,7 +211,7 @@ class EtcdProcess:
             tokens = f"jwt,sign-method=HS256,priv-key={key},ttl=720h"  # outlasts a wrong clock
             # The password is 256 random bits, so slow hashing would add nothing.
             return {"auth-token": tokens, "bcrypt-cost": 4}
-        files = tls.Credentials.of(self._config.tls.folder, self._member.name)
+        files = tls.TlsFiles.of(self._config.tls.folder, self._member.name)
         flags = {
             "cert-file": files.certificate,
             "key-file": files.key,

@@ -10,8 +10,8 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from cubelake.catalog.supervisor import audit
-from cubelake.catalog.supervisor.calls import Phase, Status, Survey
-from cubelake.catalog.supervisor.directory import Directory
+from cubelake.catalog.supervisor.calls import DirectoryState, Phase, Status
+from cubelake.catalog.supervisor.directory import DataDirectory
 from cubelake.catalog.supervisor.etcd_process import EtcdProcess
 from cubelake.catalog.supervisor.membership import Membership
 from cubelake.catalog.supervisor.raft_log import read_raft_log
@@ -48,7 +48,7 @@ class Member:
         self.membership = Membership(config, site, me)
         self._members = config.sites[site].members
         self._others = others
-        self._directory = Directory(Path(me.data), me.name)
+        self._directory = DataDirectory(Path(me.data), me.name)
         self._etcd = EtcdProcess(config, site, me, self._directory)
         self._background = Background()
         self._phase: Phase = "waiting"
@@ -75,13 +75,15 @@ class Member:
         self._etcd.signal(signal.SIGKILL)
         self._background.spawn(self._rejoin())
 
-    async def halt(self) -> Survey:
+    async def halt(self) -> DirectoryState:
         self.doubt()
         turn = self._turn
         await self._etcd.exited()
         found = await asyncio.to_thread(read_raft_log, self._directory.etcd)
         hindrance = self._hindrance if time.monotonic() < self._hindered_until else None
-        return Survey(turn, found, hindrance or await asyncio.to_thread(self._etcd.obstacle))
+        return DirectoryState(
+            turn, found, hindrance or await asyncio.to_thread(self._etcd.obstacle)
+        )
 
     def resume(self, turn: str) -> None:
         self._check(turn)

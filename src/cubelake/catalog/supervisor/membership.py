@@ -7,7 +7,7 @@ from functools import partial
 import msgspec
 
 from cubelake.catalog.stores.etcd.client import USER, EtcdClient, Refused, member_url
-from cubelake.catalog.stores.etcd.wire import Json, Reply, logged_read
+from cubelake.catalog.stores.etcd.wire import EtcdReply, Json, logged_read
 from cubelake.config import LakeConfig, MemberConfig
 from cubelake.errors import Unavailable
 
@@ -19,12 +19,12 @@ class _Listed(msgspec.Struct):
     peer_urls: list[str] = msgspec.field(name="peerURLs", default_factory=list)
 
 
-class _Roster(Reply):
+class _Roster(EtcdReply):
     member: _Listed | None = None  # the one just added
     members: list[_Listed] = []
 
 
-class _Standing(Reply):
+class _Standing(EtcdReply):
     leader: int = 0
     learner: bool = msgspec.field(name="isLearner", default=False)
 
@@ -41,7 +41,9 @@ class Membership:
     async def serves(self, url: str) -> bool:
         """Whether this member is part of a quorum now."""
         try:
-            await self.client.call_member(url, "kv/txn", logged_read(), Reply, timeout=PROBE_WAIT)
+            await self.client.call_member(
+                url, "kv/txn", logged_read(), EtcdReply, timeout=PROBE_WAIT
+            )
         except Unavailable:
             return False
         return True
@@ -62,10 +64,10 @@ class Membership:
         ]
         ask = partial(self.client.call_member, self.own_url, timeout=PROBE_WAIT, anonymous=True)
         with contextlib.suppress(Unavailable):
-            await ask("kv/range", {"key": b"any"}, Reply)  # refused if the work is done
+            await ask("kv/range", {"key": b"any"}, EtcdReply)  # refused if the work is done
             for path, body in steps:
                 with contextlib.suppress(Refused):  # another supervisor may have been first
-                    await ask(f"auth/{path}", body, Reply)
+                    await ask(f"auth/{path}", body, EtcdReply)
 
     async def enrol_as_learner(self, url: str) -> tuple[int, list[MemberConfig]]:
         """Retire this member's id for good. Gives the new one, and who is in the cluster now."""

@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from itertools import combinations
 
-from cubelake.catalog.supervisor.calls import Survey
+from cubelake.catalog.supervisor.calls import DirectoryState
 from cubelake.catalog.supervisor.raft_log import RaftLog
 
 
@@ -33,7 +33,7 @@ def majority(count: int) -> int:
 
 
 def make_plan(
-    surveys: Mapping[str, Survey], attempt: int = 0
+    surveys: Mapping[str, DirectoryState], attempt: int = 0
 ) -> ResumeCluster | FoundCluster | Wait:
     """Successive attempts try different partners, in case one hangs."""
     logs = _logs_of_one_cluster(surveys)
@@ -45,7 +45,7 @@ def make_plan(
     return FoundCluster(able)
 
 
-def _logs_of_one_cluster(surveys: Mapping[str, Survey]) -> dict[str, RaftLog]:
+def _logs_of_one_cluster(surveys: Mapping[str, DirectoryState]) -> dict[str, RaftLog]:
     """Those of the cluster that most members belong to. Terms mean nothing across clusters."""
     logs = {name: survey.log for name, survey in surveys.items() if survey.log}
     clusters = [log.cluster_id for log in logs.values()]

@@ -3,7 +3,7 @@
 from functools import partial
 from pathlib import Path
 
-from cubelake.catalog.supervisor.calls import Found, GetStatus, Halt, Resume, Status, Survey
+from cubelake.catalog.supervisor.calls import DirectoryState, Found, GetStatus, Halt, Resume, Status
 from cubelake.catalog.supervisor.coordinator import Coordinator, statuses
 from cubelake.catalog.supervisor.member import POLL, Member
 from cubelake.config import MemberConfig, load_config
@@ -31,7 +31,7 @@ async def serve(config_path: Path, name: str) -> None:
     async def status(call: GetStatus, body: memoryview) -> Status:
         return member.status()
 
-    async def halt(call: Halt, body: memoryview) -> Survey:
+    async def halt(call: Halt, body: memoryview) -> DirectoryState:
         return await member.halt()
 
     async def resume(call: Resume, body: memoryview) -> None:

@@ -5,7 +5,7 @@ import msgspec
 from cubelake.catalog.stores.etcd.client import EtcdClient
 from cubelake.catalog.stores.etcd.layout import CHUNKS, UPLOADS
 from cubelake.catalog.stores.etcd.wire import (
-    Reply,
+    EtcdReply,
     TxnReply,
     changed_at,
     delete,
@@ -19,7 +19,7 @@ from cubelake.catalog.supervisor.etcd_process import QUOTA_BYTES
 SPARE_BYTES = 256 << 20  # free pages are reused, so room for two checkpoints is left alone
 
 
-class _Sizes(Reply):
+class _Sizes(EtcdReply):
     file: int = msgspec.field(name="dbSize", default=0)
     used: int = msgspec.field(name="dbSizeInUse", default=0)
     errors: list[str] = []
@@ -40,7 +40,7 @@ class Upkeep:
             sweep = txn(
                 [changed_at(key, revision)], [delete(key), delete(chunks, prefix_end(chunks))]
             )
-            await self._client.call_member(self._url, "kv/txn", sweep, Reply)
+            await self._client.call_member(self._url, "kv/txn", sweep, EtcdReply)
 
     async def reclaim_space(self) -> None:
         ask = self._client.call_member
@@ -48,12 +48,14 @@ class Upkeep:
         if sizes.file - sizes.used > max(sizes.used, self._spare_bytes) or (
             sizes.file > QUOTA_BYTES * 0.9 and sizes.file - sizes.used > self._spare_bytes
         ):
-            await ask(self._url, "maintenance/defragment", {}, Reply, timeout=120)
+            await ask(self._url, "maintenance/defragment", {}, EtcdReply, timeout=120)
         elif sizes.errors and sizes.file < QUOTA_BYTES * 0.9:
             # The alarm outlives its cause, and even the member that raised it.
             for alarm in (await ask(self._url, "maintenance/alarm", {}, _Alarms)).alarms:
-                await ask(self._url, "maintenance/alarm", {"action": "DEACTIVATE", **alarm}, Reply)
+                await ask(
+                    self._url, "maintenance/alarm", {"action": "DEACTIVATE", **alarm}, EtcdReply
+                )
 
 
-class _Alarms(Reply):
+class _Alarms(EtcdReply):
     alarms: list[dict[str, str]] = []

@@ -21,7 +21,7 @@ as_of_option = click.option("--as-of", metavar="SNAPSHOT", help="Read the lake a
 join_option = click.option("--join", metavar="KEY", help="Make one series of its listed values.")
 
 
-class Destination(click.Path):
+class OutputPath(click.Path):
     """Checked before the request is sent, so that no long wait ends in a mistyped name."""
 
     def __init__(self, *suffixes: str) -> None:
@@ -45,13 +45,13 @@ class Destination(click.Path):
 @click.option(
     "-o",
     "--output",
-    type=Destination(".nc", ".csv", ".parquet", ".zarr", ".json"),
+    type=OutputPath(".nc", ".csv", ".parquet", ".zarr", ".json"),
     help="A .nc, .csv, .parquet, .zarr or .json file.",
 )
 @click.option("--feature", metavar="FILE", help="GeoJSON, GeoPackage, shapefile or station CSV.")
 @click.option("--reduce", metavar="HOW", help="Such as area-mean, or area-mean/monthly-sum.")
 @click.option("--cost", is_flag=True, help="Only say what the request would take.")
-@click.option("--plot", type=Destination(".png", ".svg", ".pdf"), help="Draw a series or a map.")
+@click.option("--plot", type=OutputPath(".png", ".svg", ".pdf"), help="Draw a series or a map.")
 @as_of_option
 @join_option
 @partial_option
@@ -151,7 +151,7 @@ def _print_summary(result: "Result") -> None:
 @click.command()
 @lake_options
 @click.argument("request", callback=request_text)
-@click.option("-o", "--output", type=Destination(), required=True, help="The GRIB file to write.")
+@click.option("-o", "--output", type=OutputPath(), required=True, help="The GRIB file to write.")
 @as_of_option
 @join_option
 @partial_option

@@ -10,7 +10,7 @@ from cubelake.cli.display import counted, print_table, size_text, time_text
 from cubelake.config import NodeConfig, load_config
 from cubelake.errors import BadRequest
 from cubelake.node.calls import Cleanup, CleanupReport
-from cubelake.node.copies.volume import Volume
+from cubelake.node.copies.volume import VolumeCopy
 from cubelake.node.storage.disk import LAYOUT
 from cubelake.node.storage.removal import list_aside, sound_fields
 from cubelake.node.table import LENGTH
@@ -76,7 +76,7 @@ def _save_as_grib(root: Path, folder: Path) -> int:
     folder.mkdir(parents=True, exist_ok=True)
     saved = 0
     for source, kept in list_aside(root).items():
-        volume = Volume(source, kept.volume)
+        volume = VolumeCopy(source, kept.volume)
         with (folder / f"{source.name}.grib").open("wb") as file:
             for entries, records in sound_fields(volume, volume.entries()):
                 for length, record in zip(entries[:, LENGTH], records, strict=True):

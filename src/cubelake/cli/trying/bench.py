@@ -15,7 +15,7 @@ from cubelake.cli.options import Command, assignments, token_option
 
 if TYPE_CHECKING:
     from cubelake.bench.driving.target import Target
-    from cubelake.bench.figures.records import Run
+    from cubelake.bench.figures.records import Recording
 
 FILE = click.Path(dir_okay=False, path_type=Path)
 FOLDER = click.Path(file_okay=False, path_type=Path)
@@ -210,7 +210,7 @@ def _load(target: "Target | None", oracle_folder: Path, as_json: bool, **options
     _finish(report, render.loaded, as_json, missed=False)
 
 
-def _finish_run(run: "Run", window: float | None, as_json: bool) -> None:
+def _finish_run(run: "Recording", window: float | None, as_json: bool) -> None:
     from cubelake.bench.figures import render
     from cubelake.bench.figures.summary import summarise
 

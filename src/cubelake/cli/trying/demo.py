@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from cubelake.cli.data.extract import Destination
+from cubelake.cli.data.extract import OutputPath
 from cubelake.cli.trying.cluster import interrupt_on_termination, stay_up
 from cubelake.local import LocalCluster
 
@@ -17,7 +17,7 @@ from cubelake.local import LocalCluster
 @click.option("--years", type=click.IntRange(2, 100), default=30, show_default=True)
 @click.option(
     "--plot",
-    type=Destination(".png", ".svg", ".pdf"),
+    type=OutputPath(".png", ".svg", ".pdf"),
     default="cubelake-demo.png",
     show_default=True,
 )

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 
-from cubelake.client.export.table import Table
+from cubelake.client.export.table import RowTable
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 
@@ -27,14 +27,14 @@ _TYPES = {
 
 
 def to_frame(result: Extraction) -> "pandas.DataFrame":
-    table = Table(result)
+    table = RowTable(result)
     frame = pa.Table.from_batches(_batches(table, None), _schema(table)).to_pandas()
     frame.attrs = table.attributes
     return frame
 
 
 def write_parquet(result: Extraction, path: Path, progress: Progress | None) -> None:
-    table = Table(result)
+    table = RowTable(result)
     # pandas restores `attrs` from this key.
     metadata = table.attributes | {"PANDAS_ATTRS": msgspec.json.encode(table.attributes)}
     with pyarrow.parquet.ParquetWriter(path, _schema(table).with_metadata(metadata)) as writer:
@@ -50,11 +50,11 @@ def write_parquet(result: Extraction, path: Path, progress: Progress | None) -> 
             writer.write_table(pa.Table.from_batches(group))
 
 
-def _schema(table: Table) -> pa.Schema:
+def _schema(table: RowTable) -> pa.Schema:
     return pa.schema({name: _TYPES[kind] for name, kind in table.columns.items()})
 
 
-def _batches(table: Table, progress: Progress | None) -> Iterator[pa.RecordBatch]:
+def _batches(table: RowTable, progress: Progress | None) -> Iterator[pa.RecordBatch]:
     schema = _schema(table)
     for block in table.blocks(progress):
         count, width = block.by_value["value"].shape

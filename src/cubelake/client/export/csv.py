@@ -7,7 +7,7 @@ import numpy as np
 import orjson
 from numpy.typing import NDArray
 
-from cubelake.client.export.table import Block, Kind, Table
+from cubelake.client.export.table import Block, Kind, RowTable
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import natural
@@ -19,7 +19,7 @@ ROWS_AT_ONCE = 1024  # whose text stays in the processor's cache
 
 def write_csv(result: Extraction, path: Path, progress: Progress | None) -> None:
     """A partial result has two more columns, and ends with a row for each missing range."""
-    table = Table(result, ALWAYS)
+    table = RowTable(result, ALWAYS)
     marks = ["partial", "missing"] * result.partial
     with path.open("w", encoding="utf-8", newline="") as file:
         file.write(",".join(map(_quoted, [*table.columns, *marks])) + "\n")

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from cubelake.client.export.labels import Tally, cell_methods
-from cubelake.client.export.lazy_json import Joined, encoded, write_json
+from cubelake.client.export.lazy_json import Chained, encoded, write_json
 from cubelake.client.export.periods import period_bounds
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
@@ -17,7 +17,7 @@ from cubelake.client.results.series import Series
 def write_document(result: Extraction, path: Path, progress: Progress | None) -> None:
     tally = Tally(result, progress)
     series = (
-        _labels(each) | {"values": Joined(block for _, block in tally.blocks(each))}
+        _labels(each) | {"values": Chained(block for _, block in tally.blocks(each))}
         for each in result.series()
     )
     head: dict[str, Any] = {

@@ -14,7 +14,7 @@ Write = Callable[[bytes], object]
 
 
 @dataclass(frozen=True)
-class Joined:
+class Chained:
     """The items of many arrays as one list. Each array is made as it is needed."""
 
     arrays: Iterable[np.ndarray]
@@ -43,7 +43,7 @@ def _contiguous(value: Any) -> np.ndarray:
 
 
 def _write(value: Any, write: Write) -> None:
-    if isinstance(value, Joined):
+    if isinstance(value, Chained):
         lists = (_dumps(array)[1:-1] for array in value.arrays if len(array))
         _write_items(lists, write, write)
     elif isinstance(value, Iterator):

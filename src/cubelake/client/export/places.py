@@ -12,7 +12,7 @@ from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series
 from cubelake.geometry import is_points, needs_coordinates
 from cubelake.geometry.arrays import batches
-from cubelake.geometry.grids.base import Found, Grid, Rectangle
+from cubelake.geometry.grids.base import FoundCells, Grid, Rectangle
 from cubelake.geometry.outlines import voronoi_corners
 from cubelake.geometry.selection import area_of, grids, is_line
 from cubelake.geometry.sphere import fold, running_on, tidy
@@ -199,7 +199,7 @@ def _described(series: Series) -> Grid | None:
 
 def _corners(series: Series) -> NDArray | None:
     """[latitude or longitude, cell, corner]"""
-    found = Found(series.index, series.latitude, series.longitude)
+    found = FoundCells(series.index, series.latitude, series.longitude)
     if grid := _described(series):
         return _corners_on(grid, found)
     if series.cells is None or series.cells.rim is None:
@@ -211,14 +211,14 @@ def _corners(series: Series) -> NDArray | None:
         return None
 
 
-def _corners_on(grid: Grid, cells: Found) -> NDArray:
+def _corners_on(grid: Grid, cells: FoundCells) -> NDArray:
     parts = [grid.corners(cells.take(some)) for some in batches(len(cells.index), _BATCH)]
     return np.concatenate(parts, axis=1)
 
 
 def _areas(series: Series) -> Floats | None:
     if grid := _described(series):
-        return grid.areas(Found(series.index, series.latitude, series.longitude))
+        return grid.areas(FoundCells(series.index, series.latitude, series.longitude))
     return np.frombuffer(series.cells.areas) if series.cells and series.cells.areas else None
 
 

@@ -34,7 +34,7 @@ class Block(NamedTuple):
     kept: NDArray[np.bool_] | None  # the rows that a trajectory sweeps
 
 
-class Table:
+class RowTable:
     def __init__(self, result: Extraction, always: tuple[str, ...] = ()) -> None:
         """The keys `always` have columns even if they do not vary."""
         self._result = result

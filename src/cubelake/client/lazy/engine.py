@@ -6,7 +6,7 @@ from typing import Any
 import xarray as xr
 
 from cubelake.client.lake import Lake, connect
-from cubelake.client.lazy.view import View
+from cubelake.client.lazy.view import LazyView
 from cubelake.errors import BadRequest
 
 
@@ -31,5 +31,5 @@ class Engine(xr.backends.BackendEntrypoint):
             raise BadRequest('say what to open, as in selector={"model": "icon"}')
         lake = filename_or_obj
         lake = lake if isinstance(lake, Lake) else connect(lake, site, token, ca)
-        dataset = View(lake, selector, feature, partial, as_of).dataset()
+        dataset = LazyView(lake, selector, feature, partial, as_of).dataset()
         return dataset.drop_vars(drop_variables or (), errors="ignore")

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.client.lazy.arrays import LazyArray, flattened
-from cubelake.client.lazy.ground import Ground, Way
+from cubelake.client.lazy.ground import HorizontalAxes, Way
 from cubelake.client.read.listing import Keys
 from cubelake.client.result import Result
 from cubelake.client.results.memory import Budget
@@ -38,7 +38,7 @@ class Reader(Protocol):
 
 
 @dataclass(frozen=True)
-class Source:
+class LazySource:
     lake: Reader
     always: dict[str, Any]  # keys of every request, the snapshot among them
 
@@ -53,7 +53,7 @@ class Timeline(NamedTuple):
     positions: Ints  # on the flattened time axes
 
 
-class Track(NamedTuple):
+class LazySeries(NamedTuple):
     variable: Variable
     slot: tuple[int, ...]  # on the axes of keys
     timeline: Timeline
@@ -70,9 +70,9 @@ class _Wanted(NamedTuple):
 class Fields(LazyArray):
     def __init__(
         self,
-        source: Source,
-        ground: Ground,
-        tracks: list[Track],
+        source: LazySource,
+        ground: HorizontalAxes,
+        tracks: list[LazySeries],
         keys: tuple[int, ...],
         times: tuple[int, ...],
     ) -> None:

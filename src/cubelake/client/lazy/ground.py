@@ -15,7 +15,7 @@ from cubelake.client.lazy.arrays import LazyArray, flattened
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series
 from cubelake.geometry import Points, parse_feature
-from cubelake.geometry.grids.base import Found, Grid
+from cubelake.geometry.grids.base import FoundCells, Grid
 from cubelake.geometry.selection import cells_under, grids, stations_on
 from cubelake.geometry.sphere import fold, running_on, separation
 from cubelake.model.arrays import Floats, Ints
@@ -30,7 +30,7 @@ class Way(NamedTuple):
     pick: Callable[[Series], Floats | None]  # [time, place], or None if the series lacks some
 
 
-class Ground(ABC):
+class HorizontalAxes(ABC):
     """Places are counted along the flattened horizontal axes."""
 
     shape: tuple[int, ...]
@@ -52,7 +52,7 @@ class Ground(ABC):
         """On a ground of one dimension."""
 
 
-class Whole(Ground):
+class Whole(HorizontalAxes):
     """A grid that its description places. Nothing is kept for each cell."""
 
     def __init__(self, spec: GridSpec) -> None:
@@ -80,7 +80,7 @@ class Whole(Ground):
         places.coordinates = dict(sorted(places.coordinates.items()))
         return places
 
-    def cells(self, places: Ints) -> Found:
+    def cells(self, places: Ints) -> FoundCells:
         if self._rectangle is None:
             return self.grid.at(places)
         row, column = np.divmod(places, self.shape[1])
@@ -125,23 +125,23 @@ class _Labels(LazyArray):
 
 
 @dataclass(frozen=True, eq=False)
-class Cut(Ground):
+class FeatureAxes(HorizontalAxes):
     """What a feature takes, or what is interpolated."""
 
     keys: dict[str, Any]
     shape: tuple[int, ...]
     columns: Ints  # of the feature's answer, for each place; -1 for a place outside it
-    cells: Found  # of each column
+    cells: FoundCells  # of each column
     as_points: dict[str, str] | None  # what points need besides, unless they are cells of a grid
 
     @classmethod
-    def of(cls, keys: dict[str, Any], result: Extraction, places: Places) -> "Cut":
+    def of(cls, keys: dict[str, Any], result: Extraction, places: Places) -> "FeatureAxes":
         first = result.series()[0]
-        cells, as_points = Found(first.index, first.latitude, first.longitude), None
+        cells, as_points = FoundCells(first.index, first.latitude, first.longitude), None
         if first.interpolation:
             as_points = {"interpolation": keys.get("interpolation", "linear")}
         elif isinstance(result.feature, Points):
-            cells, as_points = Found(first.index, *result.feature.coordinates.T), {}
+            cells, as_points = FoundCells(first.index, *result.feature.coordinates.T), {}
         columns = np.full(places.size, -1)
         columns[slice(None) if places.spots is None else places.spots] = np.arange(len(first.index))
         return cls(keys, tuple(places.sizes.values()), columns, cells, as_points)
@@ -174,11 +174,11 @@ class Cut(Ground):
         return np.flatnonzero(within & (fold(longitude - west) <= east - west))
 
 
-def _points(cells: Found) -> dict[str, Any]:
+def _points(cells: FoundCells) -> dict[str, Any]:
     return {"feature": {"type": "position", "points": np.stack(cells[1:], axis=1).tolist()}}
 
 
-def _box_around(cells: Found) -> dict[str, Any]:
+def _box_around(cells: FoundCells) -> dict[str, Any]:
     longitude = running_on(cells.longitude, 0)
     south, north = max(cells.latitude.min() - _MARGIN, -90), min(cells.latitude.max() + _MARGIN, 90)
     edges = north, longitude.min() - _MARGIN, south, longitude.max() + _MARGIN

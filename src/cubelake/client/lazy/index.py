@@ -9,7 +9,7 @@ import pandas as pd
 import xarray as xr
 from xarray.core.indexing import IndexSelResult
 
-from cubelake.client.lazy.ground import Ground
+from cubelake.client.lazy.ground import HorizontalAxes
 
 _USAGE = 'give both latitude and longitude with method="nearest", or, along `cell`, slices of them'
 
@@ -17,7 +17,7 @@ _USAGE = 'give both latitude and longitude with method="nearest", or, along `cel
 class CellIndex(xr.Index):
     """It describes the whole ground, so a selection of cells no longer has it."""
 
-    def __init__(self, ground: Ground, dimensions: tuple[Hashable, ...]) -> None:
+    def __init__(self, ground: HorizontalAxes, dimensions: tuple[Hashable, ...]) -> None:
         self._ground, self._dimensions = ground, dimensions
 
     @classmethod

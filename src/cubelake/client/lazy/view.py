@@ -12,8 +12,8 @@ from cubelake.client.export.cube import Cube, KeyAxis
 from cubelake.client.export.dataset import cube_of, labelled, slot
 from cubelake.client.export.places import Places, places_of
 from cubelake.client.inputs.requests import encode_query
-from cubelake.client.lazy.fields import Fields, Reader, Source, Timeline, Track
-from cubelake.client.lazy.ground import Cut, Ground, Whole
+from cubelake.client.lazy.fields import Fields, LazySeries, LazySource, Reader, Timeline
+from cubelake.client.lazy.ground import FeatureAxes, HorizontalAxes, Whole
 from cubelake.client.lazy.index import CellIndex
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series, merge
@@ -28,7 +28,7 @@ _SMALLEST_TILE, _MOST_TILES = 32, 768  # cells along its side; tiles in a grid
 _OF_EVERY_READ = ("site", "source", "join")
 
 
-class View:
+class LazyView:
     def __init__(
         self, lake: Reader, selector: Any, feature: Any, partial: bool, as_of: str | None
     ) -> None:
@@ -42,7 +42,7 @@ class View:
         listing = lake.keys(Query(asked, partial))
         self._ledger = listing.ledger
         always = {name: asked[name] for name in _OF_EVERY_READ if name in asked}
-        self._source = Source(
+        self._source = LazySource(
             lake, always | ({"as_of": listing.snapshot} if listing.snapshot else {})
         )
 
@@ -65,23 +65,24 @@ class View:
         spec = listed[0].cells and listed[0].cells.grid
         if len(grids) > 1 and not self._cut:
             raise _several(grids)
-        ground: Ground
+        ground: HorizontalAxes
         if spec and not self._cut and not needs_coordinates(spec):
             result, ground = self._result(listed), Whole(spec)
             cube, places = cube_of(result), ground.places()
         else:
             cut = self._cut or {"area": "global"}
             cells = {name: self._probe(each, cut) for name, each in grids.items()}
-            pieces = (piece for each in listed for piece in each.pieces)
+            fragments = (fragment for each in listed for fragment in each.fragments)
             placed = (
-                msgspec.structs.replace(p, cells=cells[p.variable.key["gridspec"]]) for p in pieces
+                msgspec.structs.replace(p, cells=cells[p.variable.key["gridspec"]])
+                for p in fragments
             )
             result = self._result(merge(placed))
             cube = cube_of(result)
             if len(cube.cells.parts) > 1:
                 raise _several(grids)
             places = places_of(result, cube.cells)
-            ground = Cut.of(cut, result, places)
+            ground = FeatureAxes.of(cut, result, places)
         timelines: dict[bytes, Timeline] = {}
 
         def fill(cube: Cube, axes: list[KeyAxis], variable: list[Series]) -> LazilyIndexedArray:
@@ -106,7 +107,7 @@ class View:
             raise Incomplete(
                 f"the view cannot be opened: {result.missing[0]}", missing=result.missing
             )
-        return result.series()[0].pieces[0].cells
+        return result.series()[0].fragments[0].cells
 
 
 class _OfAView(xr.backends.BackendEntrypoint):
@@ -127,11 +128,13 @@ def _several(grids: Mapping[str, Series]) -> BadRequest:
     )
 
 
-def _track(cube: Cube, axes: list[KeyAxis], series: Series, known: dict[bytes, Timeline]) -> Track:
+def _track(
+    cube: Cube, axes: list[KeyAxis], series: Series, known: dict[bytes, Timeline]
+) -> LazySeries:
     """Members and levels share their timeline, which keeps a pickle small."""
     own = Timeline(series.moments, cube.time.positions(series))
     name = np.stack([own.moments.base, own.moments.lead, own.positions]).tobytes()
-    return Track(series.variable, slot(axes, series), known.setdefault(name, own))
+    return LazySeries(series.variable, slot(axes, series), known.setdefault(name, own))
 
 
 def _tiles(places: Places) -> dict[str, int]:
@@ -142,7 +145,7 @@ def _tiles(places: Places) -> dict[str, int]:
     return dict.fromkeys(places.sizes, side**2 if len(places.sizes) == 1 else side)
 
 
-def _indexed(dataset: xr.Dataset, places: Places, ground: Ground) -> xr.Dataset:
+def _indexed(dataset: xr.Dataset, places: Places, ground: HorizontalAxes) -> xr.Dataset:
     if places.sizes.keys() & {"latitude", "point"}:
         return dataset
     return dataset.set_xindex(["latitude", "longitude"], CellIndex, ground=ground)

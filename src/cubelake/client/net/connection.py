@@ -60,7 +60,7 @@ class _WatchedSocket:
         return io.BufferedReader(_Reader(self), READ_BUFFER)
 
     def close(self) -> None:
-        """http.client closes early when a reply says `Connection: close`; `Connection` decides."""
+        """http.client closes early when a reply says `HttpConnection: close`; `HttpConnection` decides."""
 
 
 class _Reader(io.RawIOBase):
@@ -74,7 +74,7 @@ class _Reader(io.RawIOBase):
         return self._watched.patiently(self._watched.sock.recv_into, buffer)
 
 
-class Connection:
+class HttpConnection:
     """One open connection. It never reconnects: a failure is the caller's to handle."""
 
     def __init__(self, opened: http.client.HTTPConnection, watched: _WatchedSocket) -> None:
@@ -106,11 +106,11 @@ class Endpoint:
     def __init__(self, url: str, tls: Callable[[], ssl.SSLContext], timeouts: Timeouts) -> None:
         self._address = parse_url(url)
         self._tls, self._timeouts = tls, timeouts
-        self._idle: deque[Connection] = deque()
+        self._idle: deque[HttpConnection] = deque()
         self.url = url
         self.prefix = self._address.path.rstrip("/")
 
-    def take(self) -> Connection:
+    def take(self) -> HttpConnection:
         while True:
             try:
                 connection = self._idle.pop()
@@ -123,9 +123,9 @@ class Endpoint:
         opened.sock.settimeout(self._timeouts.quiet)
         probe_when_idle(opened.sock)
         watched = _WatchedSocket(opened.sock, self.is_alive, self._timeouts.silence)
-        return Connection(opened, watched)
+        return HttpConnection(opened, watched)
 
-    def give_back(self, connection: Connection) -> None:
+    def give_back(self, connection: HttpConnection) -> None:
         self._idle.append(connection)
 
     def health(self) -> int | None:

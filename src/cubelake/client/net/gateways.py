@@ -83,7 +83,7 @@ class Recipe(NamedTuple):
     entry: str
 
 
-class Gateways:
+class Endpoints:
     def __init__(self, token: str, ca: Path | str | None, timeouts: Timeouts) -> None:
         """`ca` is a PEM file, or its text."""
         self._ca = ca
@@ -105,13 +105,13 @@ class Gateways:
         return Recipe(token, authority, self._timeouts, sites, self.entry)
 
     @classmethod
-    def from_recipe(cls, recipe: Recipe) -> "Gateways":
+    def from_recipe(cls, recipe: Recipe) -> "Endpoints":
         gateways = cls(recipe.token, recipe.authority, recipe.timeouts)
         gateways.adopt({name: list(urls) for name, urls in recipe.sites})
         gateways.entry = recipe.entry
         return gateways
 
-    def with_token(self, token: str) -> "Gateways":
+    def with_token(self, token: str) -> "Endpoints":
         other = copy.copy(self)
         other._authorization = {"Authorization": f"Bearer {token}"}
         return other
@@ -183,8 +183,8 @@ class Gateways:
                 except Unavailable as error:
                     failure = error
                     suspects.add(endpoint)
-                    patience = self._timeouts.retry if retry is None else retry
-                    deadline = deadline or time.monotonic() + patience
+                    time_limit = self._timeouts.retry if retry is None else retry
+                    deadline = deadline or time.monotonic() + time_limit
                 else:
                     suspects.discard(endpoint)
                     return outcome

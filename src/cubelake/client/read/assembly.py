@@ -8,17 +8,17 @@ from numpy.typing import NDArray
 
 from cubelake import kernel
 from cubelake.client.progress import Progress
-from cubelake.client.read.frames import FrameReader, Source
+from cubelake.client.read.frames import ByteSource, FrameReader
 from cubelake.client.resources.threads import pool
 from cubelake.client.result import Result
 from cubelake.client.results.ledger import Ledger
 from cubelake.client.results.memory import Budget
 from cubelake.client.results.reduced import ReducedAssembly
-from cubelake.client.results.regions import Asked
+from cubelake.client.results.regions import SentQuery
 from cubelake.client.results.series import places_in
 from cubelake.errors import TooLarge
 from cubelake.model.arrays import Ints
-from cubelake.protocol.answer import Basis, End, Partials, Share, Values
+from cubelake.protocol.answer import Basis, End, Partials, SiteResult, Values
 
 HAND_OVER_FROM = 1 << 18  # a smaller tile decodes faster than another thread wakes
 IN_FLIGHT = 32 << 20  # bytes of tiles that may wait for a thread
@@ -56,12 +56,12 @@ class _TileDecoder:
 
 
 def assemble(
-    source: Source,
+    source: ByteSource,
     *,
     progress: Progress | None = None,
     memory_limit: int | None = None,
     most_values: int | None = None,
-    asked: Asked | None = None,
+    asked: SentQuery | None = None,
 ) -> Result:
     """Read one answer. Raises Unavailable if it is cut short or lacks a row that it announced."""
     budget = Budget(memory_limit)
@@ -74,7 +74,7 @@ def assemble(
             decoder.decode_next(length, *ledger.receive(frame))
             if progress:
                 progress(*ledger.progress(frame))
-        elif isinstance(frame, Share):
+        elif isinstance(frame, SiteResult):
             if most_values is not None:
                 sizes[frame.site] = _values_in(frame)
                 _check_size(sum(sizes.values()), most_values)
@@ -89,7 +89,7 @@ def assemble(
         elif isinstance(frame, End):
             ledger.close(frame, expect_rows=reducing is None)
     decoder.finish()
-    series = reducing.series(asked or Asked()) if reducing else None
+    series = reducing.series(asked or SentQuery()) if reducing else None
     return Result(ledger, reader.bytes_read, memory_limit, series)
 
 
@@ -98,12 +98,18 @@ def _check_size(values: int, most: int | None) -> None:
         raise TooLarge(f"the answer has more than {most:,} values")
 
 
-def _width(share: Share, grid: str) -> int:
+def _width(site_result: SiteResult, grid: str) -> int:
     """The rows of a reduction never arrive."""
-    return share.cells[grid].count if grid in share.cells and not share.reach else 0
+    return (
+        site_result.cells[grid].count if grid in site_result.cells and not site_result.reach else 0
+    )
 
 
-def _values_in(share: Share) -> int:
+def _values_in(site_result: SiteResult) -> int:
     """Once points are repeated as asked."""
-    asked = {grid: places_in(own) for grid, own in share.cells.items()}
-    return 0 if share.reach else sum(share.rows[grid] * cells for grid, cells in asked.items())
+    asked = {grid: places_in(own) for grid, own in site_result.cells.items()}
+    return (
+        0
+        if site_result.reach
+        else sum(site_result.rows[grid] * cells for grid, cells in asked.items())
+    )

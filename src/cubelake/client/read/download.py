@@ -9,13 +9,13 @@ from typing import BinaryIO
 import numpy as np
 
 from cubelake.client.progress import Progress
-from cubelake.client.read.frames import FrameReader, Source
+from cubelake.client.read.frames import ByteSource, FrameReader
 from cubelake.client.results.ledger import Ledger
 from cubelake.client.results.series import merge
 from cubelake.errors import CubelakeError, Missing
 from cubelake.model.arrays import Ints
-from cubelake.model.pieces import rows_of
-from cubelake.protocol.answer import End, Messages, Share
+from cubelake.model.slices import rows_of
+from cubelake.protocol.answer import End, Messages, SiteResult
 
 COPY_BYTES = 4 << 20
 
@@ -54,7 +54,7 @@ class GribBytes(bytes):
         return [stream.read(length) for length in self.lengths]
 
 
-def download_bytes(source: Source, progress: Progress | None) -> GribBytes:
+def download_bytes(source: ByteSource, progress: Progress | None) -> GribBytes:
     spool = io.BytesIO()
     places, end = _spool(source, spool, progress)
     arrived = spool.getbuffer()
@@ -63,7 +63,9 @@ def download_bytes(source: Source, progress: Progress | None) -> GribBytes:
     return grib
 
 
-def download_file(source: Source, path: Path, draft: Path, progress: Progress | None) -> Download:
+def download_file(
+    source: ByteSource, path: Path, draft: Path, progress: Progress | None
+) -> Download:
     """Writes `draft`, for the caller to rename to `path`."""
     arrivals = draft.with_name(draft.name + ".unsorted")
     with arrivals.open("w+b") as spool:
@@ -81,7 +83,7 @@ def download_file(source: Source, path: Path, draft: Path, progress: Progress | 
     return Download(path, len(places), int(places[:, 1].sum()), end.missing, end.snapshot)
 
 
-def _spool(source: Source, spool: BinaryIO, progress: Progress | None) -> tuple[Ints, End]:
+def _spool(source: ByteSource, spool: BinaryIO, progress: Progress | None) -> tuple[Ints, End]:
     """Write messages as they arrive. Returns each one's offset and length, in key order."""
     reader = FrameReader(source)
     ledger = Ledger(lambda *_: 2, lambda *shape: np.zeros(shape, np.int64))
@@ -97,11 +99,11 @@ def _spool(source: Source, spool: BinaryIO, progress: Progress | None) -> tuple[
                 spool.write(reader.fill(buffer[: length - at]))
             if progress:
                 progress(*ledger.progress(frame))
-        elif isinstance(frame, Share):
+        elif isinstance(frame, SiteResult):
             ledger.announce(frame)
         elif isinstance(frame, End):
             ledger.close(frame)
-    ordered = [series.read(0, len(series)) for series in merge(ledger.pieces())]
+    ordered = [series.read(0, len(series)) for series in merge(ledger.fragments())]
     return np.concatenate([np.empty((0, 2), np.int64), *ordered]), ledger.end
 
 

@@ -9,14 +9,14 @@ from cubelake.errors import CubelakeError, Unavailable
 from cubelake.protocol.answer import PREFIX, End, Failure, Frame, decode_header
 
 
-class Source(Protocol):
+class ByteSource(Protocol):
     def readinto(self, buffer: memoryview, /) -> int: ...
 
 
 class FrameReader:
     """Iterates over headers. The caller reads each body with `fill`, into a buffer it chooses."""
 
-    def __init__(self, source: Source) -> None:
+    def __init__(self, source: ByteSource) -> None:
         self._source = source
         self.bytes_read = 0
 

@@ -4,19 +4,19 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from cubelake.client.read.frames import FrameReader, Source
+from cubelake.client.read.frames import ByteSource, FrameReader
 from cubelake.client.results.ledger import Ledger
 from cubelake.client.results.series import merge
-from cubelake.protocol.answer import End, Share
+from cubelake.protocol.answer import End, SiteResult
 
 
 class Keys(Iterator[dict[str, str]]):
     """Stored keys in key order. They travel as ranges, and are spelled out one at a time."""
 
-    def __init__(self, source: Source) -> None:
+    def __init__(self, source: ByteSource) -> None:
         ledger = Ledger(lambda *_: 0, lambda *shape: np.empty(shape))
         for frame, _ in FrameReader(source):
-            if isinstance(frame, Share):
+            if isinstance(frame, SiteResult):
                 ledger.announce(frame)
             elif isinstance(frame, End):
                 ledger.close(frame, expect_rows=False)
@@ -25,7 +25,7 @@ class Keys(Iterator[dict[str, str]]):
         self.missing = ledger.end.missing
         self.snapshot = ledger.end.snapshot
         self.partial = bool(self.missing)
-        self._series = merge(ledger.pieces())
+        self._series = merge(ledger.fragments())
         self._keys = (key for series in self._series for key in series.keys())  # noqa: SIM118
 
     def values_of(self, names: tuple[str, ...]) -> set[tuple[str | None, ...]]:

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 from cubelake.client.net.connection import Endpoint
-from cubelake.client.net.gateways import Gateways, target
+from cubelake.client.net.gateways import Endpoints, target
 from cubelake.client.result import Result
 from cubelake.errors import BadRequest, CubelakeError, NotFound, Overloaded, Unavailable
 from cubelake.protocol.api import CursorMove, Event, EventKind, Events
@@ -43,7 +43,7 @@ class StepEvent:
 
 
 @dataclass(frozen=True)
-class Followed:
+class Interest:
     """A name or a selector, and what to extract from each step."""
 
     stream: str | None
@@ -57,8 +57,8 @@ class Subscription(Iterator[StepEvent]):
 
     def __init__(
         self,
-        gateways: Gateways,
-        followed: Followed,
+        gateways: Endpoints,
+        followed: Interest,
         after: int | str | None,
         cursor: str | None,
         timeout: float | None,

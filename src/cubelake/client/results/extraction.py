@@ -87,7 +87,7 @@ class Extraction:
 
     @cached_property
     def _series(self) -> list[Series]:
-        series = merge(self._ledger.pieces(), self._path_through_fields())
+        series = merge(self._ledger.fragments(), self._path_through_fields())
         stored = [each for each in series if not each.interpolation]
         if stored and self.request.keys() & {"grid", "interpolation"}:
             from cubelake.query import parse_request

@@ -1,4 +1,4 @@
-"""Which rows of which Shares make up an answer, and whether all of them arrived."""
+"""Which rows of which SiteResults make up an answer, and whether all of them arrived."""
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -11,14 +11,14 @@ from cubelake.errors import Conflict, CubelakeError, Unavailable
 from cubelake.model.arrays import Ints
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
-from cubelake.model.pieces import rows_of, spans_of, table_of
-from cubelake.protocol.answer import Cells, End, Messages, Share, Values
+from cubelake.model.slices import rows_of, spans_of, table_of
+from cubelake.protocol.answer import Cells, End, Messages, SiteResult, Values
 from cubelake.protocol.delivery import Delivery, deliveries
 
 JOIN_FROM = 1 << 19  # values; fewer are copied together faster than their rows are looked up
 
 
-class Piece(msgspec.Struct, frozen=True, eq=False, gc=False):
+class Fragment(msgspec.Struct, frozen=True, eq=False, gc=False):
     """The delivered fields of one variable, from one stream of one site."""
 
     variable: Variable
@@ -32,7 +32,7 @@ class Piece(msgspec.Struct, frozen=True, eq=False, gc=False):
 
 @dataclass(slots=True)
 class _Account:
-    share: Share
+    site_result: SiteResult
     matrices: dict[str, NDArray] = field(default_factory=dict)
     places: dict[str, Ints] = field(default_factory=dict)  # of its rows, in a matrix of all sites
     spans: dict[str, list[bytes]] = field(default_factory=dict)
@@ -42,20 +42,20 @@ class _Account:
 class Ledger:
     """Holds the matrices that rows go to. `allocate` makes one of so many rows and columns.
 
-    `width` gives the columns for a Share's grid. Large Shares that are announced together get
+    `width` gives the columns for a SiteResult's grid. Large SiteResults that are announced together get
     one matrix, in which each series is end to end.
     """
 
     def __init__(
-        self, width: Callable[[Share, str], int], allocate: Callable[[int, int], NDArray]
+        self, width: Callable[[SiteResult, str], int], allocate: Callable[[int, int], NDArray]
     ) -> None:
         self._width, self._allocate = width, allocate
         self._waiting: dict[str, _Account] = {}  # for their matrices
         self._accounts: dict[str, _Account] = {}
         self.end = End([])
 
-    def announce(self, share: Share) -> None:
-        self._accounts[share.site] = self._waiting[share.site] = _Account(share)
+    def announce(self, site_result: SiteResult) -> None:
+        self._accounts[site_result.site] = self._waiting[site_result.site] = _Account(site_result)
 
     def receive(self, frame: Values | Messages) -> tuple[NDArray, Ints]:
         """Note a frame's rows as arrived, and return the matrix and spans that they go to."""
@@ -74,7 +74,7 @@ class Ledger:
             np.frombuffer(frame.spans, "<i8")[1::2].sum()
         )
         accounts = self._accounts.values()
-        total = sum(sum(account.share.rows.values()) for account in accounts)
+        total = sum(sum(account.site_result.rows.values()) for account in accounts)
         return min(total, sum(account.rows_received for account in accounts)), total
 
     def close(self, end: End, *, expect_rows: bool = True) -> None:
@@ -89,55 +89,65 @@ class Ledger:
 
     @property
     def whole_bytes(self) -> int:
-        return sum(account.share.whole_bytes for account in self._accounts.values())
+        return sum(account.site_result.whole_bytes for account in self._accounts.values())
 
     @property
     def streams(self) -> set[tuple[str, str]]:
         """The site and name of each stream that holds a field of the answer."""
-        shares = [account.share for account in self._accounts.values()]
+        site_results = [account.site_result for account in self._accounts.values()]
         return {
-            (s.site, own.stream) for s in shares for own in s.series if s.timelines[own.timeline]
+            (s.site, own.stream)
+            for s in site_results
+            for own in s.series
+            if s.timelines[own.timeline]
         }
 
     def cells(self) -> dict[str, Cells]:
         """By grid."""
-        return {grid: own for a in self._accounts.values() for grid, own in a.share.cells.items()}
+        return {
+            grid: own for a in self._accounts.values() for grid, own in a.site_result.cells.items()
+        }
 
-    def pieces(self) -> Iterator[Piece]:
+    def fragments(self) -> Iterator[Fragment]:
         for own in self._deliveries():
-            site, grid = own.share.site, own.grid
-            account, cells = self._accounts[site], own.share.cells.get(grid)
+            site, grid = own.site_result.site, own.grid
+            account, cells = self._accounts[site], own.site_result.cells.get(grid)
             places, matrix = account.places.get(grid), account.matrices[grid]
             rows = own.rows if places is None else places[own.rows]
-            yield Piece(
+            yield Fragment(
                 own.series.variable, site, own.moments, rows, matrix, cells, own.series.own_keys
             )
 
     def _deliveries(self) -> Iterator[Delivery]:
-        return deliveries([account.share for account in self._accounts.values()], self.end.omitted)
+        return deliveries(
+            [account.site_result for account in self._accounts.values()], self.end.omitted
+        )
 
     def _make_matrices(self) -> None:
         alike: dict[tuple[str, int], list[_Account]] = {}
         while self._waiting:
             account = self._waiting.popitem()[1]
-            for grid in account.share.rows:
-                alike.setdefault((grid, self._width(account.share, grid)), []).append(account)
+            for grid in account.site_result.rows:
+                alike.setdefault((grid, self._width(account.site_result, grid)), []).append(account)
         for (grid, width), accounts in alike.items():
-            rows = sum(account.share.rows[grid] for account in accounts)
+            rows = sum(account.site_result.rows[grid] for account in accounts)
             if len(accounts) == 1 or rows * width < JOIN_FROM:
                 for account in accounts:
-                    account.matrices[grid] = self._allocate(account.share.rows[grid], width)
+                    account.matrices[grid] = self._allocate(account.site_result.rows[grid], width)
                 continue
             matrix = self._allocate(rows, width)
-            places = _series_order([account.share for account in accounts], grid)
+            places = _series_order([account.site_result for account in accounts], grid)
             for account in accounts:
-                account.matrices[grid], account.places[grid] = matrix, places[account.share.site]
+                account.matrices[grid], account.places[grid] = (
+                    matrix,
+                    places[account.site_result.site],
+                )
 
     def _check_cells_agree(self) -> None:
         """Each site has its own grid files, and one series cannot have two sets of cells."""
         first: dict[str, tuple[str, Cells]] = {}
         for site, account in self._accounts.items():
-            for grid, cells in account.share.cells.items():
+            for grid, cells in account.site_result.cells.items():
                 other, known = first.setdefault(grid, (site, cells))
                 exact = grid.startswith("unstructured")  # others may differ in a sine's last bit
                 if cells != known and (exact or cells.index != known.index):
@@ -150,22 +160,24 @@ class Ledger:
         """Rows that are omitted from the answer need not have been sent."""
         arrived = {}
         for site, account in self._accounts.items():
-            for grid, count in account.share.rows.items():
+            for grid, count in account.site_result.rows.items():
                 arrived[site, grid] = np.zeros(count, bool)
                 arrived[site, grid][rows_of(_spans(account, grid).tobytes())] = True
         for own in self._deliveries():
-            if not arrived[own.share.site, own.grid][own.rows].all():
-                raise Unavailable(f"the answer lacks fields that {own.share.site} announced")
+            if not arrived[own.site_result.site, own.grid][own.rows].all():
+                raise Unavailable(f"the answer lacks fields that {own.site_result.site} announced")
 
 
-def _series_order(shares: list[Share], grid: str) -> dict[str, Ints]:
+def _series_order(site_results: list[SiteResult], grid: str) -> dict[str, Ints]:
     """By site, each row's place once all are sorted by variable and by their first time."""
-    places = {share.site: np.zeros(share.rows[grid], np.int64) for share in shares}
-    parts = [own for own in deliveries(shares) if own.grid == grid]
+    places = {
+        site_result.site: np.zeros(site_result.rows[grid], np.int64) for site_result in site_results
+    }
+    parts = [own for own in deliveries(site_results) if own.grid == grid]
     parts.sort(key=lambda own: (own.series.variable.identity, own.moments.base[0]))
     taken = 0
     for own in parts:
-        places[own.share.site][own.rows] = taken + np.arange(len(own.rows))
+        places[own.site_result.site][own.rows] = taken + np.arange(len(own.rows))
         taken += len(own.rows)
     return places
 
@@ -176,7 +188,7 @@ def _spans(account: _Account, grid: str) -> Ints:
 
 def _is_covered(account: _Account) -> bool:
     """The usual case, at a cost that follows the spans: they tile each matrix exactly."""
-    for grid, count in account.share.rows.items():
+    for grid, count in account.site_result.rows.items():
         spans = _spans(account, grid)
         first, length = spans[np.argsort(spans[:, 0])].T
         if not np.array_equal(np.append(first, count), np.append(0, first + length)):

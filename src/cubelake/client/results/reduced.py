@@ -5,9 +5,9 @@ from itertools import accumulate
 
 import numpy as np
 
-from cubelake.client.results.ledger import Piece
+from cubelake.client.results.ledger import Fragment
 from cubelake.client.results.memory import Budget
-from cubelake.client.results.regions import Asked, Region
+from cubelake.client.results.regions import Region, SentQuery
 from cubelake.client.results.series import Series
 from cubelake.client.results.statistics import Reduced
 from cubelake.errors import Unavailable
@@ -18,7 +18,7 @@ from cubelake.reductions import wire
 from cubelake.reductions.aggregator import COVER, VALUES
 from cubelake.reductions.cascade import Cascade, Ground, Partial
 from cubelake.reductions.planning import Flow, plan_reduction
-from cubelake.reductions.planning.tracks import Track
+from cubelake.reductions.planning.tracks import InputSeries
 
 CHUNK_VALUES = 1 << 21  # that go through a stage of the client's own at a time
 
@@ -49,7 +49,7 @@ class _Results:
         for done in self.cascade.take_results():
             self._write(done)
 
-    def by_track(self) -> dict[Track, _Rows]:
+    def by_track(self) -> dict[InputSeries, _Rows]:
         if self._filled != self.values[0].size:
             raise Unavailable("the answer lacks part of a result")
         found = {}
@@ -73,7 +73,7 @@ class ReducedAssembly:
     def __init__(self, basis: Basis, cells: dict[str, Cells], budget: Budget) -> None:
         self._basis, self._cells, self._budget = basis, cells, budget
         self._plan = plan_reduction(basis)
-        self._reach = {g: (own, s.site) for s in basis.shares for g, own in s.reach.items()}
+        self._reach = {g: (own, s.site) for s in basis.site_results for g, own in s.reach.items()}
         self._results: dict[int, _Results] = {}
         self._grounds: dict[str, Ground] = {}  # by grid, where an area is reduced here
         self._fields, self._all_fields = 0, sum(len(f.leaves) for f in self._plan.distributed)
@@ -98,8 +98,8 @@ class ReducedAssembly:
         results.settle()
         self._fields += frame.fields
 
-    def series(self, asked: Asked) -> list[Series]:
-        rows: dict[Track, _Rows] = {}
+    def series(self, asked: SentQuery) -> list[Series]:
+        rows: dict[InputSeries, _Rows] = {}
         for number, flow in enumerate(self._plan.distributed):
             rows |= self._spread_out(flow, self._results_of(number).by_track())
         for flow in self._plan.local:
@@ -131,7 +131,7 @@ class ReducedAssembly:
             return np.frombuffer(cells.order, "<i8")
         return np.arange(reach.regions or reach.columns)
 
-    def _spread_out(self, flow: Flow, rows: dict[Track, _Rows]) -> dict[Track, _Rows]:
+    def _spread_out(self, flow: Flow, rows: dict[InputSeries, _Rows]) -> dict[InputSeries, _Rows]:
         """Gives the rows of all grids the same columns, and the same measure of cover."""
         shares = self._reach[flow.grid][0].shares
         for own in rows.values():
@@ -142,7 +142,7 @@ class ReducedAssembly:
                 own.cover = cover * np.frombuffer(shares)
         return rows
 
-    def _run(self, flow: Flow, inputs: list[_Rows]) -> dict[Track, _Rows]:
+    def _run(self, flow: Flow, inputs: list[_Rows]) -> dict[InputSeries, _Rows]:
         if flow.baseline:
             inputs = [*inputs, *self._run(flow.baseline, inputs).values()]
         values = np.concatenate([own.values for own in inputs], axis=1)
@@ -167,7 +167,7 @@ class ReducedAssembly:
             results.settle()
         return results.by_track()
 
-    def _labelled(self, track: Track, rows: _Rows, region: Region | None) -> list[Series]:
+    def _labelled(self, track: InputSeries, rows: _Rows, region: Region | None) -> list[Series]:
         reduction, times = self._basis.reduction, track.times
         order, share = np.arange(len(times)), None
         marked = any(stage.over in ("time", *MEMBER_KEYS) for stage in reduction.stages)
@@ -179,17 +179,17 @@ class ReducedAssembly:
             )
         ways, found = branches(reduction.stages), []
         for at in sorted(range(len(ways)), key=lambda at: _as_asked(ways[at])):
-            piece = Piece(
+            fragment = Fragment(
                 track.variable, "", times.moments, order, rows.values[at], self._cells_of(track)
             )
             series = Series(
-                [piece], None, Reduced(ways[at], track.meaning, region, share, bounds, *facts)
+                [fragment], None, Reduced(ways[at], track.meaning, region, share, bounds, *facts)
             )
             series.sites = sorted(track.sites)
             found.append(series)
         return found
 
-    def _cells_of(self, track: Track) -> Cells | None:
+    def _cells_of(self, track: InputSeries) -> Cells | None:
         cells = self._cells.get(track.grid)
         if cells is None or cells.order is None:
             return cells

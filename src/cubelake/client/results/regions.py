@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from cubelake.geometry import needs_coordinates
-from cubelake.geometry.grids.base import Found
+from cubelake.geometry.grids.base import FoundCells
 from cubelake.host.extras import naming_extras
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.field import GridSpec
@@ -17,12 +17,12 @@ from cubelake.model.reduction import Stage
 from cubelake.query import parse_request
 
 if TYPE_CHECKING:
-    from cubelake.geometry.regions.selection import Listing
+    from cubelake.geometry.regions.selection import ListedCells
     from cubelake.geometry.regions.shapes import Shape
 
 
 @dataclass
-class Asked:
+class SentQuery:
     query: bytes = b'{"request": {}}'  # the JSON that was sent
     download: Callable[..., Any] | None = None  # the lake's, for a grid file
 
@@ -32,19 +32,19 @@ class Asked:
         return feature
 
     @cached_property
-    def centres(self) -> Found:
+    def centres(self) -> FoundCells:
         from cubelake.geometry.regions.sampling import centres
 
         latitude, longitude = centres(self.shape)
-        return Found(np.full(len(latitude), -1), latitude, longitude)
+        return FoundCells(np.full(len(latitude), -1), latitude, longitude)
 
 
 class Region:
     """With `by` there are several, and `number` says which of `names` each cell is in."""
 
-    def __init__(self, asked: Asked, stage: Stage, grid: GridSpec, site: str) -> None:
+    def __init__(self, asked: SentQuery, stage: Stage, grid: GridSpec, site: str) -> None:
         # Only for a grid file is the lake kept, so that other results can be pickled.
-        self._asked = asked if needs_coordinates(grid) else Asked(asked.query)
+        self._asked = asked if needs_coordinates(grid) else SentQuery(asked.query)
         self._stage, self._grid, self._site = stage, grid, site
 
     @property
@@ -52,7 +52,7 @@ class Region:
         return getattr(self._asked.shape, "regions", None) if self._stage.by else None
 
     @property
-    def centres(self) -> Found:
+    def centres(self) -> FoundCells:
         return self._asked.centres
 
     @property
@@ -80,7 +80,7 @@ class Region:
 
     @cached_property
     @naming_extras("geo")
-    def _listing(self) -> "Listing":
+    def _listing(self) -> "ListedCells":
         from cubelake.geometry.regions.selection import list_regions
 
         return list_regions(self._grid, self._asked.shape, self._coordinates(), self._stage)

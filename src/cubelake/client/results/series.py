@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from cubelake.client.resources.threads import concatenate
 from cubelake.client.results.blending import Blender
-from cubelake.client.results.ledger import Piece
+from cubelake.client.results.ledger import Fragment
 from cubelake.client.results.statistics import Reduced
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.dating import Dating
@@ -41,7 +41,10 @@ class Series:
     """`values[time, cell]`, with `times` down and `latitude` and `longitude` across."""
 
     def __init__(
-        self, pieces: list[Piece], path: "Trajectory | None" = None, reduced: Reduced | None = None
+        self,
+        fragments: list[Fragment],
+        path: "Trajectory | None" = None,
+        reduced: Reduced | None = None,
     ) -> None:
         self._path = path
         self._values: Floats | None = None
@@ -50,11 +53,11 @@ class Series:
         self.share = reduced.share if reduced else None  # [time, region] of it that had values
         self.steps = reduced.steps if reduced else None  # the fields in each period
         self.whole = reduced.whole if reduced else None  # whether those are all of its steps
-        self.pieces = sorted(pieces, key=_start) if len(pieces) > 1 else pieces
-        self.variable = pieces[0].variable
+        self.fragments = sorted(fragments, key=_start) if len(fragments) > 1 else fragments
+        self.variable = fragments[0].variable
         if reduced:
             self.variable = reduced.describe(self.variable)
-        self.cells = cells = pieces[0].cells  # those of `values`
+        self.cells = cells = fragments[0].cells  # those of `values`
         self.interpolation: str | None = None  # `nearest` or `linear`, if values are derived so
         self._blender = None
         if cells and cells.blend:
@@ -66,10 +69,10 @@ class Series:
 
     @cached_property
     def sites(self) -> list[str]:
-        return sorted({piece.site for piece in self.pieces})
+        return sorted({fragment.site for fragment in self.fragments})
 
     def __len__(self) -> int:
-        return sum(len(piece.rows) for piece in self.pieces)
+        return sum(len(fragment.rows) for fragment in self.fragments)
 
     def __repr__(self) -> str:
         return f"<Series {key_text(self.key)}: {len(self)} fields>"
@@ -87,7 +90,7 @@ class Series:
     @property
     def rank(self) -> tuple:
         """Key order. The parts of a series whose grid changes follow each other in time."""
-        return _rank(self.variable.identity, self.pieces[0])
+        return _rank(self.variable.identity, self.fragments[0])
 
     @cached_property
     def moments(self) -> Moments:
@@ -107,7 +110,7 @@ class Series:
         moments, dating = self.moments, self._dating
         if dating.is_plain:
             return moments
-        starts = dating.run_starts(moments)
+        starts = dating.stride_starts(moments)
         return Moments(starts, dating.valid_times(moments) - starts)
 
     @property
@@ -131,12 +134,14 @@ class Series:
         self._values = values
 
     def _read_all(self) -> Floats:
-        piece = self.pieces[0]
+        fragment = self.fragments[0]
         is_as_sent = self._path is None and self._blender is None
-        if len(self.pieces) == 1 and is_as_sent and _order_of(piece.cells) is None:
-            first, count = piece.rows.item(0), len(piece.rows)
-            if piece.rows.item(-1) == first + count - 1:  # as for each of an ensemble's thousands
-                return piece.matrix[first : first + count]
+        if len(self.fragments) == 1 and is_as_sent and _order_of(fragment.cells) is None:
+            first, count = fragment.rows.item(0), len(fragment.rows)
+            if (
+                fragment.rows.item(-1) == first + count - 1
+            ):  # as for each of an ensemble's thousands
+                return fragment.matrix[first : first + count]
         return self.read(0, len(self))
 
     @cached_property
@@ -166,11 +171,11 @@ class Series:
         return np.array(swept)[which]
 
     def keys(self) -> Iterator[dict[str, str]]:
-        pieces = map(self.pieces.__getitem__, self._interleaving[0].tolist())
-        for piece, base, lead in zip(
-            pieces, self.moments.base.tolist(), self.moments.lead.tolist(), strict=True
+        fragments = map(self.fragments.__getitem__, self._interleaving[0].tolist())
+        for fragment, base, lead in zip(
+            fragments, self.moments.base.tolist(), self.moments.lead.tolist(), strict=True
         ):
-            yield self.variable.key_at(base, lead) | (piece.own_keys or {})
+            yield self.variable.key_at(base, lead) | (fragment.own_keys or {})
 
     def fields(self) -> Iterator[Field]:
         rows = (row for _, block in self.blocks() for row in block)
@@ -182,8 +187,8 @@ class Series:
                 yield Field(key, values[own], latitude[own], longitude[own], name)
 
     def blocks(self, values: int = BLOCK_VALUES) -> Iterator[tuple[slice, Floats]]:
-        """`values` in pieces of about this many numbers, each with its slice of `times`."""
-        width = self.pieces[0].matrix.shape[1] if self._order is None else len(self._order)
+        """`values` in fragments of about this many numbers, each with its slice of `times`."""
+        width = self.fragments[0].matrix.shape[1] if self._order is None else len(self._order)
         if self._blender:
             width = max(width, len(self.index))
         step, count = max(1, values // max(1, width)), len(self)
@@ -202,21 +207,21 @@ class Series:
 
     @cached_property
     def _is_end_to_end(self) -> bool:
-        """The usual case: each piece is one run of rows, and ends before the next begins."""
-        return all(p.rows[-1] - p.rows[0] == len(p.rows) - 1 for p in self.pieces) and all(
-            _moment(early, -1) < _moment(late, 0) for early, late in pairwise(self.pieces)
+        """The usual case: each fragment is one run of rows, and ends before the next begins."""
+        return all(p.rows[-1] - p.rows[0] == len(p.rows) - 1 for p in self.fragments) and all(
+            _moment(early, -1) < _moment(late, 0) for early, late in pairwise(self.fragments)
         )
 
     def _slice(self, start: int, stop: int) -> NDArray:
-        first = self.pieces[0]
+        first = self.fragments[0]
         if all(
             late.matrix is first.matrix and late.rows[0] == early.rows[-1] + 1
-            for early, late in pairwise(self.pieces)
+            for early, late in pairwise(self.fragments)
         ):
-            return first.matrix[first.rows[0] : self.pieces[-1].rows[-1] + 1][start:stop]
+            return first.matrix[first.rows[0] : self.fragments[-1].rows[-1] + 1][start:stop]
         slabs = []
-        for piece in self.pieces:
-            own = piece.matrix[piece.rows[0] : piece.rows[-1] + 1]
+        for fragment in self.fragments:
+            own = fragment.matrix[fragment.rows[0] : fragment.rows[-1] + 1]
             slabs.append(own[max(start, 0) : max(stop, 0)])
             start, stop = start - len(own), stop - len(own)
         slabs = [slab for slab in slabs if len(slab)] or slabs[:1]
@@ -224,24 +229,26 @@ class Series:
 
     def _gather(self, start: int, stop: int) -> NDArray:
         sources, rows = (column[start:stop] for column in self._interleaving)
-        matrix = self.pieces[0].matrix
+        matrix = self.fragments[0].matrix
         block = np.empty((len(rows), matrix.shape[1]), matrix.dtype)
         for source in np.unique(sources):
             own = sources == source
-            block[own] = self.pieces[source].matrix[rows[own]]
+            block[own] = self.fragments[source].matrix[rows[own]]
         return block
 
     @cached_property
     def _interleaving(self) -> tuple[Ints, Ints]:
-        """For each moment in order, the piece and the row that hold it."""
-        pieces, order = self.pieces, self._time_order
-        sources = np.repeat(np.arange(len(pieces)), [len(piece.rows) for piece in pieces])
-        return sources[order], np.concatenate([piece.rows for piece in pieces])[order]
+        """For each moment in order, the fragment and the row that hold it."""
+        fragments, order = self.fragments, self._time_order
+        sources = np.repeat(
+            np.arange(len(fragments)), [len(fragment.rows) for fragment in fragments]
+        )
+        return sources[order], np.concatenate([fragment.rows for fragment in fragments])[order]
 
     @cached_property
     def _unsorted(self) -> Moments:
-        base = np.concatenate([piece.moments.base for piece in self.pieces])
-        return Moments(base, np.concatenate([piece.moments.lead for piece in self.pieces]))
+        base = np.concatenate([fragment.moments.base for fragment in self.fragments])
+        return Moments(base, np.concatenate([fragment.moments.lead for fragment in self.fragments]))
 
     @cached_property
     def _time_order(self) -> Ints:
@@ -249,7 +256,7 @@ class Series:
 
     @cached_property
     def _order(self) -> Ints | None:
-        return _order_of(self.pieces[0].cells)
+        return _order_of(self.fragments[0].cells)
 
     def _per_cell(self, name: str, dtype: str) -> NDArray:
         if self.region:
@@ -269,8 +276,8 @@ def _reordering(packed: bytes, count: int) -> Ints | None:
     return None if np.array_equal(order, np.arange(count)) else order
 
 
-def _start(piece: Piece) -> tuple[int, int]:
-    return _moment(piece, 0)
+def _start(fragment: Fragment) -> tuple[int, int]:
+    return _moment(fragment, 0)
 
 
 def places_in(cells: Cells) -> int:
@@ -280,8 +287,8 @@ def places_in(cells: Cells) -> int:
     return len(cells.order) // 8 if cells.order else cells.count
 
 
-def _moment(piece: Piece, row: int) -> tuple[int, int]:
-    return piece.moments.base.item(row), piece.moments.lead.item(row)
+def _moment(fragment: Fragment, row: int) -> tuple[int, int]:
+    return fragment.moments.base.item(row), fragment.moments.lead.item(row)
 
 
 @lru_cache(maxsize=4096)  # an ensemble asks about the same few values thousands of times
@@ -296,7 +303,7 @@ def _rank_of_pair(pair: tuple[str, str]) -> tuple | None:
     return None if pair[0] in SOFT_KEYS else (pair[0], natural(pair[1]))
 
 
-def _rank(identity: Identity, first: Piece) -> tuple:
+def _rank(identity: Identity, first: Fragment) -> tuple:
     return (*filter(None, map(_rank_of_pair, identity[0])),), _moment(first, 0), identity
 
 
@@ -322,15 +329,15 @@ def _places(variables: list[Variable]) -> list[tuple[int, ...]] | None:
     return list(zip(*places, strict=True))
 
 
-def merge(pieces: Iterable[Piece], path: "Trajectory | None" = None) -> list[Series]:
+def merge(fragments: Iterable[Fragment], path: "Trajectory | None" = None) -> list[Series]:
     """One Series for each variable, in key order."""
-    pieces = list(pieces)
-    variables = [piece.variable for piece in pieces]
+    fragments = list(fragments)
+    variables = [fragment.variable for fragment in fragments]
     places = _places(variables)
-    groups: dict[tuple, list[Piece]] = {}
+    groups: dict[tuple, list[Fragment]] = {}
     labels: Iterable[tuple] = places or (variable.identity for variable in variables)
-    for label, piece in zip(labels, pieces, strict=True):
-        groups.setdefault(label, []).append(piece)
+    for label, fragment in zip(labels, fragments, strict=True):
+        groups.setdefault(label, []).append(fragment)
     if places:
         return [Series(groups[place], path) for place in sorted(groups)]
     return sorted((Series(own, path) for own in groups.values()), key=attrgetter("rank"))

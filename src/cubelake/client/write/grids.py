@@ -14,7 +14,7 @@ from cubelake.model.arrays import Buffer
 FOR_GOOD = "9999-01-01T00:00:00Z"
 
 
-class Archive(Protocol):
+class GridStore(Protocol):
     """What this needs of a `Lake`."""
 
     @property
@@ -24,7 +24,7 @@ class Archive(Protocol):
 
 
 def add_grid(
-    lake: Archive, path: Path, sources: Iterable[Path | Buffer], site: str, replace: bool
+    lake: GridStore, path: Path, sources: Iterable[Path | Buffer], site: str, replace: bool
 ) -> list[str]:
     """Returns the grids' names. Saves nothing unless the file fits them all."""
     fields: dict[str, list[bytes]] = {}
@@ -50,6 +50,6 @@ def add_grid(
     return list(fields)
 
 
-def _save(lake: Archive, site: str, name: str, messages: list[bytes], version: int) -> None:
+def _save(lake: GridStore, site: str, name: str, messages: list[bytes], version: int) -> None:
     marks = gridfields.MARK | {"step": str(version)}
     lake.ingest(messages, site, FOR_GOOD, gridfields.stream_of(name), marks)

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from cubelake.client.net.connection import Endpoint
-from cubelake.client.net.gateways import Gateways
+from cubelake.client.net.gateways import Endpoints
 from cubelake.client.progress import Progress
 from cubelake.client.write.sources import flatten
 from cubelake.client.write.spool import Kept, Spool, chunks, size_of
@@ -24,7 +24,7 @@ Steps = dict[tuple[int, int], list[Kept]]  # fields by (base, lead)
 
 
 def ingest(
-    gateways: Gateways,
+    gateways: Endpoints,
     site: str,
     target: str,
     sources: Any,
@@ -65,7 +65,7 @@ class _Upload:
 
     def __init__(
         self,
-        gateways: Gateways,
+        gateways: Endpoints,
         site: str,
         target: str,
         streams: dict[str, Steps],

@@ -18,17 +18,17 @@ IN_MEMORY = 256 << 20
 READ_BYTES = 1 << 20
 
 
-class Extent(NamedTuple):
+class FileRange(NamedTuple):
     file: "Path | Spool"  # a user's, or the spool's own
     offset: int
     length: int
 
 
-Kept = Buffer | Extent
+Kept = Buffer | FileRange
 
 
 def size_of(message: Kept) -> int:
-    return message.length if isinstance(message, Extent) else len(message)
+    return message.length if isinstance(message, FileRange) else len(message)
 
 
 class Spool:
@@ -60,7 +60,7 @@ class Spool:
             raise TooLarge(
                 f"cannot keep messages in {scratch_folder()}: {error.strerror}"
             ) from error
-        return Extent(self, offset, len(message))
+        return FileRange(self, offset, len(message))
 
     def read(self, offset: int, size: int) -> bytes:
         assert self._file
@@ -74,14 +74,14 @@ class Spool:
 
 def chunks(messages: Iterable[Kept]) -> Iterator[Buffer]:
     """The messages' bytes. Neighbours in a file are read together, a megabyte at a time."""
-    run: Extent | None = None
+    run: FileRange | None = None
     for message in messages:
-        if run and isinstance(message, Extent) and message[:2] == (run.file, sum(run[1:])):
-            run = Extent(run.file, run.offset, run.length + message.length)
+        if run and isinstance(message, FileRange) and message[:2] == (run.file, sum(run[1:])):
+            run = FileRange(run.file, run.offset, run.length + message.length)
             continue
         if run:
             yield from _read(run)
-        if isinstance(message, Extent):
+        if isinstance(message, FileRange):
             run = message
         else:
             run = None
@@ -95,7 +95,7 @@ def _read_at(file: IO[bytes], offset: int, size: int) -> bytes:
     return file.read(size)
 
 
-def _read(extent: Extent) -> Iterator[bytes]:
+def _read(extent: FileRange) -> Iterator[bytes]:
     file, offset, stop = extent.file, extent.offset, extent.offset + extent.length
     try:
         with contextlib.ExitStack() as stack:

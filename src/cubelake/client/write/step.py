@@ -6,7 +6,7 @@ from types import TracebackType
 
 from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.exchange import Exchange
-from cubelake.client.net.gateways import Gateways
+from cubelake.client.net.gateways import Endpoints
 from cubelake.client.write.affinity import Affinity
 from cubelake.client.write.spool import Kept, Spool, chunks
 from cubelake.errors import BadGrib, BadRequest, CubelakeError, Unavailable
@@ -17,7 +17,7 @@ from cubelake.protocol.api import Receipt
 class Step:
     """One HTTP call, of which each `put` is a chunk. Only a clean exit ends its body."""
 
-    def __init__(self, gateways: Gateways, site: str, target: str, affinity: Affinity) -> None:
+    def __init__(self, gateways: Endpoints, site: str, target: str, affinity: Affinity) -> None:
         self._gateways, self._site, self._target, self._affinity = gateways, site, target, affinity
         self._key = ""
         self._spool = Spool()

@@ -7,7 +7,7 @@ from typing import NamedTuple, TypeVar
 
 from cubelake import grib
 from cubelake.client.resources.threads import THREADS
-from cubelake.client.write.spool import Extent, Kept, Spool
+from cubelake.client.write.spool import FileRange, Kept, Spool
 from cubelake.errors import BadGrib, BadRequest
 from cubelake.model.arrays import Buffer
 
@@ -82,7 +82,7 @@ def _fields(source: Path | Buffer, spool: Spool) -> Iterator[tuple[_Found, Kept]
             for field in fields:
                 found = _Found(path, offset, field)
                 if path and on_disk and len(field) == length:
-                    yield found, Extent(path, offset, length)
+                    yield found, FileRange(path, offset, length)
                 else:
                     yield found, spool.keep(field)
     except OSError as error:

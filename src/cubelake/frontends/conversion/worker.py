@@ -14,7 +14,7 @@ from pathlib import Path
 
 from cubelake.client.lake import Lake
 from cubelake.client.net.connection import Timeouts
-from cubelake.client.net.gateways import Gateways
+from cubelake.client.net.gateways import Endpoints
 from cubelake.errors import CubelakeError, StorageFull, TooLarge, Unavailable
 from cubelake.frontends.conversion.orders import Assignment, Product
 from cubelake.frontends.conversion.production import produce
@@ -31,7 +31,7 @@ def set_up(name: str, niceness: int, site: str, url: str, authority: Path | None
     log_as(name)
     os.nice(niceness)
     os.environ["no_proxy"] = "*"
-    gateways = Gateways("", authority, Timeouts(retry=0))
+    gateways = Endpoints("", authority, Timeouts(retry=0))
     gateways.adopt({site: [url]})
     gateways.entry = site
     _lake = Lake(gateways, MEMORY_LIMIT)

@@ -6,8 +6,8 @@ from cubelake.errors import Unavailable
 from cubelake.flow.tasks import abandon
 from cubelake.frontends.conversion.orders import Assignment, Product
 from cubelake.gateway.site import Site
-from cubelake.host.pool import ChildEnded, ProcessPool, Work
-from cubelake.security.tls import Credentials
+from cubelake.host.pool import ChildEnded, Invocation, ProcessPool
+from cubelake.security.tls import TlsFiles
 
 IDLE_LIFE = 600.0
 GRACE = 0.5  # for a job that nobody wants any more: replacing its worker would take longer
@@ -18,9 +18,11 @@ class Workers:
     def __init__(self, site: Site, size: int, niceness: int) -> None:
         config = site.config
         [own] = [each for each in config.sites[site.name].gateways if each.name == site.gateway]
-        authority = Credentials.of(config.tls.folder, own.name).authority if config.tls else None
+        authority = TlsFiles.of(config.tls.folder, own.name).authority if config.tls else None
         facts = f"{site.gateway}-formats", niceness, site.name, config.url(own), authority
-        self._pool = ProcessPool(size, idle_life=IDLE_LIFE, setup=Work(f"{WORKER}:set_up", facts))
+        self._pool = ProcessPool(
+            size, idle_life=IDLE_LIFE, setup=Invocation(f"{WORKER}:set_up", facts)
+        )
 
     async def run(self, assignment: Assignment) -> Product:
         """Cancelling this kills a worker that does not end soon, which ends its request too."""

@@ -17,7 +17,7 @@ GEOGRAPHIC = {"type": "GeographicCRS", "id": "http://www.opengis.net/def/crs/OGC
 OWN_AXES = ("number", "levelist", "gridspec")
 
 
-class Layer(NamedTuple):
+class GridLevel(NamedTuple):
     """One level of one grid. The surface has the level ""."""
 
     level: str
@@ -33,7 +33,7 @@ def as_number(text: str) -> float | int:
     return int(value) if value.is_integer() else value
 
 
-class Layout:
+class Arrangement:
     """Any other key that varies goes into the parameter's name, as in `2t_icon`."""
 
     NAMED_IF_OVERLAPPING: tuple[str, ...] = ("timespan",)
@@ -47,7 +47,7 @@ class Layout:
         self.grids = {each.key["gridspec"]: each for each in series}
         self.layers = sorted(set(map(_layer, series)), key=lambda at: (at.grid, natural(at.level)))
         self.variables = self._name_variables(series)
-        self._members: dict[tuple[str, str, Layer], list[tuple[Series, Ints]]] = {}
+        self._members: dict[tuple[str, str, GridLevel], list[tuple[Series, Ints]]] = {}
         for name, own in self.variables.items():
             for each in own:
                 place = name, each.key.get("number", ""), _layer(each)
@@ -78,13 +78,13 @@ class Layout:
         seconds = self.time.leads.item(position % len(self.time.leads))
         return seconds / 3600 if seconds % 3600 else seconds // 3600
 
-    def cells(self, layer: Layer) -> int:
+    def cells(self, layer: GridLevel) -> int:
         return len(self.grids[layer.grid].latitude)
 
-    def holds(self, name: str, number: str, layer: Layer) -> bool:
+    def holds(self, name: str, number: str, layer: GridLevel) -> bool:
         return (name, number, layer) in self._members
 
-    def read(self, name: str, number: str, layer: Layer, when: slice) -> Floats:
+    def read(self, name: str, number: str, layer: GridLevel, when: slice) -> Floats:
         """[time, cell], with NaN where the answer has no field."""
         shape = when.stop - when.start, self.cells(layer)
         block = None
@@ -97,18 +97,18 @@ class Layout:
                 block[positions[start:stop] - when.start] = series.read(start, stop)
         return np.broadcast_to(np.nan, shape) if block is None else block
 
-    def across(self, name: str, number: str, layers: list[Layer], when: slice) -> Floats:
+    def across(self, name: str, number: str, layers: list[GridLevel], when: slice) -> Floats:
         """[time, the cells of each layer in turn]"""
         return np.hstack([self.read(name, number, layer, when) for layer in layers])
 
-    def stretches(self, layers: list[Layer], within: slice | None = None) -> Iterator[slice]:
-        """The time axis, in pieces small enough to hold."""
+    def stretches(self, layers: list[GridLevel], within: slice | None = None) -> Iterator[slice]:
+        """The time axis, in fragments small enough to hold."""
         start, stop, _ = (within or slice(None)).indices(self.time.size)
         length = max(1, BLOCK_VALUES // sum(map(self.cells, layers)))
         return (slice(at, min(at + length, stop)) for at in range(start, stop, length))
 
     def rows(
-        self, names: list[str], number: str, layers: list[Layer]
+        self, names: list[str], number: str, layers: list[GridLevel]
     ) -> Iterator[tuple[int, dict[str, Floats]]]:
         """Each position in time, with a row of `across` for each name."""
         for when in self.stretches(layers):
@@ -116,7 +116,7 @@ class Layout:
             for row, position in enumerate(range(when.start, when.stop)):
                 yield position, {name: block[row] for name, block in blocks.items()}
 
-    def layers_of(self, grid: str) -> list[Layer]:
+    def layers_of(self, grid: str) -> list[GridLevel]:
         return [layer for layer in self.layers if layer.grid == grid]
 
     def _name_variables(self, series: list[Series]) -> dict[str, list[Series]]:
@@ -139,8 +139,8 @@ class Layout:
         return key not in OWN_AXES
 
 
-def _layer(series: Series) -> Layer:
-    return Layer(series.key.get("levelist", ""), series.key["gridspec"])
+def _layer(series: Series) -> GridLevel:
+    return GridLevel(series.key.get("levelist", ""), series.key["gridspec"])
 
 
 def describe_range(values: Any, shape: list[int], axes: list[str]) -> dict[str, Any]:

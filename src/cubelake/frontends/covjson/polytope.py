@@ -12,7 +12,7 @@ from cubelake.client.results.series import Series, natural
 from cubelake.errors import Incomplete
 from cubelake.frontends.covjson.layout import (
     GEOGRAPHIC,
-    Layer,
+    GridLevel,
     as_number,
     describe_range,
     describe_tuples,
@@ -90,7 +90,7 @@ class _Coverages:
         layout = self.layout
         named = sorted({layer.level for layer in layout.layers}, key=natural)
         for grid in layout.grids:
-            layers = [Layer(level, grid) for level in named]
+            layers = [GridLevel(level, grid) for level in named]
             levels, points = [layer.height for layer in layers], layout.cells(layers[0])
             for number, position, rows in self._moments(layers):
                 about = {"Forecast date": layout.base(position), "step": layout.hours(position)}
@@ -127,13 +127,13 @@ class _Coverages:
                 about = {"Forecast date": layout.base(start)}
                 yield self._coverage(number, about, {"composite": composite}, values)
 
-    def _swept(self, layer: Layer, step: float) -> np.ndarray:
+    def _swept(self, layer: GridLevel, step: float) -> np.ndarray:
         path, grid = self._result.feature, self.layout.grids[layer.grid]
         assert isinstance(path, Trajectory)
         level = layer.height if layer.level else None
         return on_path(path, grid.latitude, grid.longitude, levelist=level, step=step)
 
-    def _moments(self, layers: list[Layer]) -> Iterator[tuple[str, int, dict[str, np.ndarray]]]:
+    def _moments(self, layers: list[GridLevel]) -> Iterator[tuple[str, int, dict[str, np.ndarray]]]:
         for number in self.layout.numbers:
             for position, rows in self.layout.rows(self._names, number, layers):
                 yield number, position, rows

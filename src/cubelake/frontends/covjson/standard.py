@@ -8,13 +8,13 @@ import msgspec
 import numpy as np
 
 from cubelake.client.export.labels import shared_keys
-from cubelake.client.export.lazy_json import Joined, encoded
+from cubelake.client.export.lazy_json import Chained, encoded
 from cubelake.client.result import Result
 from cubelake.frontends.conversion.orders import Crop
 from cubelake.frontends.covjson.layout import (
     GEOGRAPHIC,
-    Layer,
-    Layout,
+    Arrangement,
+    GridLevel,
     describe_range,
     describe_tuples,
 )
@@ -69,7 +69,7 @@ def describe_parameter(name: str, variable: Variable) -> Json:
     return {"type": "Parameter", "label": label, "observedProperty": observed} | unit
 
 
-def _is_profile(result: Result, layout: Layout) -> bool:
+def _is_profile(result: Result, layout: Arrangement) -> bool:
     asked = getattr(result.feature, "kind", None) == "verticalprofile"
     at_one_time = layout.time.size == 1 and len(layout.layers) > len(layout.grids)
     return (asked or at_one_time) and all(layer.level for layer in layout.layers)
@@ -77,7 +77,7 @@ def _is_profile(result: Result, layout: Layout) -> bool:
 
 class _Coverages:
     def __init__(self, result: Result) -> None:
-        self.layout = Layout(result)
+        self.layout = Arrangement(result)
         self._stations = result.stations or result.regions
 
     def point_series(self) -> Iterator[Json]:
@@ -174,7 +174,9 @@ class _Coverages:
                         ranges = {n: _along("composite", own[line]) for n, own in values.items()}
                         yield _coverage("Trajectory", about, axes | z, ranges)
 
-    def _parts(self, groups: list[list[Layer]]) -> Iterator[tuple[str, list[Layer], list[str]]]:
+    def _parts(
+        self, groups: list[list[GridLevel]]
+    ) -> Iterator[tuple[str, list[GridLevel], list[str]]]:
         """Each member and group of layers that holds something, with its parameters."""
         layout = self.layout
         for layers in groups:
@@ -187,15 +189,15 @@ class _Coverages:
                 if names:
                     yield number, layers, names
 
-    def _joined(self, name: str, number: str, layers: list[Layer], run: slice) -> Joined:
+    def _joined(self, name: str, number: str, layers: list[GridLevel], run: slice) -> Chained:
         layout = self.layout
         blocks = (
             layout.across(name, number, layers, when)[layout.held[when]]
             for when in layout.stretches(layers, run)
         )
-        return Joined(block.ravel() for block in blocks if len(block))
+        return Chained(block.ravel() for block in blocks if len(block))
 
-    def _about(self, number: str, layers: list[Layer], when: slice) -> Json:
+    def _about(self, number: str, layers: list[GridLevel], when: slice) -> Json:
         layout = self.layout
         about: Json = dict(layout.keys)
         if number:
@@ -206,19 +208,19 @@ class _Coverages:
             about["reference_time"] = layout.base(when.start)
         return about
 
-    def _cells(self, layer: Layer) -> np.ndarray:
+    def _cells(self, layer: GridLevel) -> np.ndarray:
         """Rows of x, y and z."""
         grid = self.layout.grids[layer.grid]
         x = np.where(grid.longitude > 180, grid.longitude - 360, grid.longitude)
         return np.column_stack(np.broadcast_arrays(x, grid.latitude, layer.height))
 
-    def _points(self, layer: Layer) -> Iterator[tuple[Json, Json]]:
+    def _points(self, layer: GridLevel) -> Iterator[tuple[Json, Json]]:
         for point, (x, y, _) in enumerate(self._cells(layer).tolist()):
             label = {"label": self._stations[point]} if self._stations else {}
             yield label, {"x": {"values": [x]}, "y": {"values": [y]}}
 
 
-def _z(layers: list[Layer]) -> Json:
+def _z(layers: list[GridLevel]) -> Json:
     return {"z": {"values": [layer.height for layer in layers]}} if layers[0].level else {}
 
 

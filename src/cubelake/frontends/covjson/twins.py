@@ -8,14 +8,14 @@ from functools import cached_property
 
 import numpy as np
 
-from cubelake.frontends.covjson.layout import Layer, Layout
+from cubelake.frontends.covjson.layout import Arrangement, GridLevel
 from cubelake.model.arrays import Floats
 
 
-class AreaLayout(Layout):
+class AreaLayout(Arrangement):
     """One coverage holds every level and grid, so only members can be twins."""
 
-    def read(self, name: str, number: str, layer: Layer, when: slice) -> Floats:
+    def read(self, name: str, number: str, layer: GridLevel, when: slice) -> Floats:
         if number in ("", "0") and not self.holds(name, number, layer):
             number = "" if number else "0"
         return super().read(name, number, layer, when)
@@ -24,7 +24,7 @@ class AreaLayout(Layout):
 class PointLayout(AreaLayout):
     NAMED_IF_OVERLAPPING = ("timespan", "gridspec")
 
-    def read(self, name: str, number: str, layer: Layer, when: slice) -> Floats:
+    def read(self, name: str, number: str, layer: GridLevel, when: slice) -> Floats:
         block = super().read(name, number, layer, when)
         for twin in self._at_height[layer.height]:
             if twin != layer:
@@ -35,8 +35,8 @@ class PointLayout(AreaLayout):
         return block
 
     @cached_property
-    def _at_height(self) -> dict[float, list[Layer]]:
-        layers: dict[float, list[Layer]] = {}
+    def _at_height(self) -> dict[float, list[GridLevel]]:
+        layers: dict[float, list[GridLevel]] = {}
         for layer in self.layers:
             layers.setdefault(layer.height, []).append(layer)
         return layers

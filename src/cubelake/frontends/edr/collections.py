@@ -10,8 +10,8 @@ from dataclasses import dataclass, field
 from cachetools import TTLCache
 
 from cubelake.gateway.assembly import Gateway
-from cubelake.gateway.listing.directory import Survey
-from cubelake.gateway.listing.parts import Group, Part
+from cubelake.gateway.listing.directory import LiveFields
+from cubelake.gateway.listing.parts import GroupSteps, VariableGroup
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.field import SOFT_KEYS, UNDATED_KEY, Variable
 from cubelake.protocol.snapshot import NOT_HEARD, snapshot_text
@@ -30,7 +30,7 @@ class Collection:
     parameters: dict[str, Variable] = field(default_factory=dict)  # by id
     levels: set[str] = field(default_factory=set)
     members: set[str] = field(default_factory=set)
-    parts: list[Part] = field(default_factory=list)
+    parts: list[GroupSteps] = field(default_factory=list)
 
     @property
     def dated(self) -> bool:
@@ -43,7 +43,7 @@ class Collection:
 
 @dataclass(frozen=True)
 class Listed:
-    survey: Survey
+    survey: LiveFields
     collections: dict[str, Collection]
 
     def find(self, id: str) -> Collection:
@@ -75,7 +75,7 @@ class Collections:
         return listed.find(id)
 
 
-def _gather(survey: Survey) -> dict[str, Collection]:
+def _gather(survey: LiveFields) -> dict[str, Collection]:
     found: dict[tuple, Collection] = {}
     for part in (part for parts in survey.simulations.values() for part in parts):
         for share in _shares(part.group):
@@ -95,7 +95,7 @@ def _gather(survey: Survey) -> dict[str, Collection]:
 
 
 @functools.lru_cache(4096)
-def _shares(group: Group) -> list[Collection]:
+def _shares(group: VariableGroup) -> list[Collection]:
     """What a group adds to each collection. Shared between calls, so never changed."""
     shares: dict[tuple, Collection] = {}
     for variable in (own for own in group.variables if UNDATED_KEY not in own.key):

@@ -6,7 +6,7 @@ from cubelake.frontends.conversion.orders import MEDIA
 from cubelake.frontends.edr.collections import Collection
 from cubelake.frontends.edr.definition import OPENAPI
 from cubelake.frontends.edr.queries import FEATURES, KILOMETRES, OUTPUT_FORMATS
-from cubelake.gateway.listing.directory import Survey
+from cubelake.gateway.listing.directory import LiveFields
 from cubelake.gateway.listing.summaries import names_of, natural
 from cubelake.model.field import Variable, key_text
 from cubelake.query.window import time_text
@@ -47,13 +47,13 @@ def landing(root: str) -> Json:
     return about | {"links": links}
 
 
-def listing(root: str, collections: list[Collection], survey: Survey) -> Json:
+def listing(root: str, collections: list[Collection], survey: LiveFields) -> Json:
     described = [describe(root, collection, survey) for collection in collections]
     links = [_link(f"{root}/collections", "self")]
     return {"links": links, **_partial_mark(survey), "collections": described}
 
 
-def describe(root: str, collection: Collection, survey: Survey) -> Json:
+def describe(root: str, collection: Collection, survey: LiveFields) -> Json:
     url = f"{root}/collections/{collection.id}"
     sites = ", ".join(dict.fromkeys(part.site for part in collection.parts))
     # EDR's clients show a title and a description, and nothing of our own members.
@@ -78,7 +78,7 @@ def describe(root: str, collection: Collection, survey: Survey) -> Json:
     }
 
 
-def _partial_mark(survey: Survey) -> Json:
+def _partial_mark(survey: LiveFields) -> Json:
     return {"cubelake:partial": bool(survey.silent), "cubelake:missing": survey.missing}
 
 

@@ -16,11 +16,11 @@ from cubelake.security.tokens import Projects
 
 log = logging.getLogger(__name__)
 MOST_JOBS, MOST_JOBS_EACH = 100_000, 1000  # remembered; the oldest finished ones make way
-UNAVAILABLE_PATIENCE = 10.0
+UNAVAILABLE_WAIT = 10.0
 
 
 @dataclass(eq=False)
-class Job:
+class QueuedRequest:
     subject: str
     token: str
     collection: str
@@ -41,27 +41,29 @@ class Job:
 class Jobs:
     def __init__(self, site: Site, converter: Converter) -> None:
         self._site, self._converter = site, converter
-        self._by_id: dict[str, Job] = {}
-        self._by_subject: dict[str, dict[str, Job]] = {}
+        self._by_id: dict[str, QueuedRequest] = {}
+        self._by_subject: dict[str, dict[str, QueuedRequest]] = {}
         converter.evict = self._evict
 
-    def submit(self, subject: str, collection: str, order: Order, projects: Projects) -> Job:
+    def submit(
+        self, subject: str, collection: str, order: Order, projects: Projects
+    ) -> QueuedRequest:
         admission = contextlib.ExitStack()
         admission.enter_context(self._converter.admitting(subject, order))
         own = self._by_subject.get(subject, {})
         for jobs, most in ((own, MOST_JOBS_EACH), (self._by_id, MOST_JOBS)):
             if len(jobs) >= most:
                 self.forget(next(job for job in jobs.values() if job.outcome))
-        job = Job(subject, order.token, collection, projects)
+        job = QueuedRequest(subject, order.token, collection, projects)
         self._by_id[job.id] = self._by_subject.setdefault(subject, {})[job.id] = job
         job.task = self._site.background.spawn(self._run(job, order, admission))
         job.task.add_done_callback(lambda _: admission.close())  # It may never have begun.
         return job
 
-    def of(self, subject: str, projects: Projects = None) -> list[Job]:
+    def of(self, subject: str, projects: Projects = None) -> list[QueuedRequest]:
         return [job for job in self._by_subject.get(subject, {}).values() if job.is_for(projects)]
 
-    def find(self, id: str, subject: str | None = None, projects: Projects = None) -> Job:
+    def find(self, id: str, subject: str | None = None, projects: Projects = None) -> QueuedRequest:
         job = self._by_id.get(id)
         if job is None or subject not in (None, job.subject) or not job.is_for(projects):
             raise NotFound(
@@ -70,7 +72,7 @@ class Jobs:
             )
         return job
 
-    def forget(self, job: Job) -> None:
+    def forget(self, job: QueuedRequest) -> None:
         if self._by_id.pop(job.id, None) is None:
             return
         del self._by_subject[job.subject][job.id]
@@ -82,7 +84,7 @@ class Jobs:
             job.task.cancel()
         job.settled.set()
 
-    async def _run(self, job: Job, order: Order, admission: contextlib.ExitStack) -> None:
+    async def _run(self, job: QueuedRequest, order: Order, admission: contextlib.ExitStack) -> None:
         with admission:
             try:
                 job.outcome, job.status = await self._convert(job, order), "processed"
@@ -96,7 +98,7 @@ class Jobs:
         await asyncio.sleep(self._site.settings.result_lifetime)
         self.forget(job)
 
-    async def _convert(self, job: Job, order: Order) -> Product:
+    async def _convert(self, job: QueuedRequest, order: Order) -> Product:
         """Waits out what a native client would try again, since this client is polling anyway."""
 
         def started() -> None:
@@ -108,8 +110,8 @@ class Jobs:
                 return await self._converter.convert(job.subject, order, started)
             except (Overloaded, Unavailable) as error:
                 busy = isinstance(error, Overloaded)
-                patience = self._site.settings.request_deadline if busy else UNAVAILABLE_PATIENCE
-                if time.monotonic() > began + patience:
+                time_limit = self._site.settings.request_deadline if busy else UNAVAILABLE_WAIT
+                if time.monotonic() > began + time_limit:
                     raise
                 job.status = "queued"
                 await asyncio.sleep(error.retry_after or 1.0)

@@ -12,7 +12,7 @@ from cubelake.client.results.blending import Blender
 from cubelake.errors import BadRequest, Missing, TooLarge
 from cubelake.geometry.areas import Box
 from cubelake.geometry.arrays import batches
-from cubelake.geometry.grids.base import Found
+from cubelake.geometry.grids.base import FoundCells
 from cubelake.geometry.interpolation import check_regriddable, stencil_of
 from cubelake.geometry.limits import MAX_TARGETS
 from cubelake.geometry.selection import area_of, cells_under, grids
@@ -78,14 +78,14 @@ def _from_cells(
     for series in result.series():
         assert series.cells and series.cells.grid
         if (spec := series.cells.grid).name not in new_grids:
-            cells = Found(series.index, series.latitude, series.longitude)
+            cells = FoundCells(series.index, series.latitude, series.longitude)
             new_grids[spec.name] = NewGrid(spec, cells, box)
         for _, block in series.blocks():
             yield from (new_grids[spec.name].message(next(originals), row) for row in block)
 
 
 def _from_whole_fields(
-    originals: Path, target: GridSpec, cells: Found | None, box: Box, method: str
+    originals: Path, target: GridSpec, cells: FoundCells | None, box: Box, method: str
 ) -> Iterator[bytes]:
     """For so many points that their weights would be larger than the fields."""
     new_grid = NewGrid(target, cells, box)

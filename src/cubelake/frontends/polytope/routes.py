@@ -13,7 +13,7 @@ from aiohttp.typedefs import Handler
 from cubelake.errors import BadRequest, CubelakeError, Incomplete, NotFound
 from cubelake.frontends.conversion.orders import MEDIA, Product
 from cubelake.frontends.delivery import caller, projects_of, read_order, send
-from cubelake.frontends.polytope.jobs import Job, Jobs
+from cubelake.frontends.polytope.jobs import Jobs, QueuedRequest
 from cubelake.gateway.http.common import GATEWAY, note_failure, reply
 
 JOBS = web.AppKey("polytope_jobs", Jobs)
@@ -120,13 +120,13 @@ async def download(request: web.Request) -> web.StreamResponse:
     return await send(request, job.outcome)
 
 
-def _pending(request: web.Request, job: Job) -> web.Response:
+def _pending(request: web.Request, job: QueuedRequest) -> web.Response:
     response = reply({"status": job.status, "message": f"request {job.id} is {job.status}"}, 202)
     response.headers["Location"] = str(request.url.with_path(f"/api/v1/requests/{job.id}"))
     return response
 
 
-def _describe(job: Job) -> dict[str, str]:
+def _describe(job: QueuedRequest) -> dict[str, str]:
     described = {
         "id": job.id,
         "status": job.status,

@@ -9,7 +9,7 @@ from typing import Protocol
 
 from cubelake.errors import Overloaded
 from cubelake.flow.fair_queue import FairQueue, Turn
-from cubelake.gateway.coordinator.window import Window
+from cubelake.gateway.coordinator.window import LinkWindow
 
 OPENING, OPENING_EACH = 32, 4
 LONGEST_TURN = 0.5  # A request that takes longer is waiting for a site, and not using the gateway.
@@ -53,7 +53,7 @@ class Client(Protocol):
     def abort(self) -> None: ...
 
 
-class Places:
+class Slots:
     """For large answers. When all are taken, one whose client keeps it waiting gives way."""
 
     def __init__(self, total: int, each: int) -> None:
@@ -106,9 +106,11 @@ class Places:
 class Admission:
     """Together its limits bound the gateway's memory."""
 
-    large_answers: Places = field(default_factory=lambda: Places(LARGE_ANSWERS, LARGE_ANSWERS_EACH))
+    large_answers: Slots = field(default_factory=lambda: Slots(LARGE_ANSWERS, LARGE_ANSWERS_EACH))
     read_ahead: Quota = field(default_factory=lambda: Quota(READ_AHEAD, READ_AHEAD_EACH))
-    windows: dict[str, Window] = field(default_factory=lambda: defaultdict(Window))  # by site
+    windows: dict[str, LinkWindow] = field(
+        default_factory=lambda: defaultdict(LinkWindow)
+    )  # by site
     large_bodies: FairQueue = field(default_factory=lambda: FairQueue(LARGE_BODIES, 1))
     _requests: FairQueue = field(default_factory=lambda: FairQueue(WAITING, OPENING_EACH))
     _opening: FairQueue = field(default_factory=lambda: FairQueue(OPENING))

@@ -1,4 +1,4 @@
-"""One request across all sites: gather their shares, judge them, and relay the frames."""
+"""One request across all sites: gather their results, judge them, and relay the frames."""
 
 import contextlib
 import logging
@@ -15,7 +15,7 @@ from cubelake.flow.tasks import all_of
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.histories import snapshot_of, unheard_restarts
 from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
-from cubelake.gateway.coordinator.site_stream import Order, Outlet, SiteStream
+from cubelake.gateway.coordinator.site_stream import Outlet, SiteOrder, SiteStream
 from cubelake.gateway.other_sites.routes import ask_site
 from cubelake.gateway.reading.calls import Digests
 from cubelake.gateway.simulations.calls import Tell
@@ -34,7 +34,7 @@ from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 
 log = logging.getLogger(__name__)
 CELLS_A_LARGE_ANSWER = 100_000  # whose coordinates take as much memory as a batch
-RESTARTS = 2  # of one site's share
+RESTARTS = 2  # of one site's result
 
 
 class Answer:
@@ -42,7 +42,7 @@ class Answer:
     `wait_for_place` and `relay` it. Once it is open, always `close` it.
     """
 
-    def __init__(self, site: Site, judge: Judge, admission: Admission, order: Order) -> None:
+    def __init__(self, site: Site, judge: Judge, admission: Admission, order: SiteOrder) -> None:
         request = order.request
         if order.want == "values" and request.feature is None:
             raise BadRequest(
@@ -81,15 +81,19 @@ class Answer:
             raise
 
     def cost(self) -> Cost:
-        shares = {name: stream.opened.cost for name, stream in self._streams_in_order().items()}
-        total = SiteCost(*map(sum, zip(*map(astuple, [SiteCost(), *shares.values()]), strict=True)))
-        return Cost(total, shares, self._ruling.missing)
+        site_results = {
+            name: stream.opened.cost for name, stream in self._streams_in_order().items()
+        }
+        total = SiteCost(
+            *map(sum, zip(*map(astuple, [SiteCost(), *site_results.values()]), strict=True))
+        )
+        return Cost(total, site_results, self._ruling.missing)
 
     def deliveries(self) -> list[Delivery]:
-        return list(deliveries(self._evidence().shares, self._ruling.omitted))
+        return list(deliveries(self._evidence().site_results, self._ruling.omitted))
 
     def whole(self) -> list[Buffer] | None:
-        """All its frames, if they came with the shares."""
+        """All its frames, if they came with the results."""
         streams = self._streams_in_order().values()
         if any(stream.opened.batches for stream in streams):
             return None
@@ -99,7 +103,9 @@ class Answer:
         ]
 
     async def wait_for_place(self) -> None:
-        cells = [c.count for stream in self._streams.values() for c in stream.share.cells.values()]
+        cells = [
+            c.count for stream in self._streams.values() for c in stream.site_result.cells.values()
+        ]
         weight, places = 1 + sum(cells) // CELLS_A_LARGE_ANSWER, self._admission.large_answers
         if not (self._place and self._place.weight == weight):
             places.leave(self._place)
@@ -108,7 +114,7 @@ class Answer:
     async def relay(self, outlet: Outlet) -> None:
         if self._place:
             self._admission.large_answers.send_to(self._place, outlet)
-        # With every Share first, the client can put a series' rows together.
+        # With every SiteResult first, the client can put a series' rows together.
         for stream in self._streams_in_order().values():
             stream.announce(outlet)
         await self._relay_streams(outlet)
@@ -173,7 +179,7 @@ class Answer:
         await all_of([self._open_stream(name) for name in self._names])
         if len(self._streams) == len(self._names):
             query.judge(
-                self._order.request, [f.share for f in self._streams_in_order().values()], {}
+                self._order.request, [f.site_result for f in self._streams_in_order().values()], {}
             )
 
     async def _relay_streams(self, outlet: Outlet) -> None:
@@ -214,7 +220,7 @@ class Answer:
         return Evidence(
             self._order.request,
             self._order.want == "keys",
-            [stream.share for stream in streams.values()],
+            [stream.site_result for stream in streams.values()],
             [name for name in self._names if name not in streams],
             {name: list(stream.gaps) for name, stream in streams.items()},
             {name: stream.opened.history for name, stream in streams.items()},
@@ -224,7 +230,7 @@ class Answer:
     async def _settle(self) -> None:
         """Gets a ruling on the streams as they stand, and acts on it. Raises if it is a refusal."""
         while (evidence := self._evidence()) != self._ruled_on:
-            if behind := self._unheard_restarts():  # One that came while shares were being sent.
+            if behind := self._unheard_restarts():  # One that came while results were being sent.
                 for name in behind:
                     self._withdraw(name)
                 continue
@@ -240,9 +246,11 @@ class Answer:
 
     async def _compare(self, twin: query.Twin, evidence: Evidence) -> None:
         """Two sites must agree on a key that both hold. One that cannot say is withdrawn."""
-        share = next(share for share in evidence.shares if share.site == twin.site_a)
-        series = share.series[twin.series_a]
-        moments = Moments.unpack(share.timelines[series.timeline])[twin.rows_a]
+        site_result = next(
+            site_result for site_result in evidence.site_results if site_result.site == twin.site_a
+        )
+        series = site_result.series[twin.series_a]
+        moments = Moments.unpack(site_result.timelines[series.timeline])[twin.rows_a]
         stored = series.variable.key | (series.own_keys or {})
         variable = msgspec.structs.replace(series.variable, key=stored)
         marks = self._order.request.as_of or {}

@@ -5,14 +5,14 @@ from collections.abc import Mapping, Sequence
 from cubelake.catalog.records import Restart
 from cubelake.catalog.simulations.hiding import is_among
 from cubelake.errors import Missing
-from cubelake.gateway.reading.calls import History, Opened
+from cubelake.gateway.reading.calls import Opened, ResultHistory
 from cubelake.protocol.snapshot import NOT_HEARD, snapshot_text
 
 
 def unheard_restarts(opened: Mapping[str, Opened]) -> dict[str, list[Restart]]:
-    """By site, the restarts that another share has seen and its own has not, though they matter.
+    """By site, the restarts that another result has seen and its own has not, though they matter.
 
-    Such a share may hold the old run, or lack the new one.
+    Such a result may hold the old run, or lack the new one.
     """
     known = {(r.site, r.issued): r for one in opened.values() for r in one.history.restarts}
     behind = {}
@@ -27,12 +27,12 @@ def unheard_restarts(opened: Mapping[str, Opened]) -> dict[str, list[Restart]]:
 def _concerns(restart: Restart, site: str, opened: Opened) -> bool:
     if restart.site == site:
         return int(opened.history.mark.partition(".")[0] or 0) < restart.entry
-    delivered = (series for series in opened.share.series if series.timeline)
+    delivered = (series for series in opened.site_result.series if series.timeline)
     return any(is_among(restart, series.variable) for series in delivered)
 
 
 def doubts(
-    histories: Sequence[History], silent: Sequence[str], missing: Sequence[Missing]
+    histories: Sequence[ResultHistory], silent: Sequence[str], missing: Sequence[Missing]
 ) -> list[Missing]:
     """What else keeps the answer from being whole: a rival that cannot be asked, and expiry."""
     rivals = [entry for one in histories for entry in one.rivals if entry.site in silent]
@@ -41,6 +41,6 @@ def doubts(
     return rivals + [entry for one in histories for entry in one.lapsed]
 
 
-def snapshot_of(sites: Sequence[str], histories: Mapping[str, History]) -> str | None:
+def snapshot_of(sites: Sequence[str], histories: Mapping[str, ResultHistory]) -> str | None:
     marks = {name: histories[name].mark if name in histories else NOT_HEARD for name in sites}
     return snapshot_text(marks) if all(marks.values()) else None

@@ -9,12 +9,12 @@ from cachetools import LRUCache
 from cubelake import query
 from cubelake.errors import BadRequest, Missing
 from cubelake.gateway.coordinator.histories import doubts
-from cubelake.gateway.other_sites.summaries import Federation
-from cubelake.gateway.reading.calls import History
+from cubelake.gateway.other_sites.summaries import Summaries
+from cubelake.gateway.reading.calls import ResultHistory
 from cubelake.gateway.reading.plans import selection_key
 from cubelake.gateway.site import Site
 from cubelake.model.reduction import UNCOVERED
-from cubelake.protocol.answer import Omission, Share
+from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import Sighting
 from cubelake.protocol.delivery import deliveries
 from cubelake.query.completeness.gaps import UNREACHABLE, Gap, with_gaps
@@ -29,10 +29,10 @@ KEPT_BYTES = 16 << 20
 class Evidence:
     request: query.Request
     listing: bool  # only keys are wanted
-    shares: list[Share]
+    site_results: list[SiteResult]
     silent: list[str]  # sites
     gaps: dict[str, list[Gap]]  # by site
-    histories: dict[str, History] = field(default_factory=dict)  # by site
+    histories: dict[str, ResultHistory] = field(default_factory=dict)  # by site
     projects: Projects = ()
 
 
@@ -50,33 +50,33 @@ WHOLE = Ruling()
 
 def rule(evidence: Evidence, sighted: dict[str, list[Sighting]]) -> Ruling:
     """A pure function. `sighted` is what each silent site held when it was last heard."""
-    request, shares = evidence.request, evidence.shares
-    first = query.judge(request, shares, sighted, listing=evidence.listing)
-    verdict = with_gaps(first, shares, evidence.gaps)
+    request, site_results = evidence.request, evidence.site_results
+    first = query.judge(request, site_results, sighted, listing=evidence.listing)
+    verdict = with_gaps(first, site_results, evidence.gaps)
     # What one site could not read, a silent one may hold too.
     unread = [m.key for m in verdict.missing[len(first.missing) :] if m.reason != UNCOVERED]
     verdict.missing += [Missing(key, UNREACHABLE, None, site) for site in sighted for key in unread]
-    hints = verdict.hints + _off_grid(verdict, shares)
+    hints = verdict.hints + _off_grid(verdict, site_results)
     sightings = [each for own in sighted.values() for each in own]
 
-    def again(narrowed: list[Share]) -> list[Missing]:
+    def again(narrowed: list[SiteResult]) -> list[Missing]:
         return query.judge(request, narrowed, sighted, listing=evidence.listing).missing
 
     histories = evidence.histories
     missing = with_reasons(
-        verdict.missing, shares, {n: h.gone for n, h in histories.items()}, again
+        verdict.missing, site_results, {n: h.gone for n, h in histories.items()}, again
     )
     if not evidence.listing:
         missing = missing + doubts(list(histories.values()), evidence.silent, missing)
     return Ruling(missing, verdict.omitted, first.twins, hints, sightings)
 
 
-def _off_grid(verdict: query.Verdict, shares: list[Share]) -> list[str]:
+def _off_grid(verdict: query.Verdict, site_results: list[SiteResult]) -> list[str]:
     """Why some fields are uncovered. Raises BadRequest if all are."""
-    reasons = [reason for share in shares for reason in share.off_grid.values()]
+    reasons = [reason for site_result in site_results for reason in site_result.off_grid.values()]
     if not reasons or all(entry.reason != UNCOVERED for entry in verdict.missing):
         return []
-    if not any(deliveries(shares, verdict.omitted)):
+    if not any(deliveries(site_results, verdict.omitted)):
         raise BadRequest(reasons[0])
     return [f"{reason[0].upper()}{reason[1:]}." for reason in dict.fromkeys(reasons)]
 
@@ -84,7 +84,7 @@ def _off_grid(verdict: query.Verdict, shares: list[Share]) -> list[str]:
 class Judge:
     """Remembers which evidence made a whole answer, since the next place asked for has the same."""
 
-    def __init__(self, site: Site, federation: Federation) -> None:
+    def __init__(self, site: Site, federation: Summaries) -> None:
         self._site, self._federation = site, federation
         self._whole: LRUCache[bytes, int] = LRUCache(KEPT_BYTES, int)
 
@@ -98,7 +98,7 @@ class Judge:
             name: await self._federation.sightings(name, request, evidence.projects)
             for name in evidence.silent
         }
-        count = sum(len(share.series) for share in evidence.shares) + sum(
+        count = sum(len(site_result.series) for site_result in evidence.site_results) + sum(
             map(len, sighted.values())
         )
         work = partial(rule, evidence, sighted)
@@ -110,8 +110,8 @@ class Judge:
 
 
 def _key(evidence: Evidence) -> bytes:
-    shares = [
-        msgspec.structs.replace(share, cells={}, reach={}, whole_bytes=0)
-        for share in evidence.shares
+    site_results = [
+        msgspec.structs.replace(site_result, cells={}, reach={}, whole_bytes=0)
+        for site_result in evidence.site_results
     ]
-    return msgspec.msgpack.encode((selection_key(evidence.request), evidence.listing, shares))
+    return msgspec.msgpack.encode((selection_key(evidence.request), evidence.listing, site_results))

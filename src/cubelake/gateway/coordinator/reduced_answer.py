@@ -64,7 +64,7 @@ class ReducedAnswer(Answer):
 
     def cost(self) -> Cost:
         for name, stream in self._streams.items():
-            labels = len(frame_head(stream.share))
+            labels = len(frame_head(stream.site_result))
             stream.opened.cost.answer_bytes = self._round.answer_bytes[name] + labels
         return super().cost()
 
@@ -74,7 +74,9 @@ class ReducedAnswer(Answer):
     async def _rule(self, evidence: Evidence) -> Ruling:
         request, ruling = self._order.request, await super()._rule(evidence)
         assert request.reduce and request.feature
-        bare = [msgspec.structs.replace(s, cells={}, alternatives={}) for s in evidence.shares]
+        bare = [
+            msgspec.structs.replace(s, cells={}, alternatives={}) for s in evidence.site_results
+        ]
         facts = ruling.omitted, ruling.sightings, bool(ruling.missing)
         points = is_points(request.feature) and not request.interpolation
         basis = Basis(request.reduce, points, bare, *facts)
@@ -106,7 +108,9 @@ class ReducedAnswer(Answer):
     async def _read_masks(self) -> None:
         basis = self._round.basis
         if basis.reduction.area and (mask := basis.reduction.area.mask):
-            for grid in dict.fromkeys(grid for share in basis.shares for grid in share.reach):
+            for grid in dict.fromkeys(
+                grid for site_result in basis.site_results for grid in site_result.reach
+            ):
                 if grid not in self._masks:
                     self._masks[grid] = await self._read_mask(mask, grid)
 
@@ -131,7 +135,7 @@ def _plan_round(request: query.Request, basis: Basis, settled: bool) -> _Round:
     plan = plan_reduction(basis)
     names = getattr(request.feature, "regions", None)
     missing = [*incomplete_results(plan), *uncovered_regions(plan, basis, names)]
-    work = {share.site: work_of(plan, share) for share in basis.shares}
+    work = {site_result.site: work_of(plan, site_result) for site_result in basis.site_results}
     unfinished = sum(own.unfinished_bytes for own in work.values())
     check_limit(unfinished, MAX_UNFINISHED, "bytes of partial results to bring together from sites")
     batches = {site: len(own.batches) for site, own in work.items()}

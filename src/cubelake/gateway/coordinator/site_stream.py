@@ -1,4 +1,4 @@
-"""One site's share of an answer, as the entry gateway draws it in."""
+"""One site's result of an answer, as the entry gateway draws it in."""
 
 import asyncio
 from collections import deque
@@ -9,12 +9,12 @@ from typing import Protocol
 from cubelake import geometry
 from cubelake.flow.tasks import abandon
 from cubelake.gateway.coordinator.admission import Admission, Client, Quota
-from cubelake.gateway.coordinator.window import FIRST_WINDOW, WIDEST_WINDOW, Window
+from cubelake.gateway.coordinator.window import FIRST_WINDOW, WIDEST_WINDOW, LinkWindow
 from cubelake.gateway.other_sites.routes import Route, through_any
 from cubelake.gateway.reading.calls import (
-    HoldShare,
+    HoldResult,
     Opened,
-    OpenShare,
+    OpenResult,
     ReadBatch,
     ReduceBatch,
     ShortBatch,
@@ -23,7 +23,7 @@ from cubelake.gateway.reading.calls import (
 from cubelake.gateway.site import Site
 from cubelake.host.process import request_id
 from cubelake.model.arrays import Buffer
-from cubelake.protocol.answer import Share, frame_head
+from cubelake.protocol.answer import SiteResult, frame_head
 from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.query import Request
 from cubelake.query.completeness.gaps import Gap
@@ -47,7 +47,7 @@ class Outlet(Client, Protocol):
 
 
 @dataclass(frozen=True, slots=True)
-class Order:
+class SiteOrder:
     """A request, and who made it."""
 
     request: Request
@@ -66,7 +66,9 @@ class Order:
 
 
 class SiteStream:
-    def __init__(self, route: Route, order: Order, read_ahead: Quota, window: Window) -> None:
+    def __init__(
+        self, route: Route, order: SiteOrder, read_ahead: Quota, window: LinkWindow
+    ) -> None:
         self.gaps: list[Gap] = []
         self.read_bytes = 0
         self.site_bytes = 0
@@ -89,7 +91,7 @@ class SiteStream:
         cls,
         site: Site,
         name: str,
-        order: Order,
+        order: SiteOrder,
         admission: Admission,
         tolerated: list[str],
         *,
@@ -123,8 +125,8 @@ class SiteStream:
         return self._opened.value
 
     @property
-    def share(self) -> Share:
-        return self.opened.share
+    def site_result(self) -> SiteResult:
+        return self.opened.site_result
 
     def start_round(self, brief: bytes, batches: int) -> None:
         """Before each `relay` of a reduction."""
@@ -132,15 +134,15 @@ class SiteStream:
         self._brief, self._count, self._sent = brief, batches, 0
 
     def announce(self, outlet: Outlet) -> None:
-        """Sends the Share ahead of `relay`."""
+        """Sends the SiteResult ahead of `relay`."""
         outlet.write(self._counted(0, self._share_once()))
 
     def first_frames(self) -> list[Buffer]:
-        """The Share unless it was announced, and any frames that came with it."""
+        """The SiteResult unless it was announced, and any frames that came with it."""
         return self._counted(self.opened.read_bytes, [*self._share_once(), *self._opened.buffers])
 
     async def relay(self, outlet: Outlet) -> None:
-        """Sends the Share and all its frames. Reads ahead only while the client keeps up."""
+        """Sends the SiteResult and all its frames. Reads ahead only while the client keeps up."""
         outlet.write(self.first_frames())
         window = WIDEST_WINDOW
         while self._sent < self._count:
@@ -176,7 +178,7 @@ class SiteStream:
 
     async def _open(self, tolerated: list[str]) -> None:
         order = self._order
-        call = OpenShare(
+        call = OpenResult(
             self._ticket,
             order.request,
             order.want,
@@ -192,13 +194,13 @@ class SiteStream:
         plain = order.want == "values" and not order.request.reduce
         self._short = plain and self._count <= FIRST_WINDOW
         if self.opened.batches:
-            self._hold.append(asyncio.create_task(self._route.call(HoldShare(self._ticket))))
+            self._hold.append(asyncio.create_task(self._route.call(HoldResult(self._ticket))))
         else:
             self.close()
 
     def _share_once(self) -> list[Buffer]:
         announced, self._announced = self._announced, True
-        return [] if announced else [frame_head(self.share)]
+        return [] if announced else [frame_head(self.site_result)]
 
     def _ask_ahead(self, window: int) -> None:
         while len(self._batches) < window and (
@@ -226,6 +228,6 @@ class SiteStream:
 
     def _counted(self, read_bytes: int, frames: list[Buffer]) -> list[Buffer]:
         self.read_bytes += read_bytes
-        if self.share.site != self._route.site.name:
+        if self.site_result.site != self._route.site.name:
             self.site_bytes += sum(map(len, frames))
         return frames

@@ -10,7 +10,7 @@ HALF_LIFE = 5.0  # of what a batch showed, when no other follows
 NEWEST_SHARE = 0.1
 
 
-class Window:
+class LinkWindow:
     """A full link is shared by the batches on it, so short answers gain what long ones hold back.
 
     It goes by the harm done, so a long answer that is alone on a slow path keeps its width.

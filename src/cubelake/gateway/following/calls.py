@@ -44,7 +44,7 @@ class Entry(msgspec.Struct, array_like=True):
     superseded_by: float = 0.0  # when the first restart that replaces a withdrawn step was issued
 
 
-class Source(msgspec.Struct):
+class SiteSource(msgspec.Struct):
     """What one site has saved under one name."""
 
     name: str
@@ -63,7 +63,7 @@ class Source(msgspec.Struct):
 
 
 class Looked(msgspec.Struct):
-    sources: list[Source]
+    sources: list[SiteSource]
     mark: str
     index: int  # of the catalog
     alternatives: dict[str, list[str]] = {}  # to a selector that matches nothing

@@ -22,7 +22,7 @@ from cubelake.gateway.following.logs import EVENTS_A_CALL, past_the_head
 from cubelake.gateway.following.merging import Doubt, Log, count_copies, merge
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.other_sites.routes import ask_site
-from cubelake.gateway.other_sites.summaries import Federation
+from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.site import Site
 from cubelake.protocol.api import Cursor, Event, Events
 from cubelake.query.match.index import KEY_NAMES
@@ -44,7 +44,7 @@ class Follower:
     def __init__(
         self,
         site: Site,
-        federation: Federation,
+        federation: Summaries,
         followed: Followed,
         reader: Identity,
         home: str | None,

@@ -7,8 +7,8 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from cubelake.gateway.following.calls import Entry, Source
-from cubelake.gateway.following.position import Head, Position
+from cubelake.gateway.following.calls import Entry, SiteSource
+from cubelake.gateway.following.position import LatestStep, Position
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Event, EventKind
 
@@ -24,7 +24,7 @@ class Doubt:
     holder: bool = False  # and it is known to hold what is followed
     lacked_until: float = 0.0  # when they were all last heard to hold none of it
 
-    def began_here(self, source: Source) -> bool:
+    def began_here(self, source: SiteSource) -> bool:
         return not self.holder and source.began is not None and source.began < self.lacked_until
 
 
@@ -33,7 +33,7 @@ class Log:
     """The unread part of one source."""
 
     site: str
-    source: Source
+    source: SiteSource
     mark: str
     settled: int  # Changes up to this one were there before the other sites were last asked.
     entries: deque[Entry] = field(init=False)
@@ -119,7 +119,9 @@ def merge(logs: list[Log], position: Position, doubt: Doubt) -> Iterator[Event |
                 position.set_head(simulation, _moved(head, entry, entry.moment))
             elif kind == "withdrawn" and not entry.partial and head:
                 last = told.head if told else head.moment if entry.moment < head.moment else None
-                position.set_head(simulation, last and Head(last, head.spacing, entry.restart))
+                position.set_head(
+                    simulation, last and LatestStep(last, head.spacing, entry.restart)
+                )
         position.sequence += kind is not None
         yield _event(log, entry, kind, position.sequence) if kind and entry.selected else None
 
@@ -182,7 +184,7 @@ def _replaces(entry: Entry, log: Log) -> bool:
     )
 
 
-def _is_due(log: Log, logs: list[Log], head: Head | None, doubt: Doubt) -> bool:
+def _is_due(log: Log, logs: list[Log], head: LatestStep | None, doubt: Doubt) -> bool:
     """Whether no change that belongs before it can still be unseen."""
     entry = log.entries[0]
     if entry.restart and any(_lacks(other.source, log.source, entry.restart) for other in logs):
@@ -203,7 +205,7 @@ def _is_due(log: Log, logs: list[Log], head: Head | None, doubt: Doubt) -> bool:
     return settled and (not is_step or opening)
 
 
-def _lacks(source: Source, other: Source, until: float) -> bool:
+def _lacks(source: SiteSource, other: SiteSource, until: float) -> bool:
     """Any of the other's restarts up to then. A site may issue one before it hears of the last."""
     return source is not other and any(
         issued <= until
@@ -216,11 +218,11 @@ def _gap(earlier: Moment, later: Moment) -> Moment:
     return later[0] - earlier[0], later[1] - earlier[1]
 
 
-def _moved(head: Head | None, entry: Entry, moment: Moment) -> Head:
+def _moved(head: LatestStep | None, entry: Entry, moment: Moment) -> LatestStep:
     spacing = head and _gap(head.moment, moment)
     if head and head.spacing and spacing and not entry.follows:
         spacing = min(spacing, head.spacing)
-    return Head(moment, spacing, entry.restart)
+    return LatestStep(moment, spacing, entry.restart)
 
 
 def _event(log: Log, entry: Entry, kind: EventKind, sequence: int) -> Event:

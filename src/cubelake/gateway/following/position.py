@@ -16,7 +16,7 @@ PLAIN, COMPRESSED = "p", "z"
 MOST_PLAIN_BYTES, MOST_BYTES = 300, 8 << 20
 
 
-class Head(NamedTuple):
+class LatestStep(NamedTuple):
     """A simulation's latest step that was told."""
 
     moment: Moment
@@ -28,9 +28,9 @@ class Position(msgspec.Struct, array_like=True):
     sequence: Count = 0
     numbers: dict[str, dict[str, Count]] = {}  # by site and source: the last change heard
     marks: dict[str, str] = {}  # by site, once it has answered. It shows a restore
-    heads: dict[str, Head] = {}  # by simulation, the latest last
+    heads: dict[str, LatestStep] = {}  # by simulation, the latest last
 
-    def set_head(self, simulation: str, head: Head | None) -> None:
+    def set_head(self, simulation: str, head: LatestStep | None) -> None:
         self.heads.pop(simulation, None)
         if head:
             self.heads[simulation] = head

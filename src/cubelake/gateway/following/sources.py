@@ -13,7 +13,7 @@ from cubelake.catalog.simulations.changes import Change
 from cubelake.catalog.state.roster import Roster
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
-from cubelake.gateway.following.calls import Entry, Followed, Source
+from cubelake.gateway.following.calls import Entry, Followed, SiteSource
 from cubelake.model.moments import DAY, TIME_AXES, Moment
 from cubelake.query import Timing
 
@@ -48,7 +48,7 @@ class SourceReader:
         simulation = self._view.simulation(name)
         return self._view.streams_in(simulation) if simulation else []
 
-    def read(self, name: str, after: int, limit: int) -> Source:
+    def read(self, name: str, after: int, limit: int) -> SiteSource:
         view, streams = self._view, self.streams(name)
         defaults = sorted({default for stream in streams for default in stream.default_names})
         project = (view.owner_by_name(name) or OPEN).project
@@ -60,7 +60,7 @@ class SourceReader:
         )
         is_run = any(name.startswith(default + "_") for default in defaults)
         simulation = "+".join(defaults) if self._request and defaults and not is_run else name
-        source = Source(
+        source = SiteSource(
             name,
             f"{simulation} of {project}" if project else simulation,
             after,
@@ -103,7 +103,7 @@ class SourceReader:
             self._add_past(source, streams)
         return source
 
-    def _add_past(self, source: Source, streams: list[Stream]) -> None:
+    def _add_past(self, source: SiteSource, streams: list[Stream]) -> None:
         standing, withdrawing = self._view.standing(source.name, source.after)
         source.withdrawing = withdrawing.pack()
         for stream in streams:

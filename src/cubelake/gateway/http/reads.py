@@ -9,7 +9,7 @@ from aiohttp import web
 from cubelake.errors import CubelakeError, Unavailable
 from cubelake.gateway.coordinator.answer import Answer
 from cubelake.gateway.coordinator.reduced_answer import ReducedAnswer
-from cubelake.gateway.coordinator.site_stream import Order
+from cubelake.gateway.coordinator.site_stream import SiteOrder
 from cubelake.gateway.http.common import (
     GATEWAY,
     MOST_JSON_BYTES,
@@ -79,7 +79,7 @@ async def _open_answer(request: web.Request, want: Want) -> Answer:
         return answer
 
 
-async def _read_order(request: web.Request, reader: Identity, want: Want) -> Order:
+async def _read_order(request: web.Request, reader: Identity, want: Want) -> SiteOrder:
     async with body_turn(request, reader.subject):
         query = await read_body(request, Query, MOST_JSON_BYTES)
         short = request.content.total_bytes < PARSE_INLINE_BYTES
@@ -88,7 +88,7 @@ async def _read_order(request: web.Request, reader: Identity, want: Want) -> Ord
         else:
             parsed = await request.app[GATEWAY].site.compute(parse_request, query.request)
     partial = query.partial or want == "cost"
-    return Order(parsed, want, reader.subject, partial, reader.sees, _newest_tiles(request))
+    return SiteOrder(parsed, want, reader.subject, partial, reader.sees, _newest_tiles(request))
 
 
 def _newest_tiles(request: web.Request) -> int:

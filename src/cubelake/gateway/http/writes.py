@@ -11,7 +11,7 @@ from aiohttp import web
 
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.gateway.http.common import GATEWAY, authorize, note, read_body, read_query, reply
-from cubelake.gateway.simulations.calls import Steps
+from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.fields import Terms
 from cubelake.protocol.api import IDEMPOTENCY_KEY, Extension, Publication, Withdrawal
@@ -74,7 +74,7 @@ async def extend(request: web.Request) -> web.Response:
     extension = await read_body(request, Extension)
     by_sequence = extension.first != 1 or extension.last is not None
     if isinstance(extension.stream, str):
-        steps = Steps(extension.stream, None, extension.first, extension.last, writer.sees)
+        steps = StepQuery(extension.stream, None, extension.first, extension.last, writer.sees)
     elif by_sequence:
         raise BadRequest("`first` and `last` go with a name. In a selector, give dates")
     else:
@@ -98,7 +98,9 @@ async def publish(request: web.Request) -> web.Response:
     writer = authorize(request, "write")
     asked = (await read_body(request, Publication)).simulation
     steps = (
-        Steps(asked, projects=writer.sees) if isinstance(asked, str) else _selected(asked, writer)
+        StepQuery(asked, projects=writer.sees)
+        if isinstance(asked, str)
+        else _selected(asked, writer)
     )
     done = await request.app[GATEWAY].amender.publish(steps)
     note(published=done.simulations)
@@ -109,22 +111,22 @@ def _upload(writer: tokens.Identity, key: str | None) -> int:
     return xxhash.xxh3_64_intdigest(ascii((writer.subject, key)).encode()) if key else 0
 
 
-def _selected(selector: dict[str, Any] | str, writer: tokens.Identity) -> Steps:
+def _selected(selector: dict[str, Any] | str, writer: tokens.Identity) -> StepQuery:
     request = parse_request(selector)
     if request.feature or request.reduce or request.as_of or not (request.keys or request.streams):
         raise BadRequest(
             "a selector gives a simulation's keys or `source`, and no feature or `as_of`"
         )
-    return Steps(request=request, projects=writer.sees)
+    return StepQuery(request=request, projects=writer.sees)
 
 
-async def _chunks(request: web.Request, patience: float) -> AsyncIterator[bytes]:
+async def _chunks(request: web.Request, time_limit: float) -> AsyncIterator[bytes]:
     while True:
         try:
-            async with asyncio.timeout(patience):
+            async with asyncio.timeout(time_limit):
                 chunk = await request.content.readany()
         except TimeoutError:
-            raise Unavailable(f"nothing came for {patience:g} s; send the step again") from None
+            raise Unavailable(f"nothing came for {time_limit:g} s; send the step again") from None
         except web.RequestPayloadError as error:
             raise BadRequest("the upload's body is malformed or cut short") from error
         if not chunk:

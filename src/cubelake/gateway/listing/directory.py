@@ -3,21 +3,21 @@
 from dataclasses import dataclass
 
 from cubelake.errors import CubelakeError, Incomplete, Missing, NotFound
-from cubelake.gateway.listing.parts import Part, parts_of
+from cubelake.gateway.listing.parts import GroupSteps, parts_of
 from cubelake.gateway.listing.search import matches
 from cubelake.gateway.listing.summaries import grouped, summarize
-from cubelake.gateway.other_sites.summaries import Federation, StreamSummary
+from cubelake.gateway.other_sites.summaries import StreamSummary, Summaries
 from cubelake.gateway.site import Site
 from cubelake.protocol.simulations import Simulations, SiteState
 from cubelake.security.tokens import Projects
 
 
 @dataclass(frozen=True)
-class Survey:
+class LiveFields:
     """All live fields: as of now at the sites that answered, and as last heard at the others."""
 
     sites: list[SiteState]
-    simulations: dict[str, list[Part]]  # in the order of their names
+    simulations: dict[str, list[GroupSteps]]  # in the order of their names
 
     @property
     def silent(self) -> list[str]:
@@ -43,7 +43,9 @@ class Survey:
             raise self.not_found(f"simulation named {name[:200]!r}")
         return self._listed([self.simulations[name]], None, in_detail=True)
 
-    def _listed(self, found: list[list[Part]], limit: int | None, in_detail: bool) -> Simulations:
+    def _listed(
+        self, found: list[list[GroupSteps]], limit: int | None, in_detail: bool
+    ) -> Simulations:
         return Simulations(
             partial=bool(self.silent),
             sites=self.sites,
@@ -55,20 +57,20 @@ class Survey:
 
 
 class Directory:
-    def __init__(self, site: Site, federation: Federation) -> None:
+    def __init__(self, site: Site, federation: Summaries) -> None:
         self._site, self._federation = site, federation
-        self._divided: dict[tuple[str, str], tuple[StreamSummary, list[Part]]] = {}
+        self._divided: dict[tuple[str, str], tuple[StreamSummary, list[GroupSteps]]] = {}
 
-    async def survey(self, projects: Projects) -> Survey:
+    async def survey(self, projects: Projects) -> LiveFields:
         listing = await self._federation.listing(projects)
         sites = [SiteState(each.site, each.reachable, each.heard) for each in listing.sites]
         streams = {each.site: self._federation.live_streams(each.site) for each in sites}
         hidden = {site: self._federation.hidden(site, projects) for site in streams}
-        return Survey(sites, await self._site.compute(self._gather, streams, hidden))
+        return LiveFields(sites, await self._site.compute(self._gather, streams, hidden))
 
     def _gather(
         self, streams: dict[str, list[StreamSummary]], hidden: dict[str, set[str]]
-    ) -> dict[str, list[Part]]:
+    ) -> dict[str, list[GroupSteps]]:
         """Only streams that have changed are divided again."""
         before, divided = self._divided, {}
         for site, summaries in streams.items():

@@ -6,7 +6,7 @@ from datetime import date
 
 import numpy as np
 
-from cubelake.catalog.summaries.extents import Extent
+from cubelake.catalog.summaries.times import TimeExtent
 from cubelake.gateway.other_sites.summaries import PackedSightings, StreamSummary, unpack_sightings
 from cubelake.grib.naming.streams import (
     is_operational_forecast,
@@ -21,7 +21,7 @@ from cubelake.query.parse.spelling import DAY, EPOCH_DAY, parse_step, parse_time
 
 
 @dataclass(frozen=True, eq=False)
-class Group:
+class VariableGroup:
     """Variables of one simulation with equal times. A forecast's thousand runs share theirs."""
 
     name: str  # of the simulation, without its run
@@ -54,14 +54,14 @@ class Group:
 
 
 @dataclass(frozen=True, slots=True, eq=False)
-class Part:
+class GroupSteps:
     """The live steps of one group in one stream."""
 
     simulation: str
     run: dict[str, str]  # the date and time of an operational forecast
     site: str
     stream: str
-    group: Group
+    group: VariableGroup
     first: int  # valid time
     last: int
     steps: int
@@ -74,14 +74,14 @@ class Part:
         return self.steps * len(self.group.variables)
 
 
-def parts_of(site: str, summary: StreamSummary) -> list[Part]:
+def parts_of(site: str, summary: StreamSummary) -> list[GroupSteps]:
     stream, parts = summary.listing, []
     for extent in summary.extents or [_whole(summary)]:
         corners = Moments(*np.array(extent.corners, np.int64).T.copy())
         for group in _groups(PackedSightings(extent.members, summary.sightings.pages)):
             base, valid = extent.corners[0][0], group.dating.valid_times(corners)
             parts.append(
-                Part(
+                GroupSteps(
                     run_name(group.name, base) if group.by_run else group.name,
                     time_key(("date", "time"), base, 0) if group.by_run else {},
                     site,
@@ -98,11 +98,11 @@ def parts_of(site: str, summary: StreamSummary) -> list[Part]:
     return parts
 
 
-def _whole(summary: StreamSummary) -> Extent:
+def _whole(summary: StreamSummary) -> TimeExtent:
     stream = summary.listing
     corners = _moment(stream.first), _moment(stream.last)
     expiries = stream.first_expiry or 0.0, stream.last_expiry or 0.0
-    return Extent(summary.sightings.members, corners, stream.steps, *expiries)
+    return TimeExtent(summary.sightings.members, corners, stream.steps, *expiries)
 
 
 def _moment(key: dict[str, str]) -> Moment:
@@ -112,10 +112,10 @@ def _moment(key: dict[str, str]) -> Moment:
 
 
 @functools.lru_cache(4096)
-def _groups(packed: PackedSightings) -> list[Group]:
+def _groups(packed: PackedSightings) -> list[VariableGroup]:
     alike: dict[tuple[str, bool, Dating, tuple[str, ...]], list[Variable]] = {}
     for variable in (sighting.variable for sighting in unpack_sightings(packed)):
         if GRID_FILE_KEY not in variable.key:
             kind = simulation_name(variable), is_operational_forecast(variable), dating_of(variable)
             alike.setdefault((*kind, variable.axes), []).append(variable)
-    return [Group(*kind[:3], tuple(variables)) for kind, variables in alike.items()]
+    return [VariableGroup(*kind[:3], tuple(variables)) for kind, variables in alike.items()]

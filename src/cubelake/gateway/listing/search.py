@@ -3,13 +3,13 @@
 import functools
 import re
 
-from cubelake.gateway.listing.parts import Group, Part
+from cubelake.gateway.listing.parts import GroupSteps, VariableGroup
 from cubelake.query.parse.spelling import canonical_key
 
 _TERM = re.compile(r"(?:([^\s,=]+)\s*=\s*)?([^\s,=]+)")
 
 
-def matches(parts: list[Part], search: str) -> bool:
+def matches(parts: list[GroupSteps], search: str) -> bool:
     """Every term must be met. A word may be part of a value; key=value is a whole one."""
     own = {("name", parts[0].simulation), *parts[0].run.items()}
     own |= {pair for part in parts for pair in (("site", part.site), ("source", part.stream))}
@@ -21,7 +21,7 @@ def matches(parts: list[Part], search: str) -> bool:
 
 
 @functools.lru_cache(4096)
-def _group_has(group: Group, key: str, text: str) -> bool:
+def _group_has(group: VariableGroup, key: str, text: str) -> bool:
     return _has(group.pairs, key, text)
 
 

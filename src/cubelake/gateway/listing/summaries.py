@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable
 from typing import TypeVar
 
-from cubelake.gateway.listing.parts import Group, Part
+from cubelake.gateway.listing.parts import GroupSteps, VariableGroup
 from cubelake.model.field import Variable
 from cubelake.protocol.simulations import Holding, Parameter, Simulation
 from cubelake.query.parse.spelling import parse_number
@@ -34,7 +34,7 @@ def names_of(params: dict[str, Variable]) -> dict[str, str]:
     }
 
 
-def summarize(parts: list[Part], silent: list[str], *, in_detail: bool = False) -> Simulation:
+def summarize(parts: list[GroupSteps], silent: list[str], *, in_detail: bool = False) -> Simulation:
     groups = list(dict.fromkeys(part.group for part in parts))
     keys = [key for group in groups for key in group.keys]
     shared = [name for name in keys[0] if all(name in key for key in keys)]
@@ -58,7 +58,7 @@ def summarize(parts: list[Part], silent: list[str], *, in_detail: bool = False) 
     )
 
 
-def _holding(parts: list[Part], silent: list[str]) -> Holding:
+def _holding(parts: list[GroupSteps], silent: list[str]) -> Holding:
     by_group = grouped(parts, lambda part: part.group)
     totals = {group: sum(part.steps for part in own) for group, own in by_group.items()}
     steps: Counter[Hashable] = Counter()
@@ -76,8 +76,10 @@ def _holding(parts: list[Part], silent: list[str]) -> Holding:
     )
 
 
-def _parameters(parts: list[Part], names: dict[str, str], fixed: list[str]) -> list[Parameter]:
-    by_group: dict[Group, list[Part]] = grouped(parts, lambda part: part.group)
+def _parameters(
+    parts: list[GroupSteps], names: dict[str, str], fixed: list[str]
+) -> list[Parameter]:
+    by_group: dict[VariableGroup, list[GroupSteps]] = grouped(parts, lambda part: part.group)
     held = [(variable, group) for group in by_group for variable in group.variables]
     parameters = []
     for (param, axes), own in grouped(held, lambda x: (x[0].key["param"], x[0].axes)).items():

@@ -30,7 +30,7 @@ from cubelake.membership.gateways import Memory, Recollect
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.register import new_disk_name
 from cubelake.model.arrays import Ints
-from cubelake.model.pieces import expand, pieces_at, table_of
+from cubelake.model.slices import expand, slices_at, table_of
 from cubelake.node import table
 from cubelake.node.calls import Contents, Fetch, Inventory, LogDump
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH, LENGTH
@@ -254,8 +254,8 @@ async def _copy_fields(
     copied: set[tuple[int, int]] = set()
     at = 0
     while asked := places[at : at + FETCH_FIELDS]:
-        pieces = pieces_at([(volume, *place) for place in asked])
-        reply = await node.bulk.call(Fetch(pieces.tobytes(), holders), timeout=CALL_WAIT)
+        slices = slices_at([(volume, *place) for place in asked])
+        reply = await node.bulk.call(Fetch(slices.tobytes(), holders), timeout=CALL_WAIT)
         entries, offset = table_of(reply.value, ENTRY_WIDTH), 0
         for length, size in zip(entries[:, LENGTH], table.sizes(entries), strict=True):
             file.write(reply.body[offset : offset + length])

@@ -54,15 +54,15 @@ class Reporter:
         manages = reader.role == "admin" and reader.site in (None, site.name)
         names = sorted(view.count_by_project().keys() | view.quotas.keys())
         presences = [link.presence for link in site.gateways.siblings if link.up and link.presence]
-        keepers: list[Janitor | Presence] = [janitor, *presences]
+        janitors: list[Janitor | Presence] = [janitor, *presences]
         up = {node.name for node in site.nodes.up()}
         disks = {node: disk for disk, node in site.nodes.by_disk.items()}
         unchecked = len(site.nodes.blank()) + sum(
-            len(up.intersection(k.unwatched)) for k in keepers
+            len(up.intersection(k.unwatched)) for k in janitors
         )
         missing = view.missing_copies({d for n, d in disks.items() if n.up}, site.nodes.copies)
         live, unsealed = view.live_bytes(), site.view.unsealed_bytes()
-        known = [one.losses for one in keepers if one.losses]
+        known = [one.losses for one in janitors if one.losses]
         losses = max(known, key=lambda one: (one.fields, one.faulty_copies))
         return SiteStatus(
             site=site.name,
@@ -93,8 +93,8 @@ class Reporter:
                 if link.serving or name == site.name or len(site.gateways.partners(name)) < PARTNERS
             ],
             missing_copies=missing + losses.faulty_copies,
-            repairs_waiting=sum(one.repairs_waiting for one in keepers) + unchecked,
-            repairs_sweeping=sum(one.repairs_sweeping for one in keepers),
+            repairs_waiting=sum(one.repairs_waiting for one in janitors) + unchecked,
+            repairs_sweeping=sum(one.repairs_sweeping for one in janitors),
             since_last_step=None if last_step is None else runtime().monotonic() - last_step,
             ingest_lag=ingest_lag,
             copies=site.nodes.copies,

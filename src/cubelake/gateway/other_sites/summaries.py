@@ -16,14 +16,14 @@ from cubelake.catalog.rules.forgetting import forgotten_names, name_hash
 from cubelake.catalog.state.roster import Roster
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import VARIABLES_A_PAGE
-from cubelake.catalog.summaries.extents import (
-    Extent,
+from cubelake.catalog.summaries.listing import Shape, describe_shape, list_streams
+from cubelake.catalog.summaries.times import (
+    TimeExtent,
     extents_of,
     is_uniform,
     pack_members,
     unpack_members,
 )
-from cubelake.catalog.summaries.listing import Shape, describe_shape, list_streams
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import all_of
@@ -52,7 +52,7 @@ class PackedSightings(NamedTuple):
 class StreamSummary(NamedTuple):
     listing: StreamListing
     sightings: PackedSightings
-    extents: list[Extent]  # none where the listing says it all
+    extents: list[TimeExtent]  # none where the listing says it all
     source: str  # the name that users know it by
 
 
@@ -72,7 +72,7 @@ class Summary(msgspec.Struct):
     streams: list[StreamListing] = []
     members: dict[str, bytes] = {}  # the numbers of each stream's variables
     sightings: dict[int, bytes] = {}  # compressed, by page of variables
-    extents: dict[str, list[Extent]] = {}  # by stream, unless it is uniform
+    extents: dict[str, list[TimeExtent]] = {}  # by stream, unless it is uniform
     forgotten: bytes = b""  # the end of the catalog's traces, from where the caller had got to
     # Of simulations with side streams: each stream's simulation, and each simulation as one.
     owners: dict[str, str] = {}
@@ -99,7 +99,7 @@ class Heard:
     streams: dict[str, StreamListing] = field(default_factory=dict)
     members: dict[str, bytes] = field(default_factory=dict)
     sightings: dict[int, bytes] = field(default_factory=dict)
-    extents: dict[str, list[Extent]] = field(default_factory=dict)
+    extents: dict[str, list[TimeExtent]] = field(default_factory=dict)
     owners: dict[str, str] = field(default_factory=dict)
     wholes: dict[str, StreamListing] = field(default_factory=dict)
     projects: dict[str, Owner] = field(default_factory=dict)
@@ -146,7 +146,7 @@ class Heard:
         return [self.wholes.get(name) or self.streams[name] for name in names]
 
 
-class Federation:
+class Summaries:
     def __init__(self, site: Site) -> None:
         self._site = site
         self._heard: dict[str, Heard] = {}

@@ -8,7 +8,7 @@ import numpy as np
 
 from cubelake import geometry
 from cubelake.errors import NodesSilent, TooLarge, Unavailable
-from cubelake.gateway.reading.calls import OpenShare, ShortBatch
+from cubelake.gateway.reading.calls import OpenResult, ShortBatch
 from cubelake.gateway.reading.fanout import Fetched
 from cubelake.gateway.reading.gridfiles import GridFiles
 from cubelake.gateway.reading.plan import Plan
@@ -20,14 +20,14 @@ from cubelake.geometry.regions.shapes import Shape
 from cubelake.geometry.targets import Interpolation
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import GridSpec
-from cubelake.model.pieces import COUNT, ROW, VOLUME
 from cubelake.model.reduction import UNCOVERED, Reduction
+from cubelake.model.slices import COUNT, ROW, VOLUME
 from cubelake.node.calls import Read
-from cubelake.protocol.answer import Cells, Reach, Share
+from cubelake.protocol.answer import Cells, Reach, SiteResult
 from cubelake.protocol.api import SiteCost
 from cubelake.query.completeness.gaps import Gap
 from cubelake.reductions.aggregator import seconds_a_value
-from cubelake.reductions.blocks import may_use_blocks, split_runs
+from cubelake.reductions.blocks import may_use_blocks, split_segments
 from cubelake.transport import Reply
 
 log = logging.getLogger(__name__)
@@ -43,7 +43,7 @@ A_SUMMED_VALUE = 6e-9  # on an outline or in a block, of sealed fields
 class GridRead:
     """What nodes are asked for one grid's rows, and about what each row takes."""
 
-    call: Read  # without its pieces
+    call: Read  # without its slices
     seconds: float
     sent_bytes: int
     values: int
@@ -62,7 +62,7 @@ class GridRead:
 
 
 @dataclass(frozen=True, slots=True)
-class Slice:
+class RowRange:
     """Rows [start, stop) of one grid's matrix."""
 
     grid: str
@@ -73,7 +73,7 @@ class Slice:
 @dataclass(frozen=True, slots=True)
 class Batches:
     reads: dict[str, GridRead] = field(default_factory=dict)
-    slices: list[list[Slice]] = field(default_factory=list)  # of each batch
+    row_ranges: list[list[RowRange]] = field(default_factory=list)  # of each batch
     cost: SiteCost = field(default_factory=SiteCost)
     gaps: list[Gap] = field(default_factory=list)  # the grids that the feature misses
 
@@ -84,16 +84,16 @@ class Batch:
     read_bytes: int = 0
     gaps: list[Gap] = field(default_factory=list)
 
-    def note(self, fetched: Fetched, grid: str, call: OpenShare, site: str) -> None:
+    def note(self, fetched: Fetched, grid: str, call: OpenResult, site: str) -> None:
         """Its bytes, and its gaps if the caller can bear them."""
         self.read_bytes += sum(reply.value.read_bytes for reply in fetched.replies)
-        for reason, pieces in fetched.gaps:
+        for reason, slices in fetched.gaps:
             if reason not in call.tolerated:
                 # Only a caller that knows of gaps can do better by asking again.
                 kind_of_failure = NodesSilent if call.tolerated else Unavailable
                 raise kind_of_failure(f"fields at {site} are {reason}")
-            log.warning("%d fields of a read are %s", pieces[:, COUNT].sum(), reason)
-            self.gaps.append(Gap(grid, pieces[:, [ROW, COUNT]].tobytes(), reason))
+            log.warning("%d fields of a read are %s", slices[:, COUNT].sum(), reason)
+            self.gaps.append(Gap(grid, slices[:, [ROW, COUNT]].tobytes(), reason))
 
     def reply(self) -> Reply[int | ShortBatch]:
         short = ShortBatch(self.read_bytes, self.gaps)
@@ -106,18 +106,18 @@ class Batcher:
         self._grid_files = GridFiles(site)
         self._latest_grid = ""  # whose tables are therefore built
 
-    async def divide(self, plan: Plan, call: OpenShare) -> Batches:
-        """Also completes the plan's Share with its cells. The catalog must be pinned."""
-        site, share, request = self._site, plan.share, call.request
-        reads, total, gaps, work = {}, SiteCost(whole_bytes=share.whole_bytes), [], 0
-        for name in plan.pieces:
-            grid, rows = site.view.grids[name], share.rows[name]
+    async def divide(self, plan: Plan, call: OpenResult) -> Batches:
+        """Also completes the plan's SiteResult with its cells. The catalog must be pinned."""
+        site, site_result, request = self._site, plan.site_result, call.request
+        reads, total, gaps, work = {}, SiteCost(whole_bytes=site_result.whole_bytes), [], 0
+        for name in plan.slices:
+            grid, rows = site.view.grids[name], site_result.rows[name]
             try:
                 reads[name] = read = await self._read_of(grid, plan, call)
             except geometry.OffGrid as error:
                 if UNCOVERED not in call.tolerated:
                     raise
-                share.off_grid[name] = str(error)
+                site_result.off_grid[name] = str(error)
                 gaps.append(Gap(name, np.array([0, rows]).tobytes(), UNCOVERED))
                 continue
             read.call.grid_cells = grid.size
@@ -127,32 +127,36 @@ class Batcher:
             total.fields += rows
             total.answer_bytes += rows * read.sent_bytes
             total.node_seconds += rows * read.expected.seconds
-        sizes = [(name, share.rows[name], read.sent_bytes) for name, read in reads.items()]
+        sizes = [(name, site_result.rows[name], read.sent_bytes) for name, read in reads.items()]
         return Batches(reads, [] if request.reduce else _fill_batches(sizes), total, gaps)
 
-    async def _read_of(self, grid: GridSpec, plan: Plan, call: OpenShare) -> GridRead:
-        share, feature, reduction = plan.share, call.request.feature, call.request.reduce
+    async def _read_of(self, grid: GridSpec, plan: Plan, call: OpenResult) -> GridRead:
+        site_result, feature, reduction = (
+            plan.site_result,
+            call.request.feature,
+            call.request.reduce,
+        )
         if feature is None:
             if call.request.format == "headers":
                 return GridRead(Read("headers", b"", request=call.request_id), A_HEADER, 1024, 0)
-            return _whole_fields(grid, share, call.request_id)
-        sealed = _sealed_share(self._site, plan.pieces[grid.name]) if reduction else 0.0
+            return _whole_fields(grid, site_result, call.request_id)
+        sealed = _sealed_share(self._site, plan.slices[grid.name]) if reduction else 0.0
         if reduction and reduction.area:
             coordinates = await self._grid_files.coordinates(grid)
             facts = grid, feature, coordinates, reduction, call.request_id, sealed
-            read, share.reach[grid.name] = await self._site.compute(_over_area, *facts)
+            read, site_result.reach[grid.name] = await self._site.compute(_over_area, *facts)
             return read
         if how := call.request.interpolation:
-            _check_no_components(share, grid, how)
+            _check_no_components(site_result, grid, how)
             coordinates = await self._grid_files.coordinates(grid)
             found = await self._site.compute(select_to_interpolate, grid, feature, coordinates, how)
         else:
             found = await self._select(grid, feature)
-        selection, share.cells[grid.name] = found
+        selection, site_result.cells[grid.name] = found
         read = _values(selection.ranges, call.request_id)
         if reduction:
             read = _reduced(read, reduction, 0, sealed)
-            share.reach[grid.name] = Reach(read.values, read.seconds)
+            site_result.reach[grid.name] = Reach(read.values, read.seconds)
         return read
 
     async def _select(
@@ -174,14 +178,14 @@ def _selected(
     return selection, selection.described(grid)
 
 
-def _check_no_components(share: Share, grid: GridSpec, how: Interpolation) -> None:
-    for series in share.series if how.grid else ():
+def _check_no_components(site_result: SiteResult, grid: GridSpec, how: Interpolation) -> None:
+    for series in site_result.series if how.grid else ():
         if series.variable.key["gridspec"] == grid.name:
             check_regriddable(series.variable)
 
 
-def _whole_fields(grid: GridSpec, share: Share, request_id: str) -> GridRead:
-    size = max(2 * grid.size, share.whole_bytes // sum(share.rows.values()))
+def _whole_fields(grid: GridSpec, site_result: SiteResult, request_id: str) -> GridRead:
+    size = max(2 * grid.size, site_result.whole_bytes // sum(site_result.rows.values()))
     return GridRead(Read("messages", b"", request=request_id), size * A_MESSAGE_BYTE, size, 0)
 
 
@@ -192,15 +196,15 @@ def _values(ranges: Ints, request_id: str) -> GridRead:
     return GridRead(Read("values", b"", ranges.tobytes(), request_id), seconds, size, cells)
 
 
-def _sealed_share(site: Site, pieces: Ints) -> float:
-    numbers, which = np.unique(pieces[:, VOLUME], return_inverse=True)
+def _sealed_share(site: Site, slices: Ints) -> float:
+    numbers, which = np.unique(slices[:, VOLUME], return_inverse=True)
     volumes = map(site.view.volumes.get, numbers.tolist())
     are_sealed = np.array([bool(volume and volume.sealed_in) for volume in volumes])
-    return float(np.average(are_sealed[which], weights=pieces[:, COUNT]))
+    return float(np.average(are_sealed[which], weights=slices[:, COUNT]))
 
 
 def _reduced(read: GridRead, reduction: Reduction, regions: int, sealed: float) -> GridRead:
-    """Its work is cut into slices by this estimate, so a far too high one costs many calls."""
+    """Its work is cut into portions by this estimate, so a far too high one costs many calls."""
     seconds, width = read.seconds * (1 - sealed + sealed / SEALED_GAIN), read.values
     for stage in reduction.stages:
         seconds += width * seconds_a_value(stage)
@@ -220,15 +224,15 @@ def _over_area(
 ) -> tuple[GridRead, Reach]:
     assert reduction.area
     regions = select_regions(grid, feature, coordinates, reduction.area)
-    read = _values(in_columns(regions.runs)[0], request_id)
+    read = _values(in_columns(regions.segments)[0], request_id)
     read = replace(_reduced(read, reduction, len(regions.areas), sealed), regions=regions)
     if sealed and may_use_blocks(reduction, grid.size):
-        split = split_runs(regions.runs)
+        split = split_segments(regions.segments)
         if 2 * split.values < read.values:
             seconds = A_FIELD + A_SUMMED_VALUE * split.values
             read = replace(read, by_blocks=replace(read, seconds=seconds, values=split.values))
-    shares = regions.shares.tobytes() if (regions.shares < 1).any() else b""
-    return read, Reach(read.values, read.expected.seconds, len(regions.areas), shares, grid)
+    site_results = regions.shares.tobytes() if (regions.shares < 1).any() else b""
+    return read, Reach(read.values, read.expected.seconds, len(regions.areas), site_results, grid)
 
 
 def check_work(values: int, site: Site) -> None:
@@ -236,9 +240,9 @@ def check_work(values: int, site: Site) -> None:
         raise TooLarge(f"the request reads over {site.settings.most_values:,} values at one site")
 
 
-def _fill_batches(grids: Iterable[tuple[str, int, int]]) -> list[list[Slice]]:
+def _fill_batches(grids: Iterable[tuple[str, int, int]]) -> list[list[RowRange]]:
     """From each grid's name, rows and bytes a row. Only a batch of one row passes the size."""
-    batches: list[list[Slice]] = []
+    batches: list[list[RowRange]] = []
     room = 0
     for name, rows, row_bytes in grids:
         start = 0
@@ -247,6 +251,6 @@ def _fill_batches(grids: Iterable[tuple[str, int, int]]) -> list[list[Slice]]:
                 batches.append([])
                 room = max(BATCH_BYTES, row_bytes)
             stop = min(rows, start + room // row_bytes)
-            batches[-1].append(Slice(name, start, stop))
+            batches[-1].append(RowRange(name, start, stop))
             room, start = room - (stop - start) * row_bytes, stop
     return batches

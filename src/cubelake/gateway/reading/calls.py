@@ -7,7 +7,7 @@ import msgspec
 from cubelake.catalog.records import Restart
 from cubelake.errors import Missing
 from cubelake.model.field import Variable
-from cubelake.protocol.answer import Basis, Share
+from cubelake.protocol.answer import Basis, SiteResult
 from cubelake.protocol.api import SiteCost
 from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.query import Request
@@ -19,8 +19,8 @@ from cubelake.transport import Call
 Want = Literal["values", "messages", "keys", "cost"]
 
 
-class History(msgspec.Struct):
-    """Of a share. See history.py."""
+class ResultHistory(msgspec.Struct):
+    """Of a result. See history.py."""
 
     mark: str = ""  # of its snapshot; empty at format 1
     gone: list[Gone] = []
@@ -30,12 +30,12 @@ class History(msgspec.Struct):
 
 
 class Opened(msgspec.Struct):
-    share: Share
+    site_result: SiteResult = msgspec.field(name="share")
     cost: SiteCost
     batches: int  # still to be read; if none, the body has all the frames. 1 for a reduction
     read_bytes: int = 0
     gaps: list[Gap] = []
-    history: History = msgspec.field(default_factory=History)
+    history: ResultHistory = msgspec.field(default_factory=ResultHistory)
 
 
 class ShortBatch(msgspec.Struct):
@@ -43,7 +43,7 @@ class ShortBatch(msgspec.Struct):
     gaps: list[Gap]
 
 
-class OpenShare(Call[Opened]):
+class OpenResult(Call[Opened], tag="OpenShare"):
     ticket: str
     request: Request
     want: Want
@@ -59,14 +59,14 @@ class OpenShare(Call[Opened]):
         return 2 if newer else 1
 
 
-class HoldShare(Call[None]):
+class HoldResult(Call[None], tag="HoldShare"):
     """Lasts until it is cancelled, and the snapshot with it."""
 
     ticket: str
 
 
 class ReadBatch(Call[int | ShortBatch]):
-    """The body is frames; the reply, the bytes that nodes read. May be sent with OpenShare."""
+    """The body is frames; the reply, the bytes that nodes read. May be sent with OpenResult."""
 
     ticket: str
     number: int
@@ -74,7 +74,7 @@ class ReadBatch(Call[int | ShortBatch]):
 
 
 class Brief(msgspec.Struct):
-    """What a site must know of the whole answer, to reduce its share."""
+    """What a site must know of the whole answer, to reduce its result."""
 
     basis: Basis
     masks: dict[str, bytes] = {}  # by grid, as from `masks.pack_ranges`

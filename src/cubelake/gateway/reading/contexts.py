@@ -4,10 +4,10 @@ import math
 
 import numpy as np
 
-from cubelake.catalog.state.runs import LENGTH, around, sequences_of
+from cubelake.catalog.state.extents import LENGTH, around, sequences_of
 from cubelake.catalog.state.stream import STRETCH, Stream, sequences_in
 from cubelake.model.moments import ROW
-from cubelake.model.pieces import table_of
+from cubelake.model.slices import table_of
 from cubelake.protocol.answer import Context
 from cubelake.query.completeness.cadence import NEARBY
 

@@ -1,6 +1,6 @@
-"""What a request takes from a track: which of its steps, and the pieces that hold them.
+"""What a request takes from a track: which of its steps, and the slices that hold them.
 
-Streams that were written alike share the pieces, and variables with the same steps share the
+Streams that were written alike share the slices, and variables with the same steps share the
 work on their moments, however their volumes divide them.
 """
 
@@ -9,28 +9,28 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.catalog.state.runs import FIRST, IN_VOLUME, LENGTH, SPACING, around
+from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING, around
 from cubelake.catalog.state.stream import EXPIRED, STRETCH, Stream
 from cubelake.errors import TooLarge
 from cubelake.model.arrays import Ints, ramps
 from cubelake.model.moments import Moments
-from cubelake.model.pieces import POSITION, ROW, VOLUME, gather, table_of
+from cubelake.model.slices import POSITION, ROW, VOLUME, gather, table_of
 from cubelake.query import Request, Timing
 
 MANY_STREAMS, SHORT_STREAM = 4, 512
 
 
 class Cut(NamedTuple):
-    pieces: bytes  # with a run's number for the volume, and positions and rows from its start
+    slices: bytes  # with an extent's number for the volume, and positions and rows from its start
     rows: int
     timeline: int
     expired: int
 
 
 class Clipped(NamedTuple):
-    """A pattern of runs, within a window of steps."""
+    """A pattern of extents, within a window of steps."""
 
-    pieces: bytes  # as in a Cut
+    slices: bytes  # as in a Cut
     rows: int
     steps: bytes  # int64 rows of first, count and spacing; one row if they are evenly spaced
 
@@ -82,19 +82,19 @@ class Cutter:
             self._windows[short[at].name] = 1, short[at].last + 1
 
     def cut(self, stream: Stream, track: int, timing: Timing) -> tuple[bytes, Cut]:
-        """With the runs that its pieces number."""
+        """With the extents that its slices number."""
         if found := self._tracks.get((stream.name, track, timing)):
             return found
         start, stop = self._window(stream)
-        runs = around(stream.tracks[track], start, stop - 1) if start < stop else b""
-        pattern = table_of(runs)[:, :IN_VOLUME].tobytes()
+        extents = around(stream.tracks[track], start, stop - 1) if start < stop else b""
+        pattern = table_of(extents)[:, :IN_VOLUME].tobytes()
         if (stream.name, pattern, timing) not in self._cuts:
             if (pattern, start, stop) not in self._clipped:
                 self._clipped[pattern, start, stop] = _clip(pattern, start, stop)
             clipped = self._clipped[pattern, start, stop]
             self._cuts[stream.name, pattern, timing] = self._take(stream, clipped, timing)
         found = self._tracks[stream.name, track, timing] = (
-            runs,
+            extents,
             self._cuts[stream.name, pattern, timing],
         )
         return found
@@ -110,7 +110,7 @@ class Cutter:
         if not clipped.rows:
             return Cut(b"", 0, 0, 0)
         if clipped.rows == stream.last and (whole := self._whole.get((stream.name, timing))):
-            return Cut(clipped.pieces, clipped.rows, self._timeline(whole), 0)
+            return Cut(clipped.slices, clipped.rows, self._timeline(whole), 0)
         if (stream.name, clipped.steps, timing) not in self._choices:
             check_size(clipped.rows, self._most_fields)
             self._choices[stream.name, clipped.steps, timing] = self._choose(
@@ -118,14 +118,14 @@ class Cutter:
             )
         taken, *timelines = self._choices[stream.name, clipped.steps, timing]
         if taken is None:
-            return Cut(clipped.pieces, clipped.rows, *timelines)
+            return Cut(clipped.slices, clipped.rows, *timelines)
         if not len(taken):
             return Cut(b"", 0, *timelines)
-        pieces = table_of(clipped.pieces)
-        held = pieces[pieces[:, ROW].searchsorted(taken, "right") - 1]
-        run, offset = held[:, VOLUME], held[:, POSITION] + taken - held[:, ROW]
-        pieces = gather(np.stack([run, run, offset, np.arange(len(taken))]))
-        return Cut(pieces.tobytes(), len(taken), *timelines)
+        slices = table_of(clipped.slices)
+        held = slices[slices[:, ROW].searchsorted(taken, "right") - 1]
+        extent, offset = held[:, VOLUME], held[:, POSITION] + taken - held[:, ROW]
+        slices = gather(np.stack([extent, extent, offset, np.arange(len(taken))]))
+        return Cut(slices.tobytes(), len(taken), *timelines)
 
     def _choose(self, stream: Stream, clipped: Clipped, timing: Timing) -> Choice:
         first, counts, spacing = table_of(clipped.steps, 3).T
@@ -145,17 +145,17 @@ class Cutter:
 
 
 def _clip(pattern: bytes, start: int, stop: int) -> Clipped:
-    runs = table_of(pattern, IN_VOLUME)
-    first, length, spacing = runs[:, FIRST], runs[:, LENGTH], runs[:, SPACING]
+    extents = table_of(pattern, IN_VOLUME)
+    first, length, spacing = extents[:, FIRST], extents[:, LENGTH], extents[:, SPACING]
     skipped, end = np.minimum(np.maximum(-((first - [[start], [stop]]) // spacing), 0), length)
     number = np.flatnonzero(end > skipped)
     if not len(number):
         return Clipped(b"", 0, b"")
     skipped, counts, spacing = skipped[number], (end - skipped)[number], spacing[number]
     first, rows, ones = first[number] + skipped * spacing, counts.cumsum(), np.ones_like(number)
-    pieces = np.array([number, ones, skipped, counts, ones, rows - counts]).T
-    # A run of one step has no spacing of its own.
+    slices = np.array([number, ones, skipped, counts, ones, rows - counts]).T
+    # An extent of one step has no spacing of its own.
     gap = spacing[0] if counts[0] > 1 or len(number) == 1 else first[1] - first[0]
     even = (first == first[0] + (rows - counts) * gap) & ((spacing == gap) | (counts == 1))
     steps = np.array([first[0], rows[-1], gap] if even.all() else [first, counts, spacing]).T
-    return Clipped(pieces.tobytes(), int(rows[-1]), steps.tobytes())
+    return Clipped(slices.tobytes(), int(rows[-1]), steps.tobytes())

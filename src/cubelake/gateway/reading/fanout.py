@@ -1,4 +1,4 @@
-"""Reads pieces from nodes: one call a node, and another copy if that is slow or lacks some."""
+"""Reads slices from nodes: one call a node, and another copy if that is slow or lacks some."""
 
 import asyncio
 import functools
@@ -16,7 +16,7 @@ from cubelake.gateway.site import Site
 from cubelake.gateway.stripes import pack_holders
 from cubelake.membership.node_link import NodeLink
 from cubelake.model.arrays import Ints
-from cubelake.model.pieces import COUNT, VOLUME, Address, cut, pieces_at, rows_of, table_of
+from cubelake.model.slices import COUNT, VOLUME, Address, cut, rows_of, slices_at, table_of
 from cubelake.node.calls import Read, Tiles
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.runtime import runtime
@@ -31,7 +31,7 @@ CHECKED_BYTES = 64 << 20  # of messages, in one read
 @dataclass(slots=True)
 class Fetched:
     replies: list[Reply[Tiles]] = field(default_factory=list)
-    gaps: list[tuple[str, Ints]] = field(default_factory=list)  # why, and the pieces
+    gaps: list[tuple[str, Ints]] = field(default_factory=list)  # why, and the slices
 
     def __iadd__(self, other: "Fetched") -> "Fetched":
         self.replies += other.replies
@@ -40,14 +40,14 @@ class Fetched:
 
     def insist(self, *tolerated: str) -> "Fetched":
         """Raises Unavailable if there is a gap of any other kind."""
-        for reason, pieces in self.gaps:
+        for reason, slices in self.gaps:
             if reason not in tolerated:
-                raise Unavailable(f"fields of volume {pieces[0, VOLUME]} are {reason}")
+                raise Unavailable(f"fields of volume {slices[0, VOLUME]} are {reason}")
         return self
 
 
 class Asked(NamedTuple):
-    """The nodes that were asked for some pieces already."""
+    """The nodes that were asked for some slices already."""
 
     tried: frozenset[NodeLink] = frozenset()
     lacking: frozenset[NodeLink] = frozenset()  # those that answered that they have no sound copy
@@ -66,53 +66,53 @@ class Fanout:
         self._cost = cost
         self._bulk = bulk
 
-    async def read(self, pieces: Ints, asked: Asked = NOBODY) -> Fetched:
+    async def read(self, slices: Ints, asked: Asked = NOBODY) -> Fetched:
         fetched = Fetched()
         try:
-            groups = self._assign(pieces, asked)
+            groups = self._assign(slices, asked)
         except Unavailable:
             await self._site.nodes.look_for_restarts()
             await self._site.nodes.await_names()
-            pieces, gaps = self._set_gaps_aside(self._in_stripes(pieces), asked)
+            slices, gaps = self._set_gaps_aside(self._in_stripes(slices), asked)
             for reason, own in gaps:
                 fetched += await self._from_stripes(reason, own)
-            groups = self._assign(pieces, asked) if len(pieces) else {}
+            groups = self._assign(slices, asked) if len(slices) else {}
         if not asked.tried:
             self._site.metrics.fan_out.observe(len(groups))
         for part in await all_of([self._hedged(n, own, asked) for n, own in groups.items()]):
             fetched += part
         return fetched
 
-    def _assign(self, pieces: Ints, asked: Asked) -> dict[NodeLink, Ints]:
+    def _assign(self, slices: Ints, asked: Asked) -> dict[NodeLink, Ints]:
         call, pace = self._call, self._pace.ratio
         return route(
-            self._site, pieces, self._cost, asked.tried, call.ranges, pace, call.grid_cells
+            self._site, slices, self._cost, asked.tried, call.ranges, pace, call.grid_cells
         )
 
-    def _in_stripes(self, pieces: Ints, *, despite_copies: bool = False) -> Ints:
-        numbers, which = np.unique(pieces[:, VOLUME], return_inverse=True)
+    def _in_stripes(self, slices: Ints, *, despite_copies: bool = False) -> Ints:
+        numbers, which = np.unique(slices[:, VOLUME], return_inverse=True)
         return into_stripes(
-            self._site, pieces, numbers.tolist(), which, despite_copies=despite_copies
+            self._site, slices, numbers.tolist(), which, despite_copies=despite_copies
         )
 
-    async def _from_stripes(self, reason: str, pieces: Ints) -> Fetched:
+    async def _from_stripes(self, reason: str, slices: Ints) -> Fetched:
         """What no copy gives. A sealed volume has copies again once a lost field is restored."""
-        moved = self._in_stripes(pieces, despite_copies=True)
-        is_sealed = moved[:, VOLUME] != pieces[:, VOLUME]
+        moved = self._in_stripes(slices, despite_copies=True)
+        is_sealed = moved[:, VOLUME] != slices[:, VOLUME]
         fetched = await self.read(moved[is_sealed]) if is_sealed.any() else Fetched()
         fetched.gaps = [(reason if why == LOST else why, own) for why, own in fetched.gaps]
         if not is_sealed.all():
-            fetched.gaps.append((reason, pieces[~is_sealed]))
+            fetched.gaps.append((reason, slices[~is_sealed]))
         return fetched
 
-    def _set_gaps_aside(self, pieces: Ints, asked: Asked) -> tuple[Ints, list[tuple[str, Ints]]]:
+    def _set_gaps_aside(self, slices: Ints, asked: Asked) -> tuple[Ints, list[tuple[str, Ints]]]:
         reasons: dict[str, list[int]] = {}
-        for number in np.unique(pieces[:, VOLUME]).tolist():
+        for number in np.unique(slices[:, VOLUME]).tolist():
             if reason := self._why_unreadable(number, asked):
                 reasons.setdefault(reason, []).append(number)
-        among = {reason: np.isin(pieces[:, VOLUME], own) for reason, own in reasons.items()}
-        rest = pieces[~np.any([np.zeros(len(pieces), bool), *among.values()], axis=0)]
-        return rest, [(reason, pieces[which]) for reason, which in among.items()]
+        among = {reason: np.isin(slices[:, VOLUME], own) for reason, own in reasons.items()}
+        rest = slices[~np.any([np.zeros(len(slices), bool), *among.values()], axis=0)]
+        return rest, [(reason, slices[which]) for reason, which in among.items()]
 
     def _why_unreadable(self, number: int, asked: Asked) -> str | None:
         site = self._site
@@ -127,21 +127,21 @@ class Fanout:
         volume = self._site.view.volumes.get(number)
         return bool(volume and volume.stripe)
 
-    async def _hedged(self, node: NodeLink, pieces: Ints, asked: Asked) -> Fetched:
+    async def _hedged(self, node: NodeLink, slices: Ints, asked: Asked) -> Fetched:
         cost, asked = (
-            self._cost * int(pieces[:, COUNT].sum()),
+            self._cost * int(slices[:, COUNT].sum()),
             asked._replace(tried=asked.tried | {node}),
         )
-        if self._call.want == "messages" and self._is_stripe(int(pieces[0, VOLUME])):
+        if self._call.want == "messages" and self._is_stripe(int(slices[0, VOLUME])):
             cost *= SEALED_MESSAGE_COST
         short: list[Fetched] = []
 
         async def elsewhere() -> Fetched:
-            fetched = await self.read(pieces, asked)
+            fetched = await self.read(slices, asked)
             short.append(fetched)  # With gaps, it counts only if the first node fails.
             return fetched.insist()
 
-        ask = functools.partial(self._ask, node, pieces, asked, cost)
+        ask = functools.partial(self._ask, node, slices, asked, cost)
         delay = LEAST_HEDGE_DELAY + 3 * self._pace.ratio * (cost + node.reading)
         try:
             return await first_of([ask, elsewhere], Hedging(delay), self._site.nodes.hedges)
@@ -150,11 +150,11 @@ class Fanout:
                 raise
             return short[0]
 
-    async def _ask(self, node: NodeLink, pieces: Ints, asked: Asked, cost: float) -> Fetched:
+    async def _ask(self, node: NodeLink, slices: Ints, asked: Asked, cost: float) -> Fetched:
         late = asked.tried - asked.lacking - {node}
-        holders = pack_holders(self._site, dict.fromkeys(pieces[:, VOLUME].tolist()), late)
+        holders = pack_holders(self._site, dict.fromkeys(slices[:, VOLUME].tolist()), late)
         call = msgspec.structs.replace(
-            self._call, pieces=pieces.tobytes(), bulk=self._bulk, holders=holders
+            self._call, slices=slices.tobytes(), bulk=self._bulk, holders=holders
         )
         node.reading += cost
         began, queued = runtime().monotonic(), node.reading
@@ -187,7 +187,7 @@ async def read_digests(
     if not addresses:
         return []
     call, cost = Read("digests", b"", verify=verify), 1e-4 if verify else 1e-6
-    fetched = await _read_pinned(site, Fanout(site, call, cost, bulk=verify), pieces_at(addresses))
+    fetched = await _read_pinned(site, Fanout(site, call, cost, bulk=verify), slices_at(addresses))
     digests: list[bytes | None] = [None] * len(addresses)
     for reply in fetched.insist(LOST).replies:
         rows = rows_of(b"".join(tile.spans for tile in reply.value.tiles)).tolist()
@@ -205,15 +205,15 @@ async def count_lost(site: Site, volume: int) -> int:
     lost, fields, step = 0, int(kept[:, COUNT].sum()), max(1, CHECKED_BYTES // size)
     for start in range(0, fields, step):
         fetched = await _read_pinned(site, fanout, cut(kept, start, min(fields, start + step)))
-        lost += sum(int(pieces[:, COUNT].sum()) for _, pieces in fetched.insist(LOST).gaps)
+        lost += sum(int(slices[:, COUNT].sum()) for _, slices in fetched.insist(LOST).gaps)
     return lost
 
 
-async def _read_pinned(site: Site, fanout: Fanout, pieces: Ints) -> Fetched:
+async def _read_pinned(site: Site, fanout: Fanout, slices: Ints) -> Fetched:
     """Copies that were sealed and freed unknown to this gateway must not pass for lost."""
-    fetched = await fanout.read(pieces)
+    fetched = await fanout.read(slices)
     if not fetched.gaps:
         return fetched
     with site.catalog.pinned():
         await site.catalog.sync()
-        return await fanout.read(pieces)
+        return await fanout.read(slices)

@@ -50,7 +50,9 @@ class GridFiles:
 
     def _newest_version(self, selector: dict[str, str]) -> int:
         leads = [
-            Moments.unpack(own).lead[-1] for own in self._plan(selector).share.timelines if own
+            Moments.unpack(own).lead[-1]
+            for own in self._plan(selector).site_result.timelines
+            if own
         ]
         return int(max(leads)) // 3600 if leads else -1
 
@@ -63,7 +65,7 @@ class GridFiles:
     async def _read(self, plan: Plan, grid: GridSpec) -> Coordinates:
         fanout = Fanout(self._site, Read("messages", b""), grid.size * 2e-8, bulk=True)
         messages: list[Buffer] = []
-        for reply in (await fanout.read(plan.pieces[grid.name])).insist().replies:
+        for reply in (await fanout.read(plan.slices[grid.name])).insist().replies:
             lengths = np.frombuffer(b"".join(tile.lengths for tile in reply.value.tiles), "<i8")
             messages += [
                 reply.body[end - n : end] for n, end in zip(lengths, lengths.cumsum(), strict=True)

@@ -1,4 +1,4 @@
-"""What a share says of its simulations' past: hidden fields, restarts, rivals and its snapshot."""
+"""What a result says of its simulations' past: hidden fields, restarts, rivals and its snapshot."""
 
 import copy
 from collections.abc import Iterator
@@ -11,19 +11,19 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.state.stream import EXPIRED, Hiding, Stream, sequences_in
 from cubelake.catalog.view import View
 from cubelake.errors import Missing
-from cubelake.gateway.reading.calls import History
+from cubelake.gateway.reading.calls import ResultHistory
 from cubelake.grib.naming.streams import simulation_keys, simulation_name
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, Moments, time_key
-from cubelake.protocol.answer import Share
+from cubelake.protocol.answer import SiteResult
 from cubelake.query.completeness.reasons import Gone
 
 MOST_LISTED = 100  # steps of a rival, and series of a snapshot that have expired
 
 
 @dataclass(slots=True)
-class Past:
-    """As much of a share's history as follows from its plan."""
+class PlannedHistory:
+    """As much of a result's history as follows from its plan."""
 
     names: list[str] = field(default_factory=list)  # the default names that the request reaches
     bounds: tuple[int, int] = (0, 0)  # of the bases that it asks for
@@ -31,27 +31,29 @@ class Past:
     lapsed: list[Missing] = field(default_factory=list)
 
 
-def history_of(view: View, mark: Mark, share: Share, past: Past) -> History:
-    """`mark` is where the view stood when the share was planned."""
-    history = History(str(mark) if view.format >= 2 else "", past.gone, lapsed=past.lapsed)
+def history_of(
+    view: View, mark: Mark, site_result: SiteResult, past: PlannedHistory
+) -> ResultHistory:
+    """`mark` is where the view stood when the result was planned."""
+    history = ResultHistory(str(mark) if view.format >= 2 else "", past.gone, lapsed=past.lapsed)
     if view.restarts:
         (low, high), known = past.bounds, (r for name in past.names for r in view.restarts_of(name))
         applied = (one.restart for one in known if one.entry <= mark.entry)
         history.restarts = [one for one in applied if one.run is None or low <= one.run <= high]
     if view.rivals and view.as_of is None:
-        history.rivals = list(islice(_rivals(view, share, past.names), MOST_LISTED))
+        history.rivals = list(islice(_rivals(view, site_result, past.names), MOST_LISTED))
     return history
 
 
-def _rivals(view: View, share: Share, names: list[str]) -> Iterator[Missing]:
+def _rivals(view: View, site_result: SiteResult, names: list[str]) -> Iterator[Missing]:
     noted = {place: packed for place, packed in view.rivals.items() if place[0] in names}
-    series = share.series if noted else ()
+    series = site_result.series if noted else ()
     held = {(simulation_name(one.variable), one.timeline): one.variable for one in series}
     for (name, site), packed in noted.items():
         rival, shown = Moments.unpack(packed), dict[Moment, Variable]()
         for (own, timeline), variable in held.items():
             if own == name:
-                delivered = Moments.unpack(share.timelines[timeline]).sortable()
+                delivered = Moments.unpack(site_result.timelines[timeline]).sortable()
                 shown |= dict.fromkeys(
                     rival[np.isin(rival.sortable(), delivered)].pairs(), variable
                 )
@@ -65,7 +67,9 @@ class Historian:
 
     def __init__(self, as_of: int | None, streams: list[Stream], bounds: tuple[int, int]) -> None:
         self.is_needed = as_of is not None or any(stream.hidings for stream in streams)
-        self._past = Past(sorted({name for s in streams for name in s.default_names}), bounds)
+        self._past = PlannedHistory(
+            sorted({name for s in streams for name in s.default_names}), bounds
+        )
         self._as_of = as_of
         self._veiled: dict[tuple[int, ...], list[Stream]] = {}
         self._gone: dict[tuple[str, str], Gone] = {}
@@ -79,7 +83,7 @@ class Historian:
         return self._veiled[kind]
 
     def note_gone(self, place: int, variable: Variable, stream: Stream, gone: bytes) -> None:
-        """Of the series at that place in the share. `stream` is as the planner had it."""
+        """Of the series at that place in the result. `stream` is as the planner had it."""
         if (stream.name, gone) not in self._splits:
             self._splits[stream.name, gone] = self._split(stream, Moments.unpack(gone))
         for reason, moments in self._splits[stream.name, gone]:
@@ -89,7 +93,7 @@ class Historian:
                 key = {name: value for name, value in variable.key.items() if name not in SOFT_KEYS}
                 self._past.lapsed.append(Missing(key, "expired", note="since the snapshot"))
 
-    def finish(self) -> Past:
+    def finish(self) -> PlannedHistory:
         if any(reason != "expired" for reason, _ in self._gone):
             self._past.gone = list(self._gone.values())
         return self._past

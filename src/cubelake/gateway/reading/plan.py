@@ -1,4 +1,4 @@
-"""Resolves a request against one catalog state, into a Share and the pieces behind it."""
+"""Resolves a request against one catalog state, into a SiteResult and the slices behind it."""
 
 import copy
 from collections import defaultdict
@@ -9,36 +9,36 @@ from typing import NamedTuple
 
 import numpy as np
 
+from cubelake.catalog.state.extents import AT, IN_COLUMN, IN_VOLUME
 from cubelake.catalog.state.indexed import Streams
-from cubelake.catalog.state.runs import AT, IN_COLUMN, IN_VOLUME
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known
 from cubelake.catalog.view import Match, View, is_asked
 from cubelake.gateway.reading.contexts import Contexts
 from cubelake.gateway.reading.cuts import Cutter, check_size
-from cubelake.gateway.reading.history import Historian, Past
+from cubelake.gateway.reading.history import Historian, PlannedHistory
 from cubelake.host.process import Pacer
 from cubelake.model.arrays import Ints
 from cubelake.model.dating import dating_of
 from cubelake.model.field import UNDATED_KEY
-from cubelake.model.pieces import COLUMN, COUNT, POSITION, ROW, VOLUME, table_of
-from cubelake.protocol.answer import Series, Share
+from cubelake.model.slices import COLUMN, COUNT, POSITION, ROW, VOLUME, table_of
+from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.api import Sighting
 from cubelake.query import Cadence, Request
 from cubelake.query.completeness.siblings import holes_beside, with_siblings
 from cubelake.query.joins import joined
 from cubelake.query.window import Window
 
-BYTES_A_TURN = 400_000  # of pieces and runs
-ROW_BYTES = 6 * 8  # of a piece, and of a run
-Taker = tuple[bytes, bytes, int, int]  # a series' cut pieces, runs, column and first row
+BYTES_A_TURN = 400_000  # of slices and extents
+ROW_BYTES = 6 * 8  # of a slice, and of an extent
+Taker = tuple[bytes, bytes, int, int]  # a series' cut slices, extents, column and first row
 
 
 @dataclass(slots=True)
 class Plan:
-    share: Share
-    pieces: dict[str, Ints]  # by grid, in row order
-    past: Past = field(default_factory=Past)
+    site_result: SiteResult
+    slices: dict[str, Ints]  # by grid, in row order
+    past: PlannedHistory = field(default_factory=PlannedHistory)
     undated: str | None = None  # the key `undated` of one of its fields
 
 
@@ -60,8 +60,8 @@ class Planner:
         self._view = view
         self._request = request
         self._most_fields = most_fields
-        self._share = Share(site)
-        self._plan = Plan(self._share, {})
+        self._site_result = SiteResult(site)
+        self._plan = Plan(self._site_result, {})
         matches = view.match(request)
         wider = None if request.streams else with_siblings(request)
         siblings = view.match(wider) if wider else []  # They include the matches.
@@ -73,9 +73,9 @@ class Planner:
         self._takers: defaultdict[str, list[Taker]] = defaultdict(list)  # by grid, in row order
         self._cadences: dict[bytes, int] = {}
         self._fields = 0
-        self._share.alternatives = view.alternatives(request)
+        self._site_result.alternatives = view.alternatives(request)
         self._matches = [(n, known, self._narrow(streams)) for n, known, streams in matches]
-        self._share.holes = _holes(request, matches, siblings) if siblings else []
+        self._site_result.holes = _holes(request, matches, siblings) if siblings else []
         near = [stream for own in self._candidates.values() for stream in own.streams]
         self._historian = Historian(view.as_of, near, self._bounds)
 
@@ -93,26 +93,31 @@ class Planner:
 
     def _work(self) -> Iterator[None]:
         """Yields wherever it may be interrupted."""
-        share = self._share
+        site_result = self._site_result
         for number, known, narrowed in self._matches:
             yield from self._add_variable(number, known, narrowed)
-        share.contexts = list(self._contexts.found)
-        share.timelines, share.cadences = list(self._cutter.timelines), list(self._cadences)
+        site_result.contexts = list(self._contexts.found)
+        site_result.timelines, site_result.cadences = (
+            list(self._cutter.timelines),
+            list(self._cadences),
+        )
         self._plan.past = self._historian.finish()
         for grid, takers in self._takers.items():
             parts = []
             for some in _turns(takers):
-                parts.append(part := _pieces(some))
-                share.whole_bytes += self._view.estimate_bytes(part[:, VOLUME], part[:, COUNT])
+                parts.append(part := _slices(some))
+                site_result.whole_bytes += self._view.estimate_bytes(
+                    part[:, VOLUME], part[:, COUNT]
+                )
                 yield
-            self._plan.pieces[grid] = np.concatenate(parts)
+            self._plan.slices[grid] = np.concatenate(parts)
 
     def _add_variable(self, number: int, known: Known, narrowed: Narrowed) -> Iterator[None]:
-        share, (any_name, streams, nearby) = self._share, narrowed
+        site_result, (any_name, streams, nearby) = self._site_result, narrowed
         variable, precedence, own_keys = joined(self._request, known.variable)
         rest = self._contexts.number(number, nearby), precedence, own_keys
         cadence = self._cadences.setdefault(known.cadence, len(self._cadences))
-        grid, announced = variable.key["gridspec"], len(share.series)
+        grid, announced = variable.key["gridspec"], len(site_result.series)
         timing = self._request.timing(variable)
         if self._historian.is_needed:
             streams = self._historian.veil(streams, number)
@@ -120,27 +125,27 @@ class Planner:
         for stream in streams:
             seat = stream.roster.seat(number)
             assert seat
-            runs, cut = self._cutter.cut(stream, seat[0], timing)
+            extents, cut = self._cutter.cut(stream, seat[0], timing)
             if cut.rows or cut.expired:
-                row = share.rows.get(grid, 0)
-                share.rows[grid] = row + cut.rows
-                series = Series(
+                row = site_result.rows.get(grid, 0)
+                site_result.rows[grid] = row + cut.rows
+                series = SeriesRows(
                     variable, stream.source, cut.timeline, cut.expired, cadence, row, *rest
                 )
                 if cut.expired and self._historian.is_needed:
                     gone = self._cutter.packed[cut.expired]
-                    self._historian.note_gone(len(share.series), variable, stream, gone)
-                share.series.append(series)
+                    self._historian.note_gone(len(site_result.series), variable, stream, gone)
+                site_result.series.append(series)
                 self._fields += cut.rows
                 if cut.rows:
-                    self._takers[grid].append((cut.pieces, runs, seat[1], row))
+                    self._takers[grid].append((cut.slices, extents, seat[1], row))
                     self._plan.undated = variable.key.get(UNDATED_KEY, self._plan.undated)
             yield
         check_size(self._fields, self._most_fields)
-        if any_name and len(share.series) == announced:
+        if any_name and len(site_result.series) == announced:
             # Nothing in the asked times, but its cadence says which keys are missing.
-            share.series.append(Series(variable, any_name, 0, 0, cadence, 0, *rest))
-            share.rows.setdefault(grid, 0)
+            site_result.series.append(SeriesRows(variable, any_name, 0, 0, cadence, 0, *rest))
+            site_result.rows.setdefault(grid, 0)
 
     def _narrow(self, streams: Streams) -> Narrowed:
         if id(streams) not in self._candidates:
@@ -178,23 +183,23 @@ def _base_bounds(request: Request, knowns: Iterable[Known]) -> tuple[int, int]:
 
 def _turns(takers: list[Taker]) -> Iterator[list[Taker]]:
     start = size = 0
-    for at, (pieces, runs, _, _) in enumerate(takers, 1):
-        size += len(pieces) + len(runs)
+    for at, (slices, extents, _, _) in enumerate(takers, 1):
+        size += len(slices) + len(extents)
         if size > BYTES_A_TURN or at == len(takers):
             yield takers[start:at]
             start, size = at, 0
 
 
-def _pieces(takers: list[Taker]) -> Ints:
+def _slices(takers: list[Taker]) -> Ints:
     cuts, tracks, columns, rows = zip(*takers, strict=True)
-    pieces = table_of(b"".join(cuts)).copy()
+    slices = table_of(b"".join(cuts)).copy()
     counts, lengths = np.array([list(map(len, cuts)), list(map(len, tracks))]) // ROW_BYTES
-    first_runs, column, row = np.array([lengths.cumsum() - lengths, columns, rows]).repeat(
+    first_extents, column, row = np.array([lengths.cumsum() - lengths, columns, rows]).repeat(
         counts, 1
     )
-    runs = table_of(b"".join(tracks))[first_runs + pieces[:, VOLUME]]
-    pieces[:, VOLUME] = runs[:, IN_VOLUME]
-    pieces[:, COLUMN] = runs[:, IN_COLUMN] + column
-    pieces[:, POSITION] += runs[:, AT]
-    pieces[:, ROW] += row
-    return pieces
+    extents = table_of(b"".join(tracks))[first_extents + slices[:, VOLUME]]
+    slices[:, VOLUME] = extents[:, IN_VOLUME]
+    slices[:, COLUMN] = extents[:, IN_COLUMN] + column
+    slices[:, POSITION] += extents[:, AT]
+    slices[:, ROW] += row
+    return slices

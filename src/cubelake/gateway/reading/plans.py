@@ -59,7 +59,7 @@ class Plans:
         self._kept: LRUCache[bytes, _Kept] = LRUCache(KEPT_BYTES, lambda kept: kept.size)
 
     async def plan(self, view: View, request: Request) -> Plan:
-        """The catalog must be pinned. The caller may set the Share's members, but no more."""
+        """The catalog must be pinned. The caller may set the SiteResult's members, but no more."""
         refuse_passing_over(view, request)
         if view.whole is not self._view:
             self._view = view.whole
@@ -70,10 +70,10 @@ class Plans:
             planner = Planner(view, self._site, request, self._most_fields)
             sources = Sources(view, planner.variables)
             plan = await planner.plan_in_turns()
-            size = sum(pieces.nbytes for pieces in plan.pieces.values()) + len(key) + LEAST_BYTES
-            size += sum(map(len, plan.share.timelines))
+            size = sum(slices.nbytes for slices in plan.slices.values()) + len(key) + LEAST_BYTES
+            size += sum(map(len, plan.site_result.timelines))
             kept = _Kept(
-                plan, sources, size + SERIES_BYTES * (len(plan.share.series) + len(sources))
+                plan, sources, size + SERIES_BYTES * (len(plan.site_result.series) + len(sources))
             )
             if view.whole is self._view and kept.size < KEPT_BYTES // 4:
                 self._kept[key] = kept
@@ -84,7 +84,7 @@ class Plans:
                 " them out"
             )
         return Plan(
-            msgspec.structs.replace(kept.plan.share, cells={}, off_grid={}, reach={}),
-            kept.plan.pieces,
+            msgspec.structs.replace(kept.plan.site_result, cells={}, off_grid={}, reach={}),
+            kept.plan.slices,
             kept.plan.past,
         )

@@ -1,4 +1,4 @@
-"""This site's side of a reduction: has nodes reduce slices of it, and merges what they return."""
+"""This site's side of a reduction: has nodes reduce portions of it, and merges what they return."""
 
 import asyncio
 import math
@@ -12,15 +12,15 @@ import numpy as np
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.reading.batches import Batch, Batches, GridRead, check_work
-from cubelake.gateway.reading.calls import Brief, OpenShare
+from cubelake.gateway.reading.calls import Brief, OpenResult
 from cubelake.gateway.reading.fanout import Fanout, Fetched
 from cubelake.gateway.reading.masks import unpack_ranges
 from cubelake.gateway.reading.plan import Plan
 from cubelake.gateway.site import Site
 from cubelake.geometry.regions.selection import in_columns, only_within
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.model.pieces import picked, rows_of, table_of
 from cubelake.model.regions import ranges_between
+from cubelake.model.slices import picked, rows_of, table_of
 from cubelake.node.calls import Read
 from cubelake.protocol.answer import Partials, frame_head
 from cubelake.protocol.job import PartialHead
@@ -30,9 +30,9 @@ from cubelake.reductions.cascade import RUN_STEPS, Cascade, Ground, Program
 from cubelake.reductions.planning import plan_reduction
 from cubelake.reductions.planning.portions import Portion, work_of
 
-SLICE_SECONDS = 0.1  # of work, after which other analysts get their turn
-SHORTEST_SLICE = 0.01
-SLICES_AT_ONCE = 6  # of one batch, which mostly lies on one node
+PORTION_SECONDS = 0.1  # of work, after which other analysts get their turn
+SHORTEST_PORTION = 0.01
+PORTIONS_AT_ONCE = 6  # of one batch, which mostly lies on one node
 MOST_UNSETTLED = 1 << 20  # numbers
 _decode_heads = msgspec.msgpack.Decoder(list[PartialHead]).decode
 
@@ -56,7 +56,7 @@ class _Work:
 
 def reducing_turns(site: Site) -> FairQueue:
     """Apart from those of plain reads, which must not wait behind statistics."""
-    each = max(SLICES_AT_ONCE, len(site.config.sites[site.name].nodes))
+    each = max(PORTIONS_AT_ONCE, len(site.config.sites[site.name].nodes))
     return FairQueue(each + each // 2, each)
 
 
@@ -64,7 +64,7 @@ class Reducer:
     """Of one snapshot."""
 
     def __init__(
-        self, site: Site, plan: Plan, call: OpenShare, batches: Batches, turns: FairQueue
+        self, site: Site, plan: Plan, call: OpenResult, batches: Batches, turns: FairQueue
     ) -> None:
         self._site, self._plan, self._call, self._reads = site, plan, call, batches.reads
         self._turns = turns
@@ -75,7 +75,7 @@ class Reducer:
         if self._planned is None or self._planned[0] != brief:
             self._planned = brief, self._site.compute(self._work, brief)
         work, batch = await asyncio.shield(self._planned[1]), Batch()
-        portions, at_once = work.batches[number], asyncio.Semaphore(SLICES_AT_ONCE)
+        portions, at_once = work.batches[number], asyncio.Semaphore(PORTIONS_AT_ONCE)
         await all_of([self._reduce(work.flows[p.flow], p, at_once, batch) for p in portions])
         return batch
 
@@ -86,16 +86,18 @@ class Reducer:
             if read := self._reads.get(flow.grid):
                 ranges, program = table_of(read.call.ranges, 2), flow.program
                 if read.regions:
-                    runs = read.regions.runs
+                    segments = read.regions.segments
                     if flow.grid in brief.masks:
-                        kept = only_within(runs, unpack_ranges(brief.masks[flow.grid]))
+                        kept = only_within(segments, unpack_ranges(brief.masks[flow.grid]))
                         # All sites read the same columns, whatever the mask leaves of them.
-                        runs = in_columns(np.concatenate([kept, runs]))[1][: len(kept)]
+                        segments = in_columns(np.concatenate([kept, segments]))[1][: len(kept)]
                     else:
-                        runs = in_columns(runs)[1]
-                    program = replace(program, ground=Ground(read.values, read.regions.areas, runs))
+                        segments = in_columns(segments)[1]
+                    program = replace(
+                        program, ground=Ground(read.values, read.regions.areas, segments)
+                    )
                 flows[number] = _Flow(flow.grid, program, ranges, read.values)
-        return _Work(flows, work_of(plan, self._plan.share).batches)
+        return _Work(flows, work_of(plan, self._plan.site_result).batches)
 
     async def _reduce(
         self, flow: _Flow, portion: Portion, at_once: asyncio.Semaphore, batch: Batch
@@ -103,19 +105,19 @@ class Reducer:
         merger, read = _Merger(self._site, flow.program), self._reads[flow.grid]
         # Even a short request is spread over a node's threads.
         most = flow.seconds(read.expected, portion) / self._site.settings.threads * 1.01
-        most = min(max(most, SHORTEST_SLICE), SLICE_SECONDS)
+        most = min(max(most, SHORTEST_PORTION), PORTION_SECONDS)
 
         async def reduce_all(part: Portion, way: GridRead) -> None:
-            slices = _slices(part, way.seconds / flow.columns, most, by_cells=read.sealed > 0.5)
-            await all_of([reduce_slice(own, way) for own in slices])
+            portions = _smaller(part, way.seconds / flow.columns, most, by_cells=read.sealed > 0.5)
+            await all_of([reduce_portion(own, way) for own in portions])
 
-        async def reduce_slice(part: Portion, way: GridRead) -> None:
+        async def reduce_portion(part: Portion, way: GridRead) -> None:
             seconds = flow.seconds(way, part)
             async with at_once:
                 async with self._turns.turn(self._call.analyst, seconds):
-                    call, pieces = self._read_of(flow, part, by_blocks=way is read.by_blocks)
+                    call, slices = self._read_of(flow, part, by_blocks=way is read.by_blocks)
                     fanout = Fanout(self._site, call, seconds / len(part.rows), bulk=True)
-                    fetched = await fanout.read(pieces)
+                    fetched = await fanout.read(slices)
                 batch.note(fetched, flow.grid, self._call, self._site.name)
                 await merger.add(fetched)
             if left := self._without_sums(part, fetched):
@@ -139,10 +141,10 @@ class Reducer:
         job.by_blocks = by_blocks
         ranges = ranges_between(flow.ranges, *part.columns).tobytes()
         call = msgspec.structs.replace(self._reads[flow.grid].call, ranges=ranges, reduce=job)
-        return call, picked(self._plan.pieces[flow.grid], distinct(part.rows))
+        return call, picked(self._plan.slices[flow.grid], distinct(part.rows))
 
 
-def _slices(portion: Portion, a_value: float, most: float, *, by_cells: bool) -> Iterator[Portion]:
+def _smaller(portion: Portion, a_value: float, most: float, *, by_cells: bool) -> Iterator[Portion]:
     """Each is about `most` seconds of work.
 
     Sealed fields are cut by cells, since they are read in runs of steps. Others are cut by rows,

@@ -16,7 +16,7 @@ from cubelake.gateway.site import Site
 from cubelake.gateway.stripes import SLOW
 from cubelake.membership.node_link import NodeLink
 from cubelake.model.arrays import Ints
-from cubelake.model.pieces import COUNT, POSITION, SLOT_POSITIONS, VOLUME
+from cubelake.model.slices import COUNT, POSITION, SLOT_POSITIONS, VOLUME
 from cubelake.sealed.head import WHOLE_GRID
 
 PORTION = 0.05  # seconds of work that a node gets before other copies share it
@@ -35,39 +35,39 @@ class Bundle:
 
 def route(
     site: Site,
-    pieces: Ints,
+    slices: Ints,
     cost: float,
     tried: frozenset[NodeLink],
     cells: bytes,
     pace: float = 1.0,
     grid_cells: int = 0,
 ) -> dict[NodeLink, Ints]:
-    """The pieces for each node, in their order.
+    """The slices for each node, in their order.
 
     `cost` is the estimate for one field, and `pace` what reads really take beside theirs.
     """
     portion = PORTION / min(pace, 1.0)
-    numbers, which = np.unique(pieces[:, VOLUME], return_inverse=True)
+    numbers, which = np.unique(slices[:, VOLUME], return_inverse=True)
     if site.view.stripes_of:
-        pieces = into_stripes(site, pieces, numbers.tolist(), which)
-        numbers, which = np.unique(pieces[:, VOLUME], return_inverse=True)
-    costs = np.bincount(which, pieces[:, COUNT]) * cost
+        slices = into_stripes(site, slices, numbers.tolist(), which)
+        numbers, which = np.unique(slices[:, VOLUME], return_inverse=True)
+    costs = np.bincount(which, slices[:, COUNT]) * cost
     held = _bundles(
         site, numbers.tolist(), costs.tolist(), tried, portion, _place_of(cells, grid_cells)
     )
     shares = _cover(held, xxhash.xxh32_intdigest(cells), portion)
     if len(shares) == 1:
-        return dict.fromkeys(shares, pieces)
+        return dict.fromkeys(shares, slices)
     takers = np.empty(len(numbers), np.int16)
     for taker, places in enumerate(shares.values()):
         takers[places] = taker
     takers = takers[which]
-    grouped, stops = pieces[takers.argsort(kind="stable")], np.bincount(takers).cumsum().tolist()
+    grouped, stops = slices[takers.argsort(kind="stable")], np.bincount(takers).cumsum().tolist()
     return {node: grouped[a:b] for node, a, b in zip(shares, [0, *stops], stops, strict=False)}
 
 
 def into_stripes(
-    site: Site, pieces: Ints, numbers: list[int], which: Ints, *, despite_copies: bool = False
+    site: Site, slices: Ints, numbers: list[int], which: Ints, *, despite_copies: bool = False
 ) -> Ints:
     """The same fields, at their addresses in stripes. Piece i is of volume `numbers[which[i]]`."""
     volumes, moves = site.view.volumes, list[int]()
@@ -77,7 +77,7 @@ def into_stripes(
             moves += volume.sealed_in, volume.slot * SLOT_POSITIONS
         else:
             moves += number, 0
-    moved, (stripes, shifts) = pieces.copy(), np.array(moves, np.int64).reshape(-1, 2)[which].T
+    moved, (stripes, shifts) = slices.copy(), np.array(moves, np.int64).reshape(-1, 2)[which].T
     moved[:, VOLUME] = stripes
     moved[:, POSITION] += shifts
     return moved

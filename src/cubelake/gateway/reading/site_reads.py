@@ -1,6 +1,6 @@
 """This site's side of a request: one snapshot, cut into batches of ready-made frames.
 
-A small answer goes back with the Share, and nothing is kept. A large one stays
+A small answer goes back with the SiteResult, and nothing is kept. A large one stays
 pinned while the asking gateway holds it, and is read only as fast as that asks.
 """
 
@@ -13,12 +13,12 @@ from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
-from cubelake.gateway.reading.batches import Batch, Batcher, Batches, Slice
+from cubelake.gateway.reading.batches import Batch, Batcher, Batches, RowRange
 from cubelake.gateway.reading.calls import (
     Digests,
-    HoldShare,
+    HoldResult,
     Opened,
-    OpenShare,
+    OpenResult,
     ReadBatch,
     ReduceBatch,
     ShortBatch,
@@ -33,7 +33,7 @@ from cubelake.host.process import request_id
 from cubelake.kernel import compact_tile
 from cubelake.model.arrays import Buffer
 from cubelake.model.moments import Moments
-from cubelake.model.pieces import cut
+from cubelake.model.slices import cut
 from cubelake.protocol.answer import Cells, Messages, Values, frame_head
 from cubelake.transport import Reply
 
@@ -44,7 +44,7 @@ BATCH_TURNS = 4  # More only make points wait behind basins
 @dataclass
 class Snapshot:
     plan: Plan
-    call: OpenShare
+    call: OpenResult
     batches: Batches
     pin: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
     lapse: asyncio.TimerHandle | None = None
@@ -61,14 +61,14 @@ class SiteReads:
         self._batch_turns = FairQueue(BATCH_TURNS)
         self._reducing_turns = reducing_turns(site)
         site.handlers |= {
-            OpenShare: self._open,
-            HoldShare: self._hold,
+            OpenResult: self._open,
+            HoldResult: self._hold,
             ReadBatch: self._read_batch,
             ReduceBatch: self._reduce_batch,
             Digests: self._digests,
         }
 
-    async def _open(self, call: OpenShare, body: memoryview) -> Reply[Opened]:
+    async def _open(self, call: OpenResult, body: memoryview) -> Reply[Opened]:
         request_id.set(call.request_id)
         site = self._site
         with contextlib.ExitStack() as pin:
@@ -77,33 +77,33 @@ class SiteReads:
             view = view.narrowed(call.projects, view.as_of)
             mark = view.mark()
             plan = await self._plans.plan(view, call.request)
-            history = history_of(view, mark, plan.share, plan.past)
+            history = history_of(view, mark, plan.site_result, plan.past)
             batches = Batches() if call.want == "keys" else await self._batcher.divide(plan, call)
             if call.want == "keys":  # A lazy view places its cells by these.
-                for name in plan.share.rows:
-                    plan.share.cells[name] = Cells(0, b"", b"", b"", grid=view.grids[name])
+                for name in plan.site_result.rows:
+                    plan.site_result.cells[name] = Cells(0, b"", b"", b"", grid=view.grids[name])
             snapshot, cost = Snapshot(plan, call, batches), batches.cost
-            count = len(batches.slices)
+            count = len(batches.row_ranges)
             if call.request.reduce and batches.reads:
-                # What to read is known only once the entry gateway has judged all shares.
+                # What to read is known only once the entry gateway has judged all results.
                 snapshot.reducer, count = (
                     Reducer(site, plan, call, batches, self._reducing_turns),
                     1,
                 )
             if call.want == "cost" or not count:
-                return Reply(Opened(plan.share, cost, 0, 0, batches.gaps, history))
-            if len(batches.slices) == 1:
+                return Reply(Opened(plan.site_result, cost, 0, 0, batches.gaps, history))
+            if len(batches.row_ranges) == 1:
                 batch = await self._read(snapshot, 0)
                 gaps = batches.gaps + batch.gaps
                 return Reply(
-                    Opened(plan.share, cost, 0, batch.read_bytes, gaps, history), batch.frames
+                    Opened(plan.site_result, cost, 0, batch.read_bytes, gaps, history), batch.frames
                 )
             snapshot.pin = pin.pop_all()
         snapshot.lapse = asyncio.get_running_loop().call_later(HOLD_WAIT, self._drop, call.ticket)
         self._held[call.ticket] = snapshot
         self._opened.set()
         self._opened = asyncio.Event()
-        return Reply(Opened(plan.share, cost, count, 0, batches.gaps, history))
+        return Reply(Opened(plan.site_result, cost, count, 0, batches.gaps, history))
 
     async def _view(self, as_of: str | None) -> View:
         view = await self._site.catalog.current()
@@ -116,7 +116,7 @@ class SiteReads:
             )
         return view.narrowed(as_of=mark.entry)
 
-    async def _hold(self, call: HoldShare, body: memoryview) -> None:
+    async def _hold(self, call: HoldResult, body: memoryview) -> None:
         snapshot = self._held.get(call.ticket)
         if snapshot and snapshot.lapse:
             snapshot.lapse.cancel()
@@ -130,7 +130,7 @@ class SiteReads:
 
     async def _read_batch(self, call: ReadBatch, body: memoryview) -> Reply[int | ShortBatch]:
         snapshot = await self._snapshot(call.ticket)
-        cost = snapshot.batches.cost.node_seconds / len(snapshot.batches.slices)
+        cost = snapshot.batches.cost.node_seconds / len(snapshot.batches.row_ranges)
         async with self._batch_turns.turn(snapshot.call.analyst, cost):
             return (await self._read(snapshot, call.number)).reply()
 
@@ -149,15 +149,17 @@ class SiteReads:
         return self._held[ticket]
 
     async def _read(self, snapshot: Snapshot, number: int) -> Batch:
-        batches, batch = snapshot.batches.slices, Batch()
-        slices = batches[number] if number < len(batches) else []
-        await all_of([self._read_slice(snapshot, one, batch) for one in slices])
+        batches, batch = snapshot.batches.row_ranges, Batch()
+        row_ranges = batches[number] if number < len(batches) else []
+        await all_of([self._read_rows(snapshot, one, batch) for one in row_ranges])
         return batch
 
-    async def _read_slice(self, snapshot: Snapshot, part: Slice, batch: Batch) -> None:
+    async def _read_rows(self, snapshot: Snapshot, part: RowRange, batch: Batch) -> None:
         read = snapshot.batches.reads[part.grid]
-        fanout = Fanout(self._site, read.call, read.seconds, bulk=len(snapshot.batches.slices) > 1)
-        fetched = await fanout.read(cut(snapshot.plan.pieces[part.grid], part.start, part.stop))
+        fanout = Fanout(
+            self._site, read.call, read.seconds, bulk=len(snapshot.batches.row_ranges) > 1
+        )
+        fetched = await fanout.read(cut(snapshot.plan.slices[part.grid], part.start, part.stop))
         batch.note(fetched, part.grid, snapshot.call, self._site.name)
         for reply in fetched.replies:
             at = 0

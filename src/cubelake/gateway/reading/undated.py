@@ -11,7 +11,7 @@ from cubelake.errors import BadRequest
 from cubelake.model.field import SOFT_KEYS, UNDATED_KEY
 from cubelake.query import Request
 from cubelake.query.parse.spelling import DAY, EPOCH_DAY
-from cubelake.query.selection import Values, day_column
+from cubelake.query.selection import KeyValues, day_column
 
 _FROM_TIMES = frozenset(SOFT_KEYS) - {"gridspec", "components"}  # which undated fields lack
 
@@ -25,7 +25,7 @@ def refuse_passing_over(view: View, request: Request) -> None:
     if not (crossed := tuple(value for value in stored if value[:8] in days)):
         return
     keys = {name: values for name, values in request.keys.items() if name not in _FROM_TIMES}
-    wider = replace(request, keys=keys | {UNDATED_KEY: Values(crossed)}, axes={})
+    wider = replace(request, keys=keys | {UNDATED_KEY: KeyValues(crossed)}, axes={})
     for _, known, streams in view.match(wider):
         if any(is_asked(request, stream) for stream in streams):
             raise BadRequest(
@@ -50,7 +50,9 @@ def _crosses(request: Request, stated: str) -> bool:
             return False
     limits = []
     if (dates := request.axes.get("date")) and not dates.every:
-        limits.append([*dates.spans, *(run[:2] for run in dates.runs if run[0] < run[1])])
+        limits.append(
+            [*dates.spans, *((low, high) for low, high, _ in dates.progressions if low < high)]
+        )
     if request.valid:
         limits.append([(a // DAY, b // DAY) for a, b in request.valid.spans if a < b])
     return all(any(a <= before and after <= b for a, b in ranges) for ranges in limits)

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
-from cubelake.catalog.records import Commit, Lengthen, Publish, Selection, Withdraw
+from cubelake.catalog.records import Commit, FieldSelection, Lengthen, Publish, Withdraw
 from cubelake.catalog.state.stream import ranges_of
 from cubelake.errors import (
     BadRequest,
@@ -15,7 +15,7 @@ from cubelake.errors import (
     Unavailable,
 )
 from cubelake.gateway.other_sites.routes import ask_site
-from cubelake.gateway.simulations.calls import Amend, Found, Steps
+from cubelake.gateway.simulations.calls import Amend, StepCounts, StepQuery
 from cubelake.gateway.simulations.selecting import count, is_foreign, is_whole, select
 from cubelake.gateway.site import Site
 from cubelake.protocol.api import Extended, Published, Withdrawn
@@ -32,7 +32,7 @@ class Amender:
         site.handlers[Amend] = self._amend
 
     async def extend(
-        self, steps: Steps, expires: float, permit: Permit, site: str | None
+        self, steps: StepQuery, expires: float, permit: Permit, site: str | None
     ) -> Extended:
         """Whatever can be kept longer is, even if the call then fails for the rest."""
         found, silent = await self._look(steps, site)
@@ -62,7 +62,7 @@ class Amender:
             )
         return Extended(live, expired, expires)
 
-    async def withdraw(self, steps: Steps, reason: str, permit: Permit) -> Withdrawn:
+    async def withdraw(self, steps: StepQuery, reason: str, permit: Permit) -> Withdrawn:
         """Nothing changes unless every site has answered. Doing it twice is safe."""
         if not (reason.strip() and len(reason) <= LONGEST_REASON and reason.isprintable()):
             raise BadRequest(f"a reason is 1 to {LONGEST_REASON} printable characters")
@@ -84,7 +84,7 @@ class Amender:
         sources = sorted({name for one in done.values() for name in one.sources})
         return Withdrawn(sum(one.withdrawn for one in done.values()), sources, list(done))
 
-    async def publish(self, steps: Steps) -> Published:
+    async def publish(self, steps: StepQuery) -> Published:
         """A writer of the project may do so from any site. Doing it twice is safe."""
         found, silent = await self._look(steps, None)
         if silent := [name for name in silent if not self._site.gateways.runs_format_1(name)]:
@@ -99,7 +99,9 @@ class Amender:
             raise Unavailable(f"{', '.join(failed)} did not confirm the publication: send it again")
         return Published(sorted({name for one in done.values() for name in one.sources}), [*done])
 
-    async def _look(self, steps: Steps, only: str | None) -> tuple[dict[str, Found], list[str]]:
+    async def _look(
+        self, steps: StepQuery, only: str | None
+    ) -> tuple[dict[str, StepCounts], list[str]]:
         """What the sites that hold any of it have, and which did not answer."""
         asked = [only] if only else (steps.request and steps.request.sites)
         names = [*map(self._site.check_site, asked or self._site.config.sites)]
@@ -108,8 +110,8 @@ class Amender:
             raise Forbidden("only the writers of its project may change a simulation")
         return {name: one for name, one in found.items() if one.sources}, silent
 
-    async def _ask(self, names: list[str], call: Amend) -> tuple[dict[str, Found], list[str]]:
-        async def ask(name: str) -> Found | None:
+    async def _ask(self, names: list[str], call: Amend) -> tuple[dict[str, StepCounts], list[str]]:
+        async def ask(name: str) -> StepCounts | None:
             try:
                 return await ask_site(self._site, name, call, expected=2.0)
             except Unavailable:
@@ -118,14 +120,14 @@ class Amender:
         answers = dict(zip(names, await asyncio.gather(*map(ask, names)), strict=True))
         return {n: a for n, a in answers.items() if a}, [n for n, a in answers.items() if not a]
 
-    async def _amend(self, call: Amend, body: memoryview) -> Found:
+    async def _amend(self, call: Amend, body: memoryview) -> StepCounts:
         catalog = self._site.catalog
         if call.withdrawal_reason:
             await catalog.require_format(2, "withdrawing")
         view = (await catalog.sync()).narrowed(call.steps.projects)
         chosen = select(view, call.steps)
         if is_foreign(view, chosen, call.steps.projects):
-            return Found(foreign=True)
+            return StepCounts(foreign=True)
         if call.publish and view.has_projects:
             await catalog.propose(Publish(sorted({one.stream.source for one in chosen})))
         if call.expires:
@@ -137,7 +139,7 @@ class Amender:
             await catalog.propose(Commit([], lengthen, {}))
         if call.withdrawal_reason:
             selections = [
-                Selection(one.stream.name, ranges_of(one.readable), one.variables)
+                FieldSelection(one.stream.name, ranges_of(one.readable), one.variables)
                 for one in chosen
                 if len(one.readable)
             ]
@@ -150,20 +152,20 @@ class Amender:
         return found
 
 
-def _described(steps: Steps) -> str:
+def _described(steps: StepQuery) -> str:
     if steps.name:
         return f"stream named {shorten(steps.name, 200)!r}"
     return "step that the selector names"
 
 
-def _names_times(steps: Steps) -> bool:
+def _names_times(steps: StepQuery) -> bool:
     """Otherwise all that is left is meant, as of a run whose first steps have long gone."""
     if request := steps.request:
         return bool(request.valid) or not all(axis.every for axis in request.axes.values())
     return steps.first > 1 or steps.last is not None
 
 
-def _check_one_is_meant(steps: Steps, simulations: dict[str, dict[str, str]]) -> None:
+def _check_one_is_meant(steps: StepQuery, simulations: dict[str, dict[str, str]]) -> None:
     """Several may be changed at once only by giving every key in which they differ."""
     if len(simulations) < 2 or not steps.request or steps.request.streams:
         return

@@ -82,7 +82,7 @@ class ListRestarts(Call[tuple[int, list[Restart]]]):
     heard: int
 
 
-class Steps(msgspec.Struct):
+class StepQuery(msgspec.Struct):
     """A name, or a selector."""
 
     name: str | None = None
@@ -92,7 +92,7 @@ class Steps(msgspec.Struct):
     projects: Projects = ()  # that the caller is a member of
 
 
-class Found(msgspec.Struct):
+class StepCounts(msgspec.Struct):
     """Counts of steps."""
 
     live: int = 0
@@ -105,10 +105,10 @@ class Found(msgspec.Struct):
     whole: bool = True  # whether all that the simulations have is meant
 
 
-class Amend(Call[Found]):
+class Amend(Call[StepCounts]):
     """With no change, it only looks."""
 
-    steps: Steps
+    steps: StepQuery
     expires: float | None = None
     withdrawal_reason: str | None = None
     publish: bool = False

@@ -11,7 +11,7 @@ from cubelake.catalog.simulations.numbering import numbers_of
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View, is_asked
 from cubelake.errors import BadRequest
-from cubelake.gateway.simulations.calls import Found, Steps
+from cubelake.gateway.simulations.calls import StepCounts, StepQuery
 from cubelake.grib.naming.streams import run_name, simulation_keys, simulation_name
 from cubelake.model.arrays import Ints
 from cubelake.query import Request, Timing
@@ -34,7 +34,7 @@ class Chosen(NamedTuple):
         return self.stream.readable(self.sample, self.steps)
 
 
-def select(view: View, steps: Steps) -> list[Chosen]:
+def select(view: View, steps: StepQuery) -> list[Chosen]:
     if steps.request:
         return _by_keys(view, steps.request)
     assert steps.name is not None
@@ -43,7 +43,7 @@ def select(view: View, steps: Steps) -> list[Chosen]:
     return _by_name(view, steps.name)
 
 
-def count(view: View, chosen: list[Chosen]) -> Found:
+def count(view: View, chosen: list[Chosen]) -> StepCounts:
     """A step that lies in several streams counts once."""
 
     def moments(steps: Callable[[Chosen], Ints]) -> np.ndarray:
@@ -61,7 +61,7 @@ def count(view: View, chosen: list[Chosen]) -> Found:
     expiries = [one.stream.expiry_array()[one.readable - one.stream.first_kept] for one in chosen]
     numbers = {n for one in chosen if len(unexpired(one)) for n in one.variables or ()}
     variables = map(view.variable, sorted(numbers))
-    return Found(
+    return StepCounts(
         live=len(live),
         expired=len(np.setdiff1d(moments(expired), live)),
         withdrawn=len(moments(lambda one: np.setdiff1d(unexpired(one), one.readable))),

@@ -9,7 +9,7 @@ from enum import Enum, auto
 
 from cubelake.catalog.records import Abandon, Close, Drop, Expire, Place, Record
 from cubelake.catalog.view import View
-from cubelake.layout import Health, Layout, Replicated
+from cubelake.layout import Layout, ReplicatedLayout, SiteHealth
 from cubelake.node.calls import Delete, Fill, Release
 
 STEPS_MOVED_TOGETHER = 2048
@@ -29,18 +29,18 @@ def expiry(view: View, now: float, abandon_after: float) -> list[Record]:
     return records
 
 
-def is_short(layout: Layout, health: Health) -> bool:
+def is_short(layout: Layout, health: SiteHealth) -> bool:
     return layout.lacking([name for name in layout.disks if health.is_staying(name)]) > 0
 
 
-def by_danger(layouts: Mapping[int, Layout], health: Health) -> list[int]:
+def by_danger(layouts: Mapping[int, Layout], health: SiteHealth) -> list[int]:
     """Those that have lost several disks, with the nearest to being lost last."""
     staying = {name for name, disk in health.disks.items() if disk.up}
     short = [number for number, layout in layouts.items() if layout.lacking(staying) > 1]
     return sorted(short, key=lambda number: -layouts[number].margin(staying))
 
 
-def growth(view: View, number: int, layout: Replicated, health: Health) -> list[Record]:
+def growth(view: View, number: int, layout: ReplicatedLayout, health: SiteHealth) -> list[Record]:
     """New disks go into the catalog first, so that no clean-up takes a copy that is being made."""
     volume = view.volumes[number]
     stream, first, _ = min(volume.spans, default=(str(number), 0, 0))
@@ -59,7 +59,7 @@ def fill(view: View, number: int) -> Fill:
     return Fill(number, volume.placed, view.contents(number)[0].tobytes(), [], closed)
 
 
-def shrinking(filled: Fill, layout: Replicated, complete: Container[str]) -> Place | None:
+def shrinking(filled: Fill, layout: ReplicatedLayout, complete: Container[str]) -> Place | None:
     """It deletes nothing: a copy that is left out becomes a stray."""
     disks = layout.shrunk(complete)
     return None if disks == layout.disks else Place(filled.volume, filled.index, list(disks))
@@ -70,7 +70,7 @@ class Reclaim:
     """Once no request reads a state before `index`: propose `record`, then make the calls."""
 
     index: int
-    expired: bytes  # pieces
+    expired: bytes  # slices
     record: Drop | None
     to_holders: Release | Delete
     to_strays: Release | Delete
@@ -78,7 +78,7 @@ class Reclaim:
 
 def reclaiming(view: View, number: int) -> Reclaim | None:
     volume, index = view.volumes[number], view.index
-    kept, expired = (pieces.tobytes() for pieces in view.contents(number))
+    kept, expired = (slices.tobytes() for slices in view.contents(number))
     of_expired = Release(number, expired, others=False)
     if volume.writer:  # It may hold fields that are about to be committed.
         return Reclaim(index, expired, None, of_expired, of_expired) if expired else None
@@ -102,7 +102,7 @@ class Stray(Enum):
 
 
 def fate_of_stray(
-    view: View, number: int, disk: str, layout: Layout | None, health: Health
+    view: View, number: int, disk: str, layout: Layout | None, health: SiteHealth
 ) -> Stray:
     if not health.is_up(disk) or number >= view.next_volume:
         return Stray.LEAVE

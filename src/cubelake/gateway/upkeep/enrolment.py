@@ -13,7 +13,7 @@ from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep.decisions import names_by_contents
-from cubelake.membership.belonging import Owner, lake_of_site
+from cubelake.membership.belonging import CatalogIdentity, lake_of_site
 from cubelake.membership.node_link import NodeLink
 from cubelake.node.calls import Inventory
 from cubelake.runtime import runtime
@@ -72,7 +72,7 @@ async def _name(site: Site, view: View, nodes: list[NodeLink]) -> None:
 async def _identify(site: Site) -> None:
     """Disks have a lake that the catalog lacks only if it was rescued or restored."""
     labels = [node.vitals.lake for node in site.nodes.up() if node.vitals]
-    lake = lake_of_site(Owner(), labels) or runtime().random_name(8)
+    lake = lake_of_site(CatalogIdentity(), labels) or runtime().random_name(8)
     if await site.catalog.propose(Identify(lake, site.name)):
         log.info("the catalog and disks of %s belong to the lake %s", site.name, lake)
 

@@ -19,7 +19,7 @@ from cubelake.gateway.upkeep.sealing import balance
 from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.host.process import Pacer
-from cubelake.layout import Health
+from cubelake.layout import SiteHealth
 from cubelake.membership.node_link import NodeLink
 from cubelake.protocol.status import Losses, SealProgress
 from cubelake.runtime import runtime
@@ -31,7 +31,7 @@ SHORT_A_LOOK = 200
 ORPHAN_WAIT = 3.0  # a new gateway's volume can be seen before its heartbeat is
 
 
-class Standing(NamedTuple):
+class DiskStanding(NamedTuple):
     """Of a disk. Whenever this changes, its volumes need a look."""
 
     # While it is up: its node's incarnation and outages, and whether its clean-up has stopped.
@@ -54,7 +54,7 @@ class Janitor:
         self.reclaimer: Reclaimer = Reclaimer(site, self.strays, self.sealer)
         self.repairer: Repairer = Repairer(site, self.reclaimer, self.strays, self.sealer.review)
         self._view: View | None = None
-        self._standings: dict[str, Standing] = {}
+        self._standings: dict[str, DiskStanding] = {}
         self._unasked: set[str] = set()  # disks whose nodes have not said what they need
         self._asking: set[str] = set()
         self._orphans: dict[Writer, float] = {}
@@ -193,11 +193,11 @@ class Janitor:
                 self.reclaimer.add(number)
             await pacer.rest()
 
-    def _standing(self, disk: str, health: Health) -> Standing:
+    def _standing(self, disk: str, health: SiteHealth) -> DiskStanding:
         node, session = self._site.nodes.by_disk.get(disk), None
         if node and node.up and node.vitals:
             session = node.vitals.incarnation, node.outages, node.vitals.held > 0
-        return Standing(session, not health.is_staying(disk), health.is_gone(disk))
+        return DiskStanding(session, not health.is_staying(disk), health.is_gone(disk))
 
     async def _watch_nodes(self, view: View) -> None:
         nodes, repairs, pacer = self._site.nodes, self.repairer.worklist, Pacer()
@@ -269,7 +269,7 @@ class Janitor:
         self._check_closed(health)
         self._look_for_room(health)
 
-    def _check_closed(self, health: Health) -> None:
+    def _check_closed(self, health: SiteHealth) -> None:
         """Once for each volume, so that its nodes can tell a later janitor that it is whole."""
         # Repair would replace a disk that has only just failed the write that closed the volume.
         shunned = {disk.name for disk in health.up() if not disk.writable}
@@ -278,7 +278,7 @@ class Janitor:
         self._unchecked.difference_update(due)
         self.repairer.worklist.sweep(due)
 
-    def _look_for_room(self, health: Health) -> None:
+    def _look_for_room(self, health: SiteHealth) -> None:
         """For a few of the volumes that are short of disks, in turn."""
         short, repairs = self.repairer.short, self.repairer.worklist
         spare = {disk.name for disk in health.up() if disk.free and not disk.draining}

@@ -11,7 +11,7 @@ from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.gateway.upkeep.worklist import Worklist
 from cubelake.membership.node_link import NodeLink
-from cubelake.model.pieces import COUNT
+from cubelake.model.slices import COUNT
 from cubelake.node.calls import Delete, Inventory
 
 WORKERS = 64  # most are waiting for readers

@@ -17,7 +17,7 @@ from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.gateway.upkeep.worklist import Worklist
-from cubelake.layout import Replicated, Sealed
+from cubelake.layout import ReplicatedLayout, SealedLayout
 from cubelake.membership.node_link import NodeLink
 from cubelake.node.calls import Fill
 from cubelake.runtime import runtime
@@ -49,7 +49,7 @@ class Repairer:
             return True
         if not (site.siblings_agree() or site.nodes.by_disk.keys() >= set(layout.disks)):
             return False  # A disk that is unknown here may be new, not removed.
-        if isinstance(layout, Sealed):
+        if isinstance(layout, SealedLayout):
             if decisions.is_short(layout, site.nodes.health()):
                 self.short[number] = None
             return await self.stripes.repair(number, layout)
@@ -63,7 +63,7 @@ class Repairer:
     async def _fill(self, number: int) -> bool:
         site = self._site
         layout, health, nodes = site.layout_of(number), site.nodes.health(), site.nodes.by_disk
-        if not (isinstance(layout, Replicated) and layout.disks):
+        if not (isinstance(layout, ReplicatedLayout) and layout.disks):
             return True
         if decisions.is_short(layout, health):
             self.short[number] = None
@@ -91,7 +91,7 @@ class Repairer:
         """How many fields the node still lacks, if it answers."""
         runtime().random.shuffle(
             sources
-        )  # Volumes that share a home would else all come from one node.
+        )  # Volumes that share a replica set would else all come from one node.
         try:
             return await node.control.ask(replace(call, sources=[one.source for one in sources]))
         except CubelakeError as error:

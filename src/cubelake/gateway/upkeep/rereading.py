@@ -20,7 +20,7 @@ from cubelake.gateway.reading.fanout import Fanout, read_digests
 from cubelake.gateway.site import Site
 from cubelake.grib.naming.revision import revised
 from cubelake.model.field import GridSpec, Variable
-from cubelake.model.pieces import Address, pieces_at, rows_of
+from cubelake.model.slices import Address, rows_of, slices_at
 from cubelake.node.calls import Read
 from cubelake.query.completeness.gaps import LOST
 
@@ -30,22 +30,22 @@ CHANGES_AN_ENTRY = 64
 HEADER_COST = 1e-4  # seconds
 
 
-class Stored(NamedTuple):
+class StoredField(NamedTuple):
     variable: int
     sequence: int
     address: Address
 
 
-class Label(NamedTuple):
+class FieldLabel(NamedTuple):
     variable: Variable
     grid: GridSpec
 
 
 @dataclass
-class Findings:
+class Corrections:
     """By stored variable, each step from which its fields have another label than the last."""
 
-    labels: dict[int, list[tuple[int, Label]]] = field(default_factory=dict)
+    labels: dict[int, list[tuple[int, FieldLabel]]] = field(default_factory=dict)
     changing: set[int] = field(default_factory=set)
     fields: int = 0
 
@@ -63,11 +63,11 @@ class _Rereading:
     def __init__(self, site: Site, stream: Stream, unread: tuple[int, int]) -> None:
         self._site, self._stream, self._unread = site, stream, unread
         self._first, self._last = unread
-        self._found = Findings()
+        self._found = Corrections()
         self._next: int | None = None  # the first variable left for another entry
 
     async def advance(self) -> None:
-        batch: list[Stored] = []
+        batch: list[StoredField] = []
         for stored in self._fields():
             batch.append(stored)
             if len(batch) == FIELDS_A_READ:
@@ -76,7 +76,7 @@ class _Rereading:
         await self._read(batch)
         await self._record()
 
-    def _fields(self) -> Iterator[Stored]:
+    def _fields(self) -> Iterator[StoredField]:
         found, numbers = self._found, self._stream.roster.variables
         for number in numbers[numbers >= self._first].tolist():
             if found.fields >= FIELDS_AN_ENTRY or len(found.changing) >= CHANGES_AN_ENTRY:
@@ -86,9 +86,9 @@ class _Rereading:
             live = self._stream.are_live(fields["sequence"]) & (fields["sequence"] <= self._last)
             for sequence, *address in fields[live].tolist():
                 found.fields += 1
-                yield Stored(number, sequence, tuple(address))
+                yield StoredField(number, sequence, tuple(address))
 
-    async def _read(self, batch: list[Stored]) -> None:
+    async def _read(self, batch: list[StoredField]) -> None:
         """A field that is lost, or that can no longer be read, goes with the one before it."""
         view = self._site.view
         for stored, label in zip(batch, await self._labels(batch), strict=True):
@@ -97,20 +97,22 @@ class _Rereading:
             if label and label.variable != old and not (known and known[-1][1] == label):
                 [label] = await self._labels([stored], verify=True)  # It may be damage.
             if label and await self._has_rival(stored, label):
-                label = Label(old, view.grids[old.key["gridspec"]])
+                label = FieldLabel(old, view.grids[old.key["gridspec"]])
             if label and not (known and known[-1][1] == label):
                 known.append((stored.sequence, label))
                 if label.variable != old:
                     self._found.changing.add(stored.variable)
 
-    async def _labels(self, batch: list[Stored], *, verify: bool = False) -> list[Label | None]:
+    async def _labels(
+        self, batch: list[StoredField], *, verify: bool = False
+    ) -> list[FieldLabel | None]:
         headers = await _read_headers(self._site, [one.address for one in batch], verify=verify)
         variables = [self._site.view.variable(one.variable) for one in batch]
         return await asyncio.wrap_future(
             self._site.upload_threads.submit(lambda: list(map(_label, variables, headers)))
         )
 
-    async def _has_rival(self, stored: Stored, label: Label) -> bool:
+    async def _has_rival(self, stored: StoredField, label: FieldLabel) -> bool:
         """Whether other bytes have been saved under the new key. Both then keep their own."""
         view = self._site.view
         number = view.numbers.get(label.variable.identity)
@@ -139,12 +141,12 @@ class _Rereading:
         await site.catalog.propose(Relabel(name, self._unread, self._next, changes))
 
 
-def _label(stored: Variable, header: bytes | None) -> Label | None:
+def _label(stored: Variable, header: bytes | None) -> FieldLabel | None:
     try:
         fresh = grib.identify(header) if header else None
     except BadGrib:
         return None
-    return fresh and Label(revised(stored, fresh[0]), fresh[1])
+    return fresh and FieldLabel(revised(stored, fresh[0]), fresh[1])
 
 
 async def _read_headers(
@@ -154,7 +156,7 @@ async def _read_headers(
     if not addresses:
         return headers
     fanout = Fanout(site, Read("headers", b"", verify=verify), HEADER_COST, bulk=True)
-    for reply in (await fanout.read(pieces_at(addresses))).insist(LOST).replies:
+    for reply in (await fanout.read(slices_at(addresses))).insist(LOST).replies:
         tiles = reply.value.tiles
         rows = rows_of(b"".join(tile.spans for tile in tiles)).tolist()
         lengths = np.frombuffer(b"".join(tile.lengths for tile in tiles), "<i8")

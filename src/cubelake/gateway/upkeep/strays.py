@@ -143,7 +143,7 @@ class Strays:
             elif False in sound:
                 self._on_adoption(volume.sealed_in)
             return False
-        named = b"".join(pieces.tobytes() for pieces in view.contents(number))
+        named = b"".join(slices.tobytes() for slices in view.contents(number))
         call = Delete([number], view.index, "replaced", named)
         await asyncio.gather(*[node.control.ask(call, CALL_WAIT) for node in nodes.values()])
         for disk in nodes:
@@ -204,7 +204,7 @@ class Strays:
             )
             await node.control.ask(call, CALL_WAIT)
         else:
-            kept, expired = (pieces.tobytes() for pieces in view.contents(number))
+            kept, expired = (slices.tobytes() for slices in view.contents(number))
             drained = health.disks[disk].draining
             stopped = bool(node.vitals and node.vitals.held) and not drained
             check = Verify(number, kept, reread=not stopped)

@@ -12,9 +12,9 @@ from cubelake.gateway.simulations.comparing import Comparer, Elsewhere, Key, res
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.fields import (
     WAY_ON,
-    Field,
     Sorting,
     Terms,
+    UploadedField,
     by_run,
     digests_of,
     key_of,
@@ -35,7 +35,7 @@ class Committer:
 
     async def commit(
         self,
-        fields: list[Field],
+        fields: list[UploadedField],
         terms: Terms,
         owners: Owners,
         expires: float,
@@ -104,7 +104,11 @@ class Committer:
         raise Unavailable("other writers kept changing the stream; send the step again")
 
     async def _settle_rivalry(
-        self, runs: dict[Run, list[Field]], sorting: Sorting, terms: Terms, elsewhere: Elsewhere
+        self,
+        runs: dict[Run, list[UploadedField]],
+        sorting: Sorting,
+        terms: Terms,
+        elsewhere: Elsewhere,
     ) -> list[Restart]:
         """The restarts that the upload makes. Conflict if it needs one without `supersede`."""
         site, view = self._site, self._site.view
@@ -132,7 +136,9 @@ class Committer:
                 await self._refuse_old_run(run, list(news.values()), elsewhere)
         return [restart for restart in restarts if restart]
 
-    async def _refuse_old_run(self, run: Run, news: list[Field], elsewhere: Elsewhere) -> None:
+    async def _refuse_old_run(
+        self, run: Run, news: list[UploadedField], elsewhere: Elsewhere
+    ) -> None:
         site, view = self._site, self._site.view
         if not news:
             return

@@ -12,7 +12,7 @@ from cubelake.gateway.site import Site
 from cubelake.grib.naming.streams import is_operational_forecast, simulation_name
 from cubelake.model.field import GRID_FILE_KEY, key_text
 from cubelake.model.moments import Moment
-from cubelake.model.pieces import Address
+from cubelake.model.slices import Address
 from cubelake.security.tokens import Projects
 
 WAY_ON = "To replace the run from there on, pass `supersede`"
@@ -35,7 +35,7 @@ class Terms:
 
 
 @dataclass(frozen=True, slots=True)
-class Field:
+class UploadedField:
     variable: int
     stream: str  # the name asked for, or the default
     moment: Moment
@@ -52,19 +52,19 @@ class Field:
 class Sorting:
     """Each key is in one of the first four."""
 
-    new: list[Field] = field(default_factory=list)
-    replayed: list[tuple[Field, Saved]] = field(default_factory=list)
-    differing: list[Field] = field(default_factory=list)  # only with `supersede`
+    new: list[UploadedField] = field(default_factory=list)
+    replayed: list[tuple[UploadedField, Saved]] = field(default_factory=list)
+    differing: list[UploadedField] = field(default_factory=list)  # only with `supersede`
     # Saved in that step by an earlier attempt at this upload, and since expired or hidden.
-    gone: dict[Field, tuple[str, int]] = field(default_factory=dict)
+    gone: dict[UploadedField, tuple[str, int]] = field(default_factory=dict)
     lost: list[tuple[Address, Saved]] = field(default_factory=list)  # a copy that was sent again
 
 
-def key_of(view: View, one: Field) -> str:
+def key_of(view: View, one: UploadedField) -> str:
     return key_text(view.variable(one.variable).key_at(*one.moment))
 
 
-def by_run(view: View, fields: list[Field]) -> dict[Run, list[Field]]:
+def by_run(view: View, fields: list[UploadedField]) -> dict[Run, list[UploadedField]]:
     """Grid files are left out: each site keeps its own."""
     variables = {number: view.variable(number) for number in {one.variable for one in fields}}
     names = {
@@ -80,11 +80,11 @@ def by_run(view: View, fields: list[Field]) -> dict[Run, list[Field]]:
     return runs
 
 
-async def sort_out(site: Site, fields: list[Field], terms: Terms) -> Sorting:
+async def sort_out(site: Site, fields: list[UploadedField], terms: Terms) -> Sorting:
     """Raises Conflict if a key comes with other bytes than it has here or, without leave, had."""
     view, sorting = site.view, Sorting()
-    firsts: dict[tuple[int, Moment], Field] = {}
-    pairs: list[tuple[Field, Field | Saved]] = []
+    firsts: dict[tuple[int, Moment], UploadedField] = {}
+    pairs: list[tuple[UploadedField, UploadedField | Saved]] = []
     for one in fields:
         first = firsts.setdefault(one.key, one)
         saved, earlier = view.locate(*one.key), view.saved_by(terms.upload, *one.key)
@@ -106,7 +106,7 @@ async def sort_out(site: Site, fields: list[Field], terms: Terms) -> Sorting:
     for (one, other), pair in zip(pairs, sides, strict=True):
         mine, theirs = (digests[side] if isinstance(side, tuple) else side for side in pair)
         differs = mine and theirs and mine != theirs
-        if isinstance(other, Field):
+        if isinstance(other, UploadedField):
             if differs:
                 raise Conflict(f"two different fields have the key {key_of(view, one)}")
         elif differs and not terms.supersede:
@@ -128,12 +128,12 @@ async def sort_out(site: Site, fields: list[Field], terms: Terms) -> Sorting:
     return sorting
 
 
-async def digests_of(site: Site, fields: list[Field]) -> list[bytes | None]:
+async def digests_of(site: Site, fields: list[UploadedField]) -> list[bytes | None]:
     addresses = [one.address for one in fields if one.address and not one.digest]
     read = dict(zip(addresses, await read_digests(site, addresses), strict=True))
     return [one.digest or (read[one.address] if one.address else None) for one in fields]
 
 
-def _source(one: Field | Saved) -> bytes | Address | None:
+def _source(one: UploadedField | Saved) -> bytes | Address | None:
     """Its digest, or where to ask for that."""
-    return (one.digest if isinstance(one, Field) else None) or one.address
+    return (one.digest if isinstance(one, UploadedField) else None) or one.address

@@ -3,13 +3,13 @@
 from collections.abc import AsyncIterator
 
 from cubelake.errors import BadRequest, Forbidden
-from cubelake.gateway.other_sites.summaries import Federation
+from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.balance import Intake
 from cubelake.gateway.writing.commit import Committer
 from cubelake.gateway.writing.declaring import declare
-from cubelake.gateway.writing.fields import Field, Terms, key_of
+from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
 from cubelake.gateway.writing.owners import find_owners
 from cubelake.gateway.writing.parts import Parts
 from cubelake.gateway.writing.upload import Upload
@@ -31,7 +31,7 @@ def check_name(kind: str, name: str) -> str:
 
 
 class Ingest:
-    def __init__(self, site: Site, comparer: Comparer, federation: Federation) -> None:
+    def __init__(self, site: Site, comparer: Comparer, federation: Summaries) -> None:
         self._comparer, self._federation = comparer, federation
         self._committer = Committer(site, comparer)
         self.volumes = Volumes(site)
@@ -111,7 +111,7 @@ class Ingest:
         if not (0 <= terms.part <= terms.of and 0 < terms.of <= MOST_PARTS):
             raise BadRequest(f"there is no part {terms.part} of {terms.of} (at most {MOST_PARTS})")
 
-    def _check_one_step(self, fields: list[Field]) -> None:
+    def _check_one_step(self, fields: list[UploadedField]) -> None:
         first, view = fields[0], self._site.view
         for other in fields:
             if (other.moment, other.stream) != (first.moment, first.stream):

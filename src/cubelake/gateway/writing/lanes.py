@@ -3,30 +3,30 @@
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from cubelake.catalog.state.runs import IN_VOLUME, RUN
+from cubelake.catalog.state.extents import EXTENT, IN_VOLUME
 from cubelake.catalog.view import View
 from cubelake.model.field import Identity
 
 MOST_LANES = 32
 
 
-class Past(NamedTuple):
+class LastSaved(NamedTuple):
     """Where a variable was last saved."""
 
     volume: int = 0  # none
     step_bytes: float = 0.0  # of the stream, on average
 
 
-def past_of(view: View, name: str, variable: Identity) -> Past:
+def past_of(view: View, name: str, variable: Identity) -> LastSaved:
     """In the stream of that name, or else in the newest that has it, such as the last run's."""
     number = view.numbers.get(variable)
     if number is None or not view.streams_of(number):
-        return Past()
+        return LastSaved()
     for stream in (view.stream(name), view.streams_of(number)[-1]):
         if stream and stream.expiries and (seat := stream.roster.seat(number)):
-            last_run = RUN.unpack(stream.tracks[seat[0]][-RUN.size :])
-            return Past(last_run[IN_VOLUME], stream.live_bytes / len(stream.expiry_array()))
-    return Past()
+            last_extent = EXTENT.unpack(stream.tracks[seat[0]][-EXTENT.size :])
+            return LastSaved(last_extent[IN_VOLUME], stream.live_bytes / len(stream.expiry_array()))
+    return LastSaved()
 
 
 @dataclass(eq=False)
@@ -44,7 +44,7 @@ class Lanes:
         self._all: list[Lane] = []
         self._continuing: dict[int, Lane] = {}
 
-    def add(self, variable: Identity, size: int, past: Past) -> None:
+    def add(self, variable: Identity, size: int, past: LastSaved) -> None:
         lane = self._continuing.get(past.volume)
         if not lane or lane.step_bytes >= max(self._lane_bytes, 2 * past.step_bytes / MOST_LANES):
             lane = self._with_room(past, is_first=lane is None)
@@ -53,7 +53,7 @@ class Lanes:
         lane.step_bytes += size
         self.of[variable] = lane
 
-    def _with_room(self, past: Past, *, is_first: bool) -> Lane:
+    def _with_room(self, past: LastSaved, *, is_first: bool) -> Lane:
         """The first variable from a volume gets a new lane, if whole steps will need that many."""
         lanes = self._all
         lightest = min(lanes, key=lambda lane: lane.step_bytes, default=None)

@@ -6,10 +6,10 @@ from dataclasses import dataclass, field
 from cubelake.catalog.records import OPEN, Owner, Ownership
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Forbidden, OverQuota, Unavailable
-from cubelake.gateway.other_sites.summaries import Federation
+from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.site import Site
-from cubelake.gateway.writing.fields import Field, Terms, by_run
+from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
 from cubelake.security.tokens import is_member
 
 # The same for any bytes, dates and project, so that it tells an outsider no more than it must.
@@ -21,7 +21,7 @@ class Owners:
     by_name: dict[str, Owner] = field(default_factory=dict)  # of each stream asked for
     by_keys: dict[str, str] = field(default_factory=dict)  # the project of each default name
 
-    def project_of(self, one: Field) -> str:
+    def project_of(self, one: UploadedField) -> str:
         return self.by_name.get(one.stream, OPEN).project
 
     def check(self, view: View) -> None:
@@ -32,7 +32,7 @@ class Owners:
         ):
             raise Unavailable("another writer has just begun that simulation; send it again")
 
-    def charge(self, view: View, site: str, new: list[Field]) -> dict[str, int]:
+    def charge(self, view: View, site: str, new: list[UploadedField]) -> dict[str, int]:
         """The bytes that each project gains. Raises OverQuota."""
         charges: Counter[str] = Counter()
         for one in new if any(self.by_keys.values()) else ():
@@ -46,7 +46,9 @@ class Owners:
                 )
         return dict(charges)
 
-    def for_commit(self, streams: dict[str, Field], charges: dict[str, int]) -> Ownership | None:
+    def for_commit(
+        self, streams: dict[str, UploadedField], charges: dict[str, int]
+    ) -> Ownership | None:
         """`streams`: a field of each stream that is appended to."""
         owned = {name: self.by_name.get(one.stream, OPEN) for name, one in streams.items()}
         owned = {name: owner for name, owner in owned.items() if owner.project}
@@ -54,7 +56,7 @@ class Owners:
 
 
 async def find_owners(
-    site: Site, comparer: Comparer, federation: Federation, fields: list[Field], terms: Terms
+    site: Site, comparer: Comparer, federation: Summaries, fields: list[UploadedField], terms: Terms
 ) -> Owners:
     """What this site has decides. A simulation that is new here is whose it is elsewhere."""
     view = site.view

@@ -6,12 +6,12 @@ from dataclasses import replace
 
 import numpy as np
 
-from cubelake.catalog.records import STAGED_FIELD, Abandon, Stage
+from cubelake.catalog.records import STAGED_FIELD, Abandon, StagePart
 from cubelake.catalog.state.tables import Staged
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.commit import ATTEMPTS, Committer
-from cubelake.gateway.writing.fields import Field, Terms, sort_out
+from cubelake.gateway.writing.fields import Terms, UploadedField, sort_out
 from cubelake.gateway.writing.owners import Owners
 from cubelake.gateway.writing.steps import is_there
 from cubelake.model.moments import time_key
@@ -30,14 +30,16 @@ class Parts:
         self,
         site: Site,
         committer: Committer,
-        fields: list[Field],
+        fields: list[UploadedField],
         terms: Terms,
         owners: Owners,
         expires: float,
     ) -> None:
         self._site, self._committer, self._terms, self._expires = site, committer, terms, expires
         self._fields, self._owners = fields, owners
-        self._waiting: defaultdict[str, list[Field]] = defaultdict(list)  # by step, until settled
+        self._waiting: defaultdict[str, list[UploadedField]] = defaultdict(
+            list
+        )  # by step, until settled
         for one in sorted(fields, key=lambda one: one.moment):
             step, project = f"{one.stream} {one.moment[0]} {one.moment[1]}", owners.project_of(one)
             self._waiting[f"{step}\n{project}" if project else step].append(one)
@@ -56,7 +58,7 @@ class Parts:
                 return self._receipt
         raise Unavailable("the part could not be staged; send it again")
 
-    def _stage(self, step: str, fields: list[Field]) -> Stage:
+    def _stage(self, step: str, fields: list[UploadedField]) -> StagePart:
         assert self._terms.part is not None and self._terms.of is not None
         rows = [(one.variable, *(one.address or (0, 0, 0)), one.size) for one in fields]
         sums = sorted(f"{one.variable}".encode() + (one.digest or b"") for one in fields)
@@ -66,7 +68,7 @@ class Parts:
         )
         upload = self._terms.upload if self._site.catalog.format >= 2 else 0
         now = self._site.nodes.now()
-        return Stage(*place, digest(b"".join(sums)), table, self._expires, now, upload)
+        return StagePart(*place, digest(b"".join(sums)), table, self._expires, now, upload)
 
     async def _settle_those_there(self) -> None:
         """A replay, or too late. With `supersede`, a step that is there may be the old run's."""
@@ -118,7 +120,7 @@ class Parts:
 
     async def _complete(self, steps: dict[str, Staged]) -> Receipt | None:
         fields = [
-            Field(
+            UploadedField(
                 variable, first.stream, first.moment, (volume, *at) if volume else None, size, None
             )
             for step, staged in steps.items()
@@ -153,7 +155,7 @@ class Parts:
         return StepReceipt(first.stream, key, "pending", len(self._waiting[step]))
 
 
-def _is_among(staged: Staged, own: Stage) -> bool:
+def _is_among(staged: Staged, own: StagePart) -> bool:
     for other in staged.parts.values():
         if other.of != own.of:
             raise Conflict(f"part {other.part} of this step said of={other.of}, not {own.of}")

@@ -12,7 +12,7 @@ from cubelake.errors import Conflict
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.comparing import Elsewhere, Key, head_of, restarts_of
 from cubelake.model.field import key_text
-from cubelake.model.pieces import Address
+from cubelake.model.slices import Address
 
 
 def restart_for(

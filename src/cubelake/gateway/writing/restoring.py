@@ -9,7 +9,7 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.site import Site
 from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.membership.node_link import NodeLink
-from cubelake.model.pieces import Address, pieces_at, table_of
+from cubelake.model.slices import Address, slices_at, table_of
 from cubelake.node.calls import Fetch, Fill, Restore
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH
 from cubelake.transport import Reply
@@ -51,7 +51,7 @@ async def _with_copies(site: Site, number: int, size: int) -> int | None:
 async def _fetch(site: Site, address: Address) -> Reply[bytes]:
     for node in _holders(site, address):
         with contextlib.suppress(Unavailable):
-            reply = await node.bulk.call(Fetch(pieces_at([address]).tobytes()), timeout=CALL_WAIT)
+            reply = await node.bulk.call(Fetch(slices_at([address]).tobytes()), timeout=CALL_WAIT)
             if reply.value:
                 return reply
     raise Unavailable("the upload's volume was closed; send the step again")

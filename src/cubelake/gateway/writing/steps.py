@@ -9,12 +9,12 @@ import numpy as np
 from cubelake.catalog.records import Append, Lengthen
 from cubelake.catalog.simulations.changes import step_key
 from cubelake.catalog.simulations.numbering import has_step, numbers_of, side_stream_name
-from cubelake.catalog.state.runs import RUN, add_run
+from cubelake.catalog.state.extents import EXTENT, add_extent
 from cubelake.catalog.state.stream import EXPIRED, Stream, ranges_of
 from cubelake.catalog.summaries.listing import sealed_notice
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
-from cubelake.gateway.writing.fields import Field, Terms, key_of
+from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import StepReceipt
 
@@ -27,15 +27,15 @@ def is_there(view: View, name: str, moment: Moment) -> bool:
 
 
 def number_steps(
-    view: View, new: list[Field], terms: Terms, replacing: Container[tuple[int, Moment]]
-) -> dict[Step, list[Field]]:
+    view: View, new: list[UploadedField], terms: Terms, replacing: Container[tuple[int, Moment]]
+) -> dict[Step, list[UploadedField]]:
     """`replacing`: the keys whose steps a restart is about to supersede."""
-    groups: defaultdict[str, defaultdict[Moment, list[Field]]] = defaultdict(
+    groups: defaultdict[str, defaultdict[Moment, list[UploadedField]]] = defaultdict(
         lambda: defaultdict(list)
     )
     for one in new:
         groups[one.stream][one.moment].append(one)
-    steps: dict[Step, list[Field]] = {}
+    steps: dict[Step, list[UploadedField]] = {}
     for asked, by_moment in sorted(groups.items()):
         name = _unsealed(view, asked, terms)
         simulation = view.simulation(name)
@@ -69,7 +69,7 @@ def _unsealed(view: View, asked: str, terms: Terms) -> str:
     return next(name for name in names if not view.is_sealed(name))
 
 
-def _stream_for(view: View, name: str, streams: list[Stream], first: Field) -> Stream:
+def _stream_for(view: View, name: str, streams: list[Stream], first: UploadedField) -> Stream:
     """Of those that end earlier: one that has the variable, and of those the one that ends last."""
     if fitting := [stream for stream in streams if stream.accepts(first.moment)]:
         return max(fitting, key=lambda s: (bool(s.roster.seat(first.variable)), s.ends, s.born))
@@ -81,18 +81,22 @@ def _stream_for(view: View, name: str, streams: list[Stream], first: Field) -> S
     return next(side for side in sides if not side.simulation and side.accepts(first.moment))
 
 
-def appends_for(steps: dict[Step, list[Field]], expires: float) -> list[Append]:
+def appends_for(steps: dict[Step, list[UploadedField]], expires: float) -> list[Append]:
     by_stream: defaultdict[str, list[int]] = defaultdict(list)
     for name, sequence in steps:
         by_stream[name].append(sequence)
     appends = []
     for name, sequences in by_stream.items():
-        runs: defaultdict[int, bytes] = defaultdict(bytes)
+        extents: defaultdict[int, bytes] = defaultdict(bytes)
         for sequence in sequences:
             for one in steps[name, sequence]:
                 assert one.address
-                runs[one.variable] = add_run(runs[one.variable], (sequence, 1, 1, *one.address))
-        rows = [(v, *run) for v, packed in runs.items() for run in RUN.iter_unpack(packed)]
+                extents[one.variable] = add_extent(
+                    extents[one.variable], (sequence, 1, 1, *one.address)
+                )
+        rows = [
+            (v, *extent) for v, packed in extents.items() for extent in EXTENT.iter_unpack(packed)
+        ]
         moments = Moments.of(steps[name, sequence][0].moment for sequence in sequences).pack()
         table = np.array(rows, "<i8").tobytes()
         appends.append(Append(name, sequences[0] - 1, moments, [expires] * len(sequences), table))

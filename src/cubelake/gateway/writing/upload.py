@@ -13,19 +13,19 @@ from cubelake.errors import StorageFull, TooLarge, Unavailable
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.gateway.reading.fanout import read_digests
 from cubelake.gateway.site import Site
-from cubelake.gateway.writing.fields import Field, Terms
+from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.gateway.writing.volumes import OpenVolume, Volumes
 from cubelake.membership.node_link import NodeLink
 from cubelake.model.arrays import Buffer
 from cubelake.model.field import FieldHeader, Identity
-from cubelake.model.pieces import Address
+from cubelake.model.slices import Address
 from cubelake.node import table
-from cubelake.node.calls import Append
+from cubelake.node.calls import AppendFields
 from cubelake.runtime import runtime
 
 BATCH_BYTES = 2 << 20
-SLICE_BYTES = 128 << 10  # of the first batch, so that new variables are named in parallel
+GROUP_BYTES = 128 << 10  # of the first batch, so that new variables are named in parallel
 # An upload's first fields are indexed on the event loop, up to about 2 ms of work in all.
 QUICK_FIELDS, QUICK_BYTES, QUICK_CELLS = 16, 1 << 20, 1 << 19
 MANY_PARTS = 128  # One copy of so many small buffers is cheaper than sending each to every node.
@@ -85,7 +85,7 @@ class Upload:
         self._batches: deque[tuple[asyncio.Task[None], int]] = deque()
         self._last_placed: asyncio.Event | None = None
 
-    async def receive(self, chunks: AsyncIterator[bytes]) -> list[Field]:
+    async def receive(self, chunks: AsyncIterator[bytes]) -> list[UploadedField]:
         """Returns once every field is synced on its nodes."""
         splitter = grib.Splitter()
         async for chunk in chunks:
@@ -115,7 +115,7 @@ class Upload:
             if self._batch_bytes >= BATCH_BYTES:
                 self._start_batch()
                 await self._await_room()
-            elif not self._last_placed and sum(map(len, self._unprepared)) >= SLICE_BYTES:
+            elif not self._last_placed and sum(map(len, self._unprepared)) >= GROUP_BYTES:
                 self._start_preparing()
 
     def _prepare_at_once(self, message: Buffer) -> bool:
@@ -157,13 +157,13 @@ class Upload:
     async def _save(
         self,
         prepared: list[Prepared],
-        slices: list[Preparing],
+        groups: list[Preparing],
         turn: asyncio.Event | None,
         placed: asyncio.Event,
     ) -> None:
-        prepared += [one for part in await asyncio.gather(*slices) for one in part]
+        prepared += [one for part in await asyncio.gather(*groups) for one in part]
         saved = await self._are_saved(prepared)
-        if turn:  # Positions follow the order of arrival, which keeps the catalog's runs long.
+        if turn:  # Positions follow the order of arrival, which keeps the catalog's extents long.
             await turn.wait()
         await self._volumes.review()
         entries: defaultdict[OpenVolume, list[tuple[int, ...]]] = defaultdict(list)
@@ -187,7 +187,8 @@ class Upload:
             )
         placed.set()
         calls = {
-            v: Append(v.number, np.array(rows, "<i8").tobytes()) for v, rows in entries.items()
+            v: AppendFields(v.number, np.array(rows, "<i8").tobytes())
+            for v, rows in entries.items()
         }
         for volume, parts in bodies.items():
             if len(parts) > MANY_PARTS:
@@ -207,11 +208,13 @@ class Upload:
             saved[at] = digest is not None
         return saved
 
-    async def _append_copies(self, volume: OpenVolume, call: Append, body: list[Buffer]) -> None:
+    async def _append_copies(
+        self, volume: OpenVolume, call: AppendFields, body: list[Buffer]
+    ) -> None:
         finishes: list[float] = []
         await all_of([n.race(self._append(n, call, body), finishes) for n in volume.nodes])
 
-    async def _append(self, node: NodeLink, call: Append, body: list[Buffer]) -> None:
+    async def _append(self, node: NodeLink, call: AppendFields, body: list[Buffer]) -> None:
         size = sum(map(len, body))
         try:
             await node.writes.call(call, body, APPEND_WAIT + size / 5e6)
@@ -226,7 +229,7 @@ class Upload:
                 node.shun()
             raise
 
-    async def _numbered(self) -> list[Field]:
+    async def _numbered(self) -> list[UploadedField]:
         site = self._site
         headers = {one.variable: one.header for one in self._received}
         new = [header for identity, header in headers.items() if site.view.needs_defining(identity)]
@@ -234,7 +237,7 @@ class Upload:
             grids = {h.grid.name: h.grid for h in new if h.grid.name not in site.view.grids}
             await site.catalog.propose(Define([h.variable for h in new], list(grids.values())))
         return [
-            Field(
+            UploadedField(
                 site.view.numbers[one.variable],
                 self._terms.stream or one.header.stream,
                 (one.header.base, one.header.lead),

@@ -12,7 +12,7 @@ from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.layout.placement import Predecessor
 from cubelake.membership.node_link import NodeLink
 from cubelake.model.field import Identity
-from cubelake.model.pieces import Address
+from cubelake.model.slices import Address
 from cubelake.runtime import runtime
 
 VOLUME_STEPS = 4096
@@ -25,7 +25,7 @@ Source = tuple[str, int | None]  # stream and part
 
 
 @dataclass
-class Pace:
+class WriterPace:
     """Of one source, across its volumes."""
 
     last: float
@@ -50,7 +50,7 @@ class OpenVolume:
     used: float = field(default_factory=lambda: runtime().monotonic())
     incarnations: dict[NodeLink, int] = field(default_factory=dict)
     opened: float = field(default_factory=lambda: runtime().monotonic())
-    pace: "Pace | None" = None  # of its source
+    pace: "WriterPace | None" = None  # of its source
 
     @property
     def nodes(self) -> list[NodeLink]:
@@ -117,14 +117,14 @@ class Volumes:
         self._sources: dict[Source, Writing] = {}
         self._open: set[OpenVolume] = set()
         self._standard = Standard(site)
-        self._paces: dict[Source, Pace] = {}
+        self._paces: dict[Source, WriterPace] = {}
 
     async def volume_for(self, source: Source, variable: Identity, size: int) -> OpenVolume:
         site = self._site
         if source not in self._sources:
             self._sources[source] = Writing(Lanes(site.settings.lane_step_bytes))
         writing, now = self._sources[source], runtime().monotonic()
-        pace = self._paces.get(source) or self._paces.setdefault(source, Pace(now))
+        pace = self._paces.get(source) or self._paces.setdefault(source, WriterPace(now))
         pace.note(now)
         if variable not in writing.lanes.of:
             writing.lanes.add(variable, size, past_of(site.view, source[0], variable))

@@ -10,19 +10,19 @@ from cubelake.geometry.grids.lattice import Lattice
 from cubelake.model.arrays import Flags, Floats, Ints
 
 
-class Found(NamedTuple):
+class FoundCells(NamedTuple):
     index: Ints  # type: ignore[assignment]  # hides tuple.index
     latitude: Floats
     longitude: Floats  # in [0, 360)
 
-    def take(self, which: Ints | Flags | slice) -> "Found":
-        return Found(self.index[which], self.latitude[which], self.longitude[which])
+    def take(self, which: Ints | Flags | slice) -> "FoundCells":
+        return FoundCells(self.index[which], self.latitude[which], self.longitude[which])
 
     @staticmethod
-    def joined(several: list["Found"]) -> "Found":
+    def joined(several: list["FoundCells"]) -> "FoundCells":
         if len(several) == 1:
             return several[0]
-        return Found(*map(np.concatenate, zip(*several, strict=True)))
+        return FoundCells(*map(np.concatenate, zip(*several, strict=True)))
 
 
 class Rectangle(NamedTuple):
@@ -40,15 +40,15 @@ class Grid(ABC):
     is_global = False  # if so, no point is off it
 
     @abstractmethod
-    def nearest(self, latitude: Floats, longitude: Floats) -> tuple[Found, Flags | None]:
+    def nearest(self, latitude: Floats, longitude: Floats) -> tuple[FoundCells, Flags | None]:
         """The nearest cell to each point, and which points are off a regional grid."""
 
     @abstractmethod
-    def inside(self, area: Area) -> Found:
+    def inside(self, area: Area) -> FoundCells:
         """The distinct cells whose centres the area covers, in any order."""
 
     @abstractmethod
-    def areas(self, cells: Found) -> Floats:
+    def areas(self, cells: FoundCells) -> Floats:
         """The cells' areas in m². A cell that repeats another's ground has none."""
 
     @abstractmethod
@@ -60,12 +60,12 @@ class Grid(ABC):
         """The cells' rows and columns."""
 
     @abstractmethod
-    def cells(self, row: Ints, column: Ints) -> Found: ...
+    def cells(self, row: Ints, column: Ints) -> FoundCells: ...
 
-    def at(self, index: Ints) -> Found:
+    def at(self, index: Ints) -> FoundCells:
         return self.cells(*self.locate(index))
 
-    def corners(self, cells: Found) -> tuple[Floats, Floats]:
+    def corners(self, cells: FoundCells) -> tuple[Floats, Floats]:
         """[cell, corner]: latitudes and longitudes, anticlockwise."""
         raise NotImplementedError
 
@@ -77,7 +77,7 @@ class Grid(ABC):
         """None if the cells' outlines are not known."""
         return None
 
-    def weights(self, cells: Found, shares: Floats | float = 1.0) -> Floats:
+    def weights(self, cells: FoundCells, shares: Floats | float = 1.0) -> Floats:
         """Rounded, because sites' processors may differ in the last bit of a sine."""
         return rounded_areas(self.areas(cells) * shares)
 

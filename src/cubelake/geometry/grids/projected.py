@@ -8,7 +8,7 @@ import pyproj
 
 from cubelake.geometry.areas import Box
 from cubelake.geometry.arrays import batches
-from cubelake.geometry.grids.base import Found, Rectangle
+from cubelake.geometry.grids.base import FoundCells, Rectangle
 from cubelake.geometry.grids.lattice import Lattice
 from cubelake.geometry.grids.scanning import NORTHWARD, WESTWARD, Scan
 from cubelake.geometry.grids.scattered import ScatteredGrid
@@ -40,9 +40,9 @@ class ProjectedGrid(ScatteredGrid, Lattice):
         self._left = x - (self._columns - 1) * self._dx if mode & WESTWARD else x
         self._bottom = y if mode & NORTHWARD else y - (self._rows - 1) * self._dy
 
-    def cells(self, row: Ints, column: Ints) -> Found:
+    def cells(self, row: Ints, column: Ints) -> FoundCells:
         latitude, longitude = self._on_earth(row, column)
-        return Found(self._storage(row, column), tidy(latitude), fold(longitude))
+        return FoundCells(self._storage(row, column), tidy(latitude), fold(longitude))
 
     def _on_earth(self, row: Ints | Floats, column: Ints | Floats) -> tuple[Floats, Floats]:
         x, y = self._left + column * self._dx, self._bottom + row * self._dy
@@ -54,7 +54,7 @@ class ProjectedGrid(ScatteredGrid, Lattice):
     def locate(self, index: Ints) -> tuple[Ints, Ints]:
         return self._storage.locate(index)
 
-    def corners(self, cells: Found) -> tuple[Floats, Floats]:
+    def corners(self, cells: FoundCells) -> tuple[Floats, Floats]:
         row, column = (own[:, None] for own in self.locate(cells.index))
         return self._on_earth(
             row + np.array([-0.5, -0.5, 0.5, 0.5]), column + np.array([-0.5, 0.5, 0.5, -0.5])
@@ -71,12 +71,12 @@ class ProjectedGrid(ScatteredGrid, Lattice):
         index = self._storage(row[:, _CORNERS[0]], column[:, _CORNERS[1]])
         return index, across[:, _CORNERS[0]] * along[:, _CORNERS[1]]
 
-    def everything(self) -> Found:
+    def everything(self) -> FoundCells:
         ordinals = np.arange(self.size)
         parts = batches(self.size, 1 << 18)
-        return Found.joined([self.cells(*divmod(ordinals[p], self._columns)) for p in parts])
+        return FoundCells.joined([self.cells(*divmod(ordinals[p], self._columns)) for p in parts])
 
-    def nearest(self, latitude: Floats, longitude: Floats) -> tuple[Found, Flags | None]:
+    def nearest(self, latitude: Floats, longitude: Floats) -> tuple[FoundCells, Flags | None]:
         column, row = self._on_map(latitude, longitude)
         outside = (np.minimum(column, row) < -_EDGE) | (column > self._columns - 1 + _EDGE)
         outside |= row > self._rows - 1 + _EDGE
@@ -88,7 +88,7 @@ class ProjectedGrid(ScatteredGrid, Lattice):
         apart[np.isnan(apart)] = np.inf
         return around.take(np.arange(0, len(apart), 4) + apart.reshape(-1, 4).argmin(1)), outside
 
-    def areas(self, cells: Found) -> Floats:
+    def areas(self, cells: FoundCells) -> Floats:
         factors = self._map.get_factors(cells.longitude.tolist(), cells.latitude.tolist())
         return self._dx * self._dy / np.array(factors.areal_scale)
 

@@ -3,7 +3,7 @@
 import numpy as np
 
 from cubelake.geometry.areas import Box
-from cubelake.geometry.grids.base import Found, Rectangle
+from cubelake.geometry.grids.base import FoundCells, Rectangle
 from cubelake.geometry.grids.lattice import Lattice
 from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.grids.scattered import ScatteredGrid
@@ -22,19 +22,21 @@ class RotatedGrid(ScatteredGrid, Lattice):
         self._pole = -south_pole[0], (south_pole[1] - rotation) % 360 - 180
         self._to_geographic = np.array(turning) @ np.array(tilting)
 
-    def _geographic(self, cells: Found) -> Found:
+    def _geographic(self, cells: FoundCells) -> FoundCells:
         latitude, longitude = _turned(self._to_geographic, cells.latitude, cells.longitude)
-        return Found(cells.index, tidy(latitude), fold(longitude))
+        return FoundCells(cells.index, tidy(latitude), fold(longitude))
 
-    def everything(self) -> Found:
+    def everything(self) -> FoundCells:
         return self._geographic(self._rows.everything())
 
-    def nearest(self, latitude: Floats, longitude: Floats) -> tuple[Found, Flags | None]:
+    def nearest(self, latitude: Floats, longitude: Floats) -> tuple[FoundCells, Flags | None]:
         cells, outside = self._rows.nearest(*_turned(self._to_geographic.T, latitude, longitude))
         return self._geographic(cells), outside
 
-    def areas(self, cells: Found) -> Floats:
-        return self._rows.areas(Found(cells.index, *_turned(self._to_geographic.T, *cells[1:])))
+    def areas(self, cells: FoundCells) -> Floats:
+        return self._rows.areas(
+            FoundCells(cells.index, *_turned(self._to_geographic.T, *cells[1:]))
+        )
 
     def around(self, latitude: Floats, longitude: Floats) -> tuple[Ints, Floats]:
         return self._rows.around(*_turned(self._to_geographic.T, latitude, longitude))
@@ -42,10 +44,10 @@ class RotatedGrid(ScatteredGrid, Lattice):
     def locate(self, index: Ints) -> tuple[Ints, Ints]:
         return self._rows.locate(index)
 
-    def cells(self, row: Ints, column: Ints) -> Found:
+    def cells(self, row: Ints, column: Ints) -> FoundCells:
         return self._geographic(self._rows.cells(row, column))
 
-    def corners(self, cells: Found) -> tuple[Floats, Floats]:
+    def corners(self, cells: FoundCells) -> tuple[Floats, Floats]:
         y, x = self._rows.corners(self._rows.at(cells.index))
         latitude, longitude = _turned(self._to_geographic, y.ravel(), x.ravel())
         return latitude.reshape(y.shape), longitude.reshape(y.shape)

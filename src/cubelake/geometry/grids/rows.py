@@ -6,14 +6,14 @@ import numpy as np
 
 from cubelake.geometry.areas import TOLERANCE, Area, Box, Spans
 from cubelake.geometry.arrays import batches, merge
-from cubelake.geometry.grids.base import Found, Grid, Rectangle, rounded_areas
+from cubelake.geometry.grids.base import FoundCells, Grid, Rectangle, rounded_areas
 from cubelake.geometry.grids.lattice import Lattice
 from cubelake.geometry.grids.scanning import Scan
 from cubelake.geometry.grids.weights import between
 from cubelake.geometry.limits import MAX_CELLS, check_limit
 from cubelake.geometry.sphere import EARTH_RADIUS, fold, haversine, tidy
 from cubelake.model.arrays import Flags, Floats, Ints, aranges
-from cubelake.model.regions import Runs, runs_of
+from cubelake.model.regions import Segments, segments_of
 
 _BATCH = 1 << 16  # cells worked on at once, which keeps temporaries in the CPU's cache
 _FIRST_REACH = 2  # rows searched on each side of a point, until that proves too few
@@ -61,15 +61,15 @@ class RowGrid(Grid):
         # The columns of one lap. Any others repeat the first ones' ground.
         self._lap = np.minimum(np.ceil(360 / self._step - 1e-3), self._count).astype(np.int64)
 
-    def cells(self, row: Ints, column: Ints) -> Found:
+    def cells(self, row: Ints, column: Ints) -> FoundCells:
         longitude = fold(self._west[row] + column * self._step[row])
-        return Found(self._storage(self._filled[row], column), self._latitude[row], longitude)
+        return FoundCells(self._storage(self._filled[row], column), self._latitude[row], longitude)
 
     def locate(self, index: Ints) -> tuple[Ints, Ints]:
         row, column = self._storage.locate(index)
         return self._filled.searchsorted(row), column
 
-    def corners(self, cells: Found) -> tuple[Floats, Floats]:
+    def corners(self, cells: FoundCells) -> tuple[Floats, Floats]:
         return self._lattice.outlines(cells.latitude, cells.longitude)
 
     def rectangle(self) -> Rectangle | None:
@@ -95,12 +95,12 @@ class RowGrid(Grid):
         index = self._storage(self._filled[row][:, :, None], column % lap[:, :, None])
         return index.reshape(-1, 4), (across[:, :, None] * along).reshape(-1, 4)
 
-    def everything(self) -> Found:
+    def everything(self) -> FoundCells:
         return self._numbered(np.arange(self.size))
 
-    def _numbered(self, ordinals: Ints) -> Found:
+    def _numbered(self, ordinals: Ints) -> FoundCells:
         """Cells by their place in the table, row after row."""
-        found = Found(ordinals, np.empty(len(ordinals)), np.empty(len(ordinals)))
+        found = FoundCells(ordinals, np.empty(len(ordinals)), np.empty(len(ordinals)))
         for batch in batches(len(ordinals), _BATCH):
             row = self._start.searchsorted(ordinals[batch], "right") - 1
             cells = self.cells(row, ordinals[batch] - self._start[row])
@@ -111,7 +111,7 @@ class RowGrid(Grid):
     def lattice(self) -> Lattice:
         return self._lattice
 
-    def areas(self, cells: Found) -> Floats:
+    def areas(self, cells: FoundCells) -> Floats:
         areas = self.areas_at(cells.latitude)
         if len(wide := np.flatnonzero(self._lap < self._count)):
             beyond = self._count[wide] - self._lap[wide]
@@ -124,7 +124,7 @@ class RowGrid(Grid):
         edges = (self._latitude[1:] + self._latitude[:-1]) / 2
         return EARTH_RADIUS**2 * self._weight[edges.searchsorted(latitude)]
 
-    def inside(self, area: Area) -> Found:
+    def inside(self, area: Area) -> FoundCells:
         first, stop = self._ordinals(area.spans(self._latitude), 0, self._count)
         check_limit(int((stop - first).sum()), MAX_CELLS, "cells on this grid")
         return self._numbered(aranges(first, stop - first))
@@ -133,7 +133,7 @@ class RowGrid(Grid):
         first, stop = self._ordinals(area.spans(self._latitude), 0, self._count)
         return int((stop - first).sum())
 
-    def runs_inside(self, area: Area, part_regions: Ints) -> Runs:
+    def segments_inside(self, area: Area, part_regions: Ints) -> Segments:
         """As `inside` with `weights`, for the region of each of the area's parts, in no order."""
         spans, parts = area.spans_of_parts(self._latitude)
         rows = len(self._count)  # A gap after each row keeps its spans from the next one's.
@@ -145,9 +145,9 @@ class RowGrid(Grid):
         columns, weights = (column, column + stop - first), self._weight * EARTH_RADIUS**2
         if (weights == weights[0]).all():
             region, first, stop = self._storage.ranges(region, self._filled[row], *columns)
-            return runs_of(region, first, stop, rounded_areas(weights[:1]))
+            return segments_of(region, first, stop, rounded_areas(weights[:1]))
         span, first, stop = self._storage.ranges(np.arange(len(row)), self._filled[row], *columns)
-        return runs_of(region[span], first, stop, rounded_areas(weights)[row[span]])
+        return segments_of(region[span], first, stop, rounded_areas(weights)[row[span]])
 
     def _ordinals(self, spans: Spans, before: Ints | int, columns: Ints) -> tuple[Ints, Ints]:
         """Disjoint [start, stop) of places in the table, each plus its span's `before`."""
@@ -164,7 +164,7 @@ class RowGrid(Grid):
             stops.append(start[held] + stop[held].astype(np.int64))
         return merge(np.concatenate(starts), np.concatenate(stops))
 
-    def nearest(self, latitude: Floats, longitude: Floats) -> tuple[Found, Flags | None]:
+    def nearest(self, latitude: Floats, longitude: Floats) -> tuple[FoundCells, Flags | None]:
         row, column = self._search(latitude, longitude, _FIRST_REACH)
         cells = self.cells(row, column)
         if self._extent is None:

@@ -9,7 +9,7 @@ import numpy as np
 
 from cubelake.errors import TooLarge
 from cubelake.geometry.areas import TOLERANCE, Area, Box, TooManyCrossings
-from cubelake.geometry.grids.base import Found, Grid
+from cubelake.geometry.grids.base import FoundCells, Grid
 from cubelake.geometry.limits import MAX_CELLS, MAX_PLACED_CELLS, MAX_SCATTERED_SPANS, check_limit
 from cubelake.model.arrays import Flags, Floats, Ints
 
@@ -40,10 +40,10 @@ class ScatteredGrid(Grid):
         self._by_latitude = Once(self._sorted)
 
     @abstractmethod
-    def everything(self) -> Found:
+    def everything(self) -> FoundCells:
         """All cells, in any order."""
 
-    def _sorted(self) -> Found:
+    def _sorted(self) -> FoundCells:
         if self.size > MAX_PLACED_CELLS:
             raise TooLarge(
                 f"areas can be cut from grids of this type up to {MAX_PLACED_CELLS:,} cells, "
@@ -64,7 +64,7 @@ class ScatteredGrid(Grid):
         west, east = max(east_of.min() - margin, -180), min(east_of.max() + margin, 180)
         return Box(south, north, middle + west, middle + east)
 
-    def inside(self, area: Area) -> Found:
+    def inside(self, area: Area) -> FoundCells:
         cells = self._by_latitude()
         south, north, west, east = area.bounds()
         margin = 4 * TOLERANCE

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.geometry.grids.base import Found
+from cubelake.geometry.grids.base import FoundCells
 from cubelake.geometry.grids.scattered import ScatteredGrid
 from cubelake.geometry.grids.weights import in_triangles
 from cubelake.geometry.sphere import fold, to_vectors
@@ -23,7 +23,7 @@ class UnstructuredGrid(ScatteredGrid):
         from scipy.spatial import KDTree
 
         latitude, longitude, *area = checked_columns(size, columns)
-        self._cells = Found(np.arange(size), latitude.clip(-90, 90), fold(longitude))
+        self._cells = FoundCells(np.arange(size), latitude.clip(-90, 90), fold(longitude))
         self._area = area[0] if area else None
         self._tree = KDTree(to_vectors(*self._cells[1:]), balanced_tree=False)
         sample = np.arange(0, size, max(size // 256, 1))
@@ -33,10 +33,10 @@ class UnstructuredGrid(ScatteredGrid):
         rank = min(_NEIGHBOURS + 1, max(self._tree.n, 2))
         return np.minimum(self._tree.query(self._tree.data[index], k=[rank])[0][:, 0], 2)
 
-    def everything(self) -> Found:
+    def everything(self) -> FoundCells:
         return self._cells
 
-    def nearest(self, latitude: Floats, longitude: Floats) -> tuple[Found, Flags | None]:
+    def nearest(self, latitude: Floats, longitude: Floats) -> tuple[FoundCells, Flags | None]:
         chord, index = self._tree.query(to_vectors(latitude, longitude))
         return self._cells.take(index), chord > self._reach(index)
 
@@ -55,7 +55,7 @@ class UnstructuredGrid(ScatteredGrid):
             index[some[good]], weights[some[good]] = cells[corners[good]], own[good]
         return index, weights
 
-    def rim(self, index: Ints) -> Found:
+    def rim(self, index: Ints) -> FoundCells:
         """The other cells that border on these."""
         return self._cells.take(np.setdiff1d(self._near(self._tree.data[index]), index))
 
@@ -65,14 +65,14 @@ class UnstructuredGrid(ScatteredGrid):
     def locate(self, index: Ints) -> tuple[Ints, Ints]:
         return np.zeros_like(index), index
 
-    def cells(self, row: Ints, column: Ints) -> Found:
+    def cells(self, row: Ints, column: Ints) -> FoundCells:
         return self._cells.take(column)
 
     @property
     def has_areas(self) -> bool:
         return self._area is not None
 
-    def areas(self, cells: Found) -> Floats:
+    def areas(self, cells: FoundCells) -> Floats:
         if self._area is None:
             raise BadRequest("the grid file has no cell areas, which an area mean or sum needs")
         return self._area[cells.index]

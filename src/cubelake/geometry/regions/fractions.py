@@ -13,7 +13,7 @@ import shapely
 from cubelake.geometry.areas import Box
 from cubelake.geometry.arrays import owners
 from cubelake.geometry.features import Polygons
-from cubelake.geometry.grids.base import Found, Grid
+from cubelake.geometry.grids.base import FoundCells, Grid
 from cubelake.geometry.grids.lattice import Lattice
 from cubelake.geometry.limits import MAX_CROSSINGS, check_limit
 from cubelake.geometry.regions.sampling import scatter
@@ -31,7 +31,7 @@ class Crossed(NamedTuple):
     """Sorted by region, then by cell."""
 
     regions: Ints
-    cells: Found
+    cells: FoundCells
     shares: Floats
 
 
@@ -50,7 +50,7 @@ def crossed_cells(grid: Grid, lattice: Lattice, feature: Polygons) -> Crossed:
     latitude, longitude = lattice.centres(row, column, sheets[piece])
     kept = np.isfinite(latitude) & (shares > NOISE)
     if not kept.any():
-        return Crossed(piece[:0], Found(piece[:0], shares[:0], shares[:0]), shares[:0])
+        return Crossed(piece[:0], FoundCells(piece[:0], shares[:0], shares[:0]), shares[:0])
     cells, _ = grid.nearest(latitude[kept], longitude[kept])
     regions = regions[piece[kept]]
     _, first, same = np.unique(regions * grid.size + cells.index, True, True)
@@ -80,7 +80,7 @@ def nearly_crossed_cells(grid: Grid, feature: Polygons) -> Crossed:
         shares = np.minimum(inside[inside > 0] / grid.areas(edge), 1)
         found.append(Crossed(np.full(len(shares), number), edge, shares))
     regions, several, parts = zip(*found, strict=True)
-    return Crossed(np.concatenate(regions), Found.joined([*several]), np.concatenate(parts))
+    return Crossed(np.concatenate(regions), FoundCells.joined([*several]), np.concatenate(parts))
 
 
 def _valid_shapes(feature: Polygons) -> Any:

@@ -6,7 +6,7 @@ import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.geometry.areas import Box
-from cubelake.geometry.grids.base import Found
+from cubelake.geometry.grids.base import FoundCells
 from cubelake.geometry.grids.parallels import row_lengths
 from cubelake.geometry.selection import grids
 from cubelake.geometry.sphere import running_on, separation
@@ -26,7 +26,7 @@ _ASTRAY = 1e-9  # as a haversine: 0.004 degrees, for GRIB1 states thousandths
 class NewGrid:
     """A whole grid as it is stored, or the cells of a box, from north to south and west to east."""
 
-    def __init__(self, spec: GridSpec, cells: Found | None, box: Box) -> None:
+    def __init__(self, spec: GridSpec, cells: FoundCells | None, box: Box) -> None:
         is_whole = cells is None or len(cells.index) == spec.size
         if spec.kind not in _SAMPLES or (spec.kind == "healpix" and not is_whole):
             raise BadRequest(
@@ -129,7 +129,7 @@ class NewGrid:
             codes.codes_release(raw)
 
     @staticmethod
-    def _check_places(raw: int, cells: Found) -> None:
+    def _check_places(raw: int, cells: FoundCells) -> None:
         """A reader must find each value where it belongs, whatever the header rounds."""
         north, east = (library().codes_get_array(raw, key) for key in ("latitudes", "longitudes"))
         if len(north) != len(cells.index) or separation(north, east, *cells[1:]).max() > _ASTRAY:

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from cubelake.errors import BadGrib
 from cubelake.grib.isolation import Children
 from cubelake.grib.messages.sections import Sections, only_field, without_values
-from cubelake.grib.naming.keys import Reading, read_identity, read_time_only
+from cubelake.grib.naming.keys import HeaderKeys, read_identity, read_time_only
 from cubelake.grib.naming.overrides import Overrides
 from cubelake.grib.naming.streams import is_operational_forecast, run_name, simulation_name
-from cubelake.grib.naming.time_octets import Layout
+from cubelake.grib.naming.time_octets import TimeOctets
 from cubelake.grib.naming.times import base_of
 from cubelake.grib.values.packing import read_packing
 from cubelake.model.arrays import Buffer
@@ -22,7 +22,7 @@ from cubelake.model.field import FieldHeader, GridSpec, Variable
 Value = TypeVar("Value")
 Pairs = tuple[tuple[str, str], ...]  # overrides
 
-_reader = Children(size=4, patience=120, calls_each=100)
+_reader = Children(size=4, time_limit=120, calls_each=100)
 
 
 class _Series(NamedTuple):
@@ -66,7 +66,7 @@ class HeaderCache:
     def __init__(self, limit: int = 32768) -> None:
         self._limit = limit
         self._lock = Lock()
-        self._layouts: dict[Hashable, Layout] = {}
+        self._layouts: dict[Hashable, TimeOctets] = {}
         self._series: dict[Hashable, _Series] = {}
         self._member_octets: dict[Hashable, int] = {}
         self._ensembles: dict[Hashable, _Ensemble] = {}
@@ -125,7 +125,7 @@ class HeaderCache:
         return series, series.at(base_of(series.own_axes, clock.when), lead)
 
     def _learn(
-        self, field: Sections, reading: Reading, pairs: Pairs, follows_clock: bool
+        self, field: Sections, reading: HeaderKeys, pairs: Pairs, follows_clock: bool
     ) -> _Series:
         overrides = Overrides.parse(pairs)
         variable = overrides.variable(reading.variable)
@@ -150,7 +150,7 @@ class HeaderCache:
         return series
 
     def _membership(
-        self, field: Sections, layout: Layout, pairs: Pairs
+        self, field: Sections, layout: TimeOctets, pairs: Pairs
     ) -> tuple[Hashable, int] | None:
         """The field's ensemble and its number there. A control run, 0, has other keys."""
         at = self._member_octets.get((_shape(field), len(field.product)))
@@ -159,7 +159,9 @@ class HeaderCache:
         anonymous = layout._replace(blanks=(*layout.blanks, (at, 1)))
         return (anonymous.read(field).signature, anonymous, pairs), field.product[at]
 
-    def _learn_member(self, field: Sections, layout: Layout, pairs: Pairs, series: _Series) -> None:
+    def _learn_member(
+        self, field: Sections, layout: TimeOctets, pairs: Pairs, series: _Series
+    ) -> None:
         key = series.variable.key
         # Beside `realization`, the number is left out for the one member where they are equal.
         if "realization" not in key and (membership := self._membership(field, layout, pairs)):
@@ -169,7 +171,9 @@ class HeaderCache:
                 proven = other is not None and other.series_of(member) == series
                 self._keep(self._ensembles, name, _Ensemble(member, series, proven))
 
-    def _from_other_members(self, field: Sections, layout: Layout, pairs: Pairs) -> _Series | None:
+    def _from_other_members(
+        self, field: Sections, layout: TimeOctets, pairs: Pairs
+    ) -> _Series | None:
         if membership := self._membership(field, layout, pairs):
             name, member = membership
             if (ensemble := self._ensembles.get(name)) and ensemble.proven:
@@ -202,13 +206,13 @@ def _shape(field: Sections) -> Hashable:
     return (product[7], product[8], len(product)) if field.edition == 2 else None
 
 
-def _study(header: bytes, test_clock: bool) -> tuple[Reading, bool]:
+def _study(header: bytes, test_clock: bool) -> tuple[HeaderKeys, bool]:
     field = only_field(header)
     reading = read_identity(field)
     return reading, test_clock and _follows_clock(field, reading)
 
 
-def _follows_clock(field: Sections, reading: Reading) -> bool:
+def _follows_clock(field: Sections, reading: HeaderKeys) -> bool:
     """Asks ecCodes about the same header at another time, to see whether the bytes predict it.
 
     They do not for hindcasts or seasonal forecasts, whose MARS keys are worked out from the date.

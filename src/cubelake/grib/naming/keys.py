@@ -11,8 +11,8 @@ from cubelake.grib.messages.sections import Sections, without_values
 from cubelake.grib.naming.levels import level_keys
 from cubelake.grib.naming.parameters import is_along_grid, names_along_grid, param_names
 from cubelake.grib.naming.products import param_id, product_keys, step_type
-from cubelake.grib.naming.time_octets import Layout
-from cubelake.grib.naming.times import Timing, end_offset, read_timing
+from cubelake.grib.naming.time_octets import TimeOctets
+from cubelake.grib.naming.times import TimeKeys, end_offset, read_timing
 from cubelake.model.field import ACROSS_RUNS, GridSpec, Variable
 from cubelake.model.moments import TIME_AXES
 
@@ -22,16 +22,16 @@ _SEPARATORS = re.compile(r"[^a-z0-9._+:-]+")
 _READ_APART = (*TIME_AXES, "timespan", "param", "levtype", "levelist")
 
 
-class Reading(NamedTuple):
+class HeaderKeys(NamedTuple):
     variable: Variable
-    timing: Timing
+    timing: TimeKeys
     dated: tuple[object, ...]  # the parts of the variable that ecCodes may work out from the time
     grid: GridSpec
-    layout: Layout
+    layout: TimeOctets
     member_at: int | None  # the octet of the product section that numbers ensemble members
 
 
-def read_identity(field: Sections) -> Reading:
+def read_identity(field: Sections) -> HeaderKeys:
     with opened(without_values(field)) as handle:
         mars = _mars_keys(handle)
         timing = read_timing(handle, field.product, mars)
@@ -49,12 +49,12 @@ def read_identity(field: Sections) -> Reading:
             step_type=step_type(handle, field, mars) + ACROSS_RUNS * timing.across_runs,
         )
         variable = replace(variable, key=variable.key | end_offset(variable, timing))
-        dated, layout = _dated_keys(handle, mars, timing), Layout.of(handle, field)
-        members = Layout.spans(handle, field, {"perturbationNumber": 1})
-        return Reading(variable, timing, dated, grid, layout, members[0][0] if members else None)
+        dated, layout = _dated_keys(handle, mars, timing), TimeOctets.of(handle, field)
+        members = TimeOctets.spans(handle, field, {"perturbationNumber": 1})
+        return HeaderKeys(variable, timing, dated, grid, layout, members[0][0] if members else None)
 
 
-def read_time_only(field: Sections) -> tuple[Timing, tuple[object, ...]]:
+def read_time_only(field: Sections) -> tuple[TimeKeys, tuple[object, ...]]:
     """A Reading's `timing` and `dated`, for a fraction of the cost."""
     with opened(without_values(field)) as handle:
         mars = _mars_keys(handle)
@@ -62,7 +62,7 @@ def read_time_only(field: Sections) -> tuple[Timing, tuple[object, ...]]:
         return timing, _dated_keys(handle, mars, timing)
 
 
-def _dated_keys(handle: Handle, mars: dict[str, str], timing: Timing) -> tuple[object, ...]:
+def _dated_keys(handle: Handle, mars: dict[str, str], timing: TimeKeys) -> tuple[object, ...]:
     others = {name: value for name, value in mars.items() if name not in TIME_AXES}
     return others, handle.param, timing.axes, timing.keys
 

@@ -15,7 +15,7 @@ from cubelake.grib.naming.steps import (
     time_ranges,
 )
 from cubelake.grib.naming.streams import ANALYSES
-from cubelake.grib.naming.time_octets import Layout, blanked
+from cubelake.grib.naming.time_octets import TimeOctets, blanked
 from cubelake.query.parse.spelling import number_text, timespan_text
 
 Pairs = Iterator[tuple[str, object]]
@@ -208,6 +208,10 @@ def _product_hash(handle: Handle, field: Sections) -> str:
         "waveFrequencyNumber": 2,
         "indicatorOfUnitForTimeRange": 5,
     }
-    spans = [(0, 7), *Layout.of(handle, field).blanks, *Layout.spans(handle, field, spoken_for)]
+    spans = [
+        (0, 7),
+        *TimeOctets.of(handle, field).blanks,
+        *TimeOctets.spans(handle, field, spoken_for),
+    ]
     coordinates = 4 * (handle.integer("NV") or 0)
     return short_hash(blanked(field.product, spans)[: len(field.product) - coordinates])

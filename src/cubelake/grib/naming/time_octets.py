@@ -43,7 +43,7 @@ class Clock(NamedTuple):
     whole_months: bool = False  # the message states an end so many months after `when`
 
 
-class Layout(NamedTuple):
+class TimeOctets(NamedTuple):
     """Where a product section keeps its time."""
 
     blanks: tuple[Span, ...]
@@ -51,7 +51,7 @@ class Layout(NamedTuple):
     end_at: int | None = None  # of the end of its period
 
     @classmethod
-    def of(cls, handle: Handle, field: Sections) -> "Layout":
+    def of(cls, handle: Handle, field: Sections) -> "TimeOctets":
         if field.edition == 1:
             return cls(_GRIB1_BLANKS)
         widths = dict(_GRIB2_BLANKS)

@@ -16,7 +16,7 @@ _PARTS = "year", "month", "day", "hour", "minute", "second"
 _FURTHEST_END = 7 * DAY  # beyond a period's own length
 
 
-class Timing(NamedTuple):
+class TimeKeys(NamedTuple):
     axes: tuple[str, ...]
     base: int
     lead: int
@@ -60,7 +60,7 @@ def is_stale(stated_end: int, reference: int, start: int) -> bool:
     return start >= 0 and stated_end <= reference
 
 
-def read_timing(handle: Handle, product: memoryview, mars: dict[str, str]) -> Timing:
+def read_timing(handle: Handle, product: memoryview, mars: dict[str, str]) -> TimeKeys:
     own = tuple(handle.integer(name) or 0 for name in _PARTS)
     try:
         return _dated(handle, read_steps(handle, product), mars, own)
@@ -68,7 +68,7 @@ def read_timing(handle: Handle, product: memoryview, mars: dict[str, str]) -> Ti
         return _undated(handle, product, own)
 
 
-def _undated(handle: Handle, product: memoryview, own: tuple[int, ...]) -> Timing:
+def _undated(handle: Handle, product: memoryview, own: tuple[int, ...]) -> TimeKeys:
     """Its key spells what the message states. Its base only puts it in order among the steps."""
     year, month, *_ = own
     stated = "{:04}{:02}{:02}-{:02}{:02}{:02}".format(*own)
@@ -76,10 +76,10 @@ def _undated(handle: Handle, product: memoryview, own: tuple[int, ...]) -> Timin
     next_month = year + month // 12, month % 12 + 1, 1
     days = valid_timestamp(own[:3]), valid_timestamp(next_month), 0
     base = next(day for day in days if day is not None)
-    return Timing(UNDATED_AXES, base, 0, keys, False, None)
+    return TimeKeys(UNDATED_AXES, base, 0, keys, False, None)
 
 
-def _dated(handle: Handle, steps: Steps, mars: dict[str, str], own: tuple[int, ...]) -> Timing:
+def _dated(handle: Handle, steps: Steps, mars: dict[str, str], own: tuple[int, ...]) -> TimeKeys:
     axes, keys = {axis for axis in TIME_AXES if axis in mars}, {}
     if not axes & {"date", "year"}:
         axes |= {"date", "time"}
@@ -105,10 +105,10 @@ def _dated(handle: Handle, steps: Steps, mars: dict[str, str], own: tuple[int, .
         keys |= {"startoffset": timespan_text(real - base)} if real != base else {}
     across_runs = "step" in axes and bool(steps.length) and steps.start == steps.end
     stated_end = None if reference is None else _stated_end(handle, steps, reference)
-    return Timing(ordered, base, lead, keys, across_runs, stated_end)
+    return TimeKeys(ordered, base, lead, keys, across_runs, stated_end)
 
 
-def end_offset(variable: Variable, timing: Timing) -> dict[str, str]:
+def end_offset(variable: Variable, timing: TimeKeys) -> dict[str, str]:
     """The key `endoffset`, if the message states another end than its other keys give."""
     if timing.stated_end is None:
         return {}

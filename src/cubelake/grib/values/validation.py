@@ -24,7 +24,7 @@ _IEEE = 4
 _GROUPED = (2, 3, 50001, 50002)  # complex and second-order packing
 _OTHER_END = b"\xc8" * 4  # '7777' with every bit flipped
 
-_decoders = Children(size=4, patience=300)
+_decoders = Children(size=4, time_limit=300)
 
 
 def validate(message: Buffer) -> None:

@@ -50,7 +50,7 @@ class Wire:
         return (size + math.ceil(size / PACKET) * (WIRE_BYTES - PACKET)) * 8 / rate if rate else 0.0
 
 
-class Flow:
+class OneWay:
     """One direction of one connection."""
 
     def __init__(self, wire: Wire, chance: random.Random) -> None:

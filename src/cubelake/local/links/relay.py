@@ -6,7 +6,7 @@ import random
 import socket
 import time
 
-from cubelake.local.links.model import Flow, Wire
+from cubelake.local.links.model import OneWay, Wire
 
 HEAL_CHECK = 0.02  # seconds
 
@@ -17,7 +17,7 @@ class Relay:
     def __init__(self, source: socket.socket, sink: socket.socket, wire: Wire, back: Wire) -> None:
         self._source, self._sink = source, sink
         self._wire, self._back = wire, back
-        self._flow = Flow(wire, random.Random())
+        self._flow = OneWay(wire, random.Random())
         self._bursts: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue()
         self._acknowledged = asyncio.Event()
 

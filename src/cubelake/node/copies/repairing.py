@@ -10,10 +10,10 @@ import numpy as np
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
 from cubelake.model.arrays import Ints
-from cubelake.model.pieces import COUNT, POSITION, VOLUME, expand, gather, pieces_at, table_of
+from cubelake.model.slices import COUNT, POSITION, VOLUME, expand, gather, slices_at, table_of
 from cubelake.node import table
 from cubelake.node.calls import Fetch, Fill, Origin, Restore, Verify
-from cubelake.node.copies.volume import Volume, address_keys
+from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.storage.disk import Disk
 from cubelake.node.table import ENTRY_WIDTH, LENGTH, OFFSET
 from cubelake.runtime import runtime
@@ -37,7 +37,7 @@ def batches(entries: Ints) -> Iterator[Ints]:
         entries = entries[len(batch) :]
 
 
-def read_verified(disk: Disk, volume: Volume, entries: Ints) -> tuple[Ints, list[memoryview]]:
+def read_verified(disk: Disk, volume: VolumeCopy, entries: Ints) -> tuple[Ints, list[memoryview]]:
     records = [volume.read_record(entry) for entry in entries]
     intact = np.array([record is not None for record in records], bool)
     if not intact.all():
@@ -46,9 +46,9 @@ def read_verified(disk: Disk, volume: Volume, entries: Ints) -> tuple[Ints, list
 
 
 def serve_fetch(disk: Disk, call: Fetch) -> Reply[bytes]:
-    pieces = table_of(call.pieces)
-    if volume := disk.volume(int(pieces[0, VOLUME])):
-        entries = volume.look_up(pieces)
+    slices = table_of(call.slices)
+    if volume := disk.volume(int(slices[0, VOLUME])):
+        entries = volume.look_up(slices)
         entries = entries[entries[:, LENGTH] > 0]
         while len(entries):
             batch = first_batch(entries)
@@ -64,7 +64,7 @@ def restore(disk: Disk, call: Restore, records: memoryview) -> None:
     with _restoring:
         if volume := disk.volume(call.volume):
             places = entries[:, [table.AT_COLUMN, table.AT_POSITION]].tolist()
-            held = volume.look_up(pieces_at([(call.volume, column, at) for column, at in places]))
+            held = volume.look_up(slices_at([(call.volume, column, at) for column, at in places]))
             other = (held[:, table.DIGEST :] != entries[:, table.DIGEST :]).any(axis=1)
             if (other & (held[:, LENGTH] > 0)).any():
                 raise Conflict("different bytes are already saved for a field that was sent again")
@@ -130,11 +130,11 @@ class CopyRepairer:
 
     async def verify(self, call: Verify) -> int:
         """The table is read again too, since a restart would know only what that file says."""
-        pieces = table_of(call.pieces)
+        slices = table_of(call.slices)
         volume = await asyncio.to_thread(self._disk.volume, call.volume)
         if volume is None or not await asyncio.to_thread(volume.is_in_place):
-            return int(pieces[:, COUNT].sum())
-        entries = volume.look_up(pieces)
+            return int(slices[:, COUNT].sum())
+        entries = volume.look_up(slices)
         held = entries[entries[:, LENGTH] > 0]
         if call.reread and len(held) == len(entries):
             if not await asyncio.to_thread(volume.table_matches_disk):
@@ -161,10 +161,10 @@ class CopyRepairer:
             await asyncio.sleep(size / rate)
 
     def _lacking(self, call: Fill, damaged: set[int]) -> Ints:
-        pieces = table_of(call.pieces)
-        fields = expand(pieces)
+        slices = table_of(call.slices)
+        fields = expand(slices)
         if volume := self._disk.volume(call.volume):
-            entries = volume.look_up(pieces)
+            entries = volume.look_up(slices)
             bad = (entries[:, LENGTH] == 0) | np.isin(address_keys(entries), list(damaged))
             fields = fields[:, bad]
         # Position by position, as they were first written, so that expiry frees whole pages.

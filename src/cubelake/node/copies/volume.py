@@ -20,7 +20,7 @@ from cubelake.node.table import (
     LENGTH,
     OFFSET,
     ROW_BYTES,
-    Table,
+    FieldTable,
 )
 from cubelake.runtime import runtime
 
@@ -45,7 +45,7 @@ def address_keys(entries: Ints) -> Ints:
     return entries[:, AT_COLUMN] << 32 | entries[:, AT_POSITION]
 
 
-class Volume:
+class VolumeCopy:
     """Thread-safe. The files close with the last reference, so no reader loses its descriptor."""
 
     def __init__(self, folder: Path, number: int) -> None:
@@ -55,7 +55,7 @@ class Volume:
         self.fd: int = self._data.fileno()
         stored = self._rows.readall()
         entries, self.table_is_whole = table.decode_rows(stored, number)
-        self._table = Table()
+        self._table = FieldTable()
         self._table.put(entries)
         self._rows_end = len(stored) - len(stored) % ROW_BYTES
         # If the data file was cut, rows point past it. That space is never used again.
@@ -65,9 +65,9 @@ class Volume:
         self._name_is_synced = False
         self._lock = runtime().lock()
 
-    def look_up(self, pieces: Ints) -> Ints:
+    def look_up(self, slices: Ints) -> Ints:
         with self._lock:
-            return self._table.look_up(pieces)
+            return self._table.look_up(slices)
 
     def entries(self) -> Ints:
         with self._lock:
@@ -153,7 +153,7 @@ class Volume:
         with self._lock:
             stored = runtime().pread(self._rows.fileno(), self._rows_end, 0)
             known = self._table.entries()
-        on_disk = Table()
+        on_disk = FieldTable()
         on_disk.put(table.decode_rows(stored, self.number)[0])
         return bool(np.isin(known[:, OFFSET], on_disk.entries()[:, OFFSET]).all())
 

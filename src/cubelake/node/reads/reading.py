@@ -1,4 +1,4 @@
-"""Turns pieces into tiles. What is absent or damaged here is handed back, never guessed."""
+"""Turns slices into tiles. What is absent or damaged here is handed back, never guessed."""
 
 import contextlib
 from collections.abc import Iterator
@@ -9,14 +9,14 @@ import numpy as np
 from cubelake import kernel
 from cubelake.errors import BadGrib
 from cubelake.model.arrays import Buffer, Flags, Ints, aranges
-from cubelake.model.pieces import COUNT, VOLUME, expand, gather, spans_of, table_of
+from cubelake.model.slices import COUNT, VOLUME, expand, gather, spans_of, table_of
 from cubelake.node.calls import Read, Tile, Tiles
-from cubelake.node.copies.volume import Volume
+from cubelake.node.copies.volume import VolumeCopy
 from cubelake.node.shards.file import Shard
 from cubelake.node.shards.reading import Steps, read_sealed, run_alone
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk
-from cubelake.node.table import DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL, Table
+from cubelake.node.table import DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL, FieldTable
 from cubelake.transport import Reply
 
 VOLUMES_AT_ONCE = 64  # that one read holds open
@@ -24,10 +24,10 @@ SKIMMED_FROM = 1 << 18  # bytes of a message
 
 
 @dataclass(slots=True)
-class Found:
-    """`fields` as from pieces.expand, and a table entry for each."""
+class Located:
+    """`fields` as from slices.expand, and a table entry for each."""
 
-    volumes: dict[int, Volume]  # in ascending order
+    volumes: dict[int, VolumeCopy]  # in ascending order
     fields: Ints
     entries: Ints
 
@@ -36,8 +36,8 @@ class Found:
         """Of the answer."""
         return self.fields[3]
 
-    def where(self, which: Flags) -> "Found":
-        return Found(self.volumes, self.fields[:, which], self.entries[which])
+    def where(self, which: Flags) -> "Located":
+        return Located(self.volumes, self.fields[:, which], self.entries[which])
 
     def stored(self) -> kernel.StoredFields:
         fds = np.array([volume.fd for volume in self.volumes.values()])
@@ -61,45 +61,45 @@ class Reading:
     def steps(self) -> Steps[Reply[Tiles]]:
         read = {"values": self._values, "messages": self._messages, "digests": self._digests}
         read["headers"] = self._headers
-        pieces = table_of(self._call.pieces)
-        numbers = set(pieces[:, VOLUME].tolist())
+        slices = table_of(self._call.slices)
+        numbers = set(slices[:, VOLUME].tolist())
         if self._call.holders and (shards := ShardStore(self._disk).open_all(numbers)):
-            is_sealed = np.isin(pieces[:, VOLUME], list(shards)) if numbers - shards.keys() else ...
-            yield from self._sealed(shards, pieces[is_sealed])
-            pieces = pieces[:0] if is_sealed is ... else pieces[~is_sealed]
-        self._disk.announce(filter(self._disk.holds, set(pieces[:, VOLUME].tolist())))
-        for found in self._find(pieces):
+            is_sealed = np.isin(slices[:, VOLUME], list(shards)) if numbers - shards.keys() else ...
+            yield from self._sealed(shards, slices[is_sealed])
+            slices = slices[:0] if is_sealed is ... else slices[~is_sealed]
+        self._disk.announce(filter(self._disk.holds, set(slices[:, VOLUME].tolist())))
+        for found in self._find(slices):
             read[self._call.want](found)
-        self._answer.lacking = b"".join(pieces.tobytes() for pieces in self._lacking)
+        self._answer.lacking = b"".join(slices.tobytes() for slices in self._lacking)
         self._disk.counters["read_bytes"] += self._answer.read_bytes
         return Reply(self._answer, self._buffers)
 
-    def _sealed(self, shards: dict[int, Shard], pieces: Ints) -> Steps[None]:
-        served = yield from read_sealed(shards, pieces, self._call)
+    def _sealed(self, shards: dict[int, Shard], slices: Ints) -> Steps[None]:
+        served = yield from read_sealed(shards, slices, self._call)
         self._answer.read_bytes += served.read_bytes
         self._lacking += [served.absent, served.damaged]
-        self._disk.counters["sealed_fields"] += int(pieces[:, COUNT].sum())
+        self._disk.counters["sealed_fields"] += int(slices[:, COUNT].sum())
         for spans, buffers, lengths in served.parts:
             self._answer.tiles.append(Tile(spans, sum(map(len, buffers)), lengths))
             self._buffers += buffers
 
-    def _find(self, pieces: Ints) -> Iterator[Found]:
+    def _find(self, slices: Ints) -> Iterator[Located]:
         """Those that are held here, of many volumes at a time."""
-        if not len(pieces):
+        if not len(slices):
             return
-        pieces = pieces[pieces[:, VOLUME].argsort(kind="stable")]
-        starts = np.flatnonzero(np.diff(pieces[:, VOLUME], prepend=-1))
-        numbers, bounds = pieces[starts, VOLUME].tolist(), [*starts.tolist(), len(pieces)]
+        slices = slices[slices[:, VOLUME].argsort(kind="stable")]
+        starts = np.flatnonzero(np.diff(slices[:, VOLUME], prepend=-1))
+        numbers, bounds = slices[starts, VOLUME].tolist(), [*starts.tolist(), len(slices)]
         for first in range(0, len(numbers), VOLUMES_AT_ONCE):
             volumes, entries = {}, []
             last = min(first + VOLUMES_AT_ONCE, len(numbers))
             for at in range(first, last):
-                own = pieces[bounds[at] : bounds[at + 1]]
+                own = slices[bounds[at] : bounds[at + 1]]
                 if volume := self._volume(numbers[at]):
                     volumes[volume.number] = volume
-                entries.append((volume or Table()).look_up(own))
-            fields = expand(pieces[bounds[first] : bounds[last]])
-            found = Found(volumes, fields, np.concatenate(entries))
+                entries.append((volume or FieldTable()).look_up(own))
+            fields = expand(slices[bounds[first] : bounds[last]])
+            found = Located(volumes, fields, np.concatenate(entries))
             held = found.entries[:, LENGTH] > 0
             if not held.all():
                 self._lacking.append(gather(fields[:, ~held]))
@@ -107,14 +107,14 @@ class Reading:
             if len(found.entries):
                 yield found
 
-    def _volume(self, number: int) -> Volume | None:
+    def _volume(self, number: int) -> VolumeCopy | None:
         try:
             return self._disk.volume(number)
         except OSError:  # Repair tries it next, and moves the volume if that fails too.
             self._disk.damage.setdefault(number, set())
             raise
 
-    def _values(self, found: Found) -> None:
+    def _values(self, found: Located) -> None:
         entries, ranges = found.entries, table_of(self._call.ranges, 2)
         try:
             result = kernel.extract(*found.stored(), ranges)
@@ -129,7 +129,7 @@ class Reading:
             self._damaged(found.where(result.status == kernel.DAMAGED))
             self._decode_whole(found.where(result.status == kernel.OPAQUE), ranges)
 
-    def _decode_whole(self, found: Found, ranges: Ints) -> None:
+    def _decode_whole(self, found: Located, ranges: Ints) -> None:
         if not len(found.entries):
             return
         from cubelake.grib import decode  # ecCodes is slow to load, and most nodes never need it.
@@ -139,12 +139,12 @@ class Reading:
         if cut:
             self._add(np.array(list(cut)), [kernel.float_tile(np.array(list(cut.values())))])
 
-    def _messages(self, found: Found) -> None:
+    def _messages(self, found: Located) -> None:
         if messages := dict(self._whole(found)):
             lengths = np.array([len(message) for message in messages.values()], np.int64)
             self._add(np.array(list(messages)), list(messages.values()), lengths.tobytes())
 
-    def _headers(self, found: Found) -> None:
+    def _headers(self, found: Located) -> None:
         """Messages without their values. Large ones are checked only with `verify`."""
         from cubelake.grib.messages.skimming import header_of, skim
 
@@ -160,13 +160,13 @@ class Reading:
             lengths = np.array([len(header) for header in headers.values()], np.int64)
             self._add(np.array(list(headers)), list(headers.values()), lengths.tobytes())
 
-    def _digests(self, found: Found) -> None:
+    def _digests(self, found: Located) -> None:
         if self._call.verify:
             found = found.where(np.isin(found.rows, [row for row, _ in self._whole(found)]))
         if len(found.entries):
             self._add(found.rows, [found.entries[:, DIGEST:].tobytes()])
 
-    def _whole(self, found: Found) -> Iterator[tuple[int, memoryview]]:
+    def _whole(self, found: Located) -> Iterator[tuple[int, memoryview]]:
         damaged = np.zeros(len(found.entries), bool)
         for at, entry in enumerate(found.entries):
             record = found.volumes[found.fields[0, at]].read_record(entry)
@@ -176,7 +176,7 @@ class Reading:
                 yield int(found.rows[at]), record[: entry[LENGTH]]
         self._damaged(found.where(damaged))
 
-    def _damaged(self, found: Found) -> None:
+    def _damaged(self, found: Located) -> None:
         if len(found.entries):
             for number in set(found.fields[0].tolist()):
                 entries = found.entries[found.fields[0] == number]

@@ -10,7 +10,8 @@ import numpy as np
 from cubelake import kernel
 from cubelake.host import buffers
 from cubelake.model.arrays import Ints, aranges
-from cubelake.model.pieces import (
+from cubelake.model.regions import in_cells, ranges_between
+from cubelake.model.slices import (
     COUNT,
     POSITION,
     ROW,
@@ -21,7 +22,6 @@ from cubelake.model.pieces import (
     spans_of,
     table_of,
 )
-from cubelake.model.regions import in_cells, ranges_between
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.reads.reading import Reading
 from cubelake.node.shards.reading import Steps, run_alone
@@ -31,7 +31,7 @@ from cubelake.node.storage.disk import Disk
 from cubelake.reductions import wire
 from cubelake.reductions.aggregator import VALUES, States
 from cubelake.reductions.area import within
-from cubelake.reductions.blocks import Split, fold_blocks, split_runs
+from cubelake.reductions.blocks import Split, fold_blocks, split_segments
 from cubelake.reductions.cascade import RUN_STEPS, Cascade, Partial
 from cubelake.transport import Reply
 
@@ -53,14 +53,14 @@ class Reducing:
         return run_alone(self.steps())
 
     def steps(self) -> Steps[Reply[Tiles]]:
-        pieces = table_of(self._call.pieces)
-        pieces = pieces[pieces[:, ROW].argsort()]
-        rows = aranges(pieces[:, ROW], pieces[:, COUNT])
+        slices = table_of(self._call.slices)
+        slices = slices[slices[:, ROW].argsort()]
+        rows = aranges(slices[:, ROW], slices[:, COUNT])
         feed = self._feed_blocks if self._job.by_blocks else self._feed_cells
         cascade = wire.cascade_for(self._job)
         # Another copy will serve all of a field that is damaged, so none of it may count here.
-        while len(lacking := (yield from feed(cascade, pieces, rows))):
-            self._answer.lacking += picked(pieces, lacking).tobytes()
+        while len(lacking := (yield from feed(cascade, slices, rows))):
+            self._answer.lacking += picked(slices, lacking).tobytes()
             rows, cascade = np.setdiff1d(rows, lacking), wire.cascade_for(self._job)
         heads, body = wire.encode(cascade.drain())
         self._answer.tiles.append(Tile(msgspec.msgpack.encode(heads), sum(map(len, body))))
@@ -68,21 +68,23 @@ class Reducing:
             self._answer.tiles.append(Tile(spans_of(self._unsummed), 0))
         return Reply(self._answer, body)
 
-    def _feed_cells(self, cascade: Cascade, pieces: Ints, rows: Ints) -> Steps[Ints]:
+    def _feed_cells(self, cascade: Cascade, slices: Ints, rows: Ints) -> Steps[Ints]:
         """Returns the rows that could not be read in full."""
-        return self._feed(cascade, pieces, rows, self._ranges, self._job.first_column)
+        return self._feed(cascade, slices, rows, self._ranges, self._job.first_column)
 
-    def _feed_blocks(self, cascade: Cascade, pieces: Ints, rows: Ints) -> Steps[Ints]:
+    def _feed_blocks(self, cascade: Cascade, slices: Ints, rows: Ints) -> Steps[Ints]:
         assert cascade.ground
         ground, first, cells = cascade.ground, self._job.first_column, _count(self._ranges)
-        split = split_runs(in_cells(within(ground.runs, first, first + cells), self._ranges, first))
-        cascade.ground, regions = replace(ground, runs=split.edges), len(ground.areas)
+        split = split_segments(
+            in_cells(within(ground.segments, first, first + cells), self._ranges, first)
+        )
+        cascade.ground, regions = replace(ground, segments=split.edges), len(ground.areas)
         if not len(split.inner):
-            return (yield from self._feed_edges(cascade, split, pieces, rows, {}))
+            return (yield from self._feed_edges(cascade, split, slices, rows, {}))
         served, lacking = [rows[:0]], [rows[:0]]
         widest = max(split.small.size + split.large.size + len(split.inner), regions)
         most, store = max(1, CHUNK_VALUES // widest), ShardStore(self._disk)
-        for chunk in _chunks(pieces, rows, most):
+        for chunk in _chunks(slices, rows, most):
             shards = store.open_all(set(chunk[:, VOLUME].tolist()))
             if not (shards and self._call.holders):
                 continue
@@ -91,13 +93,13 @@ class Reducing:
             self._answer.read_bytes += summed.read_bytes
             if len(own := summed.rows):
                 states = fold_blocks(split.inner, regions, summed)
-                lacking.append((yield from self._feed_edges(cascade, split, pieces, own, states)))
+                lacking.append((yield from self._feed_edges(cascade, split, slices, own, states)))
                 served.append(own)
         self._unsummed = np.setdiff1d(rows, np.concatenate(served))
         return np.unique(np.concatenate(lacking))
 
     def _feed_edges(
-        self, cascade: Cascade, split: Split, pieces: Ints, rows: Ints, inside: States
+        self, cascade: Cascade, split: Split, slices: Ints, rows: Ints, inside: States
     ) -> Steps[Ints]:
         """`inside` stands for all the cells that are not on an edge."""
         assert cascade.ground
@@ -109,10 +111,10 @@ class Reducing:
             cascade.add(Partial(0, (0, regions), inputs, np.full(len(inputs), others), states))
         if not edge_cells:
             return rows[:0]
-        return (yield from self._feed(cascade, pieces, rows, split.edge_ranges, 0))
+        return (yield from self._feed(cascade, slices, rows, split.edge_ranges, 0))
 
     def _feed(
-        self, cascade: Cascade, pieces: Ints, rows: Ints, ranges: Ints, first: int
+        self, cascade: Cascade, slices: Ints, rows: Ints, ranges: Ints, first: int
     ) -> Steps[Ints]:
         cells, lacking = _count(ranges), [rows[:0]]
         most = max(1, CHUNK_VALUES // len(cascade.ground.areas)) if cascade.ground else len(rows)
@@ -121,10 +123,10 @@ class Reducing:
         steps = min(len(rows), most, RUN_STEPS if self._call.holders else 1)
         band = min(cells, CHUNK_VALUES // max(steps, 1))
         buffer = np.frombuffer(buffers.take(8 * min(CHUNK_VALUES, len(rows) * band)))
-        for chunk in _chunks(pieces, rows, min(most, CHUNK_VALUES // band)):
+        for chunk in _chunks(slices, rows, min(most, CHUNK_VALUES // band)):
             for start, stop in pairwise([*range(0, cells, band), cells]):
                 part = ranges_between(ranges, start, stop).tobytes()
-                call = msgspec.structs.replace(self._call, pieces=chunk.tobytes(), ranges=part)
+                call = msgspec.structs.replace(self._call, slices=chunk.tobytes(), ranges=part)
                 reply = yield from Reading(self._disk, call).steps()
                 self._answer.read_bytes += reply.value.read_bytes
                 if reply.value.lacking:
@@ -153,17 +155,17 @@ def _count(ranges: Ints) -> int:
     return int(np.diff(ranges).sum())
 
 
-def _chunks(pieces: Ints, rows: Ints, most: int) -> Iterator[Ints]:
-    """The pieces of at most so many rows at a time, cut between runs of steps."""
+def _chunks(slices: Ints, rows: Ints, most: int) -> Iterator[Ints]:
+    """The slices of at most so many rows at a time, cut between runs of steps."""
     if len(rows) <= most:
-        yield from [picked(pieces, rows)] if len(rows) else []
+        yield from [picked(slices, rows)] if len(rows) else []
         return
-    fields = expand(picked(pieces, rows))
+    fields = expand(picked(slices, rows))
     run = fields[POSITION] // RUN_STEPS
     edges = np.flatnonzero(np.diff(run) | np.diff(fields[:2]).any(axis=0)) + 1
     edges, start = np.concatenate([[0], edges, [len(rows)]]), 0
     while start < len(rows):
         stop = edges[edges.searchsorted(start + most, "right") - 1]
         stop = stop if stop > start else start + most
-        yield picked(pieces, rows[start:stop])
+        yield picked(slices, rows[start:stop])
         start = stop

@@ -17,11 +17,18 @@ from cubelake.config import Settings
 from cubelake.errors import Conflict, StorageFull, Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.model.pieces import SLOT_POSITIONS, expand, table_of
+from cubelake.model.slices import SLOT_POSITIONS, expand, table_of
 from cubelake.node import table
-from cubelake.node.calls import BuildStripe, FinishShard, Member, PutShard, ShardInfo, Source
+from cubelake.node.calls import (
+    BuildStripe,
+    FinishShard,
+    PutShard,
+    ShardInfo,
+    SourceNode,
+    StripeMember,
+)
 from cubelake.node.copies.repairing import batches, fetch_fields, read_verified
-from cubelake.node.copies.volume import Volume, address_keys
+from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.shards import file
 from cubelake.node.shards.gathering import Peers, code_of
 from cubelake.node.storage.disk import Disk, writing
@@ -73,7 +80,7 @@ class _Job:
         self._disk, self._peers, self._call, self._run = disk, peers, call, run
         self._entries: list[Ints] = []  # at their addresses in the stripe
         self._fds: list[Ints] = []
-        self._own: list[tuple[Volume, Ints]] = []
+        self._own: list[tuple[VolumeCopy, Ints]] = []
         self._files: list[IO[bytes]] = []
         self._fetched_bytes = 0
 
@@ -114,7 +121,7 @@ class _Job:
         with writing():
             self._files = [tempfile.TemporaryFile(dir=self._disk.root) for _ in range(2)]  # noqa: SIM115
 
-    async def _collect(self, slot: int, member: Member) -> None:
+    async def _collect(self, slot: int, member: StripeMember) -> None:
         """From this disk where it can. The rest is fetched into a scratch file."""
         wanted = await self._run(self._take_own, slot, member)
 
@@ -128,16 +135,16 @@ class _Job:
         if wanted.shape[1]:
             raise Unavailable(f"no node gives {wanted.shape[1]} fields of volume {member.volume}")
 
-    def _take_own(self, slot: int, member: Member) -> Ints:
-        pieces = table_of(member.pieces)
+    def _take_own(self, slot: int, member: StripeMember) -> Ints:
+        slices = table_of(member.slices)
         volume = self._disk.volume(member.volume)
         if volume is None:
-            return expand(pieces)
-        entries, damaged = volume.look_up(pieces), self._disk.damage.get(member.volume, ())
+            return expand(slices)
+        entries, damaged = volume.look_up(slices), self._disk.damage.get(member.volume, ())
         sound = (entries[:, LENGTH] > 0) & ~np.isin(address_keys(entries), list(damaged))
         self._own.append((volume, entries[sound]))
         self._add(slot, entries[sound], volume.fd)
-        return expand(pieces)[:, ~sound]
+        return expand(slices)[:, ~sound]
 
     def _keep(self, slot: int, entries: Ints, records: memoryview) -> None:
         with writing():
@@ -193,7 +200,9 @@ class _Job:
     async def _next_of(self, rows: Iterator[T]) -> Any:
         return await self._run(next, rows, None)
 
-    async def _send(self, target: Source, call: Call[None], body: Buffer, reread: int = 0) -> None:
+    async def _send(
+        self, target: SourceNode, call: Call[None], body: Buffer, reread: int = 0
+    ) -> None:
         peer = self._peers.to(target, bulk=True)
         try:
             await peer.call(call, [body], CALL_WAIT + reread / LEAST_RATE)

@@ -13,7 +13,7 @@ from cubelake.errors import Unavailable
 from cubelake.flow.hedging import HedgeBudget, Hedging, first_of
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.model.arrays import Buffer, Flags, Ints, aranges
-from cubelake.node.calls import LENGTH, OFFSET, STRIPE, Holders, ReadShards, ShardInfo, Source
+from cubelake.node.calls import LENGTH, OFFSET, STRIPE, Holders, ReadShards, ShardInfo, SourceNode
 from cubelake.node.shards.file import BLOCK
 from cubelake.sealed.read.fetching import FAILURES
 from cubelake.transport import Credentials, Peer, Reply
@@ -41,13 +41,13 @@ class Peers:
         self._credentials, self._read_own = credentials, read_own
         self._peers: dict[tuple[str, str, int, bool], Peer] = {}
 
-    def to(self, source: Source, *, bulk: bool) -> Peer:
+    def to(self, source: SourceNode, *, bulk: bool) -> Peer:
         key = source.name, source.host, source.port, bulk
         if key not in self._peers:
             self._peers[key] = Peer(*key[:3], self._credentials)
         return self._peers[key]
 
-    async def read(self, source: Source, call: ReadShards, size: int) -> Reply[bytes]:
+    async def read(self, source: SourceNode, call: ReadShards, size: int) -> Reply[bytes]:
         if source.name == self.own_name:
             return await self._read_own(call)
         peer = self.to(source, bulk=size >= BULK_BYTES)
@@ -65,7 +65,7 @@ class Got(NamedTuple):
     sound: Flags
 
 
-class Group:
+class StripeGroup:
     """Stripes with the same code and holders."""
 
     def __init__(self, peers: Peers, holders: Holders, info: ShardInfo, *, verify: bool) -> None:
@@ -170,7 +170,7 @@ class Gatherer:
 
     def __init__(self, peers: Peers, holders: bytes) -> None:
         self._peers, self._packed = peers, holders
-        self._groups: dict[tuple[int, int, bool], Group] = {}
+        self._groups: dict[tuple[int, int, bool], StripeGroup] = {}
 
     @property
     def unreached(self) -> bool:
@@ -223,7 +223,7 @@ class Gatherer:
         holders = self._holders[info.stripe]
         key = holders.stripes[0], info.data_shards, verify
         if key not in self._groups:
-            self._groups[key] = Group(self._peers, holders, info, verify=verify)
+            self._groups[key] = StripeGroup(self._peers, holders, info, verify=verify)
         first = info.index if info.data_shards == 1 else 0  # Any whole copy will do.
         return list(self._groups).index(key) * MOST_SHARDS + first, info.length
 

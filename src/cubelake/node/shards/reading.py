@@ -11,7 +11,7 @@ from cubelake import kernel, sealed
 from cubelake.errors import BadGrib
 from cubelake.model.arrays import Buffer, Ints, aranges
 from cubelake.model.field import Packing
-from cubelake.model.pieces import ROW, expand, picked, rows_of, table_of
+from cubelake.model.slices import ROW, expand, picked, rows_of, table_of
 from cubelake.node import table
 from cubelake.node.calls import Read
 from cubelake.node.shards.file import Shard
@@ -46,22 +46,22 @@ def _step(steps: Steps[T], got: Buffer | None) -> Wanted | T:
         return result
 
 
-def read_sealed(shards: Mapping[int, Shard], pieces: Ints, call: Read) -> Steps[sealed.Served]:
+def read_sealed(shards: Mapping[int, Shard], slices: Ints, call: Read) -> Steps[sealed.Served]:
     forms = {stripe: shard.sealed for stripe, shard in shards.items()}
     if call.want == "values":
         ranges = table_of(call.ranges, 2)
         try:
-            return (yield from fetching(sealed.values(forms, pieces, ranges), shards))
+            return (yield from fetching(sealed.values(forms, slices, ranges), shards))
         except ValueError:  # Indexed by a release that took its grid for a smaller one.
-            served = yield from fetching(sealed.messages(forms, pieces), shards)
+            served = yield from fetching(sealed.messages(forms, slices), shards)
             served.parts = [_values_of(part, ranges) for part in served.parts]
             return served
     if call.want == "digests" and call.verify:
-        served = yield from fetching(sealed.messages(forms, pieces), shards)
+        served = yield from fetching(sealed.messages(forms, slices), shards)
         served.parts = list(map(_digests_of, served.parts))
         return served
     read = {"messages": sealed.messages, "digests": sealed.digests, "headers": sealed.headers}
-    return (yield from fetching(read[call.want](forms, pieces), shards))
+    return (yield from fetching(read[call.want](forms, slices), shards))
 
 
 def fetching(task: sealed.Task[sealed.Served], shards: Mapping[int, Shard]) -> Steps[sealed.Served]:
@@ -75,16 +75,16 @@ def fetching(task: sealed.Task[sealed.Served], shards: Mapping[int, Shard]) -> S
         return result
 
 
-def fetch_sealed(shard: Shard, pieces: Ints) -> Steps[Reply[bytes]]:
+def fetch_sealed(shard: Shard, slices: Ints) -> Steps[Reply[bytes]]:
     """The first few sound fields, as a volume would give them: each with its byte index."""
-    info, pieces = shard.info, pieces[pieces[:, ROW].argsort()]
-    _, columns, positions, rows = expand(pieces)
+    info, slices = shard.info, slices[slices[:, ROW].argsort()]
+    _, columns, positions, rows = expand(slices)
     addresses = np.stack([columns, positions], axis=1)
     most = max(1, FETCH_BYTES * info.fields // max(1, info.bytes))
     entries: list[tuple[int, ...]] = []
     records: list[Buffer] = []
     for start in range(0, len(rows), most):
-        some = picked(pieces, rows[start : start + most])
+        some = picked(slices, rows[start : start + most])
         served = yield from read_sealed({info.stripe: shard}, some, Read("messages", b""))
         for part in served.parts:
             places = addresses[rows.searchsorted(rows_of(part.spans))].tolist()

@@ -13,7 +13,7 @@ from cubelake.model.arrays import Buffer, Ints
 from cubelake.node.calls import LENGTH, FetchHead, FillShard, InspectShard, ShardInfo, ShardReport
 from cubelake.node.shards import file
 from cubelake.node.shards.file import BLOCK, SUM_BYTES, Shard
-from cubelake.node.shards.gathering import CALL_WAIT, Got, Group, Peers
+from cubelake.node.shards.gathering import CALL_WAIT, Got, Peers, StripeGroup
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk, writing
 from cubelake.runtime import runtime
@@ -59,12 +59,12 @@ class ShardRepairer:
             elif (found[0].info.index, found[0].info.mark) != (call.index, call.mark):
                 raise Conflict(f"the node has another shard of stripe {call.stripe}")
             else:
-                await self._mend(call, found[0])
+                await self._repair(call, found[0])
             return len(self._disk.damage.get(call.stripe, ()))
 
     async def _make(self, call: FillShard) -> None:
         info, head = await self._fetch_head(call)
-        group, lost = Group(self._peers, call.holders, info, verify=True), set[int]()
+        group, lost = StripeGroup(self._peers, call.holders, info, verify=True), set[int]()
         body_at = len(file.header_of(info, head))
         for batch in _all_blocks(info):
             got = await group.get(info.index, file.block_ranges(info, batch))
@@ -80,9 +80,9 @@ class ShardRepairer:
         sums = np.frombuffer(file.checksums(info, first, got.data), f"<u{SUM_BYTES}")
         self._store.put(info, body_at, first, got.data, np.where(got.sound, sums, ~sums).tobytes())
 
-    async def _mend(self, call: FillShard, shard: Shard) -> None:
+    async def _repair(self, call: FillShard, shard: Shard) -> None:
         info, damage = shard.info, self._disk.damage.get(call.stripe, set())
-        group = Group(self._peers, call.holders, info, verify=True)
+        group = StripeGroup(self._peers, call.holders, info, verify=True)
         for batch in file.in_batches(np.array(sorted(damage), np.int64)):
             got = await group.get(info.index, file.block_ranges(info, batch))
             await asyncio.to_thread(self._overwrite, shard, batch, got)

@@ -13,7 +13,7 @@ import numpy as np
 from cubelake import sealed
 from cubelake.errors import Conflict, StorageFull, Unavailable
 from cubelake.model.arrays import Buffer, Flags, Ints
-from cubelake.model.pieces import table_of
+from cubelake.model.slices import table_of
 from cubelake.node.calls import LENGTH, STRIPE, ReadShards, ShardInfo, ShardReport
 from cubelake.node.shards import file
 from cubelake.node.shards.file import BLOCK, DamagedShard, Shard

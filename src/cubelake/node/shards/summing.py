@@ -7,17 +7,17 @@ import numpy as np
 from cubelake import kernel, sealed
 from cubelake.kernel import blocks, sheets
 from cubelake.model.arrays import Floats, Ints, aranges, ramps
-from cubelake.model.pieces import COUNT, ROW, STRIDE, VOLUME, picked, rows_of
+from cubelake.model.slices import COUNT, ROW, STRIDE, VOLUME, picked, rows_of
 from cubelake.node.shards.file import Shard
 from cubelake.node.shards.reading import Steps, fetching
 from cubelake.reductions.blocks import Blocks, Split, Summed
 from cubelake.sealed.write.planning import HIGHS, LARGE_MISSING, LOWS, MISSING, SUMS
 
 
-def sealed_sums(shards: Mapping[int, Shard], pieces: Ints, split: Split) -> Steps[Summed]:
-    """Of those fields whose sums are stored, exact and readable. `pieces` are in row order."""
+def sealed_sums(shards: Mapping[int, Shard], slices: Ints, split: Split) -> Steps[Summed]:
+    """Of those fields whose sums are stored, exact and readable. `slices` are in row order."""
     forms = {stripe: shard.sealed for stripe, shard in shards.items()}
-    rows, facts = _facts(forms, pieces)
+    rows, facts = _facts(forms, slices)
     exact = blocks.are_exact(facts, facts["greatest"].astype(np.int64), facts["bits"] == 0)
     rows, facts = rows[exact], facts[exact]
     planes_read, read_bytes = np.ones(len(rows), bool), 0
@@ -26,7 +26,7 @@ def sealed_sums(shards: Mapping[int, Shard], pieces: Ints, split: Split) -> Step
         nonlocal read_bytes
         if not (len(rows) and some.size):
             return np.zeros((len(rows), len(split.inner)))
-        task = sealed.values(forms, picked(pieces, rows), some.ranges, plane)
+        task = sealed.values(forms, picked(slices, rows), some.ranges, plane)
         served = yield from fetching(task, shards)
         integers, had = np.zeros((len(rows), some.size)), np.zeros(len(rows), bool)
         for part in served.parts:
@@ -46,9 +46,9 @@ def sealed_sums(shards: Mapping[int, Shard], pieces: Ints, split: Split) -> Step
     return Summed(*found, blocks.units_of(facts), facts["reference"], read_bytes)
 
 
-def _facts(forms: Mapping[int, sealed.Sealed], pieces: Ints) -> tuple[Ints, sheets.Records]:
+def _facts(forms: Mapping[int, sealed.Sealed], slices: Ints) -> tuple[Ints, sheets.Records]:
     """The rows that have sums, ascending, and how their fields are packed."""
-    parts = sheets.locate(forms, pieces, SUMS)
+    parts = sheets.locate(forms, slices, SUMS)
     parts = parts[parts[:, sheets.FATE] == sheets.WAITING]
     parts = parts[parts[:, ROW].argsort()]
     counts = parts[:, COUNT]

@@ -13,7 +13,7 @@ import numpy as np
 from cubelake.errors import BadRequest, StorageFull, Unavailable
 from cubelake.model.arrays import Ints
 from cubelake.node.calls import digest_volumes
-from cubelake.node.copies.volume import Volume, address_keys, volume_files
+from cubelake.node.copies.volume import VolumeCopy, address_keys, volume_files
 from cubelake.node.shards.file import Shard
 from cubelake.node.storage.files import lock_folder, sync_folder
 from cubelake.node.storage.recent import Recent, announce
@@ -77,8 +77,8 @@ class Disk:
         self.damage: dict[int, set[int]] = {}  # address keys by volume
         self.finished: set[int] = set()  # volumes that a late writer must not add to
         self.whole: set[int] = set()  # closed volumes in which a Fill left nothing lacking
-        self._open: weakref.WeakValueDictionary[int, Volume] = weakref.WeakValueDictionary()
-        self._recent: Recent[int, Volume] = Recent()
+        self._open: weakref.WeakValueDictionary[int, VolumeCopy] = weakref.WeakValueDictionary()
+        self._recent: Recent[int, VolumeCopy] = Recent()
         self._lock = runtime().lock()
 
     def upgrade(self, newer: int) -> None:
@@ -114,7 +114,7 @@ class Disk:
         """Bytes that fields may still take."""
         return max(0, self.spare())
 
-    def volume(self, number: int) -> Volume | None:
+    def volume(self, number: int) -> VolumeCopy | None:
         with self._lock:
             is_copy = number in self._sizes and number not in self._stripes
             return self._load(number) if is_copy else None
@@ -171,7 +171,7 @@ class Disk:
         self.recount(volume)
         self.counters["written_bytes"] += len(records)
 
-    def recount(self, volume: Volume) -> None:
+    def recount(self, volume: VolumeCopy) -> None:
         with self._lock:
             if volume.number in self._sizes:
                 size = volume.stored_bytes()
@@ -214,7 +214,7 @@ class Disk:
             last_reference = self._recent.pop(number), self._open_shards.pop(number)
         del last_reference  # Closing frees the blocks, which is too slow to do under the lock.
 
-    def report_damage(self, volume: Volume, entries: Ints) -> None:
+    def report_damage(self, volume: VolumeCopy, entries: Ints) -> None:
         """Those that were released or replaced since they were looked up are no damage."""
         current = np.isin(entries[:, OFFSET], volume.entries()[:, OFFSET])
         if current.any():
@@ -223,20 +223,20 @@ class Disk:
             keys = address_keys(entries[current]).tolist()
             self.damage.setdefault(volume.number, set()).update(keys)
 
-    def _load(self, number: int) -> Volume:
+    def _load(self, number: int) -> VolumeCopy:
         if volume := self._recent.use(number):
             return volume
         volume = self._open.get(number)
         if volume is None:
             files = volume_files(self.folder, number)
             vanished = number in self._sizes and not all(path.exists() for path in files)
-            volume = self._open[number] = Volume(self.folder, number)
+            volume = self._open[number] = VolumeCopy(self.folder, number)
             if vanished or not volume.table_is_whole:
                 self.damage.setdefault(number, set())
         self._keep_open(volume)
         return volume
 
-    def _keep_open(self, volume: Volume) -> None:
+    def _keep_open(self, volume: VolumeCopy) -> None:
         """Its table takes about as much memory as disk."""
         with contextlib.suppress(OSError):
             size = volume_files(self.folder, volume.number)[1].stat().st_size

@@ -7,7 +7,7 @@ from cubelake.node.storage.files import sync_folder
 from cubelake.runtime import runtime
 
 
-class Label:
+class DiskLabel:
     """`site.SITE` is written at the first start, and `disk.LAKE.SERIAL` once a gateway accepts it.
 
     Until then the serial lasts only as long as the process, and the lake is empty.

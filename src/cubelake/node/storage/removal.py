@@ -18,11 +18,11 @@ import numpy as np
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
 from cubelake.model.arrays import Ints
-from cubelake.model.pieces import VOLUME, table_of
+from cubelake.model.slices import VOLUME, table_of
 from cubelake.node import table
 from cubelake.node.calls import Delete, KeptAside, Release
 from cubelake.node.copies.repairing import batches
-from cubelake.node.copies.volume import Volume, address_keys
+from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.storage.disk import Disk, shard_file
 from cubelake.node.storage.files import sync_folder
 from cubelake.node.table import DIGEST, LENGTH
@@ -55,7 +55,7 @@ def list_aside(root: Path) -> dict[Path, KeptAside]:
     return found
 
 
-def sound_fields(volume: Volume, entries: Ints) -> Iterator[tuple[Ints, list[memoryview]]]:
+def sound_fields(volume: VolumeCopy, entries: Ints) -> Iterator[tuple[Ints, list[memoryview]]]:
     """In batches: the entries that pass their checksums, and their records."""
     for batch in batches(entries):
         records = [volume.read_record(entry) for entry in batch]
@@ -98,7 +98,7 @@ class Remover:
         volume = self._disk.volume(call.volume)
         if volume is None:
             return
-        named = volume.look_up(table_of(call.pieces))
+        named = volume.look_up(table_of(call.slices))
         # Where a row of the table is lost, bytes that seem unused may be a live field's.
         table_is_sound = call.volume not in self._disk.damage
         if call.others:
@@ -115,11 +115,11 @@ class Remover:
     @_unavailable_on_failure()
     def delete(self, number: int, call: Delete) -> bool:
         """False if the clean-up has stopped, and the volume stays."""
-        volume, pieces = self._disk.volume(number), table_of(call.expired)
+        volume, slices = self._disk.volume(number), table_of(call.expired)
         if self._disk.has_shard(number) and call.reason not in AT_ONCE:
             return self._move_aside(number, call.reason)
         if volume is not None:
-            expired = volume.look_up(pieces[pieces[:, VOLUME] == number])
+            expired = volume.look_up(slices[slices[:, VOLUME] == number])
             if call.reason not in AT_ONCE or len(_without(volume.entries(), expired)):
                 if len(expired):
                     volume.release(expired, unused_too=False)
@@ -151,7 +151,7 @@ class Remover:
                     self._disk.attach_shard(kept.volume, shard, set())
                     sync_folder(self._disk.folder)
                 elif not self._disk.attach(kept.volume, folder):
-                    self._merge(Volume(folder, kept.volume))
+                    self._merge(VolumeCopy(folder, kept.volume))
                 log.warning("volume %d: brought back what was kept in %s", kept.volume, folder)
                 self._free(folder)
 
@@ -171,7 +171,7 @@ class Remover:
                 self._disk.detach(number, lambda path: _move(path, folder))
         return True
 
-    def _copy_aside(self, volume: Volume, entries: Ints) -> bool:
+    def _copy_aside(self, volume: VolumeCopy, entries: Ints) -> bool:
         """Without room for the copy, they stay where they are until their volume goes."""
         with self._lock:
             fits = table.sizes(entries).sum() < self._disk.spare()
@@ -179,7 +179,7 @@ class Remover:
                 return False
             with self._new_folder(volume.number, "unnamed") as folder:
                 try:
-                    copy = Volume(folder, volume.number)
+                    copy = VolumeCopy(folder, volume.number)
                     for sound, records in sound_fields(volume, entries):
                         copy.append(sound, memoryview(b"".join(records)))
                 except OSError:
@@ -215,7 +215,7 @@ class Remover:
         log.warning("volume %d: %d bytes (%s) are kept in %s", number, kept.bytes, reason, folder)
         sync_folder(folder)
 
-    def _merge(self, kept: Volume) -> None:
+    def _merge(self, kept: VolumeCopy) -> None:
         volume = self._disk.volume(kept.number)
         entries, present = kept.entries(), volume.entries() if volume else kept.entries()[:0]
         _, mine, theirs = np.intersect1d(

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from cubelake.errors import Missing
-from cubelake.model.arrays import Ints, run_starts
+from cubelake.model.arrays import Ints, stride_starts
 from cubelake.model.moments import TIME_AXES
 from cubelake.query.limits import MAX_VALUES
 from cubelake.query.parse.spelling import axis_text
@@ -19,7 +19,7 @@ _LONGEST_LIST = MAX_VALUES // 2  # values, so that an entry is never too long to
 _SHORTEST_RANGE = 3
 
 
-class Box(NamedTuple):
+class TimeBox(NamedTuple):
     """A cross product on the time axes."""
 
     key: dict[str, str]
@@ -29,7 +29,7 @@ class Box(NamedTuple):
         return None if self.moments is None else self.moments * variables
 
 
-def boxes(columns: dict[str, Ints]) -> list[Box]:
+def boxes(columns: dict[str, Ints]) -> list[TimeBox]:
     """Cover distinct points, given as a column for each axis and sorted by them in turn."""
     return [box for product in _products(columns) for box in spell_product(product)]
 
@@ -54,13 +54,13 @@ def _products(columns: dict[str, Ints]) -> Iterator[dict[str, Ints]]:
             yield product | {cut: np.array(shared)}
 
 
-def spell_product(product: dict[str, Ints]) -> list[Box]:
-    spelled = [Box({}, 1)]
+def spell_product(product: dict[str, Ints]) -> list[TimeBox]:
+    spelled = [TimeBox({}, 1)]
     for name in TIME_AXES:
         if name in product:
             lists = list(_spell_lists(name, product[name]))
             spelled = [
-                Box(box.key | {name: text}, (box.moments or 0) * count)
+                TimeBox(box.key | {name: text}, (box.moments or 0) * count)
                 for box in spelled
                 for text, count in lists
             ]
@@ -68,7 +68,7 @@ def spell_product(product: dict[str, Ints]) -> list[Box]:
 
 
 def _spell_lists(axis: str, values: Ints) -> Iterator[tuple[str, int]]:
-    starts = run_starts(values)
+    starts = stride_starts(values)
     counts = np.diff(starts, append=len(values))
     words = np.cumsum(np.where(counts < _SHORTEST_RANGE, counts, 5))
     cuts = starts[np.flatnonzero(np.diff(words // _LONGEST_LIST)) + 1]
@@ -78,7 +78,7 @@ def _spell_lists(axis: str, values: Ints) -> Iterator[tuple[str, int]]:
 
 def _spell_list(axis: str, values: Ints) -> str:
     """Ascending values. Ranges always have `by`, so that their meaning rests on no cadence."""
-    starts = run_starts(values)
+    starts = stride_starts(values)
     counts = np.diff(starts, append=len(values))
     ranged = counts >= _SHORTEST_RANGE
     firsts = starts[ranged]

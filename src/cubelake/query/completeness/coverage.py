@@ -15,13 +15,13 @@ from cubelake.model.arrays import Flags, Ints
 from cubelake.model.dating import Dating
 from cubelake.model.moments import Moments
 from cubelake.query.completeness.changes import due_steps, in_a_pause, leads_so_far
-from cubelake.query.completeness.compact import Box, boxes, spell_product
-from cubelake.query.completeness.excuses import Cells, excused
+from cubelake.query.completeness.compact import TimeBox, boxes, spell_product
+from cubelake.query.completeness.excuses import DueTimes, excused
 from cubelake.query.completeness.history import History
 from cubelake.query.completeness.schedule import Expected
 from cubelake.query.completeness.valid_times import ValidTimes
 from cubelake.query.limits import MAX_MOMENTS, check_limit
-from cubelake.query.match.candidates import Holding
+from cubelake.query.match.candidates import VariableStock
 from cubelake.query.match.table import Stock
 from cubelake.query.match.timelines import Timelines, among
 from cubelake.query.parse.spelling import DAY, shorten
@@ -43,8 +43,8 @@ _STOCK = itemgetter(*range(len(Stock._fields)))
 @dataclass(slots=True)
 class Coverage:
     delivers: bool
-    lacking: list[Box] = field(default_factory=list)  # neither delivered nor expired
-    expired: list[Box] = field(default_factory=list)
+    lacking: list[TimeBox] = field(default_factory=list)  # neither delivered nor expired
+    expired: list[TimeBox] = field(default_factory=list)
     spelled: bool = True  # nothing stored elsewhere could have added to the times due
 
 
@@ -61,7 +61,7 @@ class Coverages:
         self,
         axes: tuple[str, ...],
         dating: Dating,
-        holdings: list[Holding],
+        holdings: list[VariableStock],
         siblings: tuple[bytes, ...],
         others: tuple[bytes, ...],
     ) -> Coverage:
@@ -88,7 +88,9 @@ def _cover_window(asked: dict[str, Axis], window: Window, history: History) -> C
     coverage.spelled = valid.spelled
     if instants := valid.lacking_instants():
         given = {name: axis.text(name) for name, axis in asked.items() if not axis.every}
-        coverage.lacking.append(Box(given | {"valid": "/".join(map(time_text, instants))}, None))
+        coverage.lacking.append(
+            TimeBox(given | {"valid": "/".join(map(time_text, instants))}, None)
+        )
     return coverage
 
 
@@ -115,7 +117,7 @@ def _cover(asked: dict[str, Axis], history: History, valid: ValidTimes | None = 
     if coverage.lacking and (unfixed := {name: ALL for name in dimensions if name not in due}):
         if "date" in unfixed and "month" in asked:
             unfixed["month"] = asked["month"].text("month")
-        coverage.lacking = [Box(box.key | unfixed, None) for box in coverage.lacking]
+        coverage.lacking = [TimeBox(box.key | unfixed, None) for box in coverage.lacking]
     if len(further):
         coverage.lacking += _spell({name: column(name, further) for name in dimensions}, history)
     return coverage
@@ -137,7 +139,7 @@ def _lacking(
     if valid and lacking.any():
         valid.excuse_not_asked(lacking.reshape(shape), due)
     if due and len(places := np.flatnonzero(lacking)):
-        cells = Cells(_columns(due, lacking), asked, len(places))
+        cells = DueTimes(_columns(due, lacking), asked, len(places))
         lacking[places[excused(cells, history, expected)]] = False
     return lacking
 
@@ -208,7 +210,7 @@ def _due(name: str, asked: dict[str, Axis], history: History, coverage: Coverage
     if axis is None or axis.every:
         coverage.spelled = False
         return None if axis else _only_value(name, history)
-    values = axis.listed if axis.runs else None
+    values = axis.listed if axis.progressions else None
     if axis.spans:
         pieces = [
             due_steps(history, *span)
@@ -278,7 +280,7 @@ def _locate(due: dict[str, Ints], moments: Moments) -> tuple[Ints, Flags | None]
     return places, None if inside.all() else inside
 
 
-def _spell(columns: dict[str, Ints], history: History) -> list[Box]:
+def _spell(columns: dict[str, Ints], history: History) -> list[TimeBox]:
     days = columns.get("date")
     if days is not None and "year" in history.axes and (first_days(months_of(days)) == days).all():
         rest = {name: values for name, values in columns.items() if name != "date"}

@@ -11,7 +11,7 @@ from cubelake.query.match.timelines import among
 from cubelake.query.selection import Axis, first_days
 
 
-class Cells:
+class DueTimes:
     """Some points of the cross product of the times due. A dimension under `all` is left out."""
 
     def __init__(self, columns: dict[str, Ints], asked: dict[str, Axis], count: int) -> None:
@@ -36,7 +36,7 @@ class Cells:
         return found
 
 
-def excused(cells: Cells, history: History, expected: Expected | None) -> Flags:
+def excused(cells: DueTimes, history: History, expected: Expected | None) -> Flags:
     if cells.days is None:
         return _unscheduled_times(cells, expected)
     days, moments = cells.days, cells.moments(cells.days)
@@ -61,7 +61,7 @@ def excused(cells: Cells, history: History, expected: Expected | None) -> Flags:
     return found | (gives_steps & guessed_step & in_run & ~among(moments, own))
 
 
-def _unscheduled_times(cells: Cells, expected: Expected | None) -> Flags:
+def _unscheduled_times(cells: DueTimes, expected: Expected | None) -> Flags:
     """Under `date=all`, times of day and steps that no declared run has."""
     moments = cells.moments(np.zeros(1, np.int64))
     found = np.zeros(len(moments), bool)

@@ -10,14 +10,14 @@ from cubelake.errors import Missing
 from cubelake.model.arrays import Flags
 from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import Moments
-from cubelake.model.pieces import rows_of
-from cubelake.protocol.answer import Omission, Series, Share
+from cubelake.model.slices import rows_of
+from cubelake.protocol.answer import Omission, SeriesRows, SiteResult
 from cubelake.query.completeness.compact import boxes, merge_missing
 from cubelake.query.completeness.verdict import Verdict
 from cubelake.query.selection import column
 
 LOST, UNREACHABLE = "lost", "unreachable"
-Place = tuple[str, int]  # a site, and a series of its Share
+Place = tuple[str, int]  # a site, and a series of its SiteResult
 
 
 class Gap(msgspec.Struct, array_like=True):
@@ -28,22 +28,26 @@ class Gap(msgspec.Struct, array_like=True):
     reason: str  # lost, uncovered, or unreachable if a node that may hold them did not answer
 
 
-def with_gaps(verdict: Verdict, shares: list[Share], gaps: dict[str, list[Gap]]) -> Verdict:
+def with_gaps(
+    verdict: Verdict, site_results: list[SiteResult], gaps: dict[str, list[Gap]]
+) -> Verdict:
     """`gaps` are by site. Another site's copy of a key takes a gap's place."""
     if not any(gaps.values()):
         return verdict
-    by_site = {share.site: share for share in shares}
+    by_site = {site_result.site: site_result for site_result in site_results}
     unread: dict[Place, dict[str, Flags]] = defaultdict(dict)
-    for share in shares:
-        found = list(_by_series(share, gaps.get(share.site, [])))
-        for number, reason, rows in [*found, *_rest_of_steps(share, found)]:
-            unread[share.site, number][reason] = rows
+    for site_result in site_results:
+        found = list(_by_series(site_result, gaps.get(site_result.site, [])))
+        for number, reason, rows in [*found, *_rest_of_steps(site_result, found)]:
+            unread[site_result.site, number][reason] = rows
     omitted: dict[Place, Flags] = {}
 
     def omitted_at(place: Place) -> Flags:
         if place not in omitted:
-            share = by_site[place[0]]
-            omitted[place] = np.zeros(len(_moments(share, share.series[place[1]])), bool)
+            site_result = by_site[place[0]]
+            omitted[place] = np.zeros(
+                len(_moments(site_result, site_result.series[place[1]])), bool
+            )
         return omitted[place]
 
     def unread_at(place: Place) -> Flags:
@@ -72,49 +76,51 @@ def with_gaps(verdict: Verdict, shares: list[Share], gaps: dict[str, list[Gap]])
     return Verdict(verdict.missing + merge_missing(missing), omissions, [], verdict.hints)
 
 
-def _by_series(share: Share, gaps: list[Gap]) -> Iterator[tuple[int, str, Flags]]:
+def _by_series(site_result: SiteResult, gaps: list[Gap]) -> Iterator[tuple[int, str, Flags]]:
     """Each series that has a gap, the reason, and which of its rows."""
     spans: dict[tuple[str, str], list[bytes]] = defaultdict(list)
     for gap in gaps:
         spans[gap.grid, gap.reason].append(gap.spans)
     for (grid, reason), own in spans.items():
-        unread = np.zeros(share.rows[grid], bool)
+        unread = np.zeros(site_result.rows[grid], bool)
         unread[rows_of(b"".join(own))] = True
-        for number, series in enumerate(share.series):
+        for number, series in enumerate(site_result.series):
             if series.variable.key["gridspec"] == grid:
-                rows = unread[series.row :][: len(_moments(share, series))]
+                rows = unread[series.row :][: len(_moments(site_result, series))]
                 if rows.any():
                     yield number, reason, rows
 
 
 def _rest_of_steps(
-    share: Share, found: list[tuple[int, str, Flags]]
+    site_result: SiteResult, found: list[tuple[int, str, Flags]]
 ) -> Iterator[tuple[int, str, Flags]]:
     """A step is seen whole or not at all, so one unreachable field takes its step with it."""
     steps: dict[str, list[np.ndarray]] = defaultdict(list)
     for number, reason, rows in found:
         if reason == UNREACHABLE:
-            steps[share.series[number].stream].append(_pairs(share, share.series[number])[rows])
-    for number, series in enumerate(share.series):
+            steps[site_result.series[number].stream].append(
+                _pairs(site_result, site_result.series[number])[rows]
+            )
+    for number, series in enumerate(site_result.series):
         if series.stream in steps:
-            rows = np.isin(_pairs(share, series), np.concatenate(steps[series.stream]))
+            rows = np.isin(_pairs(site_result, series), np.concatenate(steps[series.stream]))
             yield number, UNREACHABLE, rows
 
 
-def _pairs(share: Share, series: Series) -> np.ndarray:
-    moments = _moments(share, series)
+def _pairs(site_result: SiteResult, series: SeriesRows) -> np.ndarray:
+    moments = _moments(site_result, series)
     return moments.base + 1j * moments.lead  # exact, and something that numpy can sort
 
 
-def _moments(share: Share, series: Series) -> Moments:
-    return Moments.unpack(share.timelines[series.timeline])
+def _moments(site_result: SiteResult, series: SeriesRows) -> Moments:
+    return Moments.unpack(site_result.timelines[series.timeline])
 
 
-def _spell(share: Share, number: int, rows: Flags, reason: str) -> list[Missing]:
+def _spell(site_result: SiteResult, number: int, rows: Flags, reason: str) -> list[Missing]:
     if not rows.any():
         return []
-    series = share.series[number]
-    moments = _moments(share, series)[rows]
+    series = site_result.series[number]
+    moments = _moments(site_result, series)[rows]
     key = {name: value for name, value in series.variable.key.items() if name not in SOFT_KEYS}
     times = boxes({axis: column(axis, moments) for axis in series.variable.axes})
-    return [Missing(key | box.key, reason, box.moments, share.site) for box in times]
+    return [Missing(key | box.key, reason, box.moments, site_result.site) for box in times]

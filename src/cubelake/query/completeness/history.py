@@ -6,7 +6,7 @@ from functools import cached_property
 from cubelake.model.dating import Dating
 from cubelake.model.moments import DAY, Moments
 from cubelake.query.completeness.cadence import Cadence
-from cubelake.query.completeness.schedule import Expected, Stored
+from cubelake.query.completeness.schedule import Expected, Undeclared
 from cubelake.query.match.table import Stock
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.selection import distinct
@@ -65,5 +65,5 @@ class History:
         """By its schedule, on the days from `low` to `high`."""
         cadence = self.cadence
         times = cadence.times if len(cadence.times) == 1 else distinct(self.stored.base % DAY)
-        stored = Stored(cadence.first, times, cadence.leads, distinct(self.stored.base))
+        stored = Undeclared(cadence.first, times, cadence.leads, distinct(self.stored.base))
         return cadence.schedule.expected(low, high, stored)

@@ -7,28 +7,28 @@ from msgspec.structs import replace
 
 from cubelake.errors import Missing
 from cubelake.model.moments import Moments
-from cubelake.protocol.answer import Share
+from cubelake.protocol.answer import SiteResult
 
 MOST_NOTES = 8  # beyond which fields are grouped by their reason alone
 
 
 class Gone(msgspec.Struct, array_like=True):
-    """The part of a share's `expired` timelines that has one reason."""
+    """The part of a result's `expired` timelines that has one reason."""
 
     reason: str
     note: str
-    series: dict[int, bytes]  # packed moments, by place in the share
+    series: dict[int, bytes]  # packed moments, by place in the result
 
 
 def with_reasons(
     missing: list[Missing],
-    shares: list[Share],
+    site_results: list[SiteResult],
     gone: Mapping[str, list[Gone]],
-    judge: Callable[[list[Share]], list[Missing]],
+    judge: Callable[[list[SiteResult]], list[Missing]],
 ) -> list[Missing]:
     """`gone` is by site, and empty for one at which all have expired.
 
-    The shares are judged again for each reason, as if nothing else had gone.
+    The results are judged again for each reason, as if nothing else had gone.
     """
     expired = [entry for entry in missing if entry.reason == "expired"]
     kinds = sorted({(one.reason, one.note) for own in gone.values() for one in own})
@@ -38,19 +38,22 @@ def with_reasons(
         kinds = sorted({(reason, "") for reason, _ in kinds})
     named = []
     for reason, note in dict.fromkeys([*kinds, ("expired", "")]):
-        own = [_only(share, gone.get(share.site, []), reason, note) for share in shares]
+        own = [
+            _only(site_result, gone.get(site_result.site, []), reason, note)
+            for site_result in site_results
+        ]
         found = (entry for entry in judge(own) if entry.reason == "expired")
         named += [replace(entry, reason=reason, note=note or None) for entry in found]
     return [*(named or expired), *(entry for entry in missing if entry.reason != "expired")]
 
 
-def _only(share: Share, gone: list[Gone], reason: str, note: str) -> Share:
+def _only(site_result: SiteResult, gone: list[Gone], reason: str, note: str) -> SiteResult:
     if not gone and reason == "expired":
-        return share
+        return site_result
     kept = [one for one in gone if one.reason == reason and note in ("", one.note)]
-    places = {packed: place for place, packed in enumerate(share.timelines)}
-    timelines, series = list(share.timelines), []
-    for place, each in enumerate(share.series):
+    places = {packed: place for place, packed in enumerate(site_result.timelines)}
+    timelines, series = list(site_result.timelines), []
+    for place, each in enumerate(site_result.series):
         parts = [one.series[place] for one in kept if place in one.series]
         packed = b"".join(parts)
         if len(parts) > 1:
@@ -58,4 +61,4 @@ def _only(share: Share, gone: list[Gone], reason: str, note: str) -> Share:
         if places.setdefault(packed, len(timelines)) == len(timelines):
             timelines.append(packed)
         series.append(replace(each, expired=places[packed]))
-    return replace(share, series=series, timelines=timelines)
+    return replace(site_result, series=series, timelines=timelines)

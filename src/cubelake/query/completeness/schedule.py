@@ -31,9 +31,11 @@ class Output(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
 
     @property
     def gives_bases(self) -> bool:
-        return bool(self.time or self.seconds or self.months or (self.date and self.date.runs))
+        return bool(
+            self.time or self.seconds or self.months or (self.date and self.date.progressions)
+        )
 
-    def bases(self, low: int, high: int, stored: "Stored") -> Ints:
+    def bases(self, low: int, high: int, stored: "Undeclared") -> Ints:
         """On the days from `low` to `high`."""
         low, high = max(low, self.days[0]), min(high, self.days[1])
         if not self.gives_bases:
@@ -48,7 +50,7 @@ class Output(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         wanted = (low <= days) & (days <= high)
         return bases[wanted & self.date.contains(days) if self.date else wanted]
 
-    def _lattice(self, low: int, high: int, stored: "Stored") -> Ints:
+    def _lattice(self, low: int, high: int, stored: "Undeclared") -> Ints:
         day = self.days[0] if self.date else stored.first // DAY
         anchor = day * DAY + (self.time.bounds[0] if self.time else stored.first % DAY)
         if self.months:
@@ -62,7 +64,7 @@ class Output(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         return np.arange(max(start, anchor) if self.date else start, (high + 1) * DAY, self.seconds)
 
 
-class Stored(NamedTuple):
+class Undeclared(NamedTuple):
     """What stands in for the parts that a declaration leaves out."""
 
     first: int
@@ -113,7 +115,7 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True):
         near = [each for each in outputs if each.days[0] <= high and low <= each.days[1]]
         return [value for each in near for value in dict(each.values).get(name, ())]
 
-    def expected(self, low: int, high: int, stored: Stored) -> Expected:
+    def expected(self, low: int, high: int, stored: Undeclared) -> Expected:
         """On the days from `low` to `high`."""
         owner = np.full(max(high - low + 1, 0), -1)
         for number, declaration in enumerate(self.declarations):

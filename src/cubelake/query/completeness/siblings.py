@@ -16,12 +16,12 @@ from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.protocol.api import Sighting
 from cubelake.query.completeness.cadence import NEARBY
 from cubelake.query.completeness.changes import FIRST_REPEATS
-from cubelake.query.match.candidates import Sorting
-from cubelake.query.match.table import Column, Table, combine, encode, like_groups
+from cubelake.query.match.candidates import RowCodes
+from cubelake.query.match.table import Column, SeriesTable, combine, encode, like_groups
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.parse.spelling import DAY
 from cubelake.query.request import Request
-from cubelake.query.selection import Values
+from cubelake.query.selection import KeyValues
 
 MEMBER_KEYS, LEVEL_KEY = ("number", "realization"), "levelist"
 SIBLING_KEYS = (*MEMBER_KEYS, LEVEL_KEY)
@@ -35,7 +35,7 @@ _NEVER = 2**62
 class Siblings:
     """Each array has a value for each row of the table."""
 
-    def __init__(self, request: Request, sorting: Sorting, timelines: Timelines) -> None:
+    def __init__(self, request: Request, sorting: RowCodes, timelines: Timelines) -> None:
         self._sorting, self._timelines, table = sorting, timelines, sorting.table
         lines = encode(stock.timeline for stock in table.stocks.values)
         self._lines = Column(lines.codes[table.stocks.codes], lines.values)
@@ -107,7 +107,7 @@ def inferred_keys(request: Request) -> list[str]:
     return [name for name, values in asked if values and (values.every or values.spans)]
 
 
-def holes(request: Request, table: Table, timelines: Timelines) -> list[Sighting]:
+def holes(request: Request, table: SeriesTable, timelines: Timelines) -> list[Sighting]:
     """Variables that nothing stores, though their siblings or a schedule call for them."""
     if not set(inferred_keys(request)).intersection(table.names):
         return []
@@ -130,7 +130,7 @@ def holes(request: Request, table: Table, timelines: Timelines) -> list[Sighting
 
 
 def _holes_in(
-    request: Request, table: Table, rows: Ints, names: list[str], timelines: Timelines
+    request: Request, table: SeriesTable, rows: Ints, names: list[str], timelines: Timelines
 ) -> Iterator[Sighting]:
     codes, stocks = table.stocks
     cadences = {at: timelines.cadence((stocks[at].cadence,)) for at in set(codes[rows].tolist())}
@@ -162,7 +162,7 @@ def with_siblings(request: Request) -> Request | None:
     others = [name for name in listed if (name == LEVEL_KEY) != (LEVEL_KEY in inferred)]
     if not (inferred and others):
         return None
-    return replace(request, keys=request.keys | dict.fromkeys(others, Values()))
+    return replace(request, keys=request.keys | dict.fromkeys(others, KeyValues()))
 
 
 def holes_beside(
@@ -186,7 +186,7 @@ def holes_beside(
     ]
 
 
-def _families(table: Table, but: tuple[str, ...]) -> Ints:
+def _families(table: SeriesTable, but: tuple[str, ...]) -> Ints:
     axes = encode(axes for _, axes in table.shapes.values).codes[table.shapes.codes]
     return table.alike((name for name in table.names if name not in (*but, *SOFT_KEYS)), axes)
 

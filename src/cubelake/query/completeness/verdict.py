@@ -16,13 +16,13 @@ from cubelake.errors import Missing
 from cubelake.model.arrays import Ints
 from cubelake.model.dating import DATING_KEYS, RUN_KEYS, dating_of
 from cubelake.model.field import SOFT_KEYS
-from cubelake.protocol.answer import Omission, Share
+from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import Sighting
 from cubelake.query.completeness.compact import key_products, merge_missing
 from cubelake.query.completeness.coverage import Coverages
 from cubelake.query.completeness.siblings import Siblings, holes
 from cubelake.query.joins import as_joined, unjoined
-from cubelake.query.match.candidates import Candidate, Sorting, Terms
+from cubelake.query.match.candidates import Candidate, RowCodes, Terms
 from cubelake.query.match.choice import (
     choose,
     delivers,
@@ -34,10 +34,10 @@ from cubelake.query.match.choice import (
 )
 from cubelake.query.match.explain import INFERRED, ambiguity, check_keys_known, near_misses
 from cubelake.query.match.rows import RowLedger, Twin
-from cubelake.query.match.table import Table
+from cubelake.query.match.table import SeriesTable
 from cubelake.query.match.timelines import Timelines
-from cubelake.query.request import Part, Request
-from cubelake.query.selection import ALL, Axis, Values
+from cubelake.query.request import Request, StepPart
+from cubelake.query.selection import ALL, Axis, KeyValues
 
 
 @dataclass(slots=True)
@@ -50,7 +50,7 @@ class Verdict:
 
 def judge(
     request: Request,
-    shares: list[Share],
+    site_results: list[SiteResult],
     unreachable: Mapping[str, list[Sighting]],
     *,
     listing: bool = False,
@@ -60,16 +60,18 @@ def judge(
     With `listing`, left-out keys mean `all`, and only a silent site makes anything missing.
     """
     if not unreachable:
-        check_keys_known(request, shares)
+        check_keys_known(request, site_results)
     asked, (request, sighted) = request, as_joined(request, {} if listing else unreachable)
     timelines = Timelines()
-    lacking = [] if listing else [hole for share in shares for hole in share.holes]
-    table = Table(shares, sighted, lacking)
+    lacking = (
+        [] if listing else [hole for site_result in site_results for hole in site_result.holes]
+    )
+    table = SeriesTable(site_results, sighted, lacking)
     if not listing and (more := holes(request, table, timelines)):
-        table = Table(shares, sighted, lacking + more)
-    sorting, ledger = Sorting(request, table), RowLedger(table, timelines)
+        table = SeriesTable(site_results, sighted, lacking + more)
+    sorting, ledger = RowCodes(request, table), RowLedger(table, timelines)
     siblings = Siblings(request, sorting, timelines)
-    missing, inferred = [] if listing else unjoined(asked, shares, sorted(unreachable)), False
+    missing, inferred = [] if listing else unjoined(asked, site_results, sorted(unreachable)), False
     for part in request.parts:
         hearing = _Hearing(request, part, sorting, siblings, sorted(unreachable), timelines, ledger)
         if listing:
@@ -82,7 +84,7 @@ def judge(
             # A silent site may have begun any stream since it was last heard.
             missing += [Missing(asked.selector(part), "unreachable", None, s) for s in unreachable]
     absent = any(entry.reason == "absent" for entry in missing)
-    hints = near_misses(asked, shares) + [INFERRED] * inferred if absent else []
+    hints = near_misses(asked, site_results) + [INFERRED] * inferred if absent else []
     return Verdict(merge_missing(missing), ledger.omissions(), ledger.twins, hints)
 
 
@@ -92,8 +94,8 @@ class _Hearing:
     def __init__(
         self,
         request: Request,
-        part: Part,
-        sorting: Sorting,
+        part: StepPart,
+        sorting: RowCodes,
         siblings: Siblings,
         silent: list[str],
         timelines: Timelines,
@@ -142,7 +144,7 @@ class _Hearing:
 
     def _rivals(self, case: Ints) -> list[Candidate]:
         rivals = self.sorting.rivals(case[0])
-        for rival in rivals if self.part != Part() else ():
+        for rival in rivals if self.part != StepPart() else ():
             rival.holdings = [narrow(own, self.part, self.timelines) for own in rival.holdings]
         return rivals
 
@@ -230,7 +232,7 @@ class _Hearing:
     def _moments_asked(self) -> int | None:
         """How many fields a combination stands for, if the request alone says so."""
         axes = self.axes
-        asked: list[Axis | Values] = [*axes.values(), *self.request.keys.values()]
+        asked: list[Axis | KeyValues] = [*axes.values(), *self.request.keys.values()]
         unfixed = self.request.valid or any(values.every or values.spans for values in asked)
         if unfixed or axes.keys() & {"date", "year", "month"} not in ({"date"}, {"year", "month"}):
             return None

@@ -14,14 +14,14 @@ import numpy as np
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.protocol.answer import Context
-from cubelake.query.match.table import Column, Table, combine, encode, first_rows, like_groups
+from cubelake.query.match.table import Column, SeriesTable, combine, encode, first_rows, like_groups
 from cubelake.query.parse.spelling import canonical_key, fold
 from cubelake.query.request import Request
 
 Terms = tuple[str, ...]
 
 
-class Holding(NamedTuple):
+class VariableStock(NamedTuple):
     """A Stock of one variable."""
 
     site: str
@@ -37,7 +37,7 @@ class Holding(NamedTuple):
     rows: Ints | None = None  # of the series, when `timeline` is only part of it
 
 
-class Layout(NamedTuple):
+class KeyPattern(NamedTuple):
     """How variables that have one set of key names and axes stand to the request."""
 
     fits: bool
@@ -51,15 +51,15 @@ class Candidate:
     """Variables that differ at most in soft keys, and so make one series."""
 
     variable: Variable
-    layout: Layout
+    layout: KeyPattern
     place: int  # of its first holding
-    holdings: list[Holding] = field(default_factory=list)
+    holdings: list[VariableStock] = field(default_factory=list)
 
 
-class Sorting:
+class RowCodes:
     """Each array has a code for each row of the table."""
 
-    def __init__(self, request: Request, table: Table) -> None:
+    def __init__(self, request: Request, table: SeriesTable) -> None:
         self.table = table
         # `timespan` is each Part's business.
         self.asked = {k: v for k, v in request.keys.items() if not v.every and k != "timespan"}
@@ -101,7 +101,7 @@ class Sorting:
             if code not in found:
                 found[code] = Candidate(variable, self._layouts[table.shapes.codes[row]], place)
             soft = tuple(map(variable.key.get, SOFT_KEYS))
-            found[code].holdings.append(Holding(*stock, place, variable, soft))
+            found[code].holdings.append(VariableStock(*stock, place, variable, soft))
         return list(found.values())
 
     def combinations(self, rows: Ints) -> Iterable[Terms]:
@@ -112,13 +112,13 @@ class Sorting:
         return chain.from_iterable(starmap(product, met))
 
 
-def _layout(request: Request, names: tuple[str, ...], axes: tuple[str, ...]) -> Layout:
+def _layout(request: Request, names: tuple[str, ...], axes: tuple[str, ...]) -> KeyPattern:
     hard = {canonical_key(name) for name in names if name not in SOFT_KEYS}
     own = hard | set(axes)
     given = (request.keys.keys() | request.axes.keys()) - set(SOFT_KEYS)
     given |= set(axes if request.valid else ())
     under_all = {name for name, asked in (request.keys | request.axes).items() if asked.every}
-    return Layout(
+    return KeyPattern(
         fits=request.fits(axes),
         spelled=hard <= given,
         exact=own <= given <= own | under_all,
@@ -126,7 +126,7 @@ def _layout(request: Request, names: tuple[str, ...], axes: tuple[str, ...]) -> 
     )
 
 
-def _terms_met(request: Request, name: str, table: Table, firsts: Ints) -> Column[Terms]:
+def _terms_met(request: Request, name: str, table: SeriesTable, firsts: Ints) -> Column[Terms]:
     """By each row's candidate. A parameter meets terms by its short name too."""
     asked, stored = request.keys[name], table.column(name)
     if name != "param" and asked.listed == tuple(stored.values) and not asked.spans:

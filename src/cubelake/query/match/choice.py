@@ -6,12 +6,12 @@ import numpy as np
 
 from cubelake.model.arrays import Flags
 from cubelake.model.field import FROM_START, SOFT_KEYS
-from cubelake.query.match.candidates import Candidate, Holding
+from cubelake.query.match.candidates import Candidate, VariableStock
 from cubelake.query.match.explain import ambiguity
 from cubelake.query.match.rows import series_rows
 from cubelake.query.match.timelines import Timelines, among
 from cubelake.query.parse.spelling import fold, parse_duration
-from cubelake.query.request import Part, Request
+from cubelake.query.request import Request, StepPart
 
 _TIMELINE = attrgetter("timeline")
 
@@ -33,13 +33,13 @@ def choose(rivals: list[Candidate]) -> list[Candidate]:
     return list(filter(delivers, rivals)) or list(filter(has_expired, rivals)) or rivals
 
 
-def is_of_part(timespan: str | None, part: Part) -> bool:
+def is_of_part(timespan: str | None, part: StepPart) -> bool:
     stored = fold("timespan", timespan or "")
     has_length_once = stored == FROM_START and parse_duration(part.timespan or "") is not None
     return not part.timespan or stored == part.timespan or has_length_once
 
 
-def narrow(holding: Holding, part: Part, timelines: Timelines) -> Holding:
+def narrow(holding: VariableStock, part: StepPart, timelines: Timelines) -> VariableStock:
     """What a holding has of one part. Sites send the steps of all parts, whatever the timespan."""
     lead = None
     if part.timespan and fold("timespan", holding.variable.key["timespan"]) != part.timespan:
@@ -56,19 +56,19 @@ def narrow(holding: Holding, part: Part, timelines: Timelines) -> Holding:
     return _only_rows(holding._replace(expired=expired), wanted(holding.timeline), timelines)
 
 
-def _only_rows(holding: Holding, mask: Flags, timelines: Timelines) -> Holding:
+def _only_rows(holding: VariableStock, mask: Flags, timelines: Timelines) -> VariableStock:
     if mask.all():
         return holding
     timeline = timelines.moments(holding.timeline)[mask].pack()
     return holding._replace(timeline=timeline, rows=series_rows(holding, np.flatnonzero(mask)))
 
 
-def settle_precedence(holdings: list[Holding], timelines: Timelines) -> list[Holding]:
+def settle_precedence(holdings: list[VariableStock], timelines: Timelines) -> list[VariableStock]:
     """Under `join`, a time comes from the first listed value that delivers it."""
     if len({holding.precedence for holding in holdings}) < 2:
         return holdings
     holdings = sorted(holdings, key=attrgetter("precedence"))
-    settled: list[Holding] = []
+    settled: list[VariableStock] = []
     for holding in holdings:
         preferred = tuple(own.timeline for own in holdings if own.precedence < holding.precedence)
         moments = timelines.moments(holding.timeline)
@@ -77,21 +77,21 @@ def settle_precedence(holdings: list[Holding], timelines: Timelines) -> list[Hol
 
 
 def settle_soft_keys(
-    holdings: list[Holding], request: Request, part: Part, timelines: Timelines
-) -> list[Holding]:
+    holdings: list[VariableStock], request: Request, part: StepPart, timelines: Timelines
+) -> list[VariableStock]:
     """One series may change its soft keys along the way, but may not have two for one moment.
 
     Unless the request says `all` for them, or spells one of the two exactly.
     """
     free = [name in request.keys and request.keys[name].every for name in SOFT_KEYS]
 
-    def rank(holding: Holding) -> tuple[bool, bool]:
+    def rank(holding: VariableStock) -> tuple[bool, bool]:
         key = holding.variable.key
         given = {*request.keys, *(["timespan"] if part.timespan else [])}
         stand_in = bool(part.timespan) and fold("timespan", key["timespan"]) != part.timespan
         return any(name in key and name not in given for name in SOFT_KEYS), stand_in
 
-    contests: dict[tuple[str | None, ...], list[Holding]] = {}
+    contests: dict[tuple[str | None, ...], list[VariableStock]] = {}
     for holding in sorted(holdings, key=rank):
         apart = tuple(value for value, is_free in zip(holding.soft, free, strict=True) if is_free)
         contests.setdefault(apart, []).append(holding)

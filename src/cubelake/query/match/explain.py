@@ -10,7 +10,7 @@ from cubelake.errors import BadRequest, Incomplete, Missing
 from cubelake.model.field import GRID_FILE_KEY, SOFT_KEYS, Variable
 from cubelake.model.moments import TIME_AXES
 from cubelake.model.reduction import INCOMPLETE
-from cubelake.protocol.answer import Share
+from cubelake.protocol.answer import SiteResult
 from cubelake.query.match.index import KEY_NAMES
 from cubelake.query.parse.spelling import KEY_ALIASES, NUMERIC_KEYS, shorten
 from cubelake.query.request import Request
@@ -36,11 +36,13 @@ def _listing(values: Sequence[str], most: int = 20) -> str:
     return ", ".join(values[:most]) + more
 
 
-def check_keys_known(request: Request, shares: list[Share]) -> None:
+def check_keys_known(request: Request, site_results: list[SiteResult]) -> None:
     """Refuse a key that no site has. Only sound when every site has answered."""
-    if not shares or not all(KEY_NAMES in share.alternatives for share in shares):
+    if not site_results or not all(
+        KEY_NAMES in site_result.alternatives for site_result in site_results
+    ):
         return
-    stored = {name for share in shares for name in share.alternatives[KEY_NAMES]}
+    stored = {name for site_result in site_results for name in site_result.alternatives[KEY_NAMES]}
     for name, values in request.keys.items():
         if name in stored or name == GRID_FILE_KEY:
             continue
@@ -56,13 +58,15 @@ def check_keys_known(request: Request, shares: list[Share]) -> None:
         raise BadRequest(message)
 
 
-def near_misses(request: Request, shares: list[Share]) -> list[str]:
+def near_misses(request: Request, site_results: list[SiteResult]) -> list[str]:
     """A sentence for each asked value that no answering site has."""
     hints = []
     for name, values in request.keys.items():
-        if not all(name in share.alternatives for share in shares):
+        if not all(name in site_result.alternatives for site_result in site_results):
             continue
-        stored = dict.fromkeys(value for share in shares for value in share.alternatives[name])
+        stored = dict.fromkeys(
+            value for site_result in site_results for value in site_result.alternatives[name]
+        )
         listed = zip(values.listed, values.spelled_as_in(stored), strict=True)
         unmet = [value for value, spelled in listed if stored and spelled not in stored]
         for value in unmet[:3]:

@@ -6,8 +6,8 @@ import numpy as np
 
 from cubelake.model.arrays import Ints
 from cubelake.protocol.answer import Omission
-from cubelake.query.match.candidates import Holding
-from cubelake.query.match.table import Table
+from cubelake.query.match.candidates import VariableStock
+from cubelake.query.match.table import SeriesTable
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.selection import distinct
 
@@ -24,7 +24,7 @@ class Twin:
     rows_b: Ints
 
 
-def series_rows(holding: Holding, rows: Ints) -> Ints:
+def series_rows(holding: VariableStock, rows: Ints) -> Ints:
     """From rows of a holding's timeline to rows of its series."""
     return rows if holding.rows is None else holding.rows[rows]
 
@@ -32,22 +32,22 @@ def series_rows(holding: Holding, rows: Ints) -> Ints:
 class RowLedger:
     """A row is omitted unless it is kept."""
 
-    def __init__(self, table: Table, timelines: Timelines) -> None:
+    def __init__(self, table: SeriesTable, timelines: Timelines) -> None:
         self.twins: list[Twin] = []
         self._table, self._timelines = table, timelines
         self._whole = np.zeros(table.size, bool)
         self._some: list[tuple[Ints, Ints]] = []  # series, and the rows kept of each of them
 
-    def keep(self, holdings: list[Holding], case: Ints) -> None:
+    def keep(self, holdings: list[VariableStock], case: Ints) -> None:
         """Keep one copy of each key, in every group of the case."""
-        by_variable: dict[object, list[Holding]] = {}
+        by_variable: dict[object, list[VariableStock]] = {}
         for holding in holdings:
             if holding.timeline:
                 by_variable.setdefault(holding.soft, []).append(holding)
         for copies in by_variable.values():
             self._keep_first_copies(copies, case)
 
-    def _keep_first_copies(self, holdings: list[Holding], case: Ints) -> None:
+    def _keep_first_copies(self, holdings: list[VariableStock], case: Ints) -> None:
         copied: dict[int, list[Ints]] = {}
         for a, rows_a, b, rows_b in self._timelines.overlaps(tuple(h.timeline for h in holdings)):
             copied.setdefault(b, []).append(rows_b)

@@ -8,7 +8,7 @@ from typing import Generic, NamedTuple, TypeVar
 import numpy as np
 
 from cubelake.model.arrays import Ints, ramps
-from cubelake.protocol.answer import Context, Series, Share
+from cubelake.protocol.answer import Context, SeriesRows, SiteResult
 from cubelake.protocol.api import Sighting
 from cubelake.query.parse.spelling import canonical_key
 
@@ -38,19 +38,24 @@ class Stock(NamedTuple):
     silent: bool = False
 
 
-class Table:
-    """A row for each series of each share, each variable that a silent site held, and each hole."""
+class SeriesTable:
+    """A row for each series of each result, each variable that a silent site held, and each hole."""
 
     def __init__(
-        self, shares: list[Share], silent: Mapping[str, list[Sighting]], holes: list[Sighting]
+        self,
+        site_results: list[SiteResult],
+        silent: Mapping[str, list[Sighting]],
+        holes: list[Sighting],
     ) -> None:
-        parts: list[Sequence[Series | Sighting]] = [share.series for share in shares]
+        parts: list[Sequence[SeriesRows | Sighting]] = [
+            site_result.series for site_result in site_results
+        ]
         parts += [*silent.values(), holes]
         rows = list(chain.from_iterable(parts))
         self.size = len(rows)
         self.variables = list(map(attrgetter("variable"), rows))
-        self.numbers = ramps(np.array(list(map(len, parts))))  # of each series in its share
-        self.stocks = _stocks(shares, [*silent.items(), ("", holes)])
+        self.numbers = ramps(np.array(list(map(len, parts))))  # of each series in its result
+        self.stocks = _stocks(site_results, [*silent.items(), ("", holes)])
         self._keys = keys = list(map(attrgetter("key"), self.variables))
         # The names of a variable's keys, and its time axes.
         self.shapes = encode(
@@ -88,10 +93,16 @@ class Table:
         return combine(self.size, *(c.codes for c in columns if len(c.values) > 1), *others)
 
 
-def stock_of(share: Share, series: Series) -> Stock:
-    timelines = share.timelines[series.timeline], share.timelines[series.expired]
-    context = share.contexts[series.context] if series.context >= 0 else None
-    return Stock(share.site, *timelines, share.cadences[series.cadence], context, series.precedence)
+def stock_of(site_result: SiteResult, series: SeriesRows) -> Stock:
+    timelines = site_result.timelines[series.timeline], site_result.timelines[series.expired]
+    context = site_result.contexts[series.context] if series.context >= 0 else None
+    return Stock(
+        site_result.site,
+        *timelines,
+        site_result.cadences[series.cadence],
+        context,
+        series.precedence,
+    )
 
 
 def encode(items: Iterable[T]) -> Column[T]:
@@ -141,7 +152,9 @@ def like_groups(groups: Ints, traits: Ints) -> Iterator[Ints]:
         yield from np.split(lines[by_kind], np.bincount(kinds.codes).cumsum()[:-1])
 
 
-def _stocks(shares: list[Share], sighted: list[tuple[str, list[Sighting]]]) -> Column[Stock]:
+def _stocks(
+    site_results: list[SiteResult], sighted: list[tuple[str, list[Sighting]]]
+) -> Column[Stock]:
     places: dict[Stock, int] = {}
     parts = [np.zeros(0, np.int64)]
 
@@ -149,10 +162,10 @@ def _stocks(shares: list[Share], sighted: list[tuple[str, list[Sighting]]]) -> C
         found = [places.setdefault(stock, len(places)) for stock in stocks]
         parts.append(np.array(found, np.int64)[codes])
 
-    for share in shares:
-        codes = encode(map(_STOCK, share.series)).codes
-        some = dict(zip(codes.tolist(), share.series, strict=True))
-        add(codes, [stock_of(share, series) for series in some.values()])
+    for site_result in site_results:
+        codes = encode(map(_STOCK, site_result.series)).codes
+        some = dict(zip(codes.tolist(), site_result.series, strict=True))
+        add(codes, [stock_of(site_result, series) for series in some.values()])
     for site, sightings in sighted:
         cadences = encode(map(attrgetter("cadence"), sightings))
         add(

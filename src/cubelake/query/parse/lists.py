@@ -25,7 +25,7 @@ from cubelake.query.parse.spelling import (
     parse_step,
     parse_time,
 )
-from cubelake.query.selection import ALL, Axis, Values, joined_spans
+from cubelake.query.selection import ALL, Axis, KeyValues, joined_spans
 
 # Numbered one by one, so a range without `by` names each number, stored or not.
 COUNTED_KEYS = ("number", "realization", "generation", "param", "expver", "fcmonth")
@@ -104,7 +104,7 @@ def read_terms(key: str, value: Any) -> list[Term]:
     return terms
 
 
-def read_values(key: str, value: Any) -> Values:
+def read_values(key: str, value: Any) -> KeyValues:
     """Requests repeat the same few words, so those are remembered. A range may be huge."""
     if type(value) is str and len(key + value) <= 200 and "to" not in value.lower():
         return _read_words(key, value)
@@ -112,11 +112,11 @@ def read_values(key: str, value: Any) -> Values:
 
 
 @lru_cache(maxsize=1024)
-def _read_words(key: str, words: str) -> Values:
+def _read_words(key: str, words: str) -> KeyValues:
     return _read_values(key, words)
 
 
-def _read_values(key: str, value: Any) -> Values:
+def _read_values(key: str, value: Any) -> KeyValues:
     listed: list[str] = []
     spans = []
     for term in read_terms(key, value):
@@ -142,7 +142,7 @@ def _read_values(key: str, value: Any) -> Values:
         by = abs(by) if last >= first else -abs(by)
         listed += [fold(key, number_text(first + by * n)) for n in range(count)]
     check_limit(len(spans), MAX_SPANS, f"ranges of {key}")
-    return Values(tuple(dict.fromkeys(listed)), tuple(dict.fromkeys(spans)))
+    return KeyValues(tuple(dict.fromkeys(listed)), tuple(dict.fromkeys(spans)))
 
 
 def _check_stride(key: str, term: Term, stride: float, distance: float) -> None:
@@ -156,7 +156,7 @@ def read_axis(name: str, terms: list[Term], today: date | None = None) -> Axis:
     def parse(text: str) -> int:
         return parse_date(text, today) if name == "date" else AXIS_PARSERS[name](text.lower())
 
-    runs, spans = [], []
+    progressions, spans = [], []
     for term in terms:
         first = parse(term.first)
         last = parse(term.last) if term.last else first
@@ -166,12 +166,12 @@ def read_axis(name: str, terms: list[Term], today: date | None = None) -> Axis:
             stride = abs(stride)
             reach = abs(last - first) // stride * stride
             start = first if last >= first else first - reach
-            runs.append((start, start + reach, stride if reach else 1))
+            progressions.append((start, start + reach, stride if reach else 1))
         elif first == last:
-            runs.append((first, first, 1))
+            progressions.append((first, first, 1))
         else:
             spans.append((min(first, last), max(first, last)))
-    return Axis(tuple(sorted(set(runs))), joined_spans(spans))
+    return Axis(tuple(sorted(set(progressions))), joined_spans(spans))
 
 
 def _read_stride(name: str, term: Term) -> int:

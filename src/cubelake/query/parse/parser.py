@@ -28,8 +28,8 @@ from cubelake.query.parse.reduce import read_stages, reduction_of, regions_by
 from cubelake.query.parse.spelling import bad_value, canonical_key, shorten, timespan_text
 from cubelake.query.parse.text import read_structure, read_text
 from cubelake.query.parse.valid import read_window
-from cubelake.query.request import Part, Request
-from cubelake.query.selection import ALL, Values
+from cubelake.query.request import Request, StepPart
+from cubelake.query.selection import ALL, KeyValues
 
 # These speak to a MARS client.
 _IGNORED_KEYS = ("target", "expect", "fieldset", "database", "optimise", "duplicates", "padding")
@@ -212,14 +212,14 @@ def _divide_into_parts(request: Request, plain: list[Term], periods: dict[int, l
     if periods:
         if timespans:
             raise BadRequest("step holds a period, which sets `timespan`: give it once")
-        parts = [Part(timespan_text(n), read_axis("step", ends)) for n, ends in periods.items()]
+        parts = [StepPart(timespan_text(n), read_axis("step", ends)) for n, ends in periods.items()]
         if plain:
-            parts.append(Part(None, read_axis("step", plain)))
+            parts.append(StepPart(None, read_axis("step", plain)))
         else:
-            request.keys["timespan"] = Values(tuple(map(timespan_text, periods)))
+            request.keys["timespan"] = KeyValues(tuple(map(timespan_text, periods)))
         request.parts = tuple(parts)
     elif timespans and timespans.listed:
-        request.parts = tuple(Part(timespan) for timespan in timespans.listed)
+        request.parts = tuple(StepPart(timespan) for timespan in timespans.listed)
     check_limit(len(request.parts), limits.MAX_PERIODS, "periods of different lengths")
 
 

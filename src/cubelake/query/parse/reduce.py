@@ -25,8 +25,8 @@ from cubelake.query.parse.lists import split_items
 from cubelake.query.parse.native import plain_value
 from cubelake.query.parse.spelling import DAY, parse_date, shorten
 from cubelake.query.parse.text import read_structure
-from cubelake.query.request import Part, Request
-from cubelake.query.selection import Axis, Values, days_of_years
+from cubelake.query.request import Request, StepPart
+from cubelake.query.selection import Axis, KeyValues, days_of_years
 
 _SYNONYMS = {"average": "mean", "avg": "mean", "minimum": "min", "maximum": "max", "median": "p50"}
 _SYNONYMS |= {"stdev": "std", "sd": "std", "spread": "std", "probability": "fraction"}
@@ -87,8 +87,8 @@ def reduction_of(stages: tuple[Stage, ...], request: Request) -> Reduction:
     reduction = Reduction(stages, dated or request.valid is not None)
     # GFS gives its rain both since the start and since the last reset. Their sums are the same.
     first = reduction.first_period
-    if first and {*first.statistics} <= {"sum", "total"} and request.parts == (Part(),):
-        request.keys.setdefault("timespan", Values())
+    if first and {*first.statistics} <= {"sum", "total"} and request.parts == (StepPart(),):
+        request.keys.setdefault("timespan", KeyValues())
     return reduction
 
 

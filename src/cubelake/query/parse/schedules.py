@@ -22,7 +22,7 @@ from cubelake.query.parse.spelling import (
     shorten,
 )
 from cubelake.query.parse.text import read_structure, read_text
-from cubelake.query.selection import Axis, Values
+from cubelake.query.selection import Axis, KeyValues
 
 MOST_OUTPUTS, LONGEST_TEXT = 32, 4096
 _AXES, _FILTERS = ("date", "time", "step"), ("param", "levtype")
@@ -32,7 +32,7 @@ _IN_MONTHS = re.compile(r"([0-9]{1,4})(mo|y)")
 
 
 class Declared(NamedTuple):
-    filters: dict[str, Values]
+    filters: dict[str, KeyValues]
     output: Output
 
 
@@ -51,7 +51,7 @@ def read_schedule(raw: Any) -> list[Declared]:
 
 
 def schedule_of(declared: list[Declared], variable: Variable) -> Schedule:
-    def applies(name: str, values: Values) -> bool:
+    def applies(name: str, values: KeyValues) -> bool:
         words = variable.key.get(name, ""), variable.short_name * (name == "param")
         return any(values.terms_met(fold(name, word)) for word in words if word)
 

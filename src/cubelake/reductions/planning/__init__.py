@@ -1,9 +1,9 @@
-"""From the shares of an answer to the groups of each stage. No I/O, and no values.
+"""From the results of an answer to the groups of each stage. No I/O, and no values.
 
 The entry gateway, each site and the client work out the same plan from the same `Basis`, so
 only the numbers of inputs need to travel with partial results.
 """
 
-from cubelake.reductions.planning.flows import Flow, Plan, plan_reduction
+from cubelake.reductions.planning.flows import Flow, ReductionPlan, plan_reduction
 
-__all__ = ["Flow", "Plan", "plan_reduction"]
+__all__ = ["Flow", "ReductionPlan", "plan_reduction"]

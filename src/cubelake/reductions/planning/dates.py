@@ -24,7 +24,11 @@ def for_days_wanted(request: Request, basis: Basis) -> Request | None:
     stage, days = basis.reduction.first_period, _days_asked(request)
     if stage is None or days is None or basis.reduction.span:
         return None
-    stepped = any("step" in own.variable.axes for share in basis.shares for own in share.series)
+    stepped = any(
+        "step" in own.variable.axes
+        for site_result in basis.site_results
+        for own in site_result.series
+    )
     if not (stepped or stage.utc_offset):
         return None
     tracks = stored_tracks(basis, over_time=True)
@@ -72,7 +76,7 @@ def _days_asked(request: Request) -> tuple[int, int] | None:
         return None
     axis: Axis = given[name := dates.pop()]
     listed = len(axis.listed) == axis.bounds[1] - axis.bounds[0] + 1
-    if not (listed or (len(axis.spans) == 1 and not axis.runs)):
+    if not (listed or (len(axis.spans) == 1 and not axis.progressions)):
         return None
     first, last = axis.bounds if name == "date" else days_of_years(axis)
     return first * DAY, (last + 1) * DAY

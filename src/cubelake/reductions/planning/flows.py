@@ -14,19 +14,21 @@ from cubelake.model.arrays import Ints, aranges
 from cubelake.model.reduction import DIFFERENCE, MEMBER_KEYS, Stage, joins_steps
 from cubelake.protocol.answer import Basis
 from cubelake.reductions.aggregator import SECONDS, SIGNS, Factors
-from cubelake.reductions.cascade import Program, Step
+from cubelake.reductions.cascade import GroupedStage, Program
 from cubelake.reductions.planning import members, periods, sense
 from cubelake.reductions.planning.totals import in_key_order, successive
 from cubelake.reductions.planning.tracks import (
     Grouping,
+    InputSeries,
     Times,
-    Track,
     known_variables,
     regrouped,
     stored_tracks,
 )
 
-Made = tuple[Track, Grouping]  # with `takes` that count through all the tracks before the stage
+Made = tuple[
+    InputSeries, Grouping
+]  # with `takes` that count through all the tracks before the stage
 NO_STARTS = np.zeros(0, np.int64)
 
 
@@ -34,10 +36,10 @@ NO_STARTS = np.zeros(0, np.int64)
 class Flow:
     """Series that go through some stages together. Their rows count end to end."""
 
-    inputs: list[Track]
+    inputs: list[InputSeries]
     leaves: Ints  # the row that each input of the first step is
     program: Program
-    outputs: list[Track]
+    outputs: list[InputSeries]
     baseline: "Flow | None" = None  # of an anomaly: its results count as further rows of `inputs`
 
     @property
@@ -50,10 +52,10 @@ class Flow:
 
 
 @dataclass(frozen=True, slots=True)
-class Plan:
+class ReductionPlan:
     distributed: list[Flow]  # from the stored fields, on nodes and at sites
     local: list[Flow]  # what needs all their results in one place, in the order to be run
-    results: list[Track]
+    results: list[InputSeries]
 
 
 class _Level(NamedTuple):
@@ -63,7 +65,7 @@ class _Level(NamedTuple):
     factors: Factors
 
 
-def plan_reduction(basis: Basis) -> Plan:
+def plan_reduction(basis: Basis) -> ReductionPlan:
     """Raises BadRequest if the stages make no sense for these fields."""
     reduction = basis.reduction
     tracks = stored_tracks(basis, over_time=reduction.first_period is not None)
@@ -85,13 +87,13 @@ def plan_reduction(basis: Basis) -> Plan:
         lanes = _lanes(tracks, across_grids)
         phases.append([planner.flow(own, earlier, stages) for own in lanes])
         tracks = [track for flow in phases[-1] for track in flow.outputs]
-    return Plan(phases[0], [flow for phase in phases[1:] for flow in phase], tracks)
+    return ReductionPlan(phases[0], [flow for phase in phases[1:] for flow in phase], tracks)
 
 
-def _lanes(tracks: list[Track], across_grids: bool) -> Iterator[list[Track]]:
+def _lanes(tracks: list[InputSeries], across_grids: bool) -> Iterator[list[InputSeries]]:
     """Series whose rows have the same columns, and are averaged in the same way."""
 
-    def lane(track: Track) -> tuple[str, bool]:
+    def lane(track: InputSeries) -> tuple[str, bool]:
         return "" if across_grids else track.grid, track.meaning.quantity == "direction"
 
     return (list(own) for _, own in groupby(sorted(tracks, key=lane), lane))
@@ -111,7 +113,7 @@ class _Planner:
         self._checked: set[tuple[Times, str]] = set()
 
     def flow(
-        self, inputs: list[Track], earlier: tuple[Stage, ...], stages: tuple[Stage, ...]
+        self, inputs: list[InputSeries], earlier: tuple[Stage, ...], stages: tuple[Stage, ...]
     ) -> Flow:
         direction = inputs[0].meaning.quantity == "direction"
         tracks, levels, baseline = inputs, list[_Level](), None
@@ -144,7 +146,7 @@ class _Planner:
     def _stage(self, at: int) -> Stage:
         return self._reduction.stages[at]
 
-    def _group(self, tracks: list[Track], at: int) -> list[Made]:
+    def _group(self, tracks: list[InputSeries], at: int) -> list[Made]:
         stage = self._stage(at)
         if stage.over == "area":
             return _each(tracks, lambda track: _made(track, self._unchanged(track.times)))
@@ -155,7 +157,7 @@ class _Planner:
             return self._join(tracks, members.ensembles(tracks, stage, known), lone_rows=True)
         return self._join(tracks, members.winds(tracks), lone_rows=False)
 
-    def _in_succession(self, track: Track) -> Made:
+    def _in_succession(self, track: InputSeries) -> Made:
         stage, alike = self._reduction.first_period, (track.times, track.meaning.statistic)
         assert stage
         if alike not in self._successive:
@@ -163,7 +165,7 @@ class _Planner:
             self._successive[alike] = successive(track, unit, stage.utc_offset, span)
         return _made(track, self._successive[alike])
 
-    def _over_period(self, track: Track, at: int) -> Made:
+    def _over_period(self, track: InputSeries, at: int) -> Made:
         stage, grouping = self._stage(at), self._by_period(track.times, at)
         if (alike := (track.times, track.meaning.statistic)) not in self._checked:
             self._checked.add(alike)
@@ -177,7 +179,7 @@ class _Planner:
         return regrouped(track, grouping, variable), grouping
 
     def _join(
-        self, tracks: list[Track], teams: list[members.Team], *, lone_rows: bool
+        self, tracks: list[InputSeries], teams: list[members.Team], *, lone_rows: bool
     ) -> list[Made]:
         """Without `lone_rows`, a time that lacks a member gives no row."""
         firsts, made = dict(zip(tracks, _firsts(tracks), strict=False)), []
@@ -195,13 +197,13 @@ class _Planner:
             made.append((replace(regrouped(own[0], grouping, variable), sites=sites), grouping))
         return made
 
-    def _baseline(self, tracks: list[Track], earlier: tuple[Stage, ...], at: int) -> Flow:
+    def _baseline(self, tracks: list[InputSeries], earlier: tuple[Stage, ...], at: int) -> Flow:
         made = _each(tracks, lambda track: _made(track, self._baselines(track.times, at)[0]))
         level = _level(Stage("time", ("mean",)), [grouping for _, grouping in made])
         leaves, steps = _numbered([level], len(level.sizes))
         return Flow(tracks, leaves, Program(steps, earlier, False), [track for track, _ in made])
 
-    def _anomalies(self, tracks: list[Track], at: int) -> list[Made]:
+    def _anomalies(self, tracks: list[InputSeries], at: int) -> list[Made]:
         made, firsts = [], _firsts(tracks)
         first_mean = firsts[-1]
         for track, first in zip(tracks, firsts, strict=False):
@@ -222,15 +224,15 @@ def _unchanged(times: Times) -> Grouping:
     return Grouping(times, np.arange(len(times)), np.ones(len(times), np.int64), {})
 
 
-def _made(track: Track, grouping: Grouping) -> Made:
+def _made(track: InputSeries, grouping: Grouping) -> Made:
     return regrouped(track, grouping), grouping
 
 
-def _firsts(tracks: list[Track]) -> list[int]:
+def _firsts(tracks: list[InputSeries]) -> list[int]:
     return [0, *accumulate(len(track.times) for track in tracks)]
 
 
-def _each(tracks: list[Track], make: Callable[[Track], Made]) -> list[Made]:
+def _each(tracks: list[InputSeries], make: Callable[[InputSeries], Made]) -> list[Made]:
     """For a stage that takes each series by itself."""
     return [
         (made, Grouping(times, takes + first, sizes, factors))
@@ -252,7 +254,7 @@ def _level(stage: Stage, groupings: list[Grouping]) -> _Level:
     return _Level(stage, takes, np.concatenate([each.sizes for each in groupings]), factors)
 
 
-def _numbered(levels: list[_Level], results: int) -> tuple[Ints, tuple[Step, ...]]:
+def _numbered(levels: list[_Level], results: int) -> tuple[Ints, tuple[GroupedStage, ...]]:
     """From the last stage back, each group's inputs are given the next numbers.
 
     A row that two groups need gets two numbers, so the groups form a forest.
@@ -262,10 +264,12 @@ def _numbered(levels: list[_Level], results: int) -> tuple[Ints, tuple[Step, ...
         if len(takes) == len(sizes) and stage.over in ("area", "fields"):
             order = takes[order]
             if stage.over == "area":
-                steps.append(Step(stage, NO_STARTS))
+                steps.append(GroupedStage(stage, NO_STARTS))
             continue
         taken = aranges((sizes.cumsum() - sizes)[order], sizes[order])
         starts = np.append(0, sizes[order].cumsum())
-        steps.append(Step(stage, starts, {name: own[taken] for name, own in factors.items()}))
+        steps.append(
+            GroupedStage(stage, starts, {name: own[taken] for name, own in factors.items()})
+        )
         order = takes[taken]
     return order, tuple(reversed(steps))

@@ -12,7 +12,7 @@ from cubelake.errors import BadRequest
 from cubelake.model.field import SOFT_KEYS, Identity, Variable
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import MEMBER_KEYS, Stage
-from cubelake.reductions.planning.tracks import Grouping, Times, Track, without_keys
+from cubelake.reductions.planning.tracks import Grouping, InputSeries, Times, without_keys
 
 # These tell quantities apart, even if each member has one of them.
 _OWN_KEYS = {"param", "levtype", "levelist", "experiment", *MEMBER_KEYS, *SOFT_KEYS} - {"gridspec"}
@@ -40,11 +40,11 @@ class Team(NamedTuple):
     """Series that become one."""
 
     variable: Variable
-    tracks: list[Track]
+    tracks: list[InputSeries]
     due: int  # members, for a row to be whole
 
 
-def ensembles(tracks: list[Track], stage: Stage, known: Iterable[Variable]) -> list[Team]:
+def ensembles(tracks: list[InputSeries], stage: Stage, known: Iterable[Variable]) -> list[Team]:
     """`known` are all variables that matched the request, so absent members are missed."""
     member = stage.over
     if not any(member in track.variable.key for track in tracks):
@@ -52,7 +52,7 @@ def ensembles(tracks: list[Track], stage: Stage, known: Iterable[Variable]) -> l
     dropped = {member} | _following(member, [track.variable.key for track in tracks])
     kept = {name for track in tracks for name in track.variable.key} - dropped
     every, names = sorted(kept), sorted(kept - {"param", *SOFT_KEYS})
-    teams: dict[object, list[Track]] = {}
+    teams: dict[object, list[InputSeries]] = {}
     for track in tracks:
         teams.setdefault((*map(track.variable.key.get, every),), []).append(track)
     seen: dict[object, set[str]] = {}
@@ -72,7 +72,7 @@ def ensembles(tracks: list[Track], stage: Stage, known: Iterable[Variable]) -> l
     return found
 
 
-def winds(tracks: list[Track]) -> list[Team]:
+def winds(tracks: list[InputSeries]) -> list[Team]:
     """Any other series passes through as it is."""
     teams: dict[Identity, Team] = {}
     for track in tracks:

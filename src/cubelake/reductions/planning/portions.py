@@ -6,10 +6,10 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.model.arrays import Floats, Ints
-from cubelake.protocol.answer import Reach, Share
+from cubelake.protocol.answer import Reach, SiteResult
 from cubelake.reductions.aggregator import Aggregator
 from cubelake.reductions.cascade import Columns
-from cubelake.reductions.planning.flows import Flow, Plan
+from cubelake.reductions.planning.flows import Flow, ReductionPlan
 
 BATCH_BYTES = 2 << 20  # of results
 BATCH_SECONDS = 4.0  # of nodes' work
@@ -34,14 +34,14 @@ class Work(NamedTuple):
     unfinished_bytes: int  # of those, which wait in the client for other sites'
 
 
-def work_of(plan: Plan, share: Share) -> Work:
+def work_of(plan: ReductionPlan, site_result: SiteResult) -> Work:
     batches: list[list[Portion]] = []
     room, answer_bytes, unfinished_bytes = 0.0, 0, 0
     for number, flow in enumerate(plan.distributed):
-        inputs, rows = _held_at(flow, share.site)
+        inputs, rows = _held_at(flow, site_result.site)
         if not len(inputs):
             continue
-        reach, over_area = share.reach[flow.grid], flow.over_area
+        reach, over_area = site_result.reach[flow.grid], flow.over_area
         band = _band(flow, reach.columns)
         edges = [*range(0, reach.columns, reach.columns if over_area else band), reach.columns]
         sent, results, unfinished = _bytes_sent(flow, inputs, reach)
@@ -62,7 +62,9 @@ def work_of(plan: Plan, share: Share) -> Work:
 def _held_at(flow: Flow, site: str) -> tuple[Ints, Ints]:
     parts = [part for track in flow.inputs for part in track.parts]
     rows = np.concatenate([part.rows for part in parts])
-    here = np.repeat([part.share.site == site for part in parts], [len(p.rows) for p in parts])
+    here = np.repeat(
+        [part.site_result.site == site for part in parts], [len(p.rows) for p in parts]
+    )
     inputs = np.flatnonzero(here[flow.leaves])
     return inputs, rows[flow.leaves[inputs]]
 

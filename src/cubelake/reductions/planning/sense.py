@@ -7,7 +7,7 @@ import numpy as np
 from cubelake.errors import BadRequest
 from cubelake.model.moments import DAY
 from cubelake.model.reduction import Stage, branches, joins_steps
-from cubelake.reductions.planning.tracks import Grouping, Track
+from cubelake.reductions.planning.tracks import Grouping, InputSeries
 
 _COUNTS = {"count", "fraction", "spell"}
 _PER_SECOND = re.compile(r"(?<!\w)s(\*\*|\^)?-1(?!\d)|/ ?s(?!\w)")
@@ -22,7 +22,7 @@ def total_units(units: str) -> str | None:
     return None
 
 
-def check_quantity(track: Track, stages: tuple[Stage, ...]) -> None:
+def check_quantity(track: InputSeries, stages: tuple[Stage, ...]) -> None:
     name, meaning = track.variable.short_name or track.variable.key["param"], track.meaning
     for way in branches(stages):
         for stage, statistic in way:
@@ -49,7 +49,7 @@ def check_quantity(track: Track, stages: tuple[Stage, ...]) -> None:
                 )
 
 
-def check_lengths(track: Track, stage: Stage, grouping: Grouping) -> None:
+def check_lengths(track: InputSeries, stage: Stage, grouping: Grouping) -> None:
     """Of the first stage over time, whose inputs may cover stretches of different lengths."""
     lengths = (track.times.end - track.times.begin)[grouping.takes]
     first = grouping.sizes.cumsum() - grouping.sizes

@@ -9,11 +9,11 @@ from cubelake.model.moments import DAY
 from cubelake.model.reduction import INCOMPLETE, UNCOVERED
 from cubelake.protocol.answer import Basis
 from cubelake.reductions.planning.calendar import date_text
-from cubelake.reductions.planning.flows import Plan
+from cubelake.reductions.planning.flows import ReductionPlan
 from cubelake.reductions.planning.tracks import Times
 
 
-def incomplete_results(plan: Plan) -> Iterator[Missing]:
+def incomplete_results(plan: ReductionPlan) -> Iterator[Missing]:
     """An entry for each series and each range of days whose results lack steps or members."""
     known: dict[Times, list[str]] = {}
     for track in plan.results:
@@ -23,9 +23,11 @@ def incomplete_results(plan: Plan) -> Iterator[Missing]:
             yield Missing(track.variable.key | {"date": days}, INCOMPLETE)
 
 
-def uncovered_regions(plan: Plan, basis: Basis, names: list[str] | None) -> Iterator[Missing]:
+def uncovered_regions(
+    plan: ReductionPlan, basis: Basis, names: list[str] | None
+) -> Iterator[Missing]:
     """An entry for each region that a grid covers only in part, with the share that it does."""
-    reach = {grid: own for share in basis.shares for grid, own in share.reach.items()}
+    reach = {grid: own for share in basis.site_results for grid, own in share.reach.items()}
     for grid in dict.fromkeys(flow.grid for flow in plan.distributed):
         shares = np.frombuffer(reach[grid].shares)
         for region in np.flatnonzero(shares < 1).tolist():

@@ -13,7 +13,7 @@ from cubelake.model.arrays import Flags, Ints
 from cubelake.model.field import key_text
 from cubelake.reductions.aggregator import SIGNS
 from cubelake.reductions.planning.calendar import date_text, start_of
-from cubelake.reductions.planning.tracks import Grouping, Times, Track
+from cubelake.reductions.planning.tracks import Grouping, InputSeries, Times
 
 
 def in_key_order(times: Times) -> Grouping:
@@ -23,7 +23,7 @@ def in_key_order(times: Times) -> Grouping:
 
 
 def successive(
-    track: Track, unit: str | None, utc_offset: int, span: tuple[int, int] | None
+    track: InputSeries, unit: str | None, utc_offset: int, span: tuple[int, int] | None
 ) -> Grouping:
     """`unit` is that of the first stage's periods. What begins outside `span` is left out."""
     times, statistic = track.times, track.meaning.statistic
@@ -81,7 +81,7 @@ def _only_subtracted(
     return opens & (own.end + utc_offset > start_of(begin + utc_offset, unit, 1))
 
 
-def _refuse_overlaps(track: Track, times: Times) -> None:
+def _refuse_overlaps(track: InputSeries, times: Times) -> None:
     twice = (times.begin[1:] < times.end[:-1]) | _same(times.end)
     if twice.any():
         raise BadRequest(

@@ -47,7 +47,7 @@ class Times:
 
 
 @dataclass(frozen=True, slots=True, eq=False)
-class Track:
+class InputSeries:
     variable: Variable
     meaning: Meaning  # of the stored fields
     times: Times
@@ -65,7 +65,7 @@ class Grouping(NamedTuple):
     factors: Factors
 
 
-def stored_tracks(basis: Basis, *, over_time: bool) -> list[Track]:
+def stored_tracks(basis: Basis, *, over_time: bool) -> list[InputSeries]:
     """Over time, fields of all timespans make one series, since they may follow each other."""
     parts: dict[Identity, list[Delivery]] = {}
     stocks: dict[Identity, set[Stock]] = {}
@@ -81,7 +81,7 @@ def stored_tracks(basis: Basis, *, over_time: bool) -> list[Track]:
             variables.setdefault(identities[id(stored)], variable)
         return identities[id(stored)]
 
-    for part in deliveries(basis.shares, basis.omitted):
+    for part in deliveries(basis.site_results, basis.omitted):
         parts.setdefault(identity_of(part.series.variable), []).append(part)
     for variable, stock in known_variables(basis):
         stocks.setdefault(identity_of(variable), set()).add(stock)
@@ -98,15 +98,15 @@ def stored_tracks(basis: Basis, *, over_time: bool) -> list[Track]:
         meaning = next((m for m in meanings if m.statistic != "instant"), meanings[0])
         step_type = own[meanings.index(meaning)].series.variable.step_type
         variable = msgspec.structs.replace(variables[identity], step_type=step_type)
-        sites = frozenset(part.share.site for part in own)
-        tracks.append(Track(variable, meaning, known[alike], own[0].grid, sites, own))
+        sites = frozenset(part.site_result.site for part in own)
+        tracks.append(InputSeries(variable, meaning, known[alike], own[0].grid, sites, own))
     return tracks
 
 
 def known_variables(basis: Basis) -> Iterator[tuple[Variable, Stock]]:
     """All that matched the request, delivered or not."""
-    for share in basis.shares:
-        yield from ((own.variable, stock_of(share, own)) for own in share.series)
+    for site_result in basis.site_results:
+        yield from ((own.variable, stock_of(site_result, own)) for own in site_result.series)
     yield from (
         (seen.variable, Stock("", b"", b"", seen.cadence, silent=True)) for seen in basis.sightings
     )
@@ -117,15 +117,19 @@ def without_keys(variable: Variable, names: set[str]) -> Variable:
     return msgspec.structs.replace(variable, key=key)
 
 
-def regrouped(track: Track, grouping: Grouping, variable: Variable | None = None) -> Track:
-    return Track(variable or track.variable, track.meaning, grouping.times, track.grid, track.sites)
+def regrouped(
+    track: InputSeries, grouping: Grouping, variable: Variable | None = None
+) -> InputSeries:
+    return InputSeries(
+        variable or track.variable, track.meaning, grouping.times, track.grid, track.sites
+    )
 
 
 def _timeline_of(part: Delivery) -> tuple[bytes, bytes | int]:
     """Equal for parts with equal moments."""
     unbroken = part.rows[-1] - part.series.row == len(part.rows) - 1
     kept = len(part.rows) if unbroken else (part.rows - part.series.row).tobytes()
-    return part.share.timelines[part.series.timeline], kept
+    return part.site_result.timelines[part.series.timeline], kept
 
 
 def _times(parts: list[Delivery], datings: list[Dating], stocks: set[Stock]) -> Times:

@@ -14,7 +14,7 @@ from cubelake.model.arrays import Buffer, Ints
 
 MOST_FAILURES = 3  # of one read's checksums, after which its fields are given up
 START, LENGTH, FAILURES = 1, 2, 3  # the columns of what a task yields, after the volume
-NO_PIECES: Ints = np.zeros((0, 6), np.int64)
+NO_SLICES: Ints = np.zeros((0, 6), np.int64)
 _NO_PATCHES: Ints = np.zeros((0, 4), np.int64)
 
 T = TypeVar("T")
@@ -30,11 +30,11 @@ class Part(NamedTuple):
 @dataclass(slots=True)
 class Served:
     parts: list[Part] = field(default_factory=list)
-    absent: Ints = field(default_factory=NO_PIECES.view)
-    damaged: Ints = field(default_factory=NO_PIECES.view)
+    absent: Ints = field(default_factory=NO_SLICES.view)
+    damaged: Ints = field(default_factory=NO_SLICES.view)
     read_bytes: int = 0
 
-    def lack(self, *, absent: Ints = NO_PIECES, damaged: Ints = NO_PIECES) -> None:
+    def lack(self, *, absent: Ints = NO_SLICES, damaged: Ints = NO_SLICES) -> None:
         self.absent = np.concatenate([self.absent, absent[:, :FATE]])
         self.damaged = np.concatenate([self.damaged, damaged[:, :FATE]])
 
@@ -56,12 +56,12 @@ def ask(wants: Ints) -> Task[memoryview]:
     return answer
 
 
-def until_served(call: Callable[[Ints, Ints], Outcome], pieces: Ints, served: Served) -> Task[Ints]:
-    """Repeats a kernel call on pieces and patches. Returns the parts that only ecCodes decodes."""
-    patches, failures, only_whole = _NO_PATCHES, 0, NO_PIECES
+def until_served(call: Callable[[Ints, Ints], Outcome], slices: Ints, served: Served) -> Task[Ints]:
+    """Repeats a kernel call on slices and patches. Returns the parts that only ecCodes decodes."""
+    patches, failures, only_whole = _NO_PATCHES, 0, NO_SLICES
     answers = []  # The patches point into these.
     while True:
-        tile, spans, others, wanted, read_bytes = call(pieces, patches)
+        tile, spans, others, wanted, read_bytes = call(slices, patches)
         served.read_bytes += read_bytes
         if spans and tile is not None:
             served.parts.append(Part(spans, [tile]))
@@ -70,10 +70,10 @@ def until_served(call: Callable[[Ints, Ints], Outcome], pieces: Ints, served: Se
         fates, others = others[:, FATE], others[:, :FATE]
         served.lack(absent=others[fates == ABSENT])
         only_whole = np.concatenate([only_whole, others[fates == ONLY_WHOLE]])
-        pieces = others[fates == WAITING]
+        slices = others[fates == WAITING]
         failures += bool(wanted[:, FAILURES].any())
-        if not len(pieces) or failures > MOST_FAILURES:
-            served.lack(damaged=pieces)
+        if not len(slices) or failures > MOST_FAILURES:
+            served.lack(damaged=slices)
             return only_whole
         wants = _latest(wanted[wanted[:, FAILURES].argsort(kind="stable")])
         wants[:, FAILURES] *= failures

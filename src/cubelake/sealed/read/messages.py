@@ -10,7 +10,7 @@ from cubelake.host import buffers
 from cubelake.kernel import sheets
 from cubelake.kernel.sheets import ABSENT, DESTINATION, FATE, FIRST_FIELD, SLACK
 from cubelake.model.arrays import Buffer, Ints, ramps
-from cubelake.model.pieces import COUNT, ROW, STRIDE, expand, gather, pieces_at, spans_of
+from cubelake.model.slices import COUNT, ROW, STRIDE, expand, gather, slices_at, spans_of
 from cubelake.sealed.notes import DIGEST_BYTES, Frame, Note, decode_frames, notes_of, read_notes
 from cubelake.sealed.read.fetching import Part, Served, Task, until_served
 from cubelake.sealed.read.volume import Sealed
@@ -37,15 +37,15 @@ class _Noted(NamedTuple):
     frame: Frame
 
 
-def messages(volumes: Volumes, pieces: Ints) -> Task[Served]:
+def messages(volumes: Volumes, slices: Ints) -> Task[Served]:
     served, found = Served(), dict[int, Buffer]()
-    yield from each_message(volumes, pieces, served, found.__setitem__)
+    yield from each_message(volumes, slices, served, found.__setitem__)
     return _with(served, found)
 
 
-def digests(volumes: Volumes, pieces: Ints) -> Task[Served]:
+def digests(volumes: Volumes, slices: Ints) -> Task[Served]:
     served = Served()
-    fields = _locate(volumes, pieces, served)
+    fields = _locate(volumes, slices, served)
     notes = yield from read_notes(volumes, [field.digest_note for field in fields], served)
     _give_up(served, [field for field in fields if field.digest_note not in notes])
     if fields := [field for field in fields if field.digest_note in notes]:
@@ -54,12 +54,12 @@ def digests(volumes: Volumes, pieces: Ints) -> Task[Served]:
     return served
 
 
-def headers(volumes: Volumes, pieces: Ints) -> Task[Served]:
+def headers(volumes: Volumes, slices: Ints) -> Task[Served]:
     """Messages without their values."""
     from cubelake.grib.messages.skimming import header_of
 
     served, found = Served(), dict[int, Buffer]()
-    for fields in _in_turn(_locate(volumes, pieces, served)):
+    for fields in _in_turn(_locate(volumes, slices, served)):
         for field, _, frame in (yield from _read_notes(volumes, fields, served)):
             message = np.zeros(frame.outline.length, np.uint8).data  # Untouched pages cost nothing.
             frame.put_in(message)
@@ -68,10 +68,10 @@ def headers(volumes: Volumes, pieces: Ints) -> Task[Served]:
 
 
 def each_message(
-    volumes: Volumes, pieces: Ints, served: Served, take: Callable[[int, memoryview], None]
+    volumes: Volumes, slices: Ints, served: Served, take: Callable[[int, memoryview], None]
 ) -> Task[None]:
     """`take` gets the row and the message of each field that gives its digest."""
-    for fields in _in_turn(_locate(volumes, pieces, served)):
+    for fields in _in_turn(_locate(volumes, slices, served)):
         noted = yield from _read_notes(volumes, fields, served)
         rooms = [buffers.take(frame.outline.length + SLACK) for _, _, frame in noted]
         yield from _restore(volumes, noted, rooms, served)
@@ -100,14 +100,14 @@ def _restore(
         own, to = Served(), np.array(places, DESTINATION)
         yield from until_served(
             lambda left, patches: sheets.restore(volumes, left, patches, to, ALL_CELLS),
-            pieces_at(addresses),
+            slices_at(addresses),
             own,
         )
         served.read_bytes += own.read_bytes
 
 
-def _locate(volumes: Volumes, pieces: Ints, served: Served) -> list[_Field]:
-    parts = sheets.locate(volumes, pieces)
+def _locate(volumes: Volumes, slices: Ints, served: Served) -> list[_Field]:
+    parts = sheets.locate(volumes, slices)
     served.lack(absent=parts[parts[:, FATE] == ABSENT])
     parts, fields = parts[parts[:, FATE] != ABSENT], list[_Field]()
     for volume in np.unique(parts[:, 0]).tolist():

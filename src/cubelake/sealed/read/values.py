@@ -7,19 +7,19 @@ import numpy as np
 from cubelake import kernel
 from cubelake.kernel import sheets
 from cubelake.model.arrays import Ints, aranges
-from cubelake.model.pieces import spans_of
+from cubelake.model.slices import spans_of
 from cubelake.sealed.read.fetching import Part, Served, Task, until_served
 from cubelake.sealed.read.messages import each_message
 from cubelake.sealed.read.volume import Sealed
 
 
 def values(
-    volumes: Mapping[int, Sealed], pieces: Ints, ranges: Ints, plane: int = 0
+    volumes: Mapping[int, Sealed], slices: Ints, ranges: Ints, plane: int = 0
 ) -> Task[Served]:
     """Tiles of these ranges of cells, or of a plane of block sums. `volumes` must be a dict."""
     served = Served()
     only_whole = yield from until_served(
-        lambda left, patches: sheets.cut_tile(volumes, left, patches, ranges, plane), pieces, served
+        lambda left, patches: sheets.cut_tile(volumes, left, patches, ranges, plane), slices, served
     )
     if len(only_whole):
         from cubelake.grib import decode  # ecCodes is slow to load, and most nodes never need it.

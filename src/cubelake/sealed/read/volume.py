@@ -26,7 +26,7 @@ class Sealed:
         tables = own.stretches, own.sheets, own.rows, body.chunk_starts, own.chunk_lengths
         self.handle = sheets.open_volume(fd, own.seed, (start, stop, offset), tables)
 
-    def pieces(self, number: int) -> Ints:
+    def slices(self, number: int) -> Ints:
         """Of all its fields, by address."""
         column, position, count = (self.head.stretches[n] for n in ("column", "position", "count"))
         ones = np.ones_like(count)

@@ -13,7 +13,7 @@ from cubelake.model.arrays import Buffer, Ints
 from cubelake.sealed import notes
 from cubelake.sealed.errors import BadScratch, Unsealable
 from cubelake.sealed.head import NOTE, WHOLE_GRID, Body, Head, lay_out
-from cubelake.sealed.notes import Frame, Outline
+from cubelake.sealed.notes import Frame, MessageOutline
 from cubelake.sealed.parity import Code
 from cubelake.sealed.read.fetching import FAILURES, START, Served, run
 from cubelake.sealed.read.volume import Sealed
@@ -104,7 +104,7 @@ class _Messages:
     fields: StoredFields
     digests: Ints
 
-    def frame(self, row: int, outline: Outline) -> Frame:
+    def frame(self, row: int, outline: MessageOutline) -> Frame:
         offset = int(self.fields.offsets[row])
         ranges = np.array([(offset + start, stop - start) for start, stop in outline.framing])
         try:
@@ -168,11 +168,11 @@ class _Builder:
         self._rows["greatest"][own] = written.greatest
         return written
 
-    def _outline(self, row: int) -> Outline:
+    def _outline(self, row: int) -> MessageOutline:
         """Of the message that the sheet took."""
         header = self._headers[row]
         bitmap = int(header["bitmap_offset"])
-        return Outline(
+        return MessageOutline(
             int(header["message_length"]),
             bitmap,
             int(header["cells"]) // 8 if bitmap else 0,
@@ -187,7 +187,7 @@ class _Builder:
     def _frame_notes(self) -> Iterator[tuple[int, bytes]]:
         frames, size = [], 0
         for row, length in enumerate(self._originals.fields.message_lengths.tolist()):
-            outline = Outline(length) if self._opaque[row] else self._outline(row)
+            outline = MessageOutline(length) if self._opaque[row] else self._outline(row)
             frames.append(self._originals.frame(row, outline))
             size += len(frames[-1].data)
             if (

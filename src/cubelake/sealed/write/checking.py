@@ -28,8 +28,8 @@ class SheetCheck:
         self._volumes, self._fetch = {0: volume}, fetch
         self._planes = volume.head.sheets[sheet + 1 :][: volume.head.sheets["planes"][sheet]]
         own = volume.head.stretches["sheet"] == sheet
-        self._pieces = volume.pieces(0)[own]
-        self._pieces[:, -1] = volume.head.stretches["row"][own]
+        self._slices = volume.slices(0)[own]
+        self._slices[:, -1] = volume.head.stretches["row"][own]
 
     def digests(self, frames: Sequence[Frame], written: Written) -> list[bytes]:
         """Of the messages that these frames and the sheet's records make."""
@@ -50,7 +50,7 @@ class SheetCheck:
         for plane, sheet in enumerate(self._planes, 1):
             cells = np.arange(0, sheet["cells"], sheet["piece_cells"])
             for some in np.array_split(cells, -(-len(cells) * sheet["rows"] // RECORDS_AT_ONCE)):
-                task = values(self._volumes, self._pieces, some[:, None] + [0, 1], plane)
+                task = values(self._volumes, self._slices, some[:, None] + [0, 1], plane)
                 if len(run(task, self._fetch).damaged):
                     raise BadScratch
 
@@ -78,7 +78,7 @@ class SheetCheck:
         served = Served()
         task = until_served(
             lambda left, patches: sheets.restore(self._volumes, left, patches, to, cells),
-            self._pieces,
+            self._slices,
             served,
         )
         run(task, self._fetch)

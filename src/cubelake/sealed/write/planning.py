@@ -35,13 +35,13 @@ PLANE_PIECE = 64  # blocks
 SUMS, MISSING, HIGHS, LOWS, LARGE_MISSING = PLANES = range(1, 6)
 
 
-class Plan(NamedTuple):
+class SheetPlan(NamedTuple):
     order: Ints  # of the given fields, as rows of the volume
     stretches: Records
     sheets: Records
 
 
-def plan(addresses: Ints, headers: Records) -> Plan:
+def plan(addresses: Ints, headers: Records) -> SheetPlan:
     cells = np.where(headers["kind"] == OPAQUE, 0, headers["cells"]).astype(np.int64)
     order = np.lexsort([addresses[:, 1], addresses[:, 0], cells])
     cells, headers, (column, position) = cells[order], headers[order], addresses[order].T
@@ -60,7 +60,7 @@ def plan(addresses: Ints, headers: Records) -> Plan:
     counts = np.diff(starts, append=len(order))
     table = [column[starts], position[starts], counts, sheet, starts - first_rows[sheet]]
     stretches = np.column_stack(table).view(STRETCH).ravel()
-    return Plan(order, np.sort(stretches, order=["column", "position"]), sheets)
+    return SheetPlan(order, np.sort(stretches, order=["column", "position"]), sheets)
 
 
 def _sheet_starts(cells: Ints, column: Ints) -> Iterator[int]:

@@ -16,7 +16,7 @@ from cubelake.security import tokens
 from cubelake.security.certificates import issue_federation
 from cubelake.security.federation.description import Description
 from cubelake.security.federation.layout import Process, lay_out
-from cubelake.security.tls import Credentials
+from cubelake.security.tls import TlsFiles
 
 ADMIN_LIFETIME = 365 * 86400.0
 UNIT = """\
@@ -80,7 +80,7 @@ def _bundle(description: Description, folder: Path, host: str, hosted: list[Proc
     shutil.copy(folder / "lake.yaml", bundle)
     shutil.copy(folder / "secret", bundle)
     for process in hosted:
-        for path in Credentials.of(folder / "tls", process.name):
+        for path in TlsFiles.of(folder / "tls", process.name):
             shutil.copy(path, bundle / "tls")
         unit = UNIT.format(
             name=process.name,

@@ -28,7 +28,7 @@ class Host(Section):
 Hosts = Annotated[list[Word | Host], Meta(min_length=1)]
 
 
-class Site(Section):
+class SiteHosts(Section):
     gateways: Hosts
     nodes: Hosts
     catalog: list[Word | Host] = []  # etcd members; without them the catalog is a SQLite file
@@ -36,7 +36,7 @@ class Site(Section):
 
 
 class Description(Section):
-    sites: Annotated[dict[Word, Site], Meta(min_length=1)]
+    sites: Annotated[dict[Word, SiteHosts], Meta(min_length=1)]
     config: AbsolutePath = "/etc/cubelake"  # where each machine's bundle is installed
     data: AbsolutePath = "/var/lib/cubelake"
     command: AbsolutePath = "/usr/local/bin/cubelake"

@@ -14,7 +14,7 @@ from cubelake.config import (
     TlsConfig,
 )
 from cubelake.errors import BadRequest
-from cubelake.security.federation.description import Description, Host, Site
+from cubelake.security.federation.description import Description, Host, SiteHosts
 
 Process = GatewayConfig | NodeConfig | MemberConfig
 
@@ -48,7 +48,7 @@ class _Planner:
             self._kept[process.name, process.host] = ports
             self._taken[process.host].update(ports.values())
 
-    def site(self, name: str, site: Site) -> SiteConfig:
+    def site(self, name: str, site: SiteHosts) -> SiteConfig:
         gateways = self._place(GatewayConfig, name, "gateway", site.gateways)
         if len(site.nodes) < site.copies:
             raise BadRequest(f"{name} has {len(site.nodes)} nodes for {site.copies} copies")

@@ -11,12 +11,12 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
-from cubelake.catalog.stores.etcd.wire import ErrorReply, Header, Json, Reply, TokenReply
+from cubelake.catalog.stores.etcd.wire import ErrorReply, EtcdReply, Header, Json, TokenReply
 from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
 from cubelake.flow.hedging import Hedging, first_of
 
-R = TypeVar("R", bound=Reply)
+R = TypeVar("R", bound=EtcdReply)
 
 USER = "root"
 HEDGE_AFTER = 0.2  # seconds without an answer before the next member is asked too
@@ -46,12 +46,12 @@ class EtcdClient:
         *,
         password: str | None = None,
         tls: ssl.SSLContext | None = None,
-        patience: float = 5.0,
+        time_limit: float = 5.0,
     ) -> None:
         self.urls = list(urls)
         self.password = password
         self._tls = tls
-        self._patience = patience
+        self._time_limit = time_limit
         self._session: aiohttp.ClientSession | None = None
         self._closed = False
         self._token = ""
@@ -107,7 +107,7 @@ class EtcdClient:
         attempts = (partial(attempt, turn) for turn in itertools.chain([self._preferred], turns))
         hedging = Hedging(HEDGE_AFTER * stretch, HEDGE_GROWTH, RETRY_PAUSE)
         try:
-            async with asyncio.timeout(self._patience * stretch):
+            async with asyncio.timeout(self._time_limit * stretch):
                 return await first_of(attempts, hedging)
         except (TimeoutError, Unavailable):
             raise Unavailable(f"the site's etcd cannot be used: {trouble}") from None
@@ -125,7 +125,7 @@ class EtcdClient:
         """Ask one member, once."""
         send = self._post if anonymous else self._ask
         try:
-            async with asyncio.timeout(timeout or self._patience):
+            async with asyncio.timeout(timeout or self._time_limit):
                 return await send(url, path, msgspec.json.encode(body), kind)
         except TimeoutError as error:
             raise Unavailable(f"{url} did not answer in time") from error

@@ -13,7 +13,7 @@ class Header(msgspec.Struct):
     revision: int = 0
 
 
-class Reply(msgspec.Struct):
+class EtcdReply(msgspec.Struct):
     header: Header = msgspec.field(default_factory=Header)
     repeated: bool = False  # set by the client: another copy of the request may have run
 
@@ -24,18 +24,18 @@ class Pair(msgspec.Struct):
     mod_revision: int = 0
 
 
-class RangeReply(Reply):
+class RangeReply(EtcdReply):
     kvs: list[Pair] = []
     more: bool = False
 
 
-class Outcome(msgspec.Struct):
+class OperationReply(msgspec.Struct):
     response_range: RangeReply | None = None
 
 
-class TxnReply(Reply):
+class TxnReply(EtcdReply):
     succeeded: bool = False
-    responses: list[Outcome] = []
+    responses: list[OperationReply] = []
 
     @property
     def ranges(self) -> list[list[Pair]]:
@@ -43,7 +43,7 @@ class TxnReply(Reply):
         return [r.response_range.kvs for r in self.responses if r.response_range is not None]
 
 
-class TokenReply(Reply):
+class TokenReply(EtcdReply):
     token: str = ""
 
 

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from cubelake.catalog.view import View
-from cubelake.layout import Health, Sealed
+from cubelake.layout import SealedLayout, SiteHealth
 from cubelake.layout.sealed import underfilled
 
 MOVES_A_DISK = 8  # onto it, in one round
@@ -12,7 +12,7 @@ GIVERS = 4  # the fullest disks, whose stripes are looked through
 LEAST_GAP = 1 << 20  # bytes between two disks. Their journals alone differ by less.
 
 
-def moves(view: View, health: Health) -> Iterator[tuple[int, str, str]]:
+def moves(view: View, health: SiteHealth) -> Iterator[tuple[int, str, str]]:
     """Each is a stripe, the disk that gives up its shard, and the one that takes it.
 
     A family's shards move together, so that its series keep to few nodes.
@@ -40,9 +40,9 @@ def moves(view: View, health: Health) -> Iterator[tuple[int, str, str]]:
                     yield number, giver.name, taker.name
 
 
-def _stripes_on(view: View, disk: str) -> Iterator[tuple[int, int, int, Sealed]]:
+def _stripes_on(view: View, disk: str) -> Iterator[tuple[int, int, int, SealedLayout]]:
     for number in view.volumes_on[disk]:
         volume = view.volumes[number]
         if (stripe := volume.stripe) and any(stripe.volumes):
-            layout = Sealed(volume.disks, stripe.data_shards)
+            layout = SealedLayout(volume.disks, stripe.data_shards)
             yield stripe.family, number, stripe.shard_bytes, layout

@@ -10,7 +10,7 @@ from cubelake import sealed
 from cubelake.catalog.view import View
 from cubelake.membership.node_link import NodeLink
 from cubelake.model.arrays import Ints
-from cubelake.model.pieces import SLOT_POSITIONS, expand
+from cubelake.model.slices import SLOT_POSITIONS, expand
 from cubelake.node.calls import FetchHead, Holders, InspectShard, ShardInfo
 
 CALL_WAIT = 30.0
@@ -48,7 +48,7 @@ async def unrecorded_in(view: View, stripe: FoundStripe) -> Ints:
     """The column and position in the stripe of each field that the catalog does not name."""
     node = next(iter(stripe.nodes.values()))
     head = await node.bulk.call(FetchHead(stripe.info.stripe), timeout=CALL_WAIT)
-    places = expand(sealed.Sealed(head.body).pieces(0))[1:3]
+    places = expand(sealed.Sealed(head.body).slices(0))[1:3]
     named = [np.zeros(0, np.int64)]
     for slot, number in enumerate(stripe.info.volumes):
         if number in view.volumes:

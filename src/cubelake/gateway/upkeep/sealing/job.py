@@ -10,26 +10,26 @@ from cubelake.gateway.site import Site
 from cubelake.gateway.stripes import sealed_origins
 from cubelake.gateway.upkeep.readers import await_readers
 from cubelake.host.process import Pacer
-from cubelake.layout import Sealed
+from cubelake.layout import SealedLayout
 from cubelake.membership.node_link import NodeLink
-from cubelake.node.calls import BuildStripe, Member, Origin
+from cubelake.node.calls import BuildStripe, Origin, StripeMember
 
 log = logging.getLogger(__name__)
 
 
 @dataclass(eq=False)
-class Job:
+class SealJob:
     family: int
     volumes: list[int]
     bytes: int
-    layout: Sealed
+    layout: SealedLayout
     builder: NodeLink
     is_small: bool
     stripe: int = 0  # once the catalog has numbered it
 
 
 async def run(
-    site: Site, job: Job, on_sealed: Callable[[dict[int, tuple[str, ...]]], None]
+    site: Site, job: SealJob, on_sealed: Callable[[dict[int, tuple[str, ...]]], None]
 ) -> None:
     """`on_sealed` gets each volume's disks, whose copies the stripe has replaced."""
     members, has_expired = await _members(site, job)
@@ -54,7 +54,7 @@ async def run(
         on_sealed(replaced)
 
 
-async def _members(site: Site, job: Job) -> tuple[list[Member], bool]:
+async def _members(site: Site, job: SealJob) -> tuple[list[StripeMember], bool]:
     """Those with live fields, and whether any has expired ones."""
     members, has_expired, pacer = [], False, Pacer()
     for number in job.volumes:
@@ -65,6 +65,6 @@ async def _members(site: Site, job: Job) -> tuple[list[Member], bool]:
             origins = [Origin(node.source, number) for node in copies if node is not job.builder]
             origins += sealed_origins(site, number, first=job.builder)
             if len(kept):
-                members.append(Member(number, kept.tobytes(), origins))
+                members.append(StripeMember(number, kept.tobytes(), origins))
         await pacer.rest()
     return members, has_expired

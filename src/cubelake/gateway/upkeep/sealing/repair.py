@@ -15,7 +15,7 @@ from cubelake.gateway.stripes import holders_of
 from cubelake.gateway.upkeep.losses import LossRecord
 from cubelake.gateway.upkeep.sealing.inspection import inspect
 from cubelake.gateway.upkeep.strays import Strays
-from cubelake.layout import Sealed
+from cubelake.layout import SealedLayout
 from cubelake.node.calls import FillShard, ShardReport
 
 log = logging.getLogger(__name__)
@@ -30,14 +30,14 @@ class StripeRepairer:
         self._site, self._strays, self._losses, self._review = site, strays, losses, review
         self._counted: dict[int, object] = {}  # the faults for which lost fields were last counted
 
-    async def repair(self, number: int, layout: Sealed) -> bool:
+    async def repair(self, number: int, layout: SealedLayout) -> bool:
         """False to be tried again."""
         try:
             return await self._repair(number, layout)
         finally:
             self.moves.pop(number, None)
 
-    async def _repair(self, number: int, layout: Sealed) -> bool:
+    async def _repair(self, number: int, layout: SealedLayout) -> bool:
         site, volume = self._site, self._site.view.volumes[number]
         stripe = volume.stripe
         if stripe and not stripe.shard_bytes:
@@ -86,9 +86,11 @@ class StripeRepairer:
             left = [disk for disk in layout.disks if disk not in disks]
             self._strays.left_behind(number, left, moved=is_move)
         faults = [n for disk, n in zip(plan, lacking, strict=True) if disk and health.is_up(disk)]
-        await self._note_faults(number, Sealed(disks, layout.data_shards), faults, enough=enough)
-        homeless = any(disk is None for disk in plan)
-        self._review(number, broken=enough and (homeless or any(faults)))
+        await self._note_faults(
+            number, SealedLayout(disks, layout.data_shards), faults, enough=enough
+        )
+        unplaced = any(disk is None for disk in plan)
+        self._review(number, broken=enough and (unplaced or any(faults)))
         return all(count == 0 for count in faults)
 
     def _reports(self, disk: str, number: int) -> bool:
@@ -108,7 +110,7 @@ class StripeRepairer:
             return None
 
     async def _note_faults(
-        self, number: int, layout: Sealed, faults: list[int | None], *, enough: bool
+        self, number: int, layout: SealedLayout, faults: list[int | None], *, enough: bool
     ) -> None:
         """Only reading its fields tells which of them lost blocks took with them."""
         site, volume = self._site, self._site.view.volumes.get(number)

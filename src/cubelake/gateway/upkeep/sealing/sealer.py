@@ -11,11 +11,11 @@ from cubelake.errors import Conflict, CubelakeError, PeerBug
 from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep.sealing import job as jobs
 from cubelake.gateway.upkeep.sealing import plan
-from cubelake.gateway.upkeep.sealing.job import Job
+from cubelake.gateway.upkeep.sealing.job import SealJob
 from cubelake.gateway.upkeep.sealing.plan import Decay, Unit
 from cubelake.gateway.upkeep.strays import Strays
-from cubelake.layout import Health, Sealed
-from cubelake.layout.sealed import Code, choose_shard_disks, site_code
+from cubelake.layout import SealedLayout, SiteHealth
+from cubelake.layout.sealed import StripeCode, choose_shard_disks, site_code
 from cubelake.membership.node_link import NodeLink
 from cubelake.protocol.status import SealProgress
 from cubelake.runtime import runtime
@@ -49,7 +49,7 @@ class Sealer:
     ) -> None:
         self._repair = repair
         self._site, self._strays, self._reclaim = site, strays, reclaim
-        self._jobs: list[Job] = []
+        self._jobs: list[SealJob] = []
         self._loads: Counter[NodeLink] = Counter()  # jobs, by builder
         self._busy: set[int] = set()  # volumes
         self._setbacks: dict[int, Setback] = {}  # by volume
@@ -59,7 +59,7 @@ class Sealer:
         self._broken: dict[int, float] = {}  # since when repair cannot make a stripe whole
         self._to_review: OrderedDict[int, None] = OrderedDict()  # stripes
         self._to_merge: OrderedDict[int, None] = OrderedDict()  # families
-        self._code: Code | None = None
+        self._code: StripeCode | None = None
         self._hurried_until = -math.inf
         self._obstacle: str | None = None
         self._unstarted: list[int] = []  # the oldest volume of each job that the last look left
@@ -141,7 +141,7 @@ class Sealer:
         for family in _in_turn(self._to_merge, FAMILIES_A_LOOK):
             self._merge(family, health)
 
-    def _why_not(self, health: Health) -> str | None:
+    def _why_not(self, health: SiteHealth) -> str | None:
         site = self._site
         if not site.settings.sealing:
             return "the setting `sealing` is off"
@@ -167,13 +167,13 @@ class Sealer:
                 self._families[number] = view.first_variable(number)
             yield self._families[number], self._unit(number, (number,))
 
-    def _due_again(self, health: Health, code: Code) -> Iterator[tuple[int, Unit]]:
+    def _due_again(self, health: SiteHealth, code: StripeCode) -> Iterator[tuple[int, Unit]]:
         """Stripes that cannot be repaired, are too narrow for the site, or are partly dead."""
         site, now = self._site, runtime().monotonic()
         for number in _in_turn(self._to_review, STRIPES_A_LOOK):
             volume, layout = site.view.volumes.get(number), site.layout_of(number)
             unit = self._stripe_unit(number)
-            if not (volume and volume.stripe and isinstance(layout, Sealed) and unit.volumes):
+            if not (volume and volume.stripe and isinstance(layout, SealedLayout) and unit.volumes):
                 del self._to_review[number]
                 continue
             outgrown = code.data > layout.data_shards or code.parity > layout.code.parity
@@ -183,8 +183,8 @@ class Sealer:
                 del self._to_review[number]
                 continue
             # Unless the site has shrunk, repair may yet succeed, and is far cheaper.
-            patience = 0 if code.shards < len(layout.disks) else site.settings.repair_after
-            beyond_repair = self._broken.get(number, math.inf) + patience <= now
+            time_limit = 0 if code.shards < len(layout.disks) else site.settings.repair_after
+            beyond_repair = self._broken.get(number, math.inf) + time_limit <= now
             if outgrown or beyond_repair or self._has_decayed(unit, volume.fields):
                 free = tuple(filter(self._is_free, unit.volumes))
                 if free and self._busy.isdisjoint(unit.volumes):
@@ -205,7 +205,7 @@ class Sealer:
             decay, CHEAP_PAUSE * settings.seal_after, settings.abandon_after
         )
 
-    def _start_all(self, family: int, units: list[Unit], health: Health) -> None:
+    def _start_all(self, family: int, units: list[Unit], health: SiteHealth) -> None:
         """A family's small volumes wait for its last such job, and so gather."""
         most_bytes, small = self._site.settings.volume_bytes, []
         for unit in units:
@@ -221,7 +221,7 @@ class Sealer:
             small = small[len(chosen) :]
             self._start(family, chosen, health, is_small=not small)
 
-    def _merge(self, family: int, health: Health) -> None:
+    def _merge(self, family: int, health: SiteHealth) -> None:
         most_bytes = self._site.settings.volume_bytes
         units = map(self._stripe_unit, sorted(self._site.view.stripes_of.get(family, ())))
         small = [
@@ -237,7 +237,7 @@ class Sealer:
         else:
             del self._to_merge[family]
 
-    def _start(self, family: int, units: list[Unit], health: Health, *, is_small: bool) -> None:
+    def _start(self, family: int, units: list[Unit], health: SiteHealth, *, is_small: bool) -> None:
         site = self._site
         volumes = sorted(number for unit in units for number in unit.volumes)
         is_full = len(self._jobs) >= JOBS_A_NODE * len(health.disks)
@@ -251,7 +251,7 @@ class Sealer:
         self._busy.update(volumes)
         site.background.spawn(self._seal(job))
 
-    def _job_for(self, family: int, units: list[Unit], health: Health) -> Job | None:
+    def _job_for(self, family: int, units: list[Unit], health: SiteHealth) -> SealJob | None:
         """The node that builds is one that has the most of it already, unless those are busy."""
         site, size = self._site, sum(unit.bytes for unit in units)
         view, loads = site.view, self._loads
@@ -280,9 +280,11 @@ class Sealer:
             self._obstacle = f"fewer than {code.shards} nodes are up and have room"
             return None
         builder = min(idle, key=lambda disk: (loads[nodes[disk]], -held[disk]))
-        return Job(family, [], size, Sealed(disks, code.data), nodes[builder], is_small=False)
+        return SealJob(
+            family, [], size, SealedLayout(disks, code.data), nodes[builder], is_small=False
+        )
 
-    async def _seal(self, job: Job) -> None:
+    async def _seal(self, job: SealJob) -> None:
         def on_sealed(replaced: dict[int, tuple[str, ...]]) -> None:
             self._strays.trust(job.stripe)
             for number, disks in replaced.items():
@@ -305,7 +307,7 @@ class Sealer:
         if job.stripe and runtime().monotonic() > self._looked + LOOK_GAP:
             self.look()
 
-    def _note_failure(self, job: Job, error: CubelakeError) -> None:
+    def _note_failure(self, job: SealJob, error: CubelakeError) -> None:
         log.warning("%s could not seal volume %d: %s", job.builder.name, job.volumes[0], error)
         for number in job.volumes:
             count = self._failures(number) + 1

@@ -129,14 +129,14 @@ static PyObject *py_region_sums(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-static PyObject *py_run_sums(PyObject *module, PyObject *args) {
+static PyObject *py_group_sums(PyObject *module, PyObject *args) {
     Py_buffer values, bounds, out;
     Py_ssize_t width;
     int squares;
     if (!PyArg_ParseTuple(args, "y*ny*pw*", &values, &width, &bounds, &squares, &out)) return NULL;
     bool exact;
     Py_BEGIN_ALLOW_THREADS
-    exact = run_sums(values.buf, width, bounds.buf, bounds.len / sizeof(int64_t) - 1, squares,
+    exact = group_sums(values.buf, width, bounds.buf, bounds.len / sizeof(int64_t) - 1, squares,
                      out.buf);
     Py_END_ALLOW_THREADS
     RELEASE(&values, &bounds, &out);
@@ -166,7 +166,7 @@ static PyMethodDef methods[] = {
     {"seal", py_seal, METH_VARARGS, NULL},
     {"extract", py_extract, METH_VARARGS, NULL},
     {"decode_tile", py_decode_tile, METH_VARARGS, NULL},
-    {"run_sums", py_run_sums, METH_VARARGS, NULL},
+    {"group_sums", py_group_sums, METH_VARARGS, NULL},
     {"region_sums", py_region_sums, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

@@ -22,7 +22,7 @@ typedef struct {
 
 typedef enum { SERVED, ABSENT, WAITING, ONLY_WHOLE } Fate;
 
-/* A row of model/pieces.py, and what became of it. */
+/* A row of model/slices.py, and what became of it. */
 typedef struct {
     int64_t volume, column, position, count, stride, row;
     int64_t fate;

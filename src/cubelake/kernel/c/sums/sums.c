@@ -120,7 +120,7 @@ INLINE bool add_row(const double *restrict row, size_t width, bool squares, doub
     return !failed;
 }
 
-VECTORISED bool run_sums(const double *values, size_t width, const int64_t *bounds, size_t runs,
+VECTORISED bool group_sums(const double *values, size_t width, const int64_t *bounds, size_t runs,
                          bool squares, double *out) {
     size_t plane = runs * width;
     for (size_t run = 0; run < runs; run++, out += width) {

@@ -21,5 +21,5 @@ void region_sums(const double *values, size_t rows, size_t width, const Entries 
 
 /* Sums the rows from each of `bounds` up to the next, or their squares, into `out`, which is
  * [RUN_TERMS][runs][width] and zeroed. NaN spreads. False if so few terms cannot hold some sum. */
-bool run_sums(const double *values, size_t width, const int64_t *bounds, size_t runs, bool squares,
+bool group_sums(const double *values, size_t width, const int64_t *bounds, size_t runs, bool squares,
               double *out);

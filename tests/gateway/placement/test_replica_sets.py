@@ -10,7 +10,7 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.upkeep.decisions import growth
 from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.layout.placement import Predecessor
-from cubelake.model.pieces import VOLUME as IN_VOLUME
+from cubelake.model.slices import VOLUME as IN_VOLUME
 from tests.gateway.placement.paper_site import VOLUME, VOLUME_STEPS, PaperSite
 
 

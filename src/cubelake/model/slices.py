@@ -1,6 +1,6 @@
 """Sets of stored fields, as arrays.
 
-A field's address is (volume, column, position). A piece is an int64 row that names
+A field's address is (volume, column, position). A slice is an int64 row that names
 `count` fields of one column, `stride` positions apart, and the consecutive rows of
 an answer that they fill.
 """
@@ -8,7 +8,7 @@ an answer that they fill.
 import numpy as np
 import numpy.ma  # np.unique loads it on first use, which would stall a request for 0.1 s
 
-from cubelake.model.arrays import Buffer, Ints, aranges, ramps, run_starts
+from cubelake.model.arrays import Buffer, Ints, aranges, ramps, stride_starts
 
 VOLUME, COLUMN, POSITION, COUNT, STRIDE, ROW = range(6)
 Address = tuple[int, int, int]
@@ -19,11 +19,11 @@ def table_of(packed: Buffer, width: int = 6) -> Ints:
     return np.frombuffer(packed, "<i8").reshape(-1, width)
 
 
-def expand(pieces: Ints) -> Ints:
+def expand(slices: Ints) -> Ints:
     """(volume, column, position, row), each with a value for every field."""
-    fields = np.repeat(pieces.T[[VOLUME, COLUMN, POSITION, ROW]], pieces[:, COUNT], axis=1)
-    ramp = ramps(pieces[:, COUNT])
-    fields[2] += ramp * np.repeat(pieces[:, STRIDE], pieces[:, COUNT])
+    fields = np.repeat(slices.T[[VOLUME, COLUMN, POSITION, ROW]], slices[:, COUNT], axis=1)
+    ramp = ramps(slices[:, COUNT])
+    fields[2] += ramp * np.repeat(slices[:, STRIDE], slices[:, COUNT])
     fields[3] += ramp
     return fields
 
@@ -33,23 +33,23 @@ def gather(fields: Ints) -> Ints:
     volume, column, position, row = fields
     joined = (np.diff(volume) == 0) & (np.diff(column) == 0) & (np.diff(row) == 1)
     breaks = np.flatnonzero(~joined | (np.diff(position) <= 0)) + 1
-    starts = np.union1d(run_starts(position), breaks)
+    starts = np.union1d(stride_starts(position), breaks)
     counts = np.diff(starts, append=len(row))
     strides = np.maximum(position[starts + (counts > 1)] - position[starts], 1)
     columns = [volume[starts], column[starts], position[starts], counts, strides, row[starts]]
     return np.stack(columns, axis=1)
 
 
-def pieces_at(addresses: list[Address]) -> Ints:
-    """Pieces that put each address at the row of its place in the list."""
+def slices_at(addresses: list[Address]) -> Ints:
+    """Slices that put each address at the row of its place in the list."""
     table = np.array(addresses, np.int64).reshape(-1, 3)
     return gather(np.vstack([table.T, np.arange(len(table))]))
 
 
-def cut(pieces: Ints, start: int, stop: int) -> Ints:
-    """The part that fills rows [start, stop), of pieces in row order with no gaps."""
-    first, last = np.searchsorted(pieces[:, ROW], [start + 1, stop])
-    part = pieces[first - 1 : last].copy()
+def cut(slices: Ints, start: int, stop: int) -> Ints:
+    """The part that fills rows [start, stop), of slices in row order with no gaps."""
+    first, last = np.searchsorted(slices[:, ROW], [start + 1, stop])
+    part = slices[first - 1 : last].copy()
     skipped = start - part[0, ROW]
     part[0, POSITION] += skipped * part[0, STRIDE]
     part[0, COUNT] -= skipped
@@ -58,11 +58,11 @@ def cut(pieces: Ints, start: int, stop: int) -> Ints:
     return part
 
 
-def picked(pieces: Ints, rows: Ints) -> Ints:
-    """The part that fills these ascending rows, of pieces in row order."""
+def picked(slices: Ints, rows: Ints) -> Ints:
+    """The part that fills these ascending rows, of slices in row order."""
     if rows[-1] - rows[0] == len(rows) - 1:
-        return cut(pieces, int(rows[0]), int(rows[-1]) + 1)
-    held = pieces[pieces[:, ROW].searchsorted(rows, "right") - 1].T
+        return cut(slices, int(rows[0]), int(rows[-1]) + 1)
+    held = slices[slices[:, ROW].searchsorted(rows, "right") - 1].T
     positions = held[POSITION] + (rows - held[ROW]) * held[STRIDE]
     return gather(np.stack([held[VOLUME], held[COLUMN], positions, rows]))
 

@@ -5,14 +5,14 @@ import zlib
 import msgspec
 import numpy as np
 
-from cubelake.catalog.state.runs import LENGTH, sequences_of
+from cubelake.catalog.state.extents import LENGTH, sequences_of
 from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments
-from cubelake.model.pieces import table_of
+from cubelake.model.slices import table_of
 
 
-class Extent(msgspec.Struct, frozen=True, array_like=True):
+class TimeExtent(msgspec.Struct, frozen=True, array_like=True):
     """Variables that have the same live steps, within one stream and one operational run."""
 
     members: bytes  # their numbers, packed
@@ -40,7 +40,7 @@ def is_uniform(stream: Stream, live_steps: int) -> bool:
     )
 
 
-def extents_of(stream: Stream, by_run: bool) -> list[Extent]:
+def extents_of(stream: Stream, by_run: bool) -> list[TimeExtent]:
     expiries = stream.expiry_array()
     is_live = expiries != EXPIRED
     live, expiries = np.flatnonzero(is_live) + stream.first_kept, expiries[is_live]
@@ -51,7 +51,7 @@ def extents_of(stream: Stream, by_run: bool) -> list[Extent]:
         runs = np.split(held, np.flatnonzero(np.diff(moments.base[held])) + 1) if by_run else [held]
         for steps in filter(len, runs):
             ends = float(expiries[steps].min()), float(expiries[steps].max())
-            extents.append(Extent(members, _corners(moments[steps]), len(steps), *ends))
+            extents.append(TimeExtent(members, _corners(moments[steps]), len(steps), *ends))
     return extents
 
 
@@ -64,9 +64,9 @@ def _variables_by_steps(stream: Stream, live: Ints) -> dict[bytes | None, Ints]:
             alike.setdefault(places.tobytes(), []).extend(numbers)
         return {places: np.sort(numbers) for places, numbers in alike.items()}
     for number, track in enumerate(stream.tracks):
-        runs, held = table_of(track), None
-        if runs[:, LENGTH].sum() < stream.last:
-            held = np.flatnonzero(np.isin(live, sequences_of(runs))).tobytes()
+        extents, held = table_of(track), None
+        if extents[:, LENGTH].sum() < stream.last:
+            held = np.flatnonzero(np.isin(live, sequences_of(extents))).tobytes()
         alike.setdefault(held, []).append(number)
     roster = stream.roster
     return {held: roster.variables[np.isin(roster.tracks, own)] for held, own in alike.items()}

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from cubelake.model.moments import Moments
-from cubelake.model.pieces import cut, expand, gather, rows_of, spans_of
+from cubelake.model.slices import cut, expand, gather, rows_of, spans_of
 
 
 def uneven(dice, count):
