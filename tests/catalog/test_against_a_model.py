@@ -153,7 +153,7 @@ def test_a_plan_is_of_the_state_in_which_its_planner_was_made():
     site.commit([(3 * DAY, [0, 2])], 20)
     site.apply(records.Expire(10))
     found = late.plan()
-    assert found.share == expected.share and found.share.rows == {"g": 4}
+    assert found.site_result == expected.site_result and found.site_result.rows == {"g": 4}
     assert (found.slices["g"] == expected.slices["g"]).all()
 
 

@@ -1,4 +1,4 @@
-"""Regions as segments of cells against the cells listed one by one, and fractions against shapely."""
+"""Regions as segments against the cells listed one by one, and fractions against shapely."""
 
 import numpy as np
 import pytest

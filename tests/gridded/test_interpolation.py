@@ -27,7 +27,7 @@ def test_a_box_is_interpolated_from_the_cells_around_it(lake, name):
     assert abs(error).max(skipna=False) < 0.03
     assert got.interpolation == "linear" and "interpolated" in got.long_name
     around = lake.extract(request(name, area="62/-16/38/20")).series()[0].index
-    assert set(np.frombuffer(result.series()[0].pieces[0].cells.index, "i8")) < set(around)
+    assert set(np.frombuffer(result.series()[0].fragments[0].cells.index, "i8")) < set(around)
 
 
 @pytest.mark.parametrize("name", EVERY)

@@ -243,7 +243,9 @@ def test_a_join_is_not_whole_across_a_gap_or_without_one_of_its_runs():
 def test_a_thousand_series_are_judged_as_a_few(date, monkeypatch):
     lake, made = ensemble(members=range(50), levels=range(1, 21)), []
     holding = candidates.VariableStock
-    monkeypatch.setattr(candidates, "Holding", lambda *facts: made.append(1) or holding(*facts))
+    monkeypatch.setattr(
+        candidates, "VariableStock", lambda *facts: made.append(1) or holding(*facts)
+    )
     keys, verdict = lake.ask(f"number=all, levelist=1/to/20, date={date}")
     assert len(keys) == 31_000 and len(made) == 2
     assert sum(entry.count for entry in verdict.missing) == 1000 * date.endswith("0201")

@@ -118,7 +118,7 @@ class Append(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     after: int  # the stream's last sequence, as the proposer saw it
     moments: bytes
     expires: list[float]
-    extents: bytes  # rows of APPENDED_RUN, by variable and sequence
+    extents: bytes  # rows of APPENDED_EXTENT, by variable and sequence
 
 
 class Lengthen(Record):

@@ -66,7 +66,7 @@ class Slab(NamedTuple):
 
 class Chunks(NamedTuple):
     data: memoryview
-    run_ends: NDArray[np.uint32]  # [slice, run], from the start of each chunk
+    run_ends: NDArray[np.uint32]  # [piece, run], from the start of each chunk
 
 
 def new_workspace() -> object:

@@ -5,4 +5,4 @@ from cubelake.layout.health import DiskHealth, SiteHealth
 from cubelake.layout.replicated import Refill, ReplicatedLayout
 from cubelake.layout.sealed import SealedLayout
 
-__all__ = ["DiskHealth", "SiteHealth", "Layout", "Refill", "ReplicatedLayout", "SealedLayout"]
+__all__ = ["DiskHealth", "Layout", "Refill", "ReplicatedLayout", "SealedLayout", "SiteHealth"]

@@ -1,7 +1,7 @@
 """Which disks hold a volume.
 
-A volume goes where its lane's last one is, so that a series has a replica set and a request calls few
-nodes. Replica sets move, a disk at a time, so that disks fill evenly and no two share much.
+A volume goes where its lane's last one is, so that a series stays on one replica set and a request
+calls few nodes. Sets move, a disk at a time, so that disks fill evenly and no two share much.
 """
 
 import math

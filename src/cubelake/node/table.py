@@ -56,7 +56,7 @@ def decode_rows(stored: bytes, volume: int) -> tuple[Ints, bool]:
 
 
 class FieldTable:
-    """The entries in memory, a dense array a column, so that a slice is a slice."""
+    """The entries in memory, a dense array a column, so that a slice needs no search."""
 
     def __init__(self) -> None:
         self.columns: dict[int, Ints] = {}

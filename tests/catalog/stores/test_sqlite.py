@@ -16,7 +16,7 @@ from pathlib import Path
 from cubelake.catalog.stores import Checkpoint, SqliteStore
 
 async def main(path, name):
-    store = SqliteStore(Path(path), patience=100)
+    store = SqliteStore(Path(path), time_limit=100)
     await store.restore(0, Checkpoint(1, 0, b""))
     for count in range(40):
         entry = f"{name} {count}".encode()

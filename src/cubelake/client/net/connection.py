@@ -60,7 +60,7 @@ class _WatchedSocket:
         return io.BufferedReader(_Reader(self), READ_BUFFER)
 
     def close(self) -> None:
-        """http.client closes early when a reply says `HttpConnection: close`; `HttpConnection` decides."""
+        """http.client closes early when a reply says `Connection: close`. The caller decides."""
 
 
 class _Reader(io.RawIOBase):

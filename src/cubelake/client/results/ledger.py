@@ -42,7 +42,7 @@ class _Account:
 class Ledger:
     """Holds the matrices that rows go to. `allocate` makes one of so many rows and columns.
 
-    `width` gives the columns for a SiteResult's grid. Large SiteResults that are announced together get
+    `width` gives the columns for a result's grid. Large results that are announced together get
     one matrix, in which each series is end to end.
     """
 

@@ -1,4 +1,4 @@
-"""One site's result of an answer, as the entry gateway draws it in."""
+"""One site's part of an answer, as the entry gateway draws it in."""
 
 import asyncio
 from collections import deque

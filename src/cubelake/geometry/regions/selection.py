@@ -141,7 +141,7 @@ def _without(segments: Segments, cells: Segments, size: int) -> Segments:
 
 
 def _overlaps(starts: Ints, stops: Ints, firsts: Ints, ends: Ints) -> tuple[Ints, Ints, Ints]:
-    """Of each segment with ascending, disjoint others: which segment it is, its start and its stop."""
+    """Of each segment with ascending, disjoint others: which it is, its start and its stop."""
     first = ends.searchsorted(starts, "right")
     counts = (firsts.searchsorted(stops) - first).clip(0)
     segment, other = owners(counts), aranges(first, counts)

@@ -39,7 +39,7 @@ class Stock(NamedTuple):
 
 
 class SeriesTable:
-    """A row for each series of each result, each variable that a silent site held, and each hole."""
+    """A row for each series of each result, each variable of a silent site, and each hole."""
 
     def __init__(
         self,
