@@ -1,0 +1,58 @@
+"""The two tutorials, followed as written. The analyst's sample is cut to two years."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pandas
+import pytest
+import xarray
+
+ROOT = Path(__file__).parent.parent
+
+
+@pytest.fixture
+def follow(tmp_path):
+    """Shell blocks run as they come. Python blocks run as one script, in place of the first."""
+    (tmp_path / "examples").symlink_to(ROOT / "examples")
+    path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+
+    def run(*command):
+        done = subprocess.run(
+            command, cwd=tmp_path, env=os.environ | {"PATH": path}, capture_output=True, text=True
+        )
+        assert done.returncode == 0, f"{command[-1]}\n{done.stdout}\n{done.stderr}"
+        return done.stdout
+
+    def follow(page):
+        text = (ROOT / "docs" / page).read_text().replace("sample.py lake\n", "sample.py lake 2\n")
+        blocks = re.findall(r"```(sh|python)\n(.*?)```", text, flags=re.DOTALL)
+        script = "".join(code for language, code in blocks if language == "python")
+        printed = ""
+        for language, code in blocks:
+            if language == "sh":
+                printed += run("bash", "-ec", code)
+            elif script:
+                printed, script = printed + run("python", "-c", script), ""
+        return printed
+
+    yield follow
+    run("cubelake", "down", "lake")
+
+
+def test_the_analyst(follow, tmp_path):
+    printed = follow("tutorial-analyst.md")
+    assert "19891231" in printed and "absent" in printed
+    with xarray.open_dataset(tmp_path / "rain.nc") as rain:
+        assert rain.sizes["time"] == 24 and (rain["avg_tprate"] > 0).all()
+    cities = pandas.read_csv(ROOT / "examples" / "cities.csv")
+    assert len(pandas.read_csv(tmp_path / "cities.csv")) == 2 * len(cities)
+
+
+def test_the_operator(follow, tmp_path):
+    follow("tutorial-operator.md")
+    cities = pandas.read_csv(ROOT / "examples" / "cities.csv")
+    assert len(pandas.read_csv(tmp_path / "cities.csv")) == 730 * len(cities)
+    assert list((tmp_path / "lake/data/orca-node-2").rglob("*.shard"))
