@@ -6,6 +6,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | Decision | In a line |
 | --- | --- |
 | [Baseline](baseline.md) | The first working version, with one read a field, timed beside its peers |
+| [Earlier figures](earlier-figures.md) | Timings of version 0.1, and of sealing when it was new |
 | [Byte index](byte-index.md) | A decoder that resumes at a checksummed mark every 256 values |
 | [Sealing](sealing.md) | A stripe is a volume of shards that other volumes point into, so merging, widening and freeing dead bytes are one operation |
 | [Series copy](series-copy.md) | Replaced by sealing. Each node derived its own time-ordered copy, in strips of 16 cells |

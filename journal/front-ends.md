@@ -19,7 +19,7 @@ trip between sites to every request. So each job starts as a small one, gives up
 its file pass 16 MiB, and queues again for the half of the workers that large jobs may use. The file's
 bound is `RLIMIT_FSIZE`, which holds for any library that writes.
 
-[docs/polytope.md](../docs/polytope.md#speed) has the figures. All were taken on a busy machine, and need
+[docs/polytope.md](earlier-figures.md#polytope-edr-and-other-formats) has the figures. All were taken on a busy machine, and need
 repeating on a quiet one.
 
 ## What went wrong

@@ -45,3 +45,29 @@ The guess that page faults on fresh buffers limited the two-way case was wrong: 
 for it, so there is no buffer pool. One direction alone always passed 1.25 GB/s; both at once are at about
 that rate. `splice` through pipes would spare the copies, but an unprivileged user's pipe space is capped at
 64 MiB by default, which would shrink the windows silently. It was not tried.
+
+## Against a real link
+
+Time from asking to the last byte, at 60 ms, 0.1% loss and MTU 1500, on kept connections. The model's
+medians (of 30 small and 9 large transfers) come from `scripts/measure-link` on a shared 32-vCPU AMD
+EPYC VM. The others were measured with Linux TCP between two VMs.
+
+| Answer | Connections | Model | BBR | CUBIC |
+| --- | --- | --- | --- | --- |
+| 220 kB | 1 | 0.065 s | 0.09 s | 0.13 s |
+| 220 kB | 8 | 0.063 s | 0.09 s | 0.07 s |
+| 20 MB | 1 | 0.65 s | 0.67 s | 18.9 s |
+| 20 MB | 8 | 0.16 s | 0.37 s | 3.2 s |
+
+So the model is optimistic: by about 25 ms for small answers, and by 2.3 times for a large one spread over
+many connections. Confirm figures that depend on the link on real machines.
+
+The same command measures the proxy's own limits:
+
+| Case | Result |
+| --- | --- |
+| No conditions: a round trip | 0.3 ms |
+| No conditions: one connection, one way | 2.4 GB/s |
+| No conditions: 8 connections each way at once | 1.3 GB/s each way |
+| `--rate 10G`, which leaves 1.18 GB/s after headers: the same | 1.16 GB/s each way |
+| 60 ms, 0.1% and 10G: 64 connections, one way | 1.10 GB/s |

@@ -312,3 +312,93 @@ Space is freed by the page, so small dead messages may stay beside live ones.
 A slow reader's snapshot is judged only when no fault is within 20 seconds, since a restarted
 request may rightly find its steps expired. Long runs have few such moments, so there slow readers mostly
 test that values stay right.
+
+## The check in full, when simulations were added
+
+### The tests that hold them
+
+`checks/promises` is a check from outside, written from these statements. Its **workload** records all
+that clients send and get back. Its **faults** break a cluster meanwhile. Its **judge** reads only the
+record, with ecCodes as the oracle, and works out expiry by itself.
+
+| Promise | The judge fails a record if | Planted bug that it catches |
+| --- | --- | --- |
+| 1 | A step is called expired before its stated or extended expiry, or cannot be read once all is healed. A receipt states less than was asked, or than an earlier one. A live message is on fewer than three disks at the end. | The janitor expires steps two hours early. |
+| 2 | Values differ from ecCodes' at the cells that a brute-force search selects, or a reduction over an area, a day or a month from that of those values. A download differs by a byte. Aborted or conflicting bytes are accepted or delivered. | Nodes round the last bit of fields that ecCodes decodes. |
+| 3 | Half a step is delivered, unless the rest is `lost`; a step before its last part was sent, or a step without an earlier one. A step that was acknowledged, announced or read is then called absent. | Requests skip the linearizable read of the catalog. |
+| 4 | Events repeat, skip, or name another step. A named cursor moves back, by itself, or for another subject. A subscriber past the head of a restored site gets no error. A step is saved twice, or never announced. | A resumed subscriber hears its last step again. |
+| 5 | A key is neither delivered nor listed, or is both. A stored step is left out and its site is not named. The partial mark is wrong, or a period's mark of wholeness, or an entry's count. While a site is silent, a key is called absent, or only expired. EDR leaves a live collection out of an unmarked list, or denies it. | Unreachable sites are dropped from the missing keys. |
+
+| Test in `tests/promises` | Does |
+| --- | --- |
+| `test_under_faults.py` | Two 40-second runs on three sites: crashes with etcd, slips with the embedded catalog. Each record must pass shuffled too |
+| `test_planted_bugs.py` | Plants each of those bugs, those of the simulator against simulations, a leak of space, a silent choice of grid and a spoilt large field, and expects the finding |
+| `test_judge*.py` | Give the judge constructed records of other breaches |
+
+The judge also fails a lake in these cases.
+
+| Subject | Case |
+| --- | --- |
+| Expiry | The sweep finds a step that has outlived every lifetime asked for. A step comes back after it expired. A slow reader loses its snapshot though no fault touched it. |
+| One key, two fields | The same MARS keys are stored on two grids, or with different bytes at two sites, and a request that fits both gets one of them, or a refusal that does not name both. A request that fits only one is refused. The second bytes are accepted though the first site could be asked. With `gridspec` or `site`, each is held to all the rules. |
+| Simulations | An answer mixes a superseded run with its replacement unmarked, has a hidden step, or lacks an acknowledged one. `as_of` gives another answer. Over its lives, a subscriber misses or repeats a step, a backfill or a withdrawal, or hears it out of turn. |
+| Projects | An outsider gets a field or an event of one, or its names in a listing, a status or a hint. |
+| Loss | A field with no sound copy is not listed as `lost`, is missing from the status, withholds others, or does not come back when sent again. Any other field is called `lost`. |
+| Disks | Another lake's disk changes by a byte. One that hangs or fails delays a call, or stays unmarked, for 15 s. |
+| Dead bytes | Two minutes after the end, a disk holds a message of a stream that has no live step (a side stream's may stay on a live field's page, or on the file's last), any file of a volume that has no live field, or over three pages of one file that only dead messages use. |
+| Space | Any node, or all together, use more than four times their copies of live streams (1.01 times for large fields), plus 1 MiB a node and 1 KiB a step. The ballast and the journal's write-ahead log are not counted. |
+| Tokens | A gateway refuses a good token. It accepts a revoked one once all is healed, or after 5 s with no fault near. |
+| Autonomy | A site with no fault of its own in the last 20 s refuses a write, or a read of only its own fields. |
+| Progress | Under half of one sort of call is served. A call, a step or a recovery takes over two minutes. A process exits unasked. A call gets an internal error or an unfounded `BadRequest`, or is refused once all is healed. |
+
+### The workload
+
+| Client | Does |
+| --- | --- |
+| Two simulations a site | Write whole and three-part steps, with replays, conflicts, aborted and abandoned steps, and extensions. Every few seconds each opens a new stream, or continues another site's. |
+| A file ingest a site | Sends shuffled and overlapping files, and adds a variable afterwards. |
+| Analysts | Extract points, boxes and polygons, download and list, through any site, with and without `partial`. Most requests are at the head of a running stream. |
+| A writer of large fields, and its reader | Saves fields of 6 to 10 MB, which take the paths for large ones. Each site keeps its first stream. |
+| Two reducers | Ask for the mean, sum, least or greatest of a box, and of days and months. |
+| Three readers | Extract as JSON, and ask for a point through EDR and the Polytope protocol. |
+| A second writer, and its reader | Saves keys again on another grid, at another site, or both, and may let one of the two expire. Asks for them with and without `gridspec` and `site`. |
+| Two writers that change their runs, and an audience | They move, restart, backfill and withdraw, one of them in a project. Readers repeat answers with `as_of`. Subscribers follow by name or selector, and resume by position through any site. An outsider pries. |
+| An admin | Issues tokens and revokes them by id or subject. Each is shown to gateways of any site. |
+| A slow reader | Stops in the middle of a 6 MB answer until it has expired. |
+| Consumers | Subscribe through any site, with their own or named cursors, read what is announced, crash and resume. They also poll over bare HTTP, and one follows server-sent events. Two subjects share a cursor's name. |
+
+Half the streams expire within 12 seconds. Fields are HEALPix (nested and ring) and latitude-longitude, in
+CCSDS, simple, complex, JPEG and IEEE packing, some with bitmaps and some constant. Volumes
+close at 2 MiB, so that streams have many. A final sweep
+reads everything back.
+
+### What is not judged
+
+| The design or the docs say | Why the check does not show it |
+| --- | --- |
+| An acknowledged step is synced | A killed process loses no unsynced write, so a missing `fsync` shows only under real power loss. No test shows that direct writes are synced. |
+| The table of p99 waits, at most doubled by a fault | The only bound on time is two minutes. See capacity. |
+| Copies are in different failure domains, and a series' volumes share nodes | It only counts copies, once all is healed. |
+| A slow or lost machine holds up no write for long | No fault merely slows a disk, and each node is a failure domain of its own. See capacity. |
+| The status shows whatever is left to repair | The schedule trusts it. A false all-clear shows only if the next fault destroys the last copy, or at the census. |
+| A writer that moves to a lighter gateway keeps its order | The workload is too light for that. `tests/cluster/writing/test_balance.py` holds it. |
+| A rescue that may lose steps saves their fields and seals the streams | That is outside the assumptions. `tests/cluster/failures/test_rescue.py` holds it. |
+| A request keeps its snapshot while its steps expire, and a revocation spreads in a second | Both are judged only when no fault is within 20 s, which a run with all faults does not allow. The sweep tries every revoked token. |
+| Sites are autonomous | With all faults a site is seldom quiet for 20 s, so under 1% of its own calls are judged. A run with only the links' faults judges them all. |
+| `unreachable` means that a site did not answer | A sound site may be called silent to another's client, until the sweep or the rule on progress fails. |
+| Expiry is noticed within about a second | Only the sweep judges lateness, and it allows 4 s. |
+| A key with other bytes at two sites is refused if both answer | A request that spells out every key may get one site's field within 20 s of a fault in the other, in the entry site or on their link. |
+| One wrong clock does no harm | It reaches a member's supervisor, but not etcd, which is linked statically. |
+| Space comes back | The census does not see a deleted file that is still open, nor the disks of gateways and members. It decodes stripes with the lake's own code. |
+| Coordinates and labels are right, and a missing entry is a compact, valid request | It judges keys and values, and the grid's name only where a key has two. |
+| Areas may have holes, be unions or cross Greenwich, and cadences have gaps | It asks only for points, boxes and triangles on global grids, and its streams skip no day. |
+| A replaced job is refused, a step that gains variables expires as one, and new bytes for expired keys are saved | Each run has one writer. Only steps that outlast the check are changed, replayed or contradicted. It sends no corrupt message, and no part with other bytes. |
+| A subscriber gets every step | It may not if two sites restart a run during one cut. Runs that may do so are read, but not followed. |
+| Publishing, quotas, `join`, schedules, and a project's secrecy in EDR and Polytope | It uses none of them. |
+| Every grid, cadence and interface is exact | It has daily instants at one level in GRIB 2, and no equal bytes at two sites. EDR and Polytope are asked only for single points. It does not use the other file formats, `ls` or the command line. |
+| Roles and limits hold, and releases mix in a rolling restart | Every process is of one commit, and nearly every client is an admin. |
+| The same holds with fewer copies | Every run has three. |
+| What is kept aside stays for days, and a large clean-up stops | Short timers keep it for seconds, and never stop. With the default ones, dead bytes and space are not judged. |
+| Servers meet no internal error | It reads no logs, only errors and the status's failing jobs. |
+
+The seed fixes the faults and what each client draws, but not how they interleave. In the simulator it fixes that too.

@@ -102,7 +102,7 @@ the interpreter, or a protocol with fewer parties than three gateways and three 
 
 One busy run on sealed data had given 31 ms a request (gateways 16, nodes 15), so we expected sealing to cost nothing. That was wrong.
 
-Commit 9e64345 alternated with the release, 5a6c5d5, for three rounds. [The manual](../docs/performance.md#the-main-job-sealed)
+Commit 9e64345 alternated with the release, 5a6c5d5, for three rounds. [The manual](earlier-figures.md#the-main-job-when-sealing-was-new)
 has the set-up and the commands. Each commit loaded its own lakes once, and started them anew for each round. Status then showed no
 unsealed bytes, or no backlog of the series copy. Single requests are medians of 15. No answer was refused, partial or wrong.
 

@@ -1,7 +1,7 @@
 # Keeping the slowest 1% fast
 
 All figures are from `benchmarks/under_load.py` on a 32-vCPU AMD EPYC VM that ran nothing else, though
-its host had other tenants. [Performance](../docs/performance.md#under-load) has the set-up and
+its host had other tenants. [Performance](earlier-figures.md#under-load) has the set-up and
 today's figures.
 
 ## The problem

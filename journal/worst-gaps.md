@@ -4,7 +4,7 @@
 
 The main job takes about 0.2 µs a field, and everything had been tuned to it. `benchmarks/everything`
 times each other feature on inputs that nothing was tuned to. Figures below are single runs on 8 cores
-of a shared AMD EPYC VM. [The manual](../docs/performance.md#every-feature) has the full table.
+of a shared AMD EPYC VM. [The manual](earlier-figures.md#every-feature) has the full table.
 
 | Gap, worst first | Before | After |
 | --- | --- | --- |

@@ -1,0 +1,452 @@
+# Earlier figures
+
+Timings that the manual once held, with their methods. Unless a section says otherwise they are of version 0.1, in which
+each node kept whole copies and a time-ordered series copy of them. [Performance](../docs/performance.md) has the current ones.
+
+## The main job, when sealing was new
+
+Commit 9e64345, with 87,656 fields at nside 32, all sealed. Three sites had two gateways each, the embedded catalog, no TLS, no ingest
+and undelayed links. They ran with the clients on an otherwise idle 32-vCPU AMD EPYC VM, whose host had other tenants and may
+cache cold reads. Every value was checked, and no answer was refused, partial or wrong.
+
+```sh
+cubelake up lake --nodes 3 --detach && cubelake bench load lake --nside 32
+cubelake bench once lake --cache warm --cache cold --runs 15 --seed 1
+cubelake bench mix lake --rate 200000 --seconds 20 --seed 1
+```
+
+| Milliseconds: the median of three rounds, and their range | Point | 125 cells | 1,000 cells |
+| --- | --- | --- | --- |
+| Three nodes a site (code 1+2), warm | 17 (16-20) | 65 (59-67) | 213 (171-226) |
+| Cold | 20 (17-21) | 82 (69-96) | 244 (210-275) |
+| Six nodes a site (code 4+2), warm | 16 (16-19) | 71 (65-75) | 283 (271-301) |
+| Cold | 16 (15-16) | 69 (62-73) | 294 (277-303) |
+| Three nodes, p99 in the mix at 200,000 an hour | 62 (47-78) | 180 (114-210) | 375 (358-386) |
+
+A request of the mix costs the lake 73 ms of CPU (60 to 75), of which nodes take 54 and gateways 18.
+
+**Sealed reads are slower than the release's series copy.** A request of the mix costs a third more CPU: nodes take twice as much,
+and gateways a third less. On three nodes, single warm requests take 12 to 19% longer, cold points and small basins about a third longer, and
+the small basins' p99 is a third higher. Most of those ranges overlap the release's. On six nodes, a cold full basin takes a fifth longer.
+Points' p99 is a third lower. The journal has each round beside the release,
+and the series copy beside reads of single fields.
+
+## Beside other systems
+
+87,656 fields at nside 64, from the request to float64 arrays, at places never asked before, with every
+value checked against ecCodes. The lake, its client and each peer ran in turn on the same 16 cores of a
+32-vCPU AMD EPYC VM with a virtio disk. Other work kept the VM's load at 16 to 37. The lake had three
+sites on the embedded catalog, one copy, and undelayed links. Cold is after `posix_fadvise(DONTNEED)`;
+the VM's host may still cache. The lake's reads were timed before the first release.
+
+```sh
+cubelake up lake --copies 1 --detach && cubelake bench load lake --keep gribs
+cubelake bench once lake --cache warm --cache cold --runs 15
+python benchmarks/peers/array_peers.py time gribs stores --peers icechunk omfiles omfiles-by-cell
+```
+
+GribJump 0.13 ran on FDB 5.25 with 16 threads, prebuilt indexes and a data file a year. Figures are median
+seconds: of 3 runs for peers, and of 15 for the lake, which was timed before, between and after them.
+
+| | Point, warm | Point, cold | 1,000 cells, warm | 1,000 cells, cold |
+| --- | --- | --- | --- | --- |
+| cubelake | 0.012, 0.014, 0.016 | 0.019, 0.020, 0.017 | 0.20, 0.21, 0.26 | 0.39, 0.36, 0.41 |
+| FDB + GribJump, request list | 9.9 | 17.4 | | |
+| GribJump, known paths | 3.3 | 8.0 | 8.0 | 11.4 |
+| Icechunk, rechunked | 0.42 | 0.36 | 3.7 | 3.8 |
+| omfiles, a year's chunks together | 0.007 | 1.9 | 0.51 | 4.5 |
+| omfiles, a cell's chunks together | 0.007 | 0.12 | 0.63 | 0.94 |
+
+| Times faster than | Target | Worst round | Best round |
+| --- | --- | --- | --- |
+| GribJump's fastest call: point, warm | 100 | 213 | 278 |
+| Icechunk: point, warm | 10 | 26 | 35 |
+| The best peer: point, cold | 2 | 6.1 | 7.0 |
+| GribJump's fastest call: basin, warm and cold | 15 | 31 and 28 | 40 and 31 |
+| The better omfiles: basin, warm | 2 | **1.96** | 2.6 |
+| The better omfiles: basin, cold | 2 | 2.3 | 2.6 |
+
+Warm omfiles runs inside the reading process, and is twice as fast for a point. Single warm basins took
+0.15 to 0.65 s. The peers' times move with the VM's load too: `journal/baseline.md` has a faster set,
+against which the worst rounds here would be 197 for the point, and 1.7 against omfiles for both basins.
+
+| Answer | Bytes between sites | Against |
+| --- | --- | --- |
+| Point | 473 kB | 1.01 of the float64 values |
+| 125 cells | 12.4 MB | 0.85 of the 16-bit values; 1.18 of their share of the CCSDS messages |
+| 1,000 cells | 90.5 MB | 0.77 of the 16-bit values; 1.08 of their share of the CCSDS messages |
+
+### Ingest
+
+One writer, with a durable acknowledgement for each step, on the same cores and disk, in three
+alternating rounds. The series copy was on. FDB flushed once a step, and GribJump's indexing is added
+as CPU time.
+
+```sh
+cubelake bench ingest lake --steps 1095                               # 8 fields of 74 kB a step
+cubelake bench ingest lake --nside 2048 --steps 4 --fields-per-step 3
+```
+
+| | Small fields a second | Large fields, MB/s |
+| --- | --- | --- |
+| FDB + GribJump | 315, 279, 317 | 89, 118, 117 |
+| cubelake, one copy | 507, 490, 583 | 369, 401, 305 |
+| Times faster (target 2) | **1.6**, **1.8**, **1.8** | 4.1, 3.4, 2.6 |
+| cubelake, three copies on one disk | | 294, 299, 268 |
+
+The target is missed for small fields, where a step waits for four syncs in a row. Without GribJump's
+indexing, the ratios there are 1.1 to 1.3. Small fields were timed on eight cores at load averages of
+13 to 31. Large ones averaged 87 MB for the lake and 100 MB for FDB, and were timed before nodes
+wrote them past the page cache.
+
+Until it is sealed, each copy takes 1.03 to 1.04 bytes for each byte ingested. Sealed storage has the figures for afterwards.
+
+## Under load
+
+One 32-vCPU AMD EPYC VM with 125 GB and a virtio disk ran everything, load generators included, and
+nothing else. Each of three sites had two gateways, three nodes, three etcd members and three copies,
+and was sent 40 fields a second that expired after 20 s. Links had 60 ms, 0.1% loss and 10 Gb/s.
+Requests are the mix, each over 87,656 fields. A refusal
+counts as an endless wait. A trial has few full basins, so their p99 is the slowest or nearly so.
+Capacity has trials between separate machines.
+
+### Over real TCP
+
+```sh
+sudo env "PATH=$PATH" benchmarks/long_links/trial.sh /dev/shm/lake 50000:120 500000:60
+```
+
+Each site is a network namespace with a generator of its own. Links have MTU 1500 and TLS, the system's
+default algorithm is BBR, and the data is in tmpfs. Commit d4c04d0 alternated with the first release,
+304b76e, for three rounds. No answer was partial or wrong.
+
+| Each round's p99, seconds | Point | 125 cells | 1,000 cells | Refused |
+| --- | --- | --- | --- | --- |
+| **50,000 an hour**, for 120 s. Allowed | 0.25 | 1 | 5 | |
+| d4c04d0 | 0.19, 0.20, 0.18 | 0.69, 0.68, 0.70 | 1.4, 1.3, 1.4 | None |
+| First release | **0.40**, **0.33**, **0.33** | 0.70, 0.66, 0.68 | 1.6, 1.3, 1.2 | None |
+| **500,000 an hour**, for 60 s. Allowed | 1 | 2 | 10 | |
+| d4c04d0 | 0.81, 0.49, 0.51 | 1.70, 0.98, 0.96 | 5.2, 3.3, 3.1 | 22, 0, 0 |
+| First release | **1.16**, 0.69, **endless** | **endless**, 1.51, **endless** | 7.1, 5.0, **endless** | 77, 0, 130 |
+
+The median point takes 0.09 s at 50,000 an hour, and 0.18 to 0.30 s at 500,000. The higher rate, some 8,400
+requests a trial, leaves little to spare on this machine, which also carries the links' packets. Ingest
+steps then had a p99 of 1.1 to 3.5 s, against 0.10 to 0.18 s at the lower rate.
+
+### With faults, and at higher rates
+
+```sh
+python benchmarks/under_load.py lake calm faults overload basins
+python benchmarks/under_load.py lake rates --gateways 4
+```
+
+**These links are a proxy, which is kinder than real TCP**, and have no TLS. The data is on disk. Each row
+is one trial of commit f076273, of 60 s unless stated, with no answer refused, partial or wrong.
+Figures marked † are of earlier commits, before the first release.
+
+| p50 / p99, seconds | Point | 125 cells | 1,000 cells | Largest gateway, MB |
+| --- | --- | --- | --- | --- |
+| **50,000 an hour.** Allowed | 0.25 | 1 | 5 | |
+| Calm | 0.08 / 0.15 | 0.18 / 0.32 | 0.58 / 0.65 | 151 |
+| **500,000 an hour.** Allowed | 1 | 2 | 10 | |
+| Calm | 0.10 / 0.21 | 0.19 / 0.36 | 0.60 / 1.11 | 184 |
+| **500,000 with a fault.** Allowed | 2 | 4 | 20 | 500 |
+| A node killed midway | 0.10 / 0.20 | 0.20 / 0.29 | 0.61 / 0.82 | 175 |
+| A node that runs a hundredth of the time | 0.10 / 0.19 | 0.19 / 0.28 | 0.60 / 0.76 | 180 |
+| One analyst with 8 full basins always in flight | 0.20 / 0.41 | 0.32 / 0.99 | 1.17 / 2.84 | 196 |
+| One link cut to 1 Gb/s, and 3 more full basins in flight: 71% full | 0.18 / 0.37 | 0.33 / 0.77 | 1.35 / 2.57 | 195 |
+| One link cut to 0.6 Gb/s, and 9 more in flight: 93% full | 0.26 / 0.44 | 0.97 / 2.29 | 7.03 / 15.96 | 198 |
+| All node files evicted from the page cache every 2 s | 0.15 / 0.31 | 0.24 / 0.65 | 0.82 / 1.34 | 188 |
+| 24 readers that take 30 s over each full basin | 0.11 / 0.26 | 0.20 / 0.60 | 0.67 / 1.56 | 282 |
+| **Four gateways a site.** Allowed | 1 | 2 | 10 | |
+| 1,000,000 an hour (25 s) † | 0.13 / 0.27 | 0.22 / 0.40 | 0.71 / 1.18 | 295 |
+| 1,200,000 an hour † | 0.18 / 0.39 | 0.29 / 0.60 | 0.99 / 1.84 | 334 |
+
+- **On a link that stays full, full basins can miss.** They give way to small ones. Three more trials of
+  `saturated-link`, with data in tmpfs, had a p99 of 0.42 to 0.46 s for points, 2.2 to 2.6 s for 125 cells, and
+  **24.0**, 19.9 and 17.7 s for 1,000. In the first two the generator sent up to 6.6 and 2.8 s late, which
+  counts in the wait.
+- **The highest rate held is 1,200,000 an hour** †, or 37,500 for each of the machine's cores. A request
+  then cost the lake 53 ms of CPU (gateways 24, nodes 17, catalog 12), which is 68,000 an hour for
+  each core that it kept busy. No higher rate was tried but the overload below.
+- **When every request is a full basin, 30,000 an hour held** † (p99 1.4 s, in a trial of only 10 s).
+  35,000 (30 s) and 45,000 (20 s) did not: both had a p99 over 7 s against 5, and the generator itself
+  sent up to 3.5 s late. A basin costs the lake about 1 s of CPU.
+- **A crowd is queued, not refused.** Offered 2,000,000 an hour for 10 s, a lake of six cores answered every
+  request: points in 2 s at the median and 11 s at p99, and basins within 25 s. No gateway passed 221 MB.
+  Two runs of `benchmarks/under_load.py DIR crowd --cores 6 --no-links --ingest 0 --nside 32 --catalog embedded`, before sealing.
+- **A slow node stalls ingest at a site of only three**, since a step waits for three copies. That
+  site fell a minute behind. With a fourth node, writes go round the slow one.
+- Eviction does not reach the cache of the VM's host.
+
+The journal has earlier and worse trials, and says what changed.
+
+## Every feature
+
+```sh
+TMPDIR=/dev/shm python -m benchmarks.everything    # about 3 minutes; or name cases, such as `ensemble`
+```
+
+Two sites of four nodes and two gateways, with three copies in tmpfs and undelayed links, all on 8
+cores of a 32-vCPU AMD EPYC VM whose other cores were busy. Each figure is the median of three runs,
+which differ by up to a factor of two. Within a run, reads are warm medians, with values checked against
+ecCodes. Fields are 5 kB unless stated. The package was installed by pip, which caches Python's
+bytecode: commands start more slowly without that.
+
+### Reading
+
+One hourly stream of 100,800 steps, through Python unless stated.
+
+| Request | ms |
+| --- | --- |
+| A point: one field; every field; one hour of each day | 5; 10; 8 |
+| Three uneven hours of each day; 2,100 listed dates | 43; 21 |
+| Half of the dates missing; every other time missing | 8; 15 |
+| Polygon; circle; trajectory; box of 64 cells; 100 stations | 16; 20; 18; 21; 37 |
+| That box as `area-max`; `daily-max`; `area-min/daily-min` | 20; 39; 30 |
+| `cost` | 4 |
+
+| Shape of the archive | Fields | A point series, ms |
+| --- | --- | --- |
+| GRIB1; complex packing; JPEG 2000 (2° grid) | 2,000 | 3; 3; 4 |
+| Steps sent through alternating gateways | 2,000 | 8 |
+| One `ingest` call a day: ascending; shuffled; reversed | 1,000 | 5; 17; 30 |
+| An ensemble of 5,000 variables: the answer; with its series | 20,000 | 85; **230** |
+
+| Milliseconds for | A point, 100,800 values | | | A box, 1,536,000 values | | |
+| --- | --- | --- | --- | --- | --- | --- |
+| | from a result | HTTP | command | from a result | HTTP | command |
+| `to_xarray`; `to_pandas` | 25; 5 | | | 7; 26 | | |
+| Frames | | 7 | | | 9 | |
+| NetCDF | 33 | 82 | 2,400 | 31 | 2,100 | 2,200 |
+| CSV | 54 | 82 | 430 | 510 | 550 | 910 |
+| Parquet | 19 | 28 | | 110 | 140 | |
+| JSON | 12 | 33 | | 55 | 110 | |
+| CoverageJSON | | 47 | | | 110 | |
+| Zarr; a plot | 63; 1,100 | | | 51; 130 | | |
+
+The NetCDF and CSV rows are one later run, at a load of 45. A new process spends most of 2 s loading xarray and the Dask,
+Numba and Pint that it finds installed.
+
+| Seconds for 100,800 steps | Python | Command | HTTP |
+| --- | --- | --- | --- |
+| `download` | 2.3 | 2.2 | 2.8 |
+| `keys` | 0.34 | 1.1 | |
+| `subscribe`, catching up | 1.3 | 2.4 | |
+| `extend` | 0.003 | 0.27 | |
+| `ls`, of about 1,100 streams | 0.010 | 0.74 | 0.003 |
+
+### Writing and operating
+
+| What | Time |
+| --- | --- |
+| A file of 20,000 fields: Python; command; HTTP | 3.1; 2.8; 1.7 s |
+| 100,800 fields as bytes; 5,000 files of one field; 1,000 fields of 280 kB | 12; 1.1; 1.0 s |
+| 2,000 fields of GRIB1; complex packing; JPEG 2000 | 0.8; 2.0; 2.9 s |
+| A step of one field; from its start to a subscriber at another site | 5; 10 ms (slowest of 60: 54) |
+| Steps of an ensemble (50 members, 100 params and levels): first; second; third | 1.8; 0.9; 0.3 s |
+| 1,000 variables never seen before, through `ingest` | **5.7 s** |
+| First start; `down`; `up` again; restart of a gateway; `status` | 1.0; 0.6; 1.3; 0.6; 0.3 s |
+| Refilling an emptied node of about 1.5 GB; draining it | 13; 10 s |
+
+### What is still slow
+
+| Case | Cost | Way round |
+| --- | --- | --- |
+| Each `ingest` call with dates before the saved ones opens a side stream | 0.03 ms a stream, in every request over it | Give the files to one call, in any order |
+| A variable's first field goes to ecCodes, in the gateway and in the client's `ingest`. Further ensemble members do not | Some milliseconds, on up to four cores | It is once for each process, so keep one `Lake` open in place of a command for each step |
+| A request pays for each variable | 0.05 ms as series, and 0.15 ms more as a table | None |
+| Complex and JPEG fields before they are sealed, and IEEE always, are decoded whole | 1 and 6 ms a field on a 2° grid | Run `cubelake seal` |
+| `subscribe --cursor` saves the cursor after each line | 2 ms a step | `--after`, or in Python `ack()` now and then |
+
+## Features
+
+### End to end, beside polytope-mars
+
+From the client to arrays, over HTTP to one site of three nodes, for 30 daily fields (10 levels where
+the feature has levels). The peer is polytope-mars 0.3.14 on FDB and GribJump with 16 threads, on the
+same messages. It runs in its caller's process and is timed up to its CoverageJSON. Both are warm.
+These are medians of one run on 8 cores of a shared 32-core AMD EPYC VM at a load of 12 to 28. Times
+under 10 ms vary twofold between runs: the first in the table has also been 7.7.
+
+```sh
+python benchmarks/features.py basin_nile.geojson --peer PYTHON_WITH_POLYTOPE_MARS
+python benchmarks/features.py --grid H64 --days 300 --peer PYTHON_WITH_POLYTOPE_MARS
+```
+
+Milliseconds, and how many times longer the peer takes. **Bold** misses the target of 20x.
+
+| Feature | HEALPix 64 | The same, 300 days | HEALPix 1024 | O1280 |
+| --- | --- | --- | --- | --- |
+| `timeseries` | 2.5, 24x | 9.7, **15x** | 5.7, **9x** | 4.7, **11x** |
+| `position` | 5.1, **10x**† | 8.7, 80x† | 7.5, **12x**† | 5.2, **13x**† |
+| `verticalprofile` | 5.5, **8x** | | 8.2, **5x** | 3.2, **19.9x** |
+| 20 stations | 6.4, 21x† | 19, 30x† | 9.2, 74x | 19, 22x |
+| `boundingbox`, 10° | 6.1, **18x** | 8.9, 240x | 16, 770x | 22, 170x |
+| `circle`, radius 5° | 4.8, 49x | 9.8, 210x | 17, 460x | 17, 150x |
+| `polygon`, 200 vertices | 6.5, 52x | 11, 190x | 15, 770x | 31, 160x |
+| `trajectory` | 7.3, 47x | 8.4, 790x | 13, 2,400x | 14, 860x |
+| `trajectory` through levels | 9.0, **6x** | | 19, 130x | 24, 28x |
+| `frame` | 5.5 | 7.5 | 13 | 16 |
+| The Nile, 18,957 vertices (over the peer's default limit) | 28 | | 71 | 56 |
+
+† The peer read the values and then failed in its encoder, so its time is a lower bound.
+
+Every miss is an answer of under 3,000 values, where each side's time is mostly its fixed cost: 3 to
+10 ms for a request here, against 40 to 150 ms. The peer's circle holds a quarter fewer cells
+(why). A shapefile costs what its polygon does, once read.
+
+At ten times the size, on HEALPix 1024 (the same command):
+
+| Feature | Values | ms | Client's peak, MB |
+| --- | --- | --- | --- |
+| 10,000 stations | 300,000 | 55 | 5.2 |
+| 100,000 stations | 3,000,000 | 490 | 52 |
+| A basin of 2,000 vertices | 453,240 | 15 | 4.9 |
+| Ten times its vertices and area | 4,506,510 | 62 | 47 |
+
+Memory and time follow the answer.
+
+### Finding the cells
+
+From the feature as JSON values to index ranges, on one core of a shared AMD EPYC VM, with the grid
+already built. Medians in milliseconds, cells in brackets:
+`python benchmarks/geometry.py basin_nile.geojson`.
+
+| Feature | HEALPix 64 | HEALPix 1024 | HEALPix 2048 | O1280 |
+| --- | --- | --- | --- | --- |
+| One point | 0.04 | 0.04 | 0.04 | 0.04 |
+| 10,000 stations | 5.8 | 6.5 | 6.3 | 5.4 |
+| 100,000 stations | 74 | 78 | 78 | 78 |
+| Box, 10° | 0.12 (87) | 1.1 (21,565) | 4.8 (86,278) | 0.48 (10,248) |
+| Frame | 0.15 (57) | 0.83 (13,759) | 3.0 (55,188) | 0.41 (6,555) |
+| Circle, radius 5° | 0.09 (95) | 1.2 (23,936) | 7.6 (95,770) | 0.64 (11,307) |
+| Trajectory | 0.24 (37) | 0.88 (9,344) | 3.0 (37,376) | 0.68 (4,389) |
+| Basin, 500 vertices | 0.51 (932) | 30 (239,301) | 75 (957,131) | 8.9 (138,802) |
+| Basin, 20,000 vertices | 6.5 (932) | 28 (239,402) | 118 (957,558) | 15 (138,860) |
+| Basin, 200,000 vertices, 10x the area | 69 (8,464) | 362 (2,169,076) | 764 (8,676,168) | 117 (1,199,796) |
+| The Nile, 18,957 vertices | 5.0 (299) | 13 (75,724) | 31 (302,808) | 8.7 (44,918) |
+
+Polytope's slicer on the same machine, stopped before it reads: its milliseconds, and how many times
+longer that is than cubelake takes. `python benchmarks/geometry_polytope.py`.
+
+| Feature | HEALPix 64 | HEALPix 1024 | O1280 |
+| --- | --- | --- | --- |
+| One point | 1.0, 11x | 2.7, 31x | 2.1, 52x |
+| 100 stations | 3,100, 27,000x | 10,300, 94,000x | 7,600, 77,000x |
+| Box, 10° | 1.9, 14x | 190, 140x | 93, 160x |
+| Circle, radius 5° | 2.5, 26x | 190, 130x | 140, 160x |
+| Trajectory | 10, 29x | 940, 1,200x | 450, 660x |
+| Basin, 200 vertices | 110, 620x | 2,900, 2,900x | 1,400, 2,800x |
+
+The stations go to Polytope as polytope-mars sends them, in one shape. As a union of single points
+they take it 36 to 110 ms. Ratios for one point vary about twofold between runs.
+
+## Polytope, EDR and other formats
+
+A point series of 87,656 fields (eight daily series of 30 years, HEALPix nside 64), warm, from three local
+sites with one copy in tmpfs and undelayed links. The machine was a 32-vCPU AMD EPYC VM that other work
+kept at a load average of about 90, so all figures are noisy. Except for the NetCDF row, this section is of the storage
+before sealing. Medians of 9 new points, from
+`python benchmarks/front_ends.py LAKE`:
+
+| Through | Time | Range |
+| --- | --- | --- |
+| The Python client, to arrays | 14 ms | 13 to 16 |
+| polytope-client, to parsed JSON | 103 ms | 97 to 112 |
+| earthkit-data, to xarray | 97 ms | 89 to 131 |
+| OWSLib, a query for each of two models | 109 ms | 87 to 423 |
+| `format=covjson`, parsed | 58 ms | 52 to 97 |
+| `format=netcdf`, to xarray with its parts, at a load of 45 | 160 ms | 115 to 179 |
+| `format=json`, parsed | 243 ms | 198 to 404 |
+| `format=csv`, to pandas | 248 ms | 201 to 266 |
+| polytope-mars 0.3.14 on GribJump with 16 threads, in process, with no server or client | 18.6 s | 17.6 to 21.4 |
+
+The last row is 3 runs of `benchmarks/peers/polytope_peer.py series` on the same fields: 180 times as long as
+polytope-client takes here. A worker's first answer takes up to 1 s, or 3 s for NetCDF.
+
+The same series, while two other analysts ask without pause for a basin of about 90 million values. This is
+`front_ends.py LAKE 32`: nside 32 on a virtio disk, with the lake and all clients on 8 cores of that VM, at a load of 35.
+
+| The others get | Python client: median, p99 of 600 | polytope-client: median, p99 of 300 |
+| --- | --- | --- |
+| Nothing | 15 ms, 21 ms | 91 ms, 135 ms |
+| CoverageJSON: 1.7 GB, ready in 3.6 s | 21 ms, 62 ms | 111 ms, 271 ms |
+| Frames: 139 MB in 0.5 s, so far more often | 51 ms, 166 ms | 254 ms, 551 ms |
+
+The slowest requests are those that meet the reading of a basin, which fills every core for a moment.
+
+## Naming a field
+
+`python -m tests.grib.measure`, medians on one core of a shared AMD EPYC VM:
+
+| Operation | Time |
+| --- | --- |
+| Describe a field of a known variable, 72 kB or 99 MB | 10 µs |
+| Describe the first field of a variable | 8.7 ms |
+| Ask ecCodes for one field's key, with no cache | 4.7 ms |
+| Split a 99 MB field from 64 kB chunks | 17 ms |
+| Make a synthetic field at nside 64 | 1.1 ms |
+
+The first field in a process takes 0.5 to 1.3 s, to start ecCodes. Each new length of period
+counts as a new variable, and every hindcast, seasonal or `moda` field goes to ecCodes.
+
+## Parsing and judging a request
+
+Medians from `python benchmarks/query.py`, on one core of a shared 32-vCPU AMD EPYC VM.
+
+| Work | Time |
+| --- | --- |
+| 8 daily series of 30 years at 3 sites, among 100,000 variables: parse, match, mask and judge | 0.45 ms |
+| Judging 10,000 variables that share a timeline | 13 ms |
+| The same when each lacks a day | 152 ms |
+| Listing a million random gaps in an hourly series (24 entries) | 504 ms |
+
+## The catalog stores
+
+`python -m tests.catalog.stores.measure PART`, with etcd 3.4.16, all members on loopback and one
+disk, on a shared 32-vCPU AMD EPYC VM that was busy with other work.
+
+| `calls` | SQLite | etcd |
+| --- | --- | --- |
+| Read with nothing new, p50 / p99 | 0.007 / 0.015 ms | 2.4 / 4.0 ms |
+| Append 1 kB and show it, p50 / p99 | 0.7 / 19 ms | 5.0 / 7.8 ms |
+| Read 1,000 entries of 1 kB | 4 ms | 46 ms |
+| Save / load a 100 MB checkpoint | 0.43 / 0.15 s | 8.1 / 0.8 s |
+| Site restart holding it: reads, all three members | | 2.0 s, 10.6 s |
+
+| `faults`, median (worst) of 7 | Next commit | All three serve |
+| --- | --- | --- |
+| The follower in use is paused | 0.21 s (0.22) | |
+| The leader is paused | 1.1 s (2.0) | |
+| One member, leader or not, killed and restarted | 1.1 s (1.2) | 1.4 s (3.1) |
+| Two | 3.3 s (3.8) | 3.9 s (4.4) |
+| Three | 1.9 s (2.3) | 2.5 s (2.9) |
+
+`soak 40 1`, and `soak 40 2` on 3.4.23, restart one to three members under writes, one of them with
+an old, empty or bit-flipped directory. In those 80 rounds none of 11,478 acknowledged writes was
+lost, and all three served again after a median of about 3 s, and at worst 9.9 s.
+
+`growth 450` makes 50 commits of 2 kB a second, with a 10 MB checkpoint every 20 s. From 90 s on, a
+member's database stays between 56 and 59 MiB. Its directory settles at 242 MiB, and holds one more
+64 MB log segment for a moment when the log rolls over.
+
+## What a refusal costs
+
+One gateway with TLS, idle at 90 MB, on a busy shared 32-vCPU AMD EPYC VM. Single runs of
+`python -m benchmarks.refusals FOLDER`. A stall holds up the gateway's other requests.
+
+| Request | Status | Time | Longest stall |
+| --- | --- | --- | --- |
+| A polygon of 19,000 vertices | 200 | 0.04 s | 1 ms |
+| 999,000 vertices | 200 | 1.4 s | 0.10 s |
+| 1,100,000 vertices | 413 | 0.6 s | 0.40 s |
+| 63 MB of empty lists | 413 | 0.6 s | 0.18 s |
+| Nested lists, just under the limit of items | 400 | 0.8 s | 0.70 s |
+| 999,000 keys | 413 | 0.6 s | 0.51 s |
+| Every minute of 9,999 years | 413 | 0.02 s | 3 ms |
+| 90,000 levels by 90,000 members | 413 | 0.9 s | 26 ms |
+
+The gateway's memory peaked at 480 MB through these, and at 860 MB with twenty of one kind at once.
+Twenty of the nested kind stalled it for up to 1.8 s. So a token's holder who sends such bodies on
+purpose can slow a gateway, though not exhaust it. The log names the subject, to revoke.
