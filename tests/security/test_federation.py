@@ -9,9 +9,10 @@ import msgspec
 import pytest
 
 from cubelake.config import NodeConfig, TlsConfig, load_config
-from cubelake.errors import BadRequest
+from cubelake.errors import BadRequest, Unauthorized
 from cubelake.security import tls, tokens
 from cubelake.security.federation import init_federation, read_description
+from cubelake.security.keys import Keys
 
 HOSTS = """
 sites:
@@ -54,10 +55,30 @@ def test_a_bundle_holds_its_own_keys_and_no_others(tmp_path):
     unit = (bundle / "systemd" / f"cubelake-{NODE}-2.service").read_text()
     assert f"serve /etc/cubelake/lake.yaml {NODE}-2\n" in unit
     assert "RequiresMountsFor=/mnt/second\n" in unit
-    for pattern in ("*.key", "secret", "token"):
+    for pattern in ("*.key", "*.keys", "secret", "token"):
         assert {path.stat().st_mode & 0o777 for path in tmp_path.rglob(pattern)} == {0o600}
-    admin = (tmp_path / "out" / "token").read_text()
-    assert tokens.verify((bundle / "secret").read_bytes(), admin, time.time()).role == "admin"
+
+
+def test_only_a_machine_with_a_gateway_can_sign_tokens(tmp_path):
+    bundles = init(tmp_path).bundles
+    admin, secret = ((tmp_path / "out" / name).read_bytes() for name in ("token", "secret"))
+    on_gateway = (bundles["a.test"] / "secret").read_bytes()
+    assert tokens.verify(on_gateway, admin.decode(), time.time()).role == "admin"
+    on_storage = [path for path in bundles["b.test"].rglob("*") if path.is_file()]
+    assert not any(secret in path.read_bytes() for path in on_storage)
+    keys = msgspec.json.decode((bundles["b.test"] / f"{NODE}.keys").read_bytes(), type=Keys)
+    assert len(keys) == 2
+    for key in keys.values():
+        with pytest.raises(Unauthorized):
+            tokens.verify(secret, tokens.issue(key, "eve", "admin", lifetime=60), time.time())
+
+
+def test_a_nodes_certificate_opens_neither_a_gateway_nor_etcd(tmp_path):
+    federation = init(tmp_path)
+    node = tls.client_context(installed(federation, "b.test"), NODE)
+    gateway = tls.server_context(installed(federation, "a.test"), GATEWAY, mutual=True)
+    with pytest.raises(ssl.SSLError, match="purpose"):
+        shake_hands(node, gateway, "a.test")
 
 
 def test_only_members_of_the_federation_pass_mutual_tls(tmp_path):
@@ -87,8 +108,8 @@ def test_growing_a_federation_leaves_running_processes_as_they_are(tmp_path):
     assert after.issued == ["lynx-gateway-a.test", "lynx-node-c.test"]
     assert after.config.sites["orca"] == before.config.sites["orca"]
     assert after.config.sites["lynx"].gateways[0].port == 7406
-    assert (after.bundles["c.test"] / "secret").read_bytes() == secret
-    newcomer = tls.client_context(installed(after, "c.test"), "lynx-node-c.test")
+    assert (after.bundles["a.test"] / "secret").read_bytes() == secret
+    newcomer = tls.client_context(installed(after, "a.test"), "lynx-gateway-a.test")
     shake_hands(newcomer, server, "b.test")
 
 

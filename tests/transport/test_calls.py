@@ -6,9 +6,10 @@ import socket
 import pytest
 import uvloop
 
-from cubelake.errors import Conflict, Unavailable
+from cubelake.errors import Conflict, Forbidden, Unavailable
 from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
+from cubelake.security.keys import encode_keys, keys_file
 from cubelake.transport import Call, Credentials, Peer, Reply, Server
 from cubelake.transport.bulk_channel import CARRIERS, LEAST_BYTES
 
@@ -83,6 +84,43 @@ def test_a_stranger_or_a_misdirected_peer_gets_no_answer(name, secret):
                 await Peer(name, peer.host, peer.port, Credentials(secret)).ask(Echo(1))
             with pytest.raises(Unavailable):
                 await Peer(name, peer.host, peer.port, Credentials(secret)).call(Echo(1), [LARGE])
+
+    uvloop.run(scenario())
+
+
+def test_a_storage_machines_keys_open_only_what_nodes_ask_of_each_other(tmp_path):
+    config = LocalCluster(tmp_path).configure(sites=["kestrel", "orca"], tls=True).config
+    gateway = Credentials.of(config, "kestrel-gateway-1")
+
+    def on_own_machine(name):
+        keys_file(tmp_path, name).write_bytes(encode_keys(config, gateway.secret, name))
+        return Credentials.of(config, name)
+
+    own, neighbour, distant = map(
+        on_own_machine, ["kestrel-node-1", "kestrel-node-2", "orca-node-1"]
+    )
+    assert not (own.secret or neighbour.secret)
+    name, disk, port = "kestrel-node-1", "kestrel-node-1 serial", reserve_port()
+
+    async def done(call, body):
+        return call.number if isinstance(call, Echo) else None
+
+    async def ask(credentials, addressee, call):
+        with contextlib.closing(Peer(addressee, "127.0.0.1", port, credentials)) as peer:
+            return await peer.ask(call)
+
+    async def scenario():
+        handlers = {Echo: done, Hang: done}
+        with contextlib.closing(Server(name, own, handlers, disk, for_nodes=[Echo])) as server:
+            await server.start("127.0.0.1", port)
+            for caller, addressee in [(gateway, name), (gateway, disk), (own, name)]:
+                assert await ask(caller, addressee, Hang()) is None
+            assert await ask(neighbour, disk, Echo(7)) == 7
+            with pytest.raises(Forbidden):
+                await ask(neighbour, disk, Hang())
+            for caller, addressee in [(neighbour, name), (distant, disk), (distant, name)]:
+                with pytest.raises(Unavailable):
+                    await ask(caller, addressee, Echo(7))
 
     uvloop.run(scenario())
 

@@ -41,6 +41,8 @@ ASIDE_PAUSE = 10.0  # between looks at what has been kept aside for long enough
 SCRUB_WITHIN = 21 * 86400.0  # A node with more than `scrub_rate` reads in this time goes faster.
 # The disk's deadlines, in units of `silence`. One sync may rightly take many seconds.
 READ_SILENCES, SYNC_SILENCES = 2, 4
+# What one node may ask of another. None of it changes or removes what a disk holds.
+FOR_NODES = (calls.Fetch, calls.FetchHead, calls.ReadShards, calls.PutShard, calls.FinishShard)
 
 
 def threaded(work: Callable[[Any, memoryview], Any], pool: Executor | None) -> Handler:
@@ -298,7 +300,7 @@ async def serve(config_path: Path, name: str) -> None:
     address = tls.listen_address(config, section)
     node = Node(config, section)
     asyncio.get_running_loop().set_default_executor(node.other_work)
-    server = Server(name, node.credentials, node.handlers(), node.addressee)
+    server = Server(name, node.credentials, node.handlers(), node.addressee, for_nodes=FOR_NODES)
     await server.start(address, section.port)
     node.background.spawn(node.look_after_disk())
     gc.freeze()

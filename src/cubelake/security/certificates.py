@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from cubelake.config import LakeConfig
+from cubelake.config import GatewayConfig, LakeConfig, MemberConfig, NodeConfig
 from cubelake.errors import BadRequest
 from cubelake.host.files import write_private
 from cubelake.security.tls import TlsFiles, is_loopback
@@ -39,9 +39,9 @@ def issue_federation(config: LakeConfig, folder: Path) -> list[str]:
         files = TlsFiles.of(folder, section.name)
         if files.certificate == files.authority:
             raise BadRequest("a process cannot be named 'ca': that is the authority's file")
-        addresses = _addresses(section.host)
-        if not _still_good(files, addresses, authority):
-            _issue(files, section.name, addresses, authority)
+        claims = [_uses(section), _addresses(section.host), _key_identifier(authority)]
+        if not _still_good(files, claims):
+            _issue(files, section.name, claims, authority)
             issued.append(section.name)
     return issued
 
@@ -68,36 +68,33 @@ def _open_authority(folder: Path) -> _Authority:
 
 
 def _issue(
-    files: TlsFiles, name: str, addresses: x509.SubjectAlternativeName, authority: _Authority
+    files: TlsFiles, name: str, claims: list[x509.ExtensionType], authority: _Authority
 ) -> None:
-    # An etcd member dials its peers, and itself, with the certificate that it serves.
-    both_ends = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     files.certificate.unlink(missing_ok=True)  # an interrupted renewal must not look complete
     key = _new_key(files.key)
-    certificate = (
+    draft = (
         _draft(_common_name(name), key, authority.certificate.subject, PROCESS_LIFETIME)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(_key_usage(signs_certificates=False), critical=True)
-        .add_extension(x509.ExtendedKeyUsage(both_ends), critical=False)
-        .add_extension(addresses, critical=False)
-        .add_extension(_key_identifier(authority), critical=False)
-        .sign(authority.key, hashes.SHA256())
     )
-    files.certificate.write_bytes(certificate.public_bytes(PEM))
+    for claim in claims:
+        draft = draft.add_extension(claim, critical=False)
+    files.certificate.write_bytes(draft.sign(authority.key, hashes.SHA256()).public_bytes(PEM))
 
 
-def _still_good(
-    files: TlsFiles, addresses: x509.SubjectAlternativeName, authority: _Authority
-) -> bool:
+def _still_good(files: TlsFiles, claims: list[x509.ExtensionType]) -> bool:
     if not (files.certificate.exists() and files.key.exists()):
         return False
     certificate = x509.load_pem_x509_certificate(files.certificate.read_bytes())
     extensions = [extension.value for extension in certificate.extensions]
-    return (
-        addresses in extensions
-        and _key_identifier(authority) in extensions
-        and certificate.not_valid_after_utc > datetime.now(UTC) + RENEW_WITHIN
-    )
+    lasts = certificate.not_valid_after_utc > datetime.now(UTC) + RENEW_WITHIN
+    return lasts and all(claim in extensions for claim in claims)
+
+
+def _uses(section: GatewayConfig | NodeConfig | MemberConfig) -> x509.ExtendedKeyUsage:
+    """A node's proves no caller, so that etcd and the gateways refuse it."""
+    as_caller = [] if isinstance(section, NodeConfig) else [ExtendedKeyUsageOID.CLIENT_AUTH]
+    return x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, *as_caller])
 
 
 def _addresses(host: str) -> x509.SubjectAlternativeName:

@@ -1,8 +1,7 @@
 """What a call is, and who may make one."""
 
-import hmac
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache
 from ssl import SSLContext
 from typing import Any, Generic, TypeVar, get_args
@@ -14,9 +13,9 @@ from cubelake.errors import Unavailable
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
 from cubelake.security import tls
+from cubelake.security.keys import Keys, derive, load_keys, process_key, storage_key
 
 R = TypeVar("R")
-PROTOCOL_VERSION = 1
 FIRST_MAP_BYTE = 0x80  # in MessagePack, where lower ones are numbers
 
 
@@ -62,21 +61,46 @@ class Reply(Generic[R]):
 
 @dataclass(frozen=True)
 class Credentials:
-    secret: bytes
+    """An addressee is a process's name or, for a node, its name and its disk's serial."""
+
+    secret: bytes  # empty in a process that has only `keys`
     client_tls: SSLContext | None = None
     server_tls: SSLContext | None = None
+    storage_site: str | None = None  # of a node
+    keys: Keys = field(default_factory=dict)
 
     def __repr__(self) -> str:
         return "Credentials(...)"
 
     @classmethod
     def of(cls, config: LakeConfig, name: str) -> "Credentials":
+        (site, role, _), keys = config.locate(name), load_keys(config, name)
         return cls(
-            config.secret(),
+            b"" if keys else config.secret(),
             tls.client_context(config, name),
-            tls.server_context(config, name, mutual=True),
+            tls.server_context(config, name, mutual=role != "node"),
+            site if role == "node" else None,
+            keys,
         )
 
-    def greeting(self, server_name: str) -> bytes:
+    def greeting(self, addressee: str) -> bytes:
         """Names the server too, so that one process is never counted as another."""
-        return hmac.digest(self.secret, f"peer {PROTOCOL_VERSION} {server_name}".encode(), "sha256")
+        return self.storage_greeting(addressee) or self._full_greeting(addressee) or b""
+
+    def storage_greeting(self, addressee: str) -> bytes | None:
+        """With which one node calls another's disk."""
+        key = self.storage_site and self._key(storage_key(self.storage_site))
+        return derive(key, addressee) if key and " " in addressee else None
+
+    def full_greetings(self, addressee: str) -> list[bytes]:
+        """Those that open every call. The second is from a node of the first release."""
+        both = self._full_greeting(addressee), self._key(process_key(addressee))
+        return [one for one in both if one]
+
+    def _full_greeting(self, addressee: str) -> bytes | None:
+        name, _, serial = addressee.partition(" ")
+        key = self._key(process_key(name))
+        return derive(key, serial) if key and serial else key
+
+    def _key(self, label: str) -> bytes | None:
+        return derive(self.secret, label) if self.secret else self.keys.get(label)

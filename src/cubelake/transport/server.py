@@ -5,12 +5,12 @@ import functools
 import hmac
 import logging
 import operator
-from collections.abc import Awaitable, Callable, Mapping
-from typing import Any
+from collections.abc import Awaitable, Callable, Collection, Mapping
+from typing import Any, NamedTuple
 
 import msgspec
 
-from cubelake.errors import CubelakeError, PeerBug, Problem, Unavailable
+from cubelake.errors import CubelakeError, Forbidden, PeerBug, Problem, Unavailable
 from cubelake.transport.call import Credentials, Reply, without_format
 from cubelake.transport.congestion import FILLER_BYTES, LongLink
 from cubelake.transport.connection import Connection, MessageKind
@@ -23,15 +23,33 @@ GREETING_BYTES = 64
 GREETING_WAIT = 30.0
 
 
+class Admission(NamedTuple):
+    """What a greeting opens."""
+
+    handlers: Mapping[type, Handler]
+    size_limit: int = Connection.size_limit  # of a message
+
+
 class Server:
     def __init__(
-        self, name: str, credentials: Credentials, handlers: Mapping[type, Handler], *aliases: str
+        self,
+        name: str,
+        credentials: Credentials,
+        handlers: Mapping[type, Handler],
+        *aliases: str,
+        for_nodes: Collection[type] = (),
     ):
+        """`for_nodes` are the calls that the site's storage nodes may make."""
         self.name = name
-        self.greetings = [credentials.greeting(one) for one in (name, *aliases)]
-        self.handlers = handlers
+        self._admissions = {
+            greeting: Admission(handlers)
+            for addressee in (name, *aliases)
+            for greeting in credentials.full_greetings(addressee)
+        }
+        for greeting in filter(None, map(credentials.storage_greeting, aliases)):
+            self._admissions[greeting] = Admission({kind: handlers[kind] for kind in for_nodes})
         any_call = functools.reduce(operator.or_, handlers)
-        self.decode: Callable[[memoryview], object] = msgspec.msgpack.Decoder(any_call).decode
+        self._decode: Callable[[memoryview], object] = msgspec.msgpack.Decoder(any_call).decode
         self.connections: set[Connection] = set()
         self._tls = credentials.server_tls
         self._listener: asyncio.Server | None = None
@@ -48,6 +66,34 @@ class Server:
         for connection in list(self.connections):
             connection.abort()
 
+    def admit(self, kind: int, greeting: memoryview) -> Admission | None:
+        for known, admission in self._admissions.items():
+            if kind == MessageKind.GREETING and hmac.compare_digest(bytes(greeting), known):
+                return admission
+        log.warning("refused a peer with another secret, version, address list or disk in mind")
+        return None
+
+    async def answer(
+        self, admission: Admission, head: memoryview, body: memoryview
+    ) -> tuple[MessageKind, Reply[Any]]:
+        call = None
+        try:
+            call = self._decode(without_format(head))
+            if not (handler := admission.handlers.get(type(call))):
+                raise Forbidden(f"this caller may not ask {self.name} for {type(call).__name__}")
+            result = await handler(call, body)
+            return MessageKind.REPLY, result if isinstance(result, Reply) else Reply(result)
+        except CubelakeError as error:
+            return MessageKind.PROBLEM, Reply(error.to_problem())
+        except Exception as error:
+            log.exception("a call failed")
+            message = f"{type(error).__name__}: {error}".encode(errors="backslashreplace").decode()
+            if call is None or isinstance(error, OSError):  # another release's call, or a disk
+                return MessageKind.PROBLEM, Reply(Problem(Unavailable.code, message))
+            return MessageKind.PROBLEM, Reply(
+                Problem(PeerBug.code, f"a bug in {self.name}: {message}")
+            )
+
 
 class Answering(Connection):
     size_limit = GREETING_BYTES
@@ -57,7 +103,7 @@ class Answering(Connection):
         self._server = server
         self._distant = distant
         self._long_link: LongLink | None = None
-        self._admitted = False
+        self._admission: Admission | None = None
         self._running: dict[int, asyncio.Task[None]] = {}
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -75,7 +121,7 @@ class Answering(Connection):
             task.cancel()
 
     def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
-        if not self._admitted:
+        if not self._admission:
             self._admit(kind, head)
         elif kind == MessageKind.CALL:
             task = self._running[call_id] = asyncio.create_task(self._answer(call_id, head, body))
@@ -87,30 +133,16 @@ class Answering(Connection):
             self.send(MessageKind.FILLER, 0, b"", [bytes(FILLER_BYTES)])
 
     def _admit(self, kind: int, greeting: memoryview) -> None:
-        known = (hmac.compare_digest(bytes(greeting), one) for one in self._server.greetings)
-        if kind == MessageKind.GREETING and any(known):
-            self._admitted, self.size_limit = True, Connection.size_limit
+        self._admission = self._server.admit(kind, greeting)
+        if self._admission:
+            self.size_limit = self._admission.size_limit
             self._eviction.cancel()
         else:
-            log.warning("refused a peer with another secret, version, address list or disk in mind")
             self.abort()
 
     async def _answer(self, call_id: int, head: memoryview, body: memoryview) -> None:
-        kind, call = MessageKind.PROBLEM, None
-        try:
-            call = self._server.decode(without_format(head))
-            result = await self._server.handlers[type(call)](call, body)
-            kind = MessageKind.REPLY
-        except CubelakeError as error:
-            result = error.to_problem()
-        except Exception as error:
-            log.exception("a call failed")
-            message = f"{type(error).__name__}: {error}".encode(errors="backslashreplace").decode()
-            if call is None or isinstance(error, OSError):  # another release's call, or a disk
-                result = Problem(Unavailable.code, message)
-            else:
-                result = Problem(PeerBug.code, f"a bug in {self._server.name}: {message}")
-        reply = result if isinstance(result, Reply) else Reply(result)
+        assert self._admission
+        kind, reply = await self._server.answer(self._admission, head, body)
         await self.drain()
         if self._long_link and self.transport:
             self._long_link.before_sending(sum(map(len, reply.buffers)))

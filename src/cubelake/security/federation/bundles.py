@@ -1,7 +1,7 @@
 """Writes a federation's folder: what the operator keeps, and a bundle for each machine.
 
 lake.yaml, token, tls/ca.pem     make the folder a LAKE for the command line
-secret, tls/authority/ca.key     stay with the operator
+secret, tls/authority/ca.key     stay with the operator, and the secret goes to gateways too
 machines/HOST/                   is installed on that host, at the description's `config`
 """
 
@@ -10,12 +10,13 @@ from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
 
-from cubelake.config import LakeConfig, load_config, save_config
+from cubelake.config import GatewayConfig, LakeConfig, load_config, save_config
 from cubelake.host.files import write_private
 from cubelake.security import tokens
 from cubelake.security.certificates import issue_federation
 from cubelake.security.federation.description import Description
 from cubelake.security.federation.layout import Process, lay_out
+from cubelake.security.keys import encode_keys, keys_file
 from cubelake.security.tls import TlsFiles
 
 ADMIN_LIFETIME = 365 * 86400.0
@@ -57,9 +58,8 @@ def init_federation(description: Description, folder: Path) -> Federation:
     issued = issue_federation(config, folder / "tls")
     if not secret_path.exists():
         write_private(secret_path, tokens.new_secret())
-    admin = tokens.issue(
-        secret_path.read_bytes().strip(), "admin", "admin", lifetime=ADMIN_LIFETIME
-    )
+    secret = secret_path.read_bytes().strip()
+    admin = tokens.issue(secret, "admin", "admin", lifetime=ADMIN_LIFETIME)
     write_private(folder / "token", admin.encode())
     save_config(config, config_path)
 
@@ -69,6 +69,14 @@ def init_federation(description: Description, folder: Path) -> Federation:
     if (folder / "machines").exists():  # so that no bundle keeps the key of a removed process
         shutil.rmtree(folder / "machines")
     bundles = {host: _bundle(description, folder, host, by_host[host]) for host in by_host}
+    for process in config.processes():
+        bundle = bundles[process.host]
+        if isinstance(process, GatewayConfig):
+            write_private(bundle / "secret", secret)
+        else:
+            write_private(
+                keys_file(bundle, process.name), encode_keys(config, secret, process.name)
+            )
     return Federation(config, bundles, issued)
 
 
@@ -78,7 +86,6 @@ def _bundle(description: Description, folder: Path, host: str, hosted: list[Proc
     (bundle / "tls").mkdir()
     (bundle / "systemd").mkdir()
     shutil.copy(folder / "lake.yaml", bundle)
-    shutil.copy(folder / "secret", bundle)
     for process in hosted:
         for path in TlsFiles.of(folder / "tls", process.name):
             shutil.copy(path, bundle / "tls")
