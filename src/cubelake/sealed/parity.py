@@ -1,17 +1,18 @@
 """Reed-Solomon parity by ISA-L. Shards are plain bytes, and any range of them is coded alone."""
 
+import ctypes
+import ctypes.util
+import importlib.metadata
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from functools import cache
-from typing import Any
+from functools import cache, lru_cache
 
 import numpy as np
 
 from cubelake.model.arrays import Buffer, Ints, aranges
 
 GRAIN = 64  # of a shard's length
-_AT_ONCE = 32 << 10  # bytes of each shard. The library copies them, so they should fit the cache.
-_LABEL = 80  # bytes that the library puts before each
+TABLE_BYTES = 32  # that ISA-L works out for each factor
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,33 +30,15 @@ class Code:
         views = _equal_views(shards, self.data)
         if self.data == 1 or not self.spare:
             return [views[0]] * self.spare
-        out = [bytearray(len(views[0])) for _ in range(self.spare)]
-        for start in range(0, len(views[0]), _AT_ONCE):
-            joined = b"".join([view[start : start + _AT_ONCE] for view in views])
-            for own, coded in zip(out, _driver(self).encode(joined)[self.data :], strict=True):
-                own[start : start + _AT_ONCE] = memoryview(coded)[_LABEL:]
-        return list(out)
+        return _combine(_generator(self)[self.data * self.data :], views)
 
     def rebuild(self, shards: Mapping[int, Buffer], index: int) -> Buffer:
         """Shard `index`, from the same ranges of any `data` others."""
         if index in shards:
             return shards[index]
-        numbers = sorted(shards)[: self.data]
+        numbers = tuple(sorted(shards)[: self.data])
         views = _equal_views([shards[number] for number in numbers], self.data)
-        if self.data == 1:
-            return views[0]
-        out = bytearray(len(views[0]))
-        for start in range(0, len(out), _AT_ONCE):
-            length = min(_AT_ONCE, len(out) - start)
-            size = max(GRAIN, 1 << (length - 1).bit_length())
-            labels, padding = _labels(self, size), bytes(size - length)
-            labelled = [
-                b"".join([labels[number], view[start : start + length], padding])
-                for number, view in zip(numbers, views, strict=True)
-            ]
-            (rebuilt,) = _driver(self).reconstruct(labelled, [index])
-            out[start : start + length] = memoryview(rebuilt)[_LABEL : _LABEL + length]
-        return out
+        return views[0] if self.data == 1 else _combine(_factors(self, numbers, index), views)[0]
 
 
 def _equal_views(shards: Sequence[Buffer], count: int) -> list[memoryview]:
@@ -66,16 +49,39 @@ def _equal_views(shards: Sequence[Buffer], count: int) -> list[memoryview]:
 
 
 @cache
-def _driver(code: Code) -> Any:
-    from pyeclib.ec_iface import ECDriver
-
-    return ECDriver(k=code.data, m=code.spare, ec_type="isa_l_rs_cauchy")
+def _isal() -> ctypes.CDLL:
+    """The one in pyeclib's wheel. pyeclib's own calls copy each byte twice, and hold the GIL."""
+    files = importlib.metadata.files("pyeclib") or []
+    bundled = [str(file.locate()) for file in files if file.name.startswith("libisal")]
+    return ctypes.CDLL(bundled[0] if bundled else ctypes.util.find_library("isal") or "libisal.so")
 
 
 @cache
-def _labels(code: Code, size: int) -> list[bytes]:
-    """They depend only on the shards' size, so none is stored."""
-    return [shard[:_LABEL] for shard in _driver(code).encode(bytes(code.data * size))]
+def _generator(code: Code) -> bytes:
+    """For each shard, a row of the factors by which the data shards make it."""
+    matrix = ctypes.create_string_buffer((code.data + code.spare) * code.data)
+    _isal().gf_gen_cauchy1_matrix(matrix, code.data + code.spare, code.data)
+    return matrix.raw
+
+
+@lru_cache(maxsize=4096)
+def _factors(code: Code, numbers: tuple[int, ...], index: int) -> bytes:
+    """By which those shards make shard `index`."""
+    rows = np.frombuffer(_generator(code), np.uint8).reshape(-1, code.data)
+    known, inverse = rows[list(numbers)], np.empty((code.data, code.data), np.uint8)
+    _isal().gf_invert_matrix(known.ctypes, inverse.ctypes, code.data)
+    return bytes(_combine(rows[index].tobytes(), [row.data for row in inverse])[0])
+
+
+def _combine(factors: bytes, shards: Sequence[memoryview]) -> list[Buffer]:
+    """For each row of factors, the sum of the shards times those."""
+    sources = [np.frombuffer(shard, np.uint8) for shard in shards]
+    sums = [np.empty_like(sources[0]) for _ in range(len(factors) // len(sources))]
+    tables = ctypes.create_string_buffer(TABLE_BYTES * len(factors))
+    _isal().ec_init_tables(len(sources), len(sums), factors, tables)
+    ins, outs = (np.array([one.ctypes.data for one in own], np.uintp) for own in (sources, sums))
+    _isal().ec_encode_data(len(sums[0]), len(sources), len(sums), tables, ins.ctypes, outs.ctypes)
+    return [one.data for one in sums]
 
 
 def split(ranges: Ints, shard_length: int) -> Ints:
