@@ -91,6 +91,10 @@ def test_a_large_shard_is_written_checked_and_mended(tmp_path, monkeypatch):
         bytes=1,
     )
     header = shard_file.header_of(info, b"head")
+
+    def damaged():
+        return [number for number, sound in shard.reread(np.arange(6)) if sound is None]
+
     with path.open("w+b", 0) as file:
         for first in (4, 0, 2):
             part = data[first * block :][: 2 * block]
@@ -98,9 +102,9 @@ def test_a_large_shard_is_written_checked_and_mended(tmp_path, monkeypatch):
             shard_file.write_blocks(file.fileno(), len(header), info, first, part, sums, draft=True)
         file.write(header)
         shard = shard_file.Shard(path, 1)
-        assert not len(shard.damaged_among(np.arange(6)))
+        assert not damaged()
         os.pwrite(file.fileno(), b"rot", len(header) + 3 * block)
-    assert shard.damaged_among(np.arange(6)).tolist() == [3]
+    assert damaged() == [3]
     shard.mend(np.array([3]), data[3 * block : 4 * block])
-    assert not len(shard.damaged_among(np.arange(6)))
+    assert not damaged()
     assert path.read_bytes().startswith(header + data)

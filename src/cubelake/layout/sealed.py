@@ -1,7 +1,8 @@
 """The layout in which each disk holds one shard of an erasure-coded stripe."""
 
 import statistics
-from collections.abc import Collection, Container, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Collection, Container, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -12,6 +13,8 @@ from cubelake.layout.placement import LEAST_ROOM, rendezvous, spread
 MOST_DATA_SHARDS = 10  # A repair reads this many bytes for each that it makes.
 SPARE_FROM = 7  # domains, from which one is left out of each stripe, to repair onto
 EXTRA_PARITY_FROM = 10  # domains
+# After so many, a family moves to other disks, so that a lost disk's stripes are read from all.
+STRIPES_A_HOME = 64
 LEAST_FILL = 0.75  # of the site's mean, below which a disk is given shards of others
 
 
@@ -45,20 +48,17 @@ def site_code(health: SiteHealth, copies: int, size: int = 0) -> StripeCode:
 
 
 def choose_shard_disks(
-    health: SiteHealth, code: StripeCode, size: int, after: Sequence[str], family: int
+    health: SiteHealth, code: StripeCode, size: int, after: Sequence[str], seed: object
 ) -> tuple[str, ...] | None:
     """For a new stripe, if so many disks can take one.
 
-    Each shard goes where that of the family's last stripe is, so one node has a place's series.
+    Each shard goes to its disk in `after`, so that one node has a place's series.
     """
     candidates = _takers(health, size // code.data)
-    if not candidates:
-        return None
-    least_room = LEAST_ROOM * statistics.median(disk.room for disk in candidates)
-    fit = {disk.name for disk in candidates if disk.room >= least_room and not disk.lagging}
+    fit = _fit(candidates)
 
     def rank(disk: DiskHealth) -> tuple[bool, bool, float]:
-        return disk.name not in fit, disk.name not in after, rendezvous(disk, family)
+        return disk.name not in fit, disk.name not in after, rendezvous(disk, seed)
 
     chosen = _apart(health, sorted(candidates, key=rank), [], code.shards, code)
     if len(chosen) < code.shards:
@@ -83,11 +83,12 @@ class SealedLayout(Layout):
         return self.code.parity - self.lacking(sound)
 
     def repaired(
-        self, health: SiteHealth, found: Mapping[str, int], size: int, neighbours: object
+        self, health: SiteHealth, found: Mapping[str, int], size: int, cost: Callable[[str], int]
     ) -> list[str | None]:
         """The disk that should have each shard, if any can.
 
         `found` has the shard that each disk says that it has, whatever the catalog thought.
+        A shard that needs a new disk goes to the one of least `cost`.
         """
         plan = [self._holder(index, health, found) for index in range(len(self.disks))]
         beside = [health.disks[name] for name in plan if name and name in health.disks]
@@ -96,7 +97,8 @@ class SealedLayout(Layout):
             for disk in _takers(health, size)
             if disk.name not in found and disk.name not in plan
         ]
-        candidates.sort(key=lambda disk: (disk.lagging, rendezvous(disk, neighbours)))
+        fit = _fit(candidates)
+        candidates.sort(key=lambda d: (d.name not in fit, cost(d.name), -d.free))
         new = iter(_apart(health, candidates, beside, plan.count(None), self.code))
         return [name or next(new, None) for name in plan]
 
@@ -125,6 +127,28 @@ class SealedLayout(Layout):
         return holder if not health.is_up(holder) or health.disks[holder].writable else None
 
 
+class Takers:
+    """SiteResults repair evenly among a site's disks, yet keeps the stripes of one home together."""
+
+    def __init__(self) -> None:
+        self._given: dict[str, set[tuple[str, ...]]] = defaultdict(set)  # homes, by disk
+
+    def plan(
+        self, layout: SealedLayout, health: SiteHealth, found: Mapping[str, int], size: int
+    ) -> list[str | None]:
+        def cost(disk: str) -> int:
+            return -1 if layout.disks in self._given[disk] else len(self._given[disk])
+
+        plan = layout.repaired(health, found, size, cost)
+        for disk in plan:
+            if disk and disk not in layout.disks:
+                self._given[disk].add(layout.disks)
+        return plan
+
+    def forget(self) -> None:
+        self._given.clear()
+
+
 def underfilled(disks: Collection[DiskHealth]) -> list[DiskHealth]:
     """Those that should be given shards, the emptiest first."""
     mean = statistics.fmean(disk.fill for disk in disks) if disks else 0.0
@@ -133,6 +157,11 @@ def underfilled(disks: Collection[DiskHealth]) -> list[DiskHealth]:
 
 def _takers(health: SiteHealth, size: int) -> list[DiskHealth]:
     return [d for d in health.up() if d.writable and not d.draining and d.free > size]
+
+
+def _fit(disks: list[DiskHealth]) -> set[str]:
+    least_room = LEAST_ROOM * statistics.median([disk.room for disk in disks] or [0])
+    return {disk.name for disk in disks if disk.room >= least_room and not disk.lagging}
 
 
 def _domains(health: SiteHealth) -> dict[str, str]:

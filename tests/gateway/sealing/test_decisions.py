@@ -5,11 +5,18 @@ from dataclasses import replace
 
 import pytest
 
-from cubelake.gateway.upkeep.decisions import by_danger
+from cubelake.gateway.upkeep.decisions import safety
 from cubelake.gateway.upkeep.sealing import plan
 from cubelake.gateway.upkeep.sealing.plan import Decay, Unit
 from cubelake.layout import DiskHealth, SealedLayout, SiteHealth
-from cubelake.layout.sealed import StripeCode, choose_shard_disks, code_for, site_code, underfilled
+from cubelake.layout.sealed import (
+    StripeCode,
+    Takers,
+    choose_shard_disks,
+    code_for,
+    site_code,
+    underfilled,
+)
 
 
 def site(count, domains=None, **changes):
@@ -42,10 +49,10 @@ def test_no_code_survives_less_than_copies_or_narrows_as_a_site_grows():
 
 def test_shards_are_in_domains_of_their_own_and_follow_their_family():
     health, code = site(42, 14), StripeCode(10, 3)
-    first = choose_shard_disks(health, code, 10, (), family=1)
+    first = choose_shard_disks(health, code, 10, (), seed=1)
     assert len({health.disks[name].domain for name in first}) == 13
-    assert choose_shard_disks(health, code, 10, first, family=2) == first
-    next_one = choose_shard_disks(site(42, 14, **{first[4]: GONE}), code, 10, first, family=1)
+    assert choose_shard_disks(health, code, 10, first, seed=2) == first
+    next_one = choose_shard_disks(site(42, 14, **{first[4]: GONE}), code, 10, first, seed=1)
     assert [at for at in range(13) if next_one[at] != first[at]] == [4]
 
 
@@ -58,10 +65,10 @@ def test_a_node_that_is_briefly_down_is_waited_for_and_one_that_is_gone_is_not()
 def test_repair_goes_by_what_disks_have_and_never_overwrites_a_shard():
     layout = SealedLayout(("n0", "n1", "n2", "n3"), 2)
     swapped = {"n0": 1, "n1": 0, "n2": 2}
-    assert layout.repaired(site(4), swapped, 10, 0) == ["n1", "n0", "n2", "n3"]
+    assert layout.repaired(site(4), swapped, 10, len) == ["n1", "n0", "n2", "n3"]
     found = {"n1": 1, "n2": 2, "n3": 3, "n4": 1}
-    assert layout.repaired(site(5, n0=GONE), found, 10, 0) == [None, "n1", "n2", "n3"]
-    assert layout.repaired(site(6, n0=GONE), found, 10, 0) == ["n5", "n1", "n2", "n3"]
+    assert layout.repaired(site(5, n0=GONE), found, 10, len) == [None, "n1", "n2", "n3"]
+    assert layout.repaired(site(6, n0=GONE), found, 10, len) == ["n5", "n1", "n2", "n3"]
     assert layout.placed(["n1", None, "n2", "n3"]) == ("n1", "n0", "n2", "n3")
 
 
@@ -72,7 +79,21 @@ def test_the_most_endangered_stripe_is_put_foremost():
         2: SealedLayout((*names[2:],), 3),
         3: SealedLayout((*names[1:7],), 3),
     }
-    assert by_danger(layouts, site(8, n0=GONE, n1=GONE, n2=GONE)) == [3, 1]
+    assert sorted(layouts, key=lambda n: safety(n, layouts[n], names[3:])) == [1, 3, 2]
+
+
+def test_a_lost_disks_homes_are_shared_evenly_and_each_goes_to_one_disk():
+    health, takers = site(40, n0=GONE), Takers()
+    others = [name for name in health.disks if name != "n0"]
+    homes = [("n0", *random.Random(seed).sample(others, 12)) for seed in range(10 * 39)]
+
+    def taker(home):
+        found = {name: at for at, name in enumerate(home) if at}
+        return takers.plan(SealedLayout(home, 10), health, found, 10)[0]
+
+    first = list(map(taker, homes))
+    assert max(map(first.count, others)) <= 11
+    assert list(map(taker, homes)) == first
 
 
 def test_only_a_much_emptier_disk_is_given_shards():

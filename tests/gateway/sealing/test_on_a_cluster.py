@@ -2,11 +2,13 @@
 
 import asyncio
 import shutil
+import time
 
 import pytest
 
 from cubelake.catalog.records import Drain
 from cubelake.errors import Conflict, Incomplete
+from cubelake.gateway.upkeep.worklist import RETRY_PAUSE
 from cubelake.gateway.writing.fields import Terms
 from cubelake.node.calls import BuildStripe
 from cubelake.transport import Peer
@@ -90,6 +92,19 @@ def test_shards_that_are_lost_or_damaged_come_back_the_same(make_cluster):
         file.write(b"its header")
     eventually(lambda: {path: path.read_bytes() for path in files(cluster)} == before)
     eventually(lambda: is_mended(lake))
+
+
+def test_a_shard_that_its_node_cannot_write_is_missing_until_it_can(make_cluster):
+    cluster, lake = sealed_lake(make_cluster, 4, repair_after=3600)
+    shard, drafts = files(cluster)[0], cluster.data(node(1)) / "v1/drafts"
+    drafts.rmdir()
+    drafts.touch()
+    shard.unlink()
+    eventually(lambda: lake.status()["missing_copies"])
+    time.sleep(1.5 * RETRY_PAUSE)  # The second try finds no disk that takes writes.
+    assert lake.status()["missing_copies"]
+    drafts.unlink()
+    eventually(lambda: shard.exists() and is_mended(lake))
 
 
 def test_the_code_narrows_for_a_drain_and_widens_again(make_cluster):

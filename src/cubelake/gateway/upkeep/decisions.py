@@ -7,6 +7,8 @@ from collections.abc import Container, Mapping, Set
 from dataclasses import dataclass
 from enum import Enum, auto
 
+import xxhash
+
 from cubelake.catalog.records import Abandon, Close, Drop, Expire, Place, Record
 from cubelake.catalog.view import View
 from cubelake.layout import Layout, ReplicatedLayout, SiteHealth
@@ -33,11 +35,9 @@ def is_short(layout: Layout, health: SiteHealth) -> bool:
     return layout.lacking([name for name in layout.disks if health.is_staying(name)]) > 0
 
 
-def by_danger(layouts: Mapping[int, Layout], health: SiteHealth) -> list[int]:
-    """Those that have lost several disks, with the nearest to being lost last."""
-    staying = {name for name, disk in health.disks.items() if disk.up}
-    short = [number for number, layout in layouts.items() if layout.lacking(staying) > 1]
-    return sorted(short, key=lambda number: -layouts[number].margin(staying))
+def safety(number: int, layout: Layout | None, up: Container[str]) -> tuple[int, int]:
+    """The least for the nearest to being lost. Equals are shuffled, as neighbours share disks."""
+    return layout.margin(up) if layout else 0, xxhash.xxh32_intdigest(b"", number)
 
 
 def growth(view: View, number: int, layout: ReplicatedLayout, health: SiteHealth) -> list[Record]:

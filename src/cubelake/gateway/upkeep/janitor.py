@@ -108,6 +108,8 @@ class Janitor:
         is_idle = not (
             repairer.stripes.moves or len(repairer.worklist) or len(self.strays.worklist)
         )
+        if is_idle:
+            repairer.stripes.takers.forget()
         was_idle, self._was_idle = self._was_idle, is_idle  # Heartbeats have brought the new sizes.
         is_due = was_idle and runtime().monotonic() >= self._next_rebalance
         if is_idle and is_due and self._view is site.view and site.siblings_agree():
@@ -200,7 +202,7 @@ class Janitor:
         return DiskStanding(session, not health.is_staying(disk), health.is_gone(disk))
 
     async def _watch_nodes(self, view: View) -> None:
-        nodes, repairs, pacer = self._site.nodes, self.repairer.worklist, Pacer()
+        site, nodes, repairs, pacer = self._site, self._site.nodes, self.repairer.worklist, Pacer()
         if view.lake != self._lake:  # A starting gateway finds it in the checkpoint.
             self._lake = view.lake
             self._replica_changes += 1
@@ -208,6 +210,7 @@ class Janitor:
         standings = {
             d: self._standing(d, health) for d in sorted({*health.disks, *view.volumes_on})
         }
+        up, has_left = {disk.name for disk in health.up()}, False
         for disk, standing in standings.items():
             before, self._standings[disk] = self._standings.get(disk), standing
             if standing == before:
@@ -217,15 +220,14 @@ class Janitor:
             # A disk that has only just fallen silent calls for nothing yet.
             if standing.leaving or (before and standing.session):
                 repairs.add(view.volumes_on[disk], urgent=standing.leaving)
-            if standing.gone:
-                layouts = {n: self._site.layout_of(n) for n in sorted(view.volumes_on[disk])}
-                known = {number: layout for number, layout in layouts.items() if layout}
-                repairs.put_first(decisions.by_danger(known, health))
+            has_left |= standing.leaving
             if standing.session:
                 if before:
                     self.reclaimer.worklist.add(view.volumes_on[disk])
                 self._unasked.add(disk)
             await pacer.rest()
+        if has_left:
+            repairs.order_by(lambda number: decisions.safety(number, site.layout_of(number), up))
         for disk, node in nodes.answering(nodes.by_disk).items():
             if disk in self._unasked and disk not in self._asking:
                 self._unasked.remove(disk)

@@ -23,7 +23,7 @@ from cubelake.node.calls import Fill
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
-LEAST_WORKERS = 4
+WORKERS_A_NODE = 4  # Work falls on nodes at random, so with fewer many would stand idle.
 
 
 class Repairer:
@@ -35,7 +35,7 @@ class Repairer:
         self._strays = strays
         self.losses = LossRecord()
         self.stripes = StripeRepairer(site, strays, self.losses, review)
-        workers = max(LEAST_WORKERS, len(site.config.sites[site.name].nodes))
+        workers = WORKERS_A_NODE * len(site.config.sites[site.name].nodes)
         self.worklist = Worklist(self._repair, workers, site.background)
         self.short: OrderedDict[int, None] = OrderedDict()  # volumes that may want a disk
         # A later commit may name fields that a holder took, and lost, before the repair.

@@ -64,11 +64,10 @@ class Worklist:
         (self._urgent if urgent else self._routine).update(dict.fromkeys(numbers))
         self._start()
 
-    def put_first(self, numbers: Iterable[int]) -> None:
-        """Those of these that are waiting, with the last of them foremost."""
-        for number in numbers:
-            if number in self._urgent:
-                self._urgent.move_to_end(number, last=False)
+    def order_by(self, key: Callable[[int], tuple[int, ...]]) -> None:
+        """The urgent ones that are waiting."""
+        for number in sorted(self._urgent, key=key):
+            self._urgent.move_to_end(number)
 
     def sweep(self, numbers: Iterable[int]) -> None:
         """Goes through these, last first, though nothing is known to be wrong with them."""

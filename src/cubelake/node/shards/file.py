@@ -3,6 +3,7 @@
 import io
 import os
 import struct
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -10,7 +11,7 @@ import numpy as np
 import xxhash
 
 from cubelake import sealed
-from cubelake.model.arrays import Buffer, Flags, Ints, aranges
+from cubelake.model.arrays import Buffer, Ints, aranges
 from cubelake.node.calls import LENGTH, OFFSET, ShardInfo
 from cubelake.node.copies.uncached import read_range, write_range
 from cubelake.node.storage.files import read_into, write_at
@@ -99,13 +100,11 @@ class Shard:
         """Unchecked. Raises OSError."""
         return sealed.read_ranges(self.fd, ranges[:, OFFSET:] + (self._body_at, 0))
 
-    def damaged_among(self, blocks: Ints) -> Ints:
-        """Rereads these ascending blocks."""
-        damaged: list[int] = []
+    def reread(self, blocks: Ints) -> Iterator[tuple[int, Buffer | None]]:
+        """Each of these ascending blocks, and its bytes if they pass their checksum."""
         for batch in in_batches(blocks):
             for run in np.split(batch, np.flatnonzero(np.diff(batch) != 1) + 1):
-                damaged += run[~self._are_sound(int(run[0]), len(run))].tolist()
-        return np.array(damaged, np.int64)
+                yield from zip(run.tolist(), self._reread(int(run[0]), len(run)), strict=True)
 
     def mend(self, blocks: Ints, data: Buffer) -> None:
         """In place: they are damaged already, so a crash meanwhile makes nothing worse."""
@@ -117,7 +116,7 @@ class Shard:
             write_blocks(self.fd, self._body_at, self.info, block, own, sums)
         runtime().fdatasync(self.fd)
 
-    def _are_sound(self, first: int, count: int) -> Flags:
+    def _reread(self, first: int, count: int) -> list[Buffer | None]:
         offset = self._body_at + first * BLOCK
         size = min(count * BLOCK, self.info.length - first * BLOCK)
         is_large = self.info.length >= UNCACHED_FROM
@@ -126,11 +125,12 @@ class Shard:
         sums_at = self._body_at + self.info.length + first * SUM_BYTES
         if data is None or not read_into(self.fd, sums, sums_at):
             if count == 1:
-                return np.zeros(1, bool)
-            return np.concatenate([self._are_sound(first + at, 1) for at in range(count)])
+                return [None]
+            return [self._reread(first + at, 1)[0] for at in range(count)]
         if is_large:  # Reads must then get what was checked, not a cached page that has gone bad.
             os.posix_fadvise(self.fd, offset, len(data), os.POSIX_FADV_DONTNEED)
-        return np.frombuffer(checksums(self.info, first, data), "<i8") == np.frombuffer(sums, "<i8")
+        sound = np.frombuffer(checksums(self.info, first, data), "<i8") == sums.cast("q")
+        return [data[at * BLOCK :][:BLOCK] if ok else None for at, ok in enumerate(sound.tolist())]
 
     def _read_header(self) -> tuple[ShardInfo, bytes, int]:
         start = runtime().pread(self.fd, FIRST_READ, 0).ljust(PREFIX.size)
@@ -150,7 +150,7 @@ class Shard:
         return info, rest[info_length:], end
 
 
-def blocks_of(ranges: Ints) -> tuple[Ints, Ints]:
-    """The blocks that each range touches, end to end, and whose each is."""
+def blocks_of(ranges: Ints) -> Ints:
+    """Those that any of the ranges touches, ascending."""
     first, last = ranges[:, OFFSET] // BLOCK, (ranges[:, OFFSET] + ranges[:, LENGTH] - 1) // BLOCK
-    return aranges(first, last + 1 - first), np.arange(len(ranges)).repeat(last + 1 - first)
+    return np.unique(aranges(first, last + 1 - first))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import AsyncIterator
 from weakref import WeakValueDictionary
 
 import numpy as np
@@ -18,18 +19,20 @@ from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk, writing
 from cubelake.runtime import runtime
 
+BATCHES_AT_ONCE = 3
+
 
 class ShardRepairer:
     def __init__(self, disk: Disk, store: ShardStore, peers: Peers, settings: Settings) -> None:
         self._disk, self._store, self._peers, self._settings = disk, store, peers, settings
-        self._busy_until = 0.0  # so that the rate is the node's, however many run at once
+        self._batches, self._busy_until = asyncio.Semaphore(BATCHES_AT_ONCE), 0.0
         self._filling: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
 
     async def inspect(self, call: InspectShard) -> ShardReport:
         if call.reread and (shard := await asyncio.to_thread(self._store.get, call.stripe)):
             for batch in _all_blocks(shard.info):
-                await asyncio.to_thread(self._store.check, shard, batch)
-                await self._pace(_size(shard.info, batch))
+                async with self._turn(_size(shard.info, batch)):
+                    await asyncio.to_thread(self._store.check, shard, batch)
         return await asyncio.to_thread(self._store.report, call.stripe)
 
     async def scrub(self, stripe: int, rate: float) -> None:
@@ -46,8 +49,8 @@ class ShardRepairer:
         """A draft becomes the shard once it is synced, and all of it has been read back."""
         draft = await asyncio.to_thread(self._store.sync_draft, info, head)
         for batch in _all_blocks(info):
-            damaged = await asyncio.to_thread(draft.damaged_among, batch)
-            if set(damaged.tolist()).difference(lost or ()):
+            blocks = await asyncio.to_thread(list, draft.reread(batch))
+            if {block for block, data in blocks if data is None}.difference(lost or ()):
                 raise Unavailable("a shard was damaged as it was written")
         await asyncio.to_thread(self._store.install, draft, lost or set())
 
@@ -67,12 +70,11 @@ class ShardRepairer:
         group, lost = StripeGroup(self._peers, call.holders, info, verify=True), set[int]()
         body_at = len(file.header_of(info, head))
         for batch in _all_blocks(info):
-            got = await group.get(info.index, file.block_ranges(info, batch))
+            got = await self._get(group, info, batch)
             if not got.sound.all() and group.unreached:
                 raise Unavailable(f"too few shards of stripe {call.stripe} answer")
             lost.update(batch[~got.sound].tolist())
             await asyncio.to_thread(self._put, info, body_at, int(batch[0]), got)
-            await self._count(len(got.data))
         await self.finish(info, head, lost)
 
     def _put(self, info: ShardInfo, body_at: int, first: int, got: Got) -> None:
@@ -84,10 +86,9 @@ class ShardRepairer:
         info, damage = shard.info, self._disk.damage.get(call.stripe, set())
         group = StripeGroup(self._peers, call.holders, info, verify=True)
         for batch in file.in_batches(np.array(sorted(damage), np.int64)):
-            got = await group.get(info.index, file.block_ranges(info, batch))
+            got = await self._get(group, info, batch)
             await asyncio.to_thread(self._overwrite, shard, batch, got)
             damage.difference_update(batch[got.sound].tolist())
-            await self._count(len(got.data))
         if not damage:
             self._disk.damage.pop(call.stripe, None)
 
@@ -106,15 +107,20 @@ class ShardRepairer:
                     return replace(reply.value, index=call.index), bytes(reply.body)
         raise Unavailable(f"no node gives the head of stripe {call.stripe}")
 
-    async def _count(self, size: int) -> None:
-        self._disk.counters["repaired_bytes"] += size
-        await self._pace(size)
+    async def _get(self, group: StripeGroup, info: ShardInfo, blocks: Ints) -> Got:
+        async with self._turn(_size(info, blocks)):
+            got = await group.get(info.index, file.block_ranges(info, blocks))
+        self._disk.counters["repaired_bytes"] += len(got.data)
+        return got
 
-    async def _pace(self, size: int) -> None:
-        """The time that the work itself took counts towards the wait."""
-        now, due = runtime().monotonic(), size / self._settings.repair_rate
-        self._busy_until = max(self._busy_until, now - due) + due
-        await asyncio.sleep(self._busy_until - now)
+    @contextlib.asynccontextmanager
+    async def _turn(self, size: int) -> AsyncIterator[None]:
+        """The rate, and the memory, are the node's, however many stripes it has been given."""
+        async with self._batches:
+            start = max(now := runtime().monotonic(), self._busy_until)
+            self._busy_until = start + size / self._settings.repair_rate
+            await asyncio.sleep(start - now)
+            yield
 
 
 def _all_blocks(info: ShardInfo) -> list[Ints]:

@@ -14,7 +14,7 @@ from cubelake import sealed
 from cubelake.errors import Conflict, StorageFull, Unavailable
 from cubelake.model.arrays import Buffer, Flags, Ints
 from cubelake.model.slices import table_of
-from cubelake.node.calls import LENGTH, STRIPE, ReadShards, ShardInfo, ShardReport
+from cubelake.node.calls import OFFSET, STRIPE, ReadShards, ShardInfo, ShardReport
 from cubelake.node.shards import file
 from cubelake.node.shards.file import BLOCK, DamagedShard, Shard
 from cubelake.node.storage.disk import Disk, shard_file, writing
@@ -57,15 +57,16 @@ class ShardStore:
             self._disk.damage.setdefault(stripe, set())
         self._disk.close_shard(stripe)
 
-    def check(self, shard: Shard, blocks: Ints) -> Ints:
-        """Rereads these blocks, and returns the damaged ones, which repair then hears of."""
-        damaged, stripe = shard.damaged_among(blocks), shard.info.stripe
-        if new := set(damaged.tolist()) - self._disk.damage.get(stripe, set()):
+    def check(self, shard: Shard, blocks: Ints) -> dict[int, Buffer]:
+        """Rereads these blocks, and returns the sound ones. Repair hears of the others."""
+        stripe = shard.info.stripe
+        sound = {block: data for block, data in shard.reread(blocks) if data is not None}
+        if new := set(blocks.tolist()).difference(sound, self._disk.damage.get(stripe, ())):
             log.warning("the shard of stripe %d has %d damaged blocks", stripe, len(new))
             self._disk.counters["damaged_blocks"] += len(new)
             if self._disk.holds(stripe):
                 self._disk.damage.setdefault(stripe, set()).update(new)
-        return damaged
+        return sound
 
     def head(self, stripe: int) -> tuple[Shard, bytes] | None:
         """Only of a shard that would outlast a restart."""
@@ -88,7 +89,7 @@ class ShardStore:
         sound, parts, start = np.ones(len(ranges), bool), [], 0
         for stripe, count in runs:
             own, start = slice(start, start + count), start + count
-            parts.append(self._read(shards.get(stripe), ranges[own], call, sound[own]))
+            parts += self._read(shards.get(stripe), ranges[own], call, sound[own])
         self._disk.counters["shard_read_bytes"] += sum(map(len, parts))
         return Reply(sound.tobytes(), parts)
 
@@ -135,21 +136,22 @@ class ShardStore:
             return now - seen
         return seen
 
-    def _read(self, shard: Shard | None, ranges: Ints, call: ReadShards, sound: Flags) -> Buffer:
-        """Clears the flags of those that it cannot give."""
+    def _read(
+        self, shard: Shard | None, ranges: Ints, call: ReadShards, sound: Flags
+    ) -> list[Buffer]:
+        """Clears the flags of those that it cannot give. Each to verify lies in one block."""
+        blocks: dict[int, Buffer] = {}
         if shard and shard.info.index == call.index:
-            with contextlib.suppress(OSError):
-                if call.verify:
-                    blocks, whose = file.blocks_of(ranges)
-                    sound[whose[np.isin(blocks, self.check(shard, np.unique(blocks)))]] = False
-                if not call.verify or sound.all():
-                    return shard.read(ranges)
-                data, held = np.zeros(ranges[:, LENGTH].sum(), np.uint8), shard.read(ranges[sound])
-                data[sound.repeat(ranges[:, LENGTH])] = np.frombuffer(held, np.uint8)
-                return data.data
-            self.check(shard, np.unique(file.blocks_of(ranges)[0]))
-        sound[:] = False
-        return bytes(int(ranges[:, LENGTH].sum()))
+            if not call.verify:
+                with contextlib.suppress(OSError):
+                    return [shard.read(ranges)]
+            checked = self.check(shard, file.blocks_of(ranges))
+            blocks = checked if call.verify else {}
+        sound[:] = [block in blocks for block in (ranges[:, OFFSET] // BLOCK).tolist()]
+        return [
+            blocks[at // BLOCK][at % BLOCK :][:length] if at // BLOCK in blocks else bytes(length)
+            for at, length in ranges[:, OFFSET:].tolist()
+        ]
 
     @contextlib.contextmanager
     def _draft(self, info: ShardInfo) -> Iterator[int]:

@@ -16,10 +16,10 @@ from cubelake.gateway.upkeep.losses import LossRecord
 from cubelake.gateway.upkeep.sealing.inspection import inspect
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.layout import SealedLayout
+from cubelake.layout.sealed import Takers
 from cubelake.node.calls import FillShard, ShardReport
 
 log = logging.getLogger(__name__)
-STRIPES_MOVED_TOGETHER = 8192  # numbers, within a family
 
 
 class StripeRepairer:
@@ -27,6 +27,7 @@ class StripeRepairer:
         self, site: Site, strays: Strays, losses: LossRecord, review: Callable[..., None]
     ) -> None:
         self.moves: dict[int, tuple[str, str]] = {}  # by stripe: from which disk, to which
+        self.takers = Takers()
         self._site, self._strays, self._losses, self._review = site, strays, losses, review
         self._counted: dict[int, object] = {}  # the faults for which lost fields were last counted
 
@@ -53,8 +54,7 @@ class StripeRepairer:
         health = site.nodes.health()
         # A disk with a shard of another history is in nobody's way but its own.
         found = {disk: one.shard(stripe.mark) for disk, one in reports.items() if one.info}
-        neighbours = stripe.family, number // STRIPES_MOVED_TOGETHER
-        plan = layout.repaired(health, found, stripe.shard_bytes, neighbours)
+        plan = self.takers.plan(layout, health, found, stripe.shard_bytes)
         giver, taker = self.moves.get(number, ("", ""))
         is_move = giver in plan and tuple(plan) == layout.disks and taker not in found
         if is_move and layout.may_move(health, giver, taker):
@@ -86,6 +86,12 @@ class StripeRepairer:
             left = [disk for disk in layout.disks if disk not in disks]
             self._strays.left_behind(number, left, moved=is_move)
         faults = [n for disk, n in zip(plan, lacking, strict=True) if disk and health.is_up(disk)]
+        # A shard that no disk can take now, not even its own, is lacking until one can.
+        faults += [
+            None
+            for at, disk in enumerate(disks)
+            if not plan[at] and health.is_up(disk) and found.get(disk) != at
+        ]
         await self._note_faults(
             number, SealedLayout(disks, layout.data_shards), faults, enough=enough
         )

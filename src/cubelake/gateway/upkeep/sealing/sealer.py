@@ -15,7 +15,7 @@ from cubelake.gateway.upkeep.sealing.job import SealJob
 from cubelake.gateway.upkeep.sealing.plan import Decay, Unit
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.layout import SealedLayout, SiteHealth
-from cubelake.layout.sealed import StripeCode, choose_shard_disks, site_code
+from cubelake.layout.sealed import STRIPES_A_HOME, StripeCode, choose_shard_disks, site_code
 from cubelake.membership.node_link import NodeLink
 from cubelake.protocol.status import SealProgress
 from cubelake.runtime import runtime
@@ -271,11 +271,12 @@ class Sealer:
         idle = [disk for disk, node in nodes.items() if loads[node] < JOBS_A_NODE]
         if nodes and not idle:
             return None
-        running = [job.layout.disks for job in self._jobs if job.family == family]
-        last = view.volumes.get(max(view.stripes_of.get(family, ()), default=0))
-        after = running[-1] if running else last.disks if last else ()
+        stripes = sorted(view.stripes_of.get(family, ()))
+        homes = [view.volumes[number].disks for number in stripes]
+        homes += [job.layout.disks for job in self._jobs if job.family == family]
+        after = homes[-1] if homes and homes.count(homes[-1]) < STRIPES_A_HOME else ()
         code = site_code(health, site.nodes.copies, size)
-        disks = choose_shard_disks(health, code, ROOM_A_BYTE * size, after, family)
+        disks = choose_shard_disks(health, code, ROOM_A_BYTE * size, after, (family, stripes[-1:]))
         if not (disks and idle):
             self._obstacle = f"fewer than {code.shards} nodes are up and have room"
             return None
