@@ -1,7 +1,8 @@
-"""Each takes out the fix of a bug that the lake once had, to show that the simulator finds it."""
+"""Bugs that the simulator must find: the lake once had the first four."""
 
 # mypy: disable-error-code="assignment, method-assign, attr-defined, misc"
 
+import itertools
 from collections.abc import Callable
 from typing import Any
 
@@ -12,10 +13,15 @@ from checks.simulation.machine.install import rebind
 from checks.simulation.machine.scheduler import current
 from cubelake.catalog.log import belief
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
+from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.membership.link import Link
+from cubelake.node.calls import ShardInfo
 from cubelake.node.copies.repairing import CopyRepairer
+from cubelake.node.shards.file import Shard, header_of
+from cubelake.node.shards.store import ShardStore
+from cubelake.node.storage.files import write_at
 from cubelake.node.storage.label import DiskLabel
 
 
@@ -61,7 +67,28 @@ def last_copy_deletion() -> None:
     _never_seal()
 
 
+def unsynced_shards() -> None:
+    """Copies are freed while their stripe's shards are only in the page cache."""
+
+    def unsynced(store: ShardStore, info: ShardInfo, head: bytes) -> Shard:
+        with store._draft(info) as fd:
+            write_at(fd, header_of(info, head), 0)
+        return Shard(store._draft_path(info), info.stripe)
+
+    ShardStore.sync_draft = unsynced
+
+
+def dropped_shard_repairs() -> None:
+    """One repair of a stripe in ten is taken for done."""
+    repair, turns = StripeRepairer._repair, itertools.count(1)
+
+    async def mostly(*arguments: Any) -> bool:
+        return not next(turns) % 10 or await repair(*arguments)
+
+    StripeRepairer._repair = mostly
+
+
+_OLD = dropped_repairs, overlapping_repairs, rollback, last_copy_deletion
 BUGS: dict[str, Callable[[], None]] = {
-    bug.__name__: bug
-    for bug in (dropped_repairs, overlapping_repairs, rollback, last_copy_deletion)
+    bug.__name__: bug for bug in (*_OLD, unsynced_shards, dropped_shard_repairs)
 } | bugs.BUGS
