@@ -274,3 +274,14 @@ def test_labels_in_every_format(shared_cluster, requests, run_cli, tmp_path):
         assert table["whole"][:2].tolist() == [False, True] and table["steps"][0] == 68
         assert table["cell_methods"][0] == "area: mean time: maximum"
     assert json.loads(result.save(tmp_path / "a.json").read_text())["series"][0]["whole"] == [0, 1]
+
+
+def test_a_repeated_reduction_sees_what_changed_since(lake):
+    request = load(lake, "growing", [("orca", range(8))]) | {"date": "all"}
+    for site, steps in [("orca", range(8, 12)), ("lynx", range(12, 20)), ("lynx", range(4))]:
+        [before] = check(lake, request, "area-mean/daily-max").series()
+        before.steps[:], before.key["case"] = 0, "changed by its reader"
+        check(lake, request | {"feature": EUROPE}, "area-mean/daily-max")
+        lake.ingest(map(field, steps), site, stream=f"growing-{steps[0]}-", set={"case": "growing"})
+    [series] = check(lake, request, "area-mean/daily-max").series()
+    assert series.steps.tolist() == [4] * 5 and series.key["case"] == "growing"

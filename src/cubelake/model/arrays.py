@@ -21,6 +21,21 @@ def aranges(first: Ints | int, counts: Ints) -> Ints:
     return values
 
 
+def changes(column: Ints) -> Ints:
+    """Where each stretch of equal values begins."""
+    differs = np.ones(len(column), bool)
+    np.not_equal(column[1:], column[:-1], out=differs[1:])
+    return differs.nonzero()[0]
+
+
+def lengths_from(starts: Ints, end: int) -> Ints:
+    """Of the stretches from each start up to the next, and from the last up to `end`."""
+    lengths = np.empty_like(starts)
+    lengths[:-1], lengths[-1:] = starts[1:], end
+    lengths -= starts
+    return lengths
+
+
 def stride_starts(*columns: Ints) -> Ints:
     """Where to cut equally long columns so that each slice has one stride in every column."""
     count = len(columns[0])
@@ -30,7 +45,8 @@ def stride_starts(*columns: Ints) -> Ints:
     for column in columns:
         strides = column[1:] - column[:-1]
         bends |= strides[1:] != strides[:-1]
-    at = np.flatnonzero(bends)
+    if not len(at := bends.nonzero()[0]):
+        return np.zeros(1, np.int64)
     # A jump bends twice in a row, and needs only one cut.
     index = np.arange(len(at))
     chain_start = np.maximum.accumulate(np.where(np.diff(at, prepend=-2) > 1, index, 0))

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.kernel.sums import Entries
-from cubelake.model.arrays import Flags, Floats, Ints
+from cubelake.model.arrays import Flags, Floats, Ints, changes, lengths_from
 from cubelake.model.reduction import Stage
 from cubelake.model.regions import Segments
 from cubelake.reductions.aggregator import COVER, VALUES, Aggregator, Factors, States, joined
@@ -34,9 +34,14 @@ class GroupedStage:
     first_input: int = 0  # the one that `factors` begin with
 
     def groups_of(self, inputs: Ints) -> Ints:
-        if self.stage.over == "area":
+        """Of ascending inputs."""
+        if self.stage.over == "area" or not len(inputs):
             return inputs
-        return self.starts.searchsorted(inputs, "right") + (self.first_group - 1)
+        first, stop = self.starts.searchsorted(inputs[[0, -1]], "right").tolist()
+        if stop - first >= len(inputs):
+            return self.starts.searchsorted(inputs, "right") + (self.first_group - 1)
+        counts = lengths_from(inputs.searchsorted(self.starts[first - 1 : stop]), len(inputs))
+        return np.arange(first - 1 + self.first_group, stop + self.first_group).repeat(counts)
 
     def factors_of(self, inputs: Ints) -> Factors:
         return {name: own[inputs - self.first_input] for name, own in self.factors.items()}
@@ -140,7 +145,7 @@ class Cascade:
         rows = _in_order([rows])
         starts = self._group_starts(rows)
         states = aggregator.fold(rows.states, starts, step.factors_of(rows.firsts))
-        counts = np.diff(starts, append=len(rows.firsts))
+        counts = lengths_from(starts, len(rows.firsts))
         return Partial(rows.level, rows.columns, rows.firsts[starts], counts, states)
 
     def _fold_cells(self, rows: Partial) -> Partial:
@@ -185,9 +190,9 @@ class Cascade:
             assert self.ground
             return counts == self.ground.columns
         groups = step.groups_of(firsts) - step.first_group
-        starts = np.flatnonzero(np.diff(groups, prepend=-1))
+        starts = changes(groups)
         due = step.starts[groups[starts] + 1] - step.starts[groups[starts]]
-        return (np.add.reduceat(counts, starts) == due).repeat(np.diff(starts, append=len(groups)))
+        return (np.add.reduceat(counts, starts) == due).repeat(lengths_from(starts, len(groups)))
 
     def _finished(self, whole: Partial) -> Partial:
         step, aggregator = self._steps[whole.level], self._aggregators[whole.level]

@@ -168,8 +168,8 @@ class ReducedAssembly:
         return results.by_track()
 
     def _labelled(self, track: InputSeries, rows: _Rows, region: Region | None) -> list[Series]:
-        reduction, times = self._basis.reduction, track.times
-        order, share = np.arange(len(times)), None
+        reduction, order, share = self._basis.reduction, np.arange(len(track.times)), None
+        times = track.times[order]  # A copy, since the plan may serve other answers.
         marked = any(stage.over in ("time", *MEMBER_KEYS) for stage in reduction.stages)
         facts = (times.steps, times.whole) if marked else (None, None)
         bounds = (times.begin, times.end) if reduction.first_period else None

@@ -68,7 +68,7 @@ class Reduced:
             renamed |= (before != (units, standard) or how == "anomaly") and stage.over != "area"
         name = f"{variable.long_name}: {self.words}" if renamed else variable.long_name
         return msgspec.structs.replace(
-            variable, units=units, standard_name=standard, long_name=name
+            variable, key=dict(variable.key), units=units, standard_name=standard, long_name=name
         )
 
 

@@ -7,9 +7,12 @@ from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from cachetools import LRUCache
+
 from cubelake.errors import Overloaded
 from cubelake.flow.fair_queue import FairQueue, Turn
 from cubelake.gateway.coordinator.window import LinkWindow
+from cubelake.gateway.reading.calls import Guess
 
 OPENING, OPENING_EACH = 32, 4
 LONGEST_TURN = 0.5  # A request that takes longer is waiting for a site, and not using the gateway.
@@ -18,6 +21,7 @@ LARGE_ANSWERS, LARGE_ANSWERS_EACH = 48, 24
 LARGE_WAITING = 512
 READ_AHEAD, READ_AHEAD_EACH = 72, 27  # batches
 LARGE_BODIES = 2
+GUESSED = 16 << 20  # bytes
 IDLE = 5.0  # A client that takes nothing for this long has stopped reading.
 LOOK_EVERY = 0.5  # for such a client, while its place is wanted
 
@@ -111,6 +115,7 @@ class Admission:
     windows: dict[str, LinkWindow] = field(
         default_factory=lambda: defaultdict(LinkWindow)
     )  # by site
+    guesses: LRUCache[int, Guess] = field(default_factory=lambda: LRUCache(GUESSED, Guess.size))
     large_bodies: FairQueue = field(default_factory=lambda: FairQueue(LARGE_BODIES, 1))
     _requests: FairQueue = field(default_factory=lambda: FairQueue(WAITING, OPENING_EACH))
     _opening: FairQueue = field(default_factory=lambda: FairQueue(OPENING))

@@ -1,6 +1,7 @@
 """An answer that is reduced. The sites work from one plan, which follows from the verdict.
 
 If the verdict changes while they do, since a site or a field was lost, all start another round.
+Where the same fields were reduced before, the sites start on that plan while they are judged.
 """
 
 import contextlib
@@ -8,6 +9,7 @@ from collections import Counter
 from dataclasses import dataclass, replace
 
 import msgspec
+import xxhash
 
 from cubelake import query
 from cubelake.errors import BadRequest, Missing, Unavailable
@@ -15,15 +17,16 @@ from cubelake.flow.tasks import all_of
 from cubelake.gateway.coordinator.answer import RESTARTS, Answer
 from cubelake.gateway.coordinator.judging import Evidence, Ruling
 from cubelake.gateway.coordinator.site_stream import Outlet
-from cubelake.gateway.reading.calls import Brief
+from cubelake.gateway.reading.calls import Brief, Guess
 from cubelake.gateway.reading.masks import Collector, pack_ranges
+from cubelake.gateway.reading.plans import selection_key
 from cubelake.geometry import is_points
 from cubelake.model.reduction import Mask
 from cubelake.protocol.answer import Basis, frame_head
 from cubelake.protocol.api import Cost
 from cubelake.query.limits import MAX_UNFINISHED, check_limit
-from cubelake.reductions.planning import plan_reduction
 from cubelake.reductions.planning.dates import for_days_wanted
+from cubelake.reductions.planning.kept import pack_basis, plan_from
 from cubelake.reductions.planning.portions import work_of
 from cubelake.reductions.planning.shortfalls import incomplete_results, uncovered_regions
 
@@ -33,6 +36,7 @@ ROUNDS = 8
 @dataclass(frozen=True, slots=True)
 class _Round:
     basis: Basis
+    packed_basis: bytes
     missing: list[Missing]
     batches: dict[str, int]  # by site
     answer_bytes: dict[str, int]
@@ -44,17 +48,18 @@ class _Reworded(Exception):
 
 
 class ReducedAnswer(Answer):
+    _key: int
     _round: _Round
     _masks: dict[str, bytes]
     _settled = False  # on what the request's dates mean
 
     async def open(self) -> None:
         try:
-            await super().open()
+            await self._open_with_guess()
         except _Reworded as reworded:
             self.close()
             self._streams, self._order = {}, replace(self._order, request=reworded.request)
-            await super().open()
+            await self._open_with_guess()
         self._masks = {}
         try:
             await self._read_masks()
@@ -70,6 +75,12 @@ class ReducedAnswer(Answer):
 
     def whole(self) -> None:
         return None
+
+    async def _open_with_guess(self) -> None:
+        self._key = xxhash.xxh3_64_intdigest(selection_key(self._order.request))
+        guess = self._admission.guesses.get(self._key) if self._order.want == "values" else None
+        self._order = replace(self._order, guess=guess)
+        await super().open()
 
     async def _rule(self, evidence: Evidence) -> Ruling:
         request, ruling = self._order.request, await super()._rule(evidence)
@@ -95,7 +106,9 @@ class ReducedAnswer(Answer):
             await self._settle()
             before = self._ruled_on, failures.total()
             await self._read_masks()
-            brief = msgspec.msgpack.encode(Brief(self._round.basis, self._masks))
+            brief = Brief(self._round.packed_basis, dict(self._masks))
+            with contextlib.suppress(ValueError):  # It is too large to keep.
+                self._admission.guesses[self._key] = Guess(brief, self._round.batches)
             for name, stream in self._streams.items():
                 stream.announce(outlet)
                 stream.start_round(brief, self._round.batches[name])
@@ -118,7 +131,7 @@ class ReducedAnswer(Answer):
         request = query.parse_request(mask.selector | {"gridspec": grid})
         if not self._order.request.sites:  # or the snapshot may not know the mask's site
             request.as_of = self._order.request.as_of
-        order = replace(self._order, request=request, want="messages", partial=False)
+        order = replace(self._order, request=request, want="messages", partial=False, guess=None)
         answer, outlet = Answer(self._site, self._judge, self._admission, order), Collector()
         with contextlib.closing(answer):
             await answer.open()
@@ -132,11 +145,12 @@ class ReducedAnswer(Answer):
 def _plan_round(request: query.Request, basis: Basis, settled: bool) -> _Round:
     if not settled and (reworded := for_days_wanted(request, basis)):
         raise _Reworded(reworded)
-    plan = plan_reduction(basis)
+    plan = plan_from(packed := pack_basis(basis))
     names = getattr(request.feature, "regions", None)
     missing = [*incomplete_results(plan), *uncovered_regions(plan, basis, names)]
     work = {site_result.site: work_of(plan, site_result) for site_result in basis.site_results}
     unfinished = sum(own.unfinished_bytes for own in work.values())
     check_limit(unfinished, MAX_UNFINISHED, "bytes of partial results to bring together from sites")
     batches = {site: len(own.batches) for site, own in work.items()}
-    return _Round(basis, missing, batches, {site: own.answer_bytes for site, own in work.items()})
+    answer_bytes = {site: own.answer_bytes for site, own in work.items()}
+    return _Round(basis, packed, missing, batches, answer_bytes)

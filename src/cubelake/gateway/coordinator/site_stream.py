@@ -12,6 +12,8 @@ from cubelake.gateway.coordinator.admission import Admission, Client, Quota
 from cubelake.gateway.coordinator.window import FIRST_WINDOW, WIDEST_WINDOW, LinkWindow
 from cubelake.gateway.other_sites.routes import Route, through_any
 from cubelake.gateway.reading.calls import (
+    Brief,
+    Guess,
     HoldResult,
     Opened,
     OpenResult,
@@ -56,6 +58,7 @@ class SiteOrder:
     partial: bool = False
     projects: Projects = ()
     newest_tiles: int = FIRST_TILES
+    guess: Guess | None = None
 
     @property
     def may_be_large(self) -> bool:
@@ -81,7 +84,7 @@ class SiteStream:
         self._announced = False
         self._sent = 0
         self._count = 0  # of batches
-        self._brief = b""
+        self._brief = order.guess.brief if order.guess else None
         self._batches: deque[asyncio.Task[Drawn]] = deque()
         self._hold: list[asyncio.Task[Reply[None]]] = []
         self._opened: Reply[Opened]
@@ -108,6 +111,8 @@ class SiteStream:
             streams.append(stream)
             if eager and not order.request.reduce:
                 stream._ask_ahead(FIRST_WINDOW)
+            elif eager and order.guess:
+                stream._ask_ahead(min(FIRST_WINDOW, order.guess.batches.get(name, 0)))
             await stream._open(tolerated)
             return stream
 
@@ -128,9 +133,10 @@ class SiteStream:
     def site_result(self) -> SiteResult:
         return self.opened.site_result
 
-    def start_round(self, brief: bytes, batches: int) -> None:
+    def start_round(self, brief: Brief, batches: int) -> None:
         """Before each `relay` of a reduction."""
-        self._forget_batches()
+        if self._sent or brief != self._brief:
+            self._forget_batches()
         self._brief, self._count, self._sent = brief, batches, 0
 
     def announce(self, outlet: Outlet) -> None:

@@ -7,7 +7,7 @@ import msgspec
 from cubelake.catalog.records import Restart
 from cubelake.errors import Missing
 from cubelake.model.field import Variable
-from cubelake.protocol.answer import Basis, SiteResult
+from cubelake.protocol.answer import SiteResult
 from cubelake.protocol.api import SiteCost
 from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.query import Request
@@ -73,19 +73,30 @@ class ReadBatch(Call[int | ShortBatch]):
     cuts: dict[str, bytes] = {}  # Only the first release sends this.
 
 
-class Brief(msgspec.Struct):
+class Brief(msgspec.Struct, array_like=True):
     """What a site must know of the whole answer, to reduce its result."""
 
-    basis: Basis
+    basis: bytes  # from `pack_basis`
     masks: dict[str, bytes] = {}  # by grid, as from `masks.pack_ranges`
 
 
+class Guess(msgspec.Struct):
+    """How the last reduction of the same fields went."""
+
+    brief: Brief
+    batches: dict[str, int]  # by site
+
+    def size(self) -> int:
+        """About its bytes of memory."""
+        return 4096 + len(self.brief.basis) + sum(map(len, self.brief.masks.values()))
+
+
 class ReduceBatch(Call[int | ShortBatch]):
-    """As ReadBatch, for a reduction."""
+    """As ReadBatch, for a reduction. With OpenResult, its brief is a guess, and may be refused."""
 
     ticket: str
     number: int
-    brief: bytes  # encoded, so that a site sees at once whether it has the plan already
+    brief: Brief
 
 
 class Digests(Call[list[bytes | None]]):

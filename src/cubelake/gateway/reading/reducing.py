@@ -9,6 +9,7 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 
+from cubelake.errors import Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.reading.batches import Batch, Batches, GridRead, check_work
@@ -27,7 +28,7 @@ from cubelake.protocol.job import PartialHead
 from cubelake.query.selection import distinct
 from cubelake.reductions import wire
 from cubelake.reductions.cascade import RUN_STEPS, Cascade, Ground, Program
-from cubelake.reductions.planning import plan_reduction
+from cubelake.reductions.planning.kept import is_among, plan_from
 from cubelake.reductions.planning.portions import Portion, work_of
 
 PORTION_SECONDS = 0.1  # of work, after which other analysts get their turn
@@ -69,19 +70,21 @@ class Reducer:
         self._site, self._plan, self._call, self._reads = site, plan, call, batches.reads
         self._turns = turns
         self._unsummed = 0  # values that were read since their fields have no block sums
-        self._planned: tuple[bytes, asyncio.Future[_Work]] | None = None
+        self._planned: tuple[Brief, asyncio.Future[_Work]] | None = None
 
-    async def read(self, brief: bytes, number: int) -> Batch:
+    async def read(self, brief: Brief, number: int) -> Batch:
         if self._planned is None or self._planned[0] != brief:
             self._planned = brief, self._site.compute(self._work, brief)
         work, batch = await asyncio.shield(self._planned[1]), Batch()
-        portions, at_once = work.batches[number], asyncio.Semaphore(PORTIONS_AT_ONCE)
+        portions = work.batches[number] if number < len(work.batches) else []
+        at_once = asyncio.Semaphore(PORTIONS_AT_ONCE)
         await all_of([self._reduce(work.flows[p.flow], p, at_once, batch) for p in portions])
         return batch
 
-    def _work(self, packed: bytes) -> _Work:
-        brief = msgspec.msgpack.decode(packed, type=Brief)
-        plan, flows = plan_reduction(brief.basis), {}
+    def _work(self, brief: Brief) -> _Work:
+        if not is_among(self._plan.site_result, brief.basis):
+            raise Unavailable("the reduction was planned for other fields")
+        plan, flows = plan_from(brief.basis), {}
         for number, flow in enumerate(plan.distributed):
             if read := self._reads.get(flow.grid):
                 ranges, program = table_of(read.call.ranges, 2), flow.program

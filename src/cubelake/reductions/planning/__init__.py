@@ -4,6 +4,7 @@ The entry gateway, each site and the client work out the same plan from the same
 only the numbers of inputs need to travel with partial results.
 """
 
-from cubelake.reductions.planning.flows import Flow, ReductionPlan, plan_reduction
+from cubelake.reductions.planning.flows import Flow, ReductionPlan
+from cubelake.reductions.planning.kept import plan_reduction
 
 __all__ = ["Flow", "ReductionPlan", "plan_reduction"]

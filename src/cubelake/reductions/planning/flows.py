@@ -1,7 +1,7 @@
 """Puts the stages' groups together, and numbers the inputs so that every group is consecutive."""
 
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cache
 from itertools import accumulate, groupby
 from typing import NamedTuple
@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.model.arrays import Ints, aranges
+from cubelake.model.arrays import Floats, Ints, aranges
 from cubelake.model.reduction import DIFFERENCE, MEMBER_KEYS, Stage, joins_steps
 from cubelake.protocol.answer import Basis
 from cubelake.reductions.aggregator import SECONDS, SIGNS, Factors
@@ -32,6 +32,16 @@ Made = tuple[
 NO_STARTS = np.zeros(0, np.int64)
 
 
+class Holding(NamedTuple):
+    """The inputs of a flow that one site has, and about what leaves it for each of them."""
+
+    inputs: Ints  # ascending
+    rows: Ints  # of the site's matrix
+    between: Ints  # the places among them at which another result begins, and their end
+    sent: Floats  # [cells or regions, input]: numbers for each cell, and for each region
+    unfinished: Floats  # [cells or regions]: of all those, which are not results yet
+
+
 @dataclass(frozen=True, slots=True)
 class Flow:
     """Series that go through some stages together. Their rows count end to end."""
@@ -41,6 +51,7 @@ class Flow:
     program: Program
     outputs: list[InputSeries]
     baseline: "Flow | None" = None  # of an anomaly: its results count as further rows of `inputs`
+    holdings: dict[str, Holding] = field(default_factory=dict)  # by site, as `portions` needs them
 
     @property
     def grid(self) -> str:
@@ -65,8 +76,7 @@ class _Level(NamedTuple):
     factors: Factors
 
 
-def plan_reduction(basis: Basis) -> ReductionPlan:
-    """Raises BadRequest if the stages make no sense for these fields."""
+def make_plan(basis: Basis) -> ReductionPlan:
     reduction = basis.reduction
     tracks = stored_tracks(basis, over_time=reduction.first_period is not None)
     for track in {(t.meaning, t.variable.short_name): t for t in tracks}.values():

@@ -5,11 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.model.arrays import Floats, Ints
-from cubelake.protocol.answer import Reach, SiteResult
+from cubelake.model.arrays import Floats, Ints, changes
+from cubelake.protocol.answer import SiteResult
 from cubelake.reductions.aggregator import Aggregator
 from cubelake.reductions.cascade import Columns
-from cubelake.reductions.planning.flows import Flow, ReductionPlan
+from cubelake.reductions.planning.flows import Flow, Holding, ReductionPlan
 
 BATCH_BYTES = 2 << 20  # of results
 BATCH_SECONDS = 4.0  # of nodes' work
@@ -38,17 +38,19 @@ def work_of(plan: ReductionPlan, site_result: SiteResult) -> Work:
     batches: list[list[Portion]] = []
     room, answer_bytes, unfinished_bytes = 0.0, 0, 0
     for number, flow in enumerate(plan.distributed):
-        inputs, rows = _held_at(flow, site_result.site)
+        if site_result.site not in flow.holdings:
+            flow.holdings[site_result.site] = _held_at(flow, site_result.site)
+        inputs, rows, between, numbers, unfinished = flow.holdings[site_result.site]
         if not len(inputs):
             continue
         reach, over_area = site_result.reach[flow.grid], flow.over_area
         band = _band(flow, reach.columns)
         edges = [*range(0, reach.columns, reach.columns if over_area else band), reach.columns]
-        sent, results, unfinished = _bytes_sent(flow, inputs, reach)
+        sent = 8.0 * reach.columns * numbers[0] + 8.0 * reach.regions * numbers[1]
         answer_bytes += int(sent.sum())
-        unfinished_bytes += unfinished
+        unfinished_bytes += 8 * int(reach.columns * unfinished[0] + reach.regions * unfinished[1])
         load = np.maximum(sent / BATCH_BYTES, reach.seconds / BATCH_SECONDS) * edges[1] / edges[-1]
-        for start, stop in pairwise(_cuts(load, results)):
+        for start, stop in pairwise(_cuts(load, between)):
             for columns in pairwise(edges):
                 if room < (size := load[start:stop].sum()):
                     batches.append([])
@@ -59,14 +61,14 @@ def work_of(plan: ReductionPlan, site_result: SiteResult) -> Work:
     return Work(batches, answer_bytes, unfinished_bytes)
 
 
-def _held_at(flow: Flow, site: str) -> tuple[Ints, Ints]:
+def _held_at(flow: Flow, site: str) -> Holding:
     parts = [part for track in flow.inputs for part in track.parts]
     rows = np.concatenate([part.rows for part in parts])
     here = np.repeat(
         [part.site_result.site == site for part in parts], [len(p.rows) for p in parts]
     )
     inputs = np.flatnonzero(here[flow.leaves])
-    return inputs, rows[flow.leaves[inputs]]
+    return Holding(inputs, rows[flow.leaves[inputs]], *_numbers_sent(flow, inputs))
 
 
 def _band(flow: Flow, columns: int) -> int:
@@ -80,35 +82,33 @@ def _band(flow: Flow, columns: int) -> int:
     return band
 
 
-def _bytes_sent(flow: Flow, inputs: Ints, reach: Reach) -> tuple[Floats, Ints, int]:
-    """About what leaves the site for each input, the result that it is part of, and how many of
-    all those bytes are not results yet."""
-    sent, results = np.zeros(len(inputs)), inputs
-    finished, places, row_bytes = inputs, np.arange(len(inputs)), 8 * reach.columns
+def _numbers_sent(flow: Flow, inputs: Ints) -> tuple[Ints, Floats, Floats]:
+    sent, results = np.zeros((2, len(inputs))), inputs
+    finished, places, columns, branches = inputs, np.arange(len(inputs)), sent[0], 1
     for step in flow.program.steps:
         results = step.groups_of(results)
         if step.stage.over == "area":
-            row_bytes = row_bytes // reach.columns * reach.regions
+            columns = sent[1]
         elif len(finished):
             groups = step.groups_of(finished)
-            first = np.flatnonzero(np.diff(groups, prepend=-1))
+            first = changes(groups)
             groups, held = groups[first], np.diff(first, append=len(groups))
             whole = held == step.starts[groups + 1] - step.starts[groups]
             aggregator = Aggregator((step.stage,), False)
             numbers = held if aggregator.keeps_inputs else aggregator.usual_terms
-            sent[places[first]] += row_bytes * numbers * ~whole
+            columns[places[first]] += branches * numbers * ~whole
             finished, places = groups[whole], places[first[whole]]
-        row_bytes *= len(step.stage.statistics)
-    unfinished = int(sent.sum())
-    sent[places] += row_bytes
-    return sent, results, unfinished
+        branches *= len(step.stage.statistics)
+    unfinished = sent.sum(axis=1)
+    columns[places] += branches
+    return np.append(changes(results), len(inputs)), sent, unfinished
 
 
-def _cuts(load: Floats, results: Ints) -> list[int]:
+def _cuts(load: Floats, between: Ints) -> list[int]:
     """Between results, after about a batch's load each time."""
-    before = np.append(0, load.cumsum())
-    between = np.flatnonzero(np.diff(results, prepend=-1, append=-1))
-    cuts = [0]
+    if load.sum() <= 1:
+        return [0, len(load)]
+    before, cuts = np.append(0, load.cumsum()), [0]
     while (start := cuts[-1]) < len(load):
         fits = between[between.searchsorted(before.searchsorted(before[start] + 1, "right")) - 1]
         stop = max(fits, between[between.searchsorted(start, "right")])

@@ -1,0 +1,39 @@
+"""Plans that are used again. A plan follows from the fields and the stages, not from the place."""
+
+import threading
+
+import msgspec
+from cachetools import LRUCache, cached
+
+from cubelake.protocol.answer import Basis, SiteResult
+from cubelake.reductions.planning.flows import ReductionPlan, make_plan
+
+KEPT_FIELDS = 500_000  # Each takes about 150 bytes.
+A_SERIES, A_PLAN = 20, 1000  # take as much memory as so many fields
+
+
+def plan_reduction(basis: Basis) -> ReductionPlan:
+    """Raises BadRequest if the stages make no sense for these fields. Do not change the plan."""
+    return plan_from(pack_basis(basis))
+
+
+def pack_basis(basis: Basis) -> bytes:
+    bare = list(map(_anywhere, basis.site_results))
+    return msgspec.msgpack.encode(msgspec.structs.replace(basis, site_results=bare))
+
+
+def is_among(site_result: SiteResult, packed_basis: bytes) -> bool:
+    return msgspec.msgpack.encode(_anywhere(site_result)) in packed_basis
+
+
+def _anywhere(site_result: SiteResult) -> SiteResult:
+    return msgspec.structs.replace(site_result, cells={}, reach={}, alternatives={}, whole_bytes=0)
+
+
+def _size(plan: ReductionPlan) -> int:
+    return A_PLAN + sum(len(own.leaves) + A_SERIES * len(own.inputs) for own in plan.distributed)
+
+
+@cached(LRUCache(KEPT_FIELDS, _size), lock=threading.Lock())
+def plan_from(packed_basis: bytes) -> ReductionPlan:
+    return make_plan(msgspec.msgpack.decode(packed_basis, type=Basis))
