@@ -28,8 +28,8 @@ from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.reading.plan import Planner
-from cubelake.gateway.writing.commit import Committer
 from cubelake.gateway.writing.fields import Terms, UploadedField
+from cubelake.gateway.writing.owners import Owners
 from cubelake.local import LocalCluster
 from cubelake.local.control import fetch_from_gateway
 from cubelake.query import parse_request
@@ -145,9 +145,9 @@ async def simulate(
     gateway: Gateway, number: int, fields: int, rate: float, life: float, waits: deque[float]
 ) -> None:
     """A writer's steps through the gateway's own placement and commit, without the upload."""
-    site, name = gateway.site, f"{shapes.LABEL}_live{number}"
+    name = f"{shapes.LABEL}_live{number}"
     variables = shapes.climate_variables(number, fields)
-    await site.catalog.propose(Define(variables, [shapes.GRID]))
+    await gateway.catalog.propose(Define(variables, [shapes.GRID]))
     identities, began, step = [one.identity for one in variables], time.monotonic(), 0
     while True:
         await asyncio.sleep(began + step / rate - time.monotonic())
@@ -160,13 +160,14 @@ async def simulate(
             placed.append(
                 (
                     volume,
-                    UploadedField(site.view.numbers[identity], name, moment, address, size, None),
+                    UploadedField(
+                        gateway.catalog.view.numbers[identity], name, moment, address, size, None
+                    ),
                 )
             )
         committing = time.monotonic()
-        await Committer(site, gateway.comparer).commit(
-            [one for _, one in placed], Terms(running=True), time.time() + life
-        )
+        step_fields, expires = [one for _, one in placed], time.time() + life
+        await gateway.ingest.committer.commit(step_fields, Terms(running=True), Owners(), expires)
         waits.append(time.monotonic() - committing)
         for volume, _ in placed:
             volume.uploads -= 1
@@ -178,16 +179,16 @@ async def expire_oldest(gateway: Gateway) -> None:
     began = time.monotonic()
     while True:
         await asyncio.sleep(0.5)
-        await gateway.site.catalog.propose(Expire(shapes.FIRST_EXPIRY + time.monotonic() - began))
+        await gateway.catalog.propose(Expire(shapes.FIRST_EXPIRY + time.monotonic() - began))
 
 
 async def load(cluster: LocalCluster, seconds: float) -> None:
     gateway = Gateway(cluster.config_path, WRITER)
-    site, section = gateway.site, cluster.config.locate(WRITER)[2]
+    section = cluster.config.locate(WRITER)[2]
     gateway.start()
-    server = Server(WRITER, site.credentials, site.handlers)
+    server = Server(WRITER, gateway.credentials, gateway.routes.handlers)
     await server.start(section.host, section.peer_port)
-    while not site.catalog.ready:
+    while not gateway.catalog.ready:
         await asyncio.sleep(0.1)
     watch, waits = await asyncio.to_thread(Watch, cluster, LEADER, FOLLOWER), deque[float]()
     phases = {
@@ -211,7 +212,7 @@ async def load(cluster: LocalCluster, seconds: float) -> None:
         print(f"{name}: {rate:.1f} steps/s, commit p50 {ms(cuts[49])}, p99 {ms(cuts[98])}")
         for task in tasks:
             task.cancel()
-        packed = await asyncio.to_thread(site.catalog.state.pack)
+        packed = await asyncio.to_thread(gateway.catalog.state.pack)
         print(f"{name}: a checkpoint takes {mb(len(packed))}")
     server.close()
     await gateway.stop()

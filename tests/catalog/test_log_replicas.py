@@ -17,7 +17,7 @@ SILENCE = 0.01
 @pytest.mark.parametrize("lost", [True, False], ids=["lost", "slow"])
 def test_the_nodes_of_one_machine_are_not_awaited_one_after_another(monkeypatch, lost):
     credentials, settings, asked = Credentials(b"secret"), Settings(silence=SILENCE), []
-    nodes = Nodes(credentials, settings, background=None)
+    nodes = Nodes("kestrel", credentials, settings, background=None)
     nodes.log_copies, nodes.log_quorum = 3, 2
     for machine in "abcd":
         for disk in range(9):

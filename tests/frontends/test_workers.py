@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import json
 import time
-from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -116,7 +115,6 @@ def test_a_large_answer_starts_again_in_the_large_lane(start):
 def test_a_job_that_is_given_up_leaves_its_worker_to_the_next(start, tmp_path, monkeypatch):
     cluster, _ = start()
     monkeypatch.setattr(pools, "GRACE", 60)
-    site = SimpleNamespace(config=cluster.config, name="kestrel", gateway=GATEWAY)
     order = Order(cluster.token, "json", json.dumps(POINT).encode())
     assignment = Assignment(order, str(tmp_path), 1 << 20, "test")
 
@@ -124,7 +122,7 @@ def test_a_job_that_is_given_up_leaves_its_worker_to_the_next(start, tmp_path, m
         return {c.pid for c in psutil.Process().children() if "conversion" in str(c.cmdline())}
 
     async def scenario():
-        with contextlib.closing(pools.Workers(site, 1, 0)) as pool:
+        with contextlib.closing(pools.Workers(cluster.config, GATEWAY, 1, 0)) as pool:
             await pool.run(assignment)
             [worker] = own_workers()
             given_up = asyncio.create_task(pool.run(assignment))

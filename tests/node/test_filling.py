@@ -19,12 +19,14 @@ def test_two_fills_store_a_field_once(make_cluster, tmp_path, first_is_cancelled
 
     async def main():
         async with gateway_here(cluster) as gateway:
-            site, appends = gateway.site, []
+            appends = []
             await gateway.ingest.save(body(Simulation().field(0)), Terms())
-            ((number, volume),) = site.view.volumes.items()
-            source = site.nodes.all[ONE].section
+            ((number, volume),) = gateway.catalog.view.volumes.items()
+            source = gateway.nodes.all[ONE].section
             sources = [SourceNode(source.name, source.host, source.port)]
-            call = Fill(number, volume.placed, site.view.contents(number)[0].tobytes(), sources)
+            call = Fill(
+                number, volume.placed, gateway.catalog.view.contents(number)[0].tobytes(), sources
+            )
             disk = Disk(tmp_path, None)
             append = disk.append
 
@@ -34,7 +36,7 @@ def test_two_fills_store_a_field_once(make_cluster, tmp_path, first_is_cancelled
                 append(*arguments)
 
             disk.append = append_slowly
-            mender = CopyRepairer(disk, site.credentials, site.settings)
+            mender = CopyRepairer(disk, gateway.credentials, gateway.settings)
             first, second = (asyncio.create_task(mender.fill(call)) for _ in range(2))
             await until(lambda: appends)
             if first_is_cancelled:

@@ -17,8 +17,8 @@ from cubelake.gateway.http.events import EXTRACT
 
 def attach_frontends(app: web.Application) -> None:
     gateway = app[GATEWAY]
-    app[CONVERTER] = converter = Converter(gateway.site)
-    app[polytope.JOBS] = Jobs(gateway.site, converter)
+    app[CONVERTER] = converter = Converter(gateway.gateways.config, gateway.gateways.name)
+    app[polytope.JOBS] = Jobs(gateway.settings, gateway.background, converter)
     app[edr.COLLECTIONS] = Collections(gateway)
     app[EXTRACT] = extract_as_json
     app.middlewares.extend([answer_in_format, edr.refuse_as_ogc])

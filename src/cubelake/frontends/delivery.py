@@ -76,7 +76,7 @@ async def send(request: web.Request, product: Product) -> web.StreamResponse:
     with file:
         await response.prepare(request)
         try:
-            async with asyncio.timeout(request.app[GATEWAY].site.settings.request_deadline):
+            async with asyncio.timeout(request.app[GATEWAY].settings.request_deadline):
                 for _ in range(0, 0 if request.method == "HEAD" else product.size, CHUNK):
                     await response.write(await asyncio.to_thread(file.read, CHUNK))
                 await response.write_eof()

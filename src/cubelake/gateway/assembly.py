@@ -1,86 +1,147 @@
-"""A gateway's parts, put together."""
+"""A gateway's parts, put together. Each is handed the few that it uses, here and nowhere else."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 
+from cubelake.config import load_config
+from cubelake.errors import BadRequest
+from cubelake.flow.threads import Threads
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.judging import Judge
 from cubelake.gateway.following.logs import Logs
 from cubelake.gateway.listing.directory import Directory
+from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.access import Access
+from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.operations.status import Reporter
+from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summaries import Summaries
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.gateway.simulations.amending import Amender
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.simulations.reconciling import Reconciler
-from cubelake.gateway.site import Site
+from cubelake.gateway.storage import open_storage
 from cubelake.gateway.upkeep.enrolment import enrol_disks
 from cubelake.gateway.upkeep.forgetting import forget_spent_streams
 from cubelake.gateway.upkeep.janitor import Janitor
+from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.rereading import reread_stored_fields
 from cubelake.gateway.upkeep.sealing.orders import SealNow
 from cubelake.gateway.upkeep.upgrade import upgrade_when_ready
 from cubelake.gateway.writing.ingest import Ingest
-from cubelake.host.process import until_tick
-from cubelake.membership.gateways import Greet, Presence, Recollect
+from cubelake.host.process import Background, until_tick
+from cubelake.membership.gateways import Gateways, Greet, Presence, Recollect
 from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.protocol.status import SealProgress, SiteStatus
 from cubelake.runtime import runtime
 from cubelake.security.tokens import Identity
+from cubelake.transport import Credentials
 
 PROBE_PAUSE = 0.25
 
 
 class Gateway:
+    """Only the HTTP routes and the process know it. Its parts do not."""
+
     def __init__(self, config_path: Path, name: str) -> None:
-        self.site = site = Site(config_path, name)
-        self.access = Access(site)
-        self.federation = Summaries(site)
-        self.directory = Directory(site, self.federation)
-        self.judge = Judge(site, self.federation)
-        self.admission = Admission()
-        self.comparer = Comparer(site)
-        self.amender = Amender(site)
-        self.ingest = Ingest(site, self.comparer, self.federation)
-        self._reconciler = Reconciler(site, self.comparer)
-        self._reads = SiteReads(site)
-        self._logs = Logs(site)
-        self._janitor = Janitor(site)
-        self._reporter = Reporter(site)
-        self.metrics = site.metrics
-        site.handlers |= {Greet: self._greet, Recollect: site.catalog.recollect}
-        site.handlers[SealNow] = self._seal_now
+        self._config_path, config = config_path, load_config(config_path)
+        self.site_name, self.settings = site, settings = config.locate(name)[0], config.settings
+        self.credentials = credentials = Credentials.of(config, name)
+        self.background = background = Background()
+        self.metrics = Metrics()
+        self.threads = threads = Threads(settings.threads, "work")
+        # Apart, since an upload may wait long for ecCodes, and reads must not queue behind it.
+        self._upload_threads = uploading = Threads(settings.threads, "upload")
+
+        # The site, and the other sites.
+        catalog, nodes = open_storage(config, name, credentials, background)
+        self.catalog, self.nodes, section = catalog, nodes, config.sites[site]
+        self.gateways = gateways = Gateways(config, name, credentials, background, self._greeting)
+        self.routes = routes = Routes(gateways)
+        locator = Locator(catalog, nodes, gateways)
+        self.reader = reader = FieldReader(catalog, nodes, locator, self.metrics)
+        self.federation = summaries = Summaries(catalog, gateways, routes, settings)
+
+        # Requests and subscriptions.
+        self.admission, self.judge = Admission(), Judge(threads, summaries)
+        self.directory = Directory(threads, summaries)
+        reads = SiteReads(site, section, catalog, reader, settings, threads)
+        self._logs = Logs(site, catalog, settings)
+
+        # Writes.
+        self.comparer = comparer = Comparer(catalog, gateways, routes, reader, settings)
+        self.amender = Amender(catalog, nodes, routes)
+        self.ingest = Ingest(
+            catalog, nodes, gateways, locator, reader, settings, uploading, comparer, summaries
+        )
+        self._reconciler = Reconciler(catalog, gateways, routes, reader, comparer)
+
+        # Upkeep and operators.
+        requests = RunningRequests(catalog, gateways, settings)
+        self._janitor = Janitor(
+            section, catalog, nodes, gateways, locator, reader, requests, settings, background
+        )
+        self.access = Access(catalog, nodes, gateways, routes, credentials)
+        self._reporter = Reporter(
+            section, catalog, nodes, gateways, settings, credentials, background
+        )
+
+        routes.handlers = {
+            Greet: self._greet,
+            Recollect: catalog.recollect,
+            SealNow: self._seal_now,
+        }
+        for part in reads, self._logs, summaries, comparer, self.amender, self.access:
+            routes.handlers |= part.handlers
 
     def start(self) -> None:
-        site, beat = self.site, self.site.settings.heartbeat
-        site.reload()
-        site.catalog.start(site.background)
-        site.background.repeat(site.catalog.sync, site.settings.site_deadline / 2)
-        site.background.repeat(self._logs.follow_catalog, 0)
-        site.background.repeat(self.federation.keep_fresh, 0)
-        site.background.repeat(self._probe_loop, 0)
-        site.background.repeat(lambda: enrol_disks(site), 0)
-        site.background.repeat(self.ingest.volumes.close_unused, beat)
-        site.background.repeat(self._janitor.look_around, beat)
-        site.background.repeat(self._janitor.checkpoint, beat)
-        site.background.repeat(self._janitor.rebalance, 4 * beat)
-        site.background.repeat(self._janitor.take_stock, site.settings.scrub_pause)
-        site.background.repeat(lambda: upgrade_when_ready(site), beat)
-        site.background.repeat(lambda: reread_stored_fields(site), beat)
-        site.background.repeat(lambda: forget_spent_streams(site), 10 * beat)
-        site.background.repeat(self._reconciler.hear_of_restarts, 4 * beat)
-        site.background.repeat(self._reconciler.look_for_rivals, 2 * beat)
-        site.background.repeat(self._reconciler.recheck_rivals, 10 * beat)
-        site.background.repeat(site.reload_if_behind, 10 * beat)
-        site.background.repeat(self.access.spread_revocations, 2 * beat)
+        catalog, nodes, gateways, settings = self.catalog, self.nodes, self.gateways, self.settings
+        repeat, beat = self.background.repeat, settings.heartbeat
+        self.reload()
+        catalog.start(self.background)
+        repeat(catalog.sync, settings.site_deadline / 2)
+        repeat(self._logs.follow_catalog, 0)
+        repeat(self.federation.keep_fresh, 0)
+        repeat(self._probe_loop, 0)
+        repeat(lambda: enrol_disks(catalog, nodes, gateways, settings), 0)
+        repeat(self.ingest.volumes.close_unused, beat)
+        repeat(self._janitor.look_around, beat)
+        repeat(self._janitor.checkpoint, beat)
+        repeat(self._janitor.rebalance, 4 * beat)
+        repeat(self._janitor.take_stock, settings.scrub_pause)
+        repeat(lambda: upgrade_when_ready(catalog, nodes, gateways), beat)
+        repeat(
+            lambda: reread_stored_fields(catalog, gateways, self.reader, self._upload_threads), beat
+        )
+        repeat(lambda: forget_spent_streams(catalog, gateways), 10 * beat)
+        repeat(self._reconciler.hear_of_restarts, 4 * beat)
+        repeat(self._reconciler.look_for_rivals, 2 * beat)
+        repeat(self._reconciler.recheck_rivals, 10 * beat)
+        repeat(self._reload_if_behind, 10 * beat)
+        repeat(self.access.spread_revocations, 2 * beat)
 
     async def stop(self) -> None:
-        self.site.background.cancel()
-        await self.site.store.close()
+        self.background.cancel()
+        await self.catalog.store.close()
 
     async def status(self, reader: Identity) -> SiteStatus:
         return await self._reporter.status(self._janitor, self.ingest.lag(), reader)
+
+    def reload(self) -> None:
+        """Take up changed nodes, gateways, sites and routes. Settings need a restart."""
+        config, name = load_config(self._config_path), self.gateways.name
+        if config.locate(name)[:2] != (self.site_name, "gateway"):
+            raise BadRequest(f"the config no longer has {name} as a gateway of {self.site_name}")
+        self.nodes.configure(config.sites[self.site_name])
+        self.gateways.configure(config)
+
+    async def _reload_if_behind(self) -> None:
+        """A gateway that was paused or cut off may have missed the order to reload."""
+        if not self.gateways.siblings_agree():
+            with contextlib.suppress(BadRequest):  # Status shows the disagreement meanwhile.
+                self.reload()
 
     async def _probe_loop(self) -> None:
         pause = until_tick(PROBE_PAUSE)
@@ -90,25 +151,28 @@ class Gateway:
 
     async def _seal_now(self, call: SealNow, body: memoryview) -> SealProgress | None:
         self.ingest.volumes.retire_before(call.before)
-        await self.site.catalog.sync()
+        await self.catalog.sync()
         return self._janitor.hurry_sealing(call.before)
 
+    def _greeting(self) -> Greet:
+        return Greet(self.gateways.name, self.catalog.view.index)
+
     async def _greet(self, call: Greet, body: memoryview) -> Presence:
-        catalog = self.site.catalog
-        if any(link.name == call.caller for link in self.site.gateways.siblings):
+        catalog = self.catalog
+        if any(link.name == call.caller for link in self.gateways.siblings):
             catalog.committed_elsewhere = max(catalog.committed_elsewhere, call.index)
         return Presence(
-            incarnation=self.site.incarnation,
+            incarnation=self.gateways.incarnation,
             ready=catalog.ready,
             oldest_pin=catalog.oldest_pin(),
             revocations=self.access.fingerprint(),
             repairs_waiting=self._janitor.repairs_waiting,
             repairs_sweeping=self._janitor.repairs_sweeping,
-            config=self.site.config_fingerprint,
+            config=self.gateways.fingerprint,
             intake=self.ingest.intake.rate(),
             unwatched=self._janitor.unwatched,
             reads_format=NEWEST_FORMAT,
-            applied=(self.site.view.generation, self.site.view.index),
+            applied=(self.catalog.view.generation, self.catalog.view.index),
             losses=self._janitor.losses,
-            failures=self.site.background.failures.current(),
+            failures=self.background.failures.current(),
         )

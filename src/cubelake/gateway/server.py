@@ -50,15 +50,15 @@ async def serve(
     log_as(name)
     sys.setswitchinterval(0.0005)  # Ingest threads must not hold up the event loop.
     gateway = Gateway(config_path, name)
-    config = gateway.site.config
+    config = gateway.gateways.config
     section = config.locate(name)[2]
     assert isinstance(section, GatewayConfig)
     address = tls.listen_address(config, section)
-    await _load_undisturbed(gateway.site.catalog)
+    await _load_undisturbed(gateway.catalog)
     gateway.start()
-    handlers = gateway.site.handlers
+    handlers = gateway.routes.handlers
     logged = {OpenResult: traced(handlers[OpenResult], attrgetter("request_id"))}
-    peers = Server(name, gateway.site.credentials, handlers | logged)
+    peers = Server(name, gateway.credentials, handlers | logged)
     await peers.start(address, section.peer_port, distant=True)
     app = make_app(gateway)
     add_routes(app)
@@ -75,7 +75,7 @@ async def serve(
     context = tls.server_context(config, name, mutual=False)
     assert runner.server
     listeners = await listen(runner.server, address, section.port, context)
-    gateway.site.background.spawn(_freeze_each_catalog(gateway.site.catalog))
+    gateway.background.spawn(_freeze_each_catalog(gateway.catalog))
     gc.set_threshold(20_000, 20, 100)
     log.info("listening at %s", config.url(section))
     await until_stopped()

@@ -1,4 +1,4 @@
-"""The other gateways: all of this site's, and a few partners at each other site."""
+"""This gateway among the others: all of this site's, and a few partners at each other site."""
 
 import asyncio
 import functools
@@ -12,6 +12,7 @@ from cubelake.host.process import Background
 from cubelake.membership.link import Link
 from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.protocol.status import Losses
+from cubelake.runtime import runtime
 from cubelake.transport import Call, Credentials, Peer
 
 PARTNERS = 2
@@ -98,37 +99,40 @@ class GatewayLink(Link):
 class Gateways:
     def __init__(
         self,
+        config: LakeConfig,
         name: str,
         credentials: Credentials,
         background: Background,
         greeting: Callable[[], Greet],
     ) -> None:
+        self.name, self.site = name, config.locate(name)[0]
+        self.incarnation = runtime().random.getrandbits(48)
+        self.config, self.fingerprint = config, config.fingerprint()  # as last loaded
         self.by_site: dict[str, list[GatewayLink]] = {}
         self.siblings: list[GatewayLink] = []
         self.hedges = HedgeBudget()
         self._seniors: list[GatewayLink] = []
-        self._name = name
         self._credentials = credentials
         self._background = background
         self._greeting = greeting
         self._heartbeats: dict[GatewayLink, asyncio.Task[None]] = {}
 
     def configure(self, config: LakeConfig) -> None:
-        own_site = config.locate(self._name)[0]
-        place = [g.name for g in config.sites[own_site].gateways].index(self._name)
+        self.config, self.fingerprint = config, config.fingerprint()
+        place = [g.name for g in config.sites[self.site].gateways].index(self.name)
         before = {link.name: link for link in self._heartbeats}
         self.by_site = {}
         for site_name, site in config.sites.items():
             links = []
             for section in site.gateways:
-                if section.name == self._name:
+                if section.name == self.name:
                     continue
-                route = config.routes.get(f"{own_site}>{section.name}")
+                route = config.routes.get(f"{self.site}>{section.name}")
                 if section.name in before and before[section.name].address == (section, route):
                     links.append(before.pop(section.name))
                 else:
                     links.append(self._connect(config, site_name, section, route))
-            if site_name == own_site:
+            if site_name == self.site:
                 self.siblings, self._seniors = links, links[:place]
             start = place % max(len(links), 1)  # Each gateway prefers different partners.
             self.by_site[site_name] = links[start:] + links[:start]
@@ -141,9 +145,8 @@ class Gateways:
         serving = [link for link in self.by_site[site] if link.serving][:PARTNERS]
         return sorted(serving, key=lambda link: link.requests)
 
-    def runs_format_1(self, site: str) -> bool:
-        """Whether it answers, but only through gateways of the first release."""
-        return bool(links := self.partners(site)) and all(link.reads_format < 2 for link in links)
+    def siblings_agree(self) -> bool:
+        return all(link.agrees_on(self.fingerprint) for link in self.siblings)
 
     def leads(self) -> bool:
         """Whether this gateway does the site's upkeep. Two may for a while, which is harmless."""
@@ -152,7 +155,7 @@ class Gateways:
     def _connect(
         self, config: LakeConfig, site: str, section: GatewayConfig, route: str | None
     ) -> GatewayLink:
-        distant = site != config.locate(self._name)[0]
+        distant = site != self.site
         link = GatewayLink(
             section, route, distant, self._credentials, config.settings, self._greeting
         )

@@ -31,11 +31,13 @@ FORKED = (
 class Nodes:
     def __init__(
         self,
+        site: str,
         credentials: Credentials,
         settings: Settings,
         background: Background,
         register: Register | None = None,
     ) -> None:
+        self.site = site
         self.hedges = HedgeBudget()
         # By kind of read. Sealing and the page cache move it a hundredfold.
         self.read_paces: defaultdict[tuple[str, bool], Pace] = defaultdict(Pace)

@@ -19,6 +19,7 @@ log = logging.getLogger(__name__)
 
 # Takes the call and its body. Gives the reply's value, or a Reply with a body.
 Handler = Callable[[Any, memoryview], Awaitable[Any]]
+Handlers = dict[type, Handler]  # by the type of call
 GREETING_BYTES = 64
 GREETING_WAIT = 30.0
 

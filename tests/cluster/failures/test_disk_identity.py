@@ -166,7 +166,7 @@ def test_a_step_is_not_saved_on_disks_that_took_the_place_of_its_own(make_cluste
 
     async def main():
         async with gateway_here(cluster) as gateway:
-            nodes = gateway.site.nodes
+            nodes = gateway.nodes
 
             async def swap_disks_first(*arguments):
                 await until(lambda: len(list(cluster.folder.glob("data/*/v1/disk.*"))) == 6)

@@ -11,7 +11,6 @@ import pytest
 import cubelake
 from cubelake.catalog.records import Open
 from cubelake.gateway.assembly import Gateway
-from cubelake.gateway.writing import fields
 from cubelake.gateway.writing.fields import Terms
 from cubelake.node.calls import Delete
 from tests.lake import Simulation, eventually, is_mended, stored_bytes, volume_files
@@ -27,11 +26,11 @@ async def gateway_here(cluster):
     gateway = Gateway(cluster.folder / "lake.yaml", "kestrel-gateway-1")
     gateway.start()
     try:
-        await gateway.site.catalog.sync()
+        await gateway.catalog.sync()
         yield gateway
     finally:
         await gateway.stop()
-        for node in gateway.site.nodes.all.values():
+        for node in gateway.nodes.all.values():
             node.close()
 
 
@@ -66,15 +65,15 @@ def test_a_disk_lost_between_an_append_and_its_commit_is_refilled(make_cluster):
 def test_a_resend_that_its_lost_attempt_overtakes_is_a_replay(make_cluster, monkeypatch):
     async def main():
         async with gateway_here(make_cluster()) as gateway:
-            save, terms, read = gateway.ingest.save, Terms(stream="s"), fields.read_digests
+            save, terms, read = gateway.ingest.save, Terms(stream="s"), gateway.reader.digests
             await save(body(RUN.steps([0])), terms)
 
-            async def be_overtaken(site, addresses):
+            async def be_overtaken(addresses, **options):
                 monkeypatch.undo()
                 await save(body(RUN.steps([0, 1])), terms)
-                return await read(site, addresses)
+                return await read(addresses, **options)
 
-            monkeypatch.setattr(fields, "read_digests", be_overtaken)
+            monkeypatch.setattr(gateway.reader, "digests", be_overtaken)
             receipt = await save(body(RUN.steps([0, 1])), terms)
             assert [step.status for step in receipt.steps] == ["replayed", "replayed"]
 
@@ -84,9 +83,10 @@ def test_a_resend_that_its_lost_attempt_overtakes_is_a_replay(make_cluster, monk
 def test_a_volume_whose_opening_went_unheard_is_dropped(make_cluster):
     async def main():
         async with gateway_here(make_cluster()) as gateway:
-            site = gateway.site
-            await site.catalog.propose(Open([ONE, TWO, THREE], site.gateway, site.incarnation))
-            await until(lambda: not site.view.volumes)
+            await gateway.catalog.propose(
+                Open([ONE, TWO, THREE], gateway.gateways.name, gateway.gateways.incarnation)
+            )
+            await until(lambda: not gateway.catalog.view.volumes)
 
     asyncio.run(main())
 
@@ -95,7 +95,7 @@ def test_a_node_that_missed_a_deletion_is_told_again(make_cluster):
     async def main():
         cluster = make_cluster(settings={"scrub_pause": 1.0, "abandon_after": 1.0})
         async with gateway_here(cluster) as gateway:
-            control, missed = gateway.site.nodes.all[ONE].control, []
+            control, missed = gateway.nodes.all[ONE].control, []
             ask = control.ask
 
             async def lose_first_deletion(call, timeout=None):

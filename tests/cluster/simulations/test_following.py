@@ -19,14 +19,12 @@ def test_a_subscriber_that_comes_during_the_idle_pause_ends_it():
             return View(state)
 
         catalog = SimpleNamespace(sync=sync, current=sync, changed=asyncio.Event())
-        settings = Settings(heartbeat=3600)
-        site = SimpleNamespace(
-            name="orca", catalog=catalog, view=View(state), settings=settings, handlers={}
-        )
-        following = asyncio.create_task(Logs(site).follow_catalog())
+        catalog.view = View(state)
+        logs = Logs("orca", catalog, Settings(heartbeat=3600))
+        following = asyncio.create_task(logs.follow_catalog())
         await synced.wait()
         call = AwaitEvents("run", 0, None, 3600)
-        waiting = asyncio.create_task(site.handlers[AwaitEvents](call, memoryview(b"")))
+        waiting = asyncio.create_task(logs.handlers[AwaitEvents](call, memoryview(b"")))
         await asyncio.wait_for(following, 30)
         assert not waiting.done()
         waiting.cancel()

@@ -23,9 +23,9 @@ async def mended(gateway):
     """With every volume closed, for a few looks in a row."""
     calm = 0
     while calm < 8:
-        busy = (await gateway.status(ADMIN)).repairs_waiting or gateway.site.view.open_volumes
+        busy = (await gateway.status(ADMIN)).repairs_waiting or gateway.catalog.view.open_volumes
         calm = 0 if busy or len(gateway._janitor.reclaimer.worklist) else calm + 1
-        await asyncio.sleep(gateway.site.settings.heartbeat / 2)
+        await asyncio.sleep(gateway.settings.heartbeat / 2)
 
 
 def test_a_take_over_and_the_time_after_it_look_at_no_settled_volume(make_cluster, monkeypatch):
@@ -40,7 +40,7 @@ def test_a_take_over_and_the_time_after_it_look_at_no_settled_volume(make_cluste
             for day in range(5):
                 await gateway.ingest.save(body(RUN.steps([day])), Terms(stream=f"s{day}"))
             await mended(gateway)
-            await gateway.site.catalog.checkpoint()  # A replayed change gets a second look.
+            await gateway.catalog.checkpoint()  # A replayed change gets a second look.
         monkeypatch.setattr(Peer, "ask", record)
         async with gateway_here(cluster) as gateway:
             await until(lambda: asked.count(Inventory(unsettled=True)) == 3)
@@ -78,7 +78,7 @@ def test_repair_goes_on_after_the_janitor_was_cut_off_from_nodes_and_catalog(
 
     async def main():
         async with gateway_here(cluster) as gateway:
-            site, sync = gateway.site, gateway.site.catalog.sync
+            sync = gateway.catalog.sync
             cut, nodes_back, catalog_back = (asyncio.Event() for _ in range(3))
 
             async def ask_until_the_first_fill(peer, call, timeout=None):
@@ -88,7 +88,7 @@ def test_repair_goes_on_after_the_janitor_was_cut_off_from_nodes_and_catalog(
                 if not cut.is_set() or nodes_back.is_set():
                     return await ask(peer, call, timeout)
                 if isinstance(call, Fill):
-                    await until(lambda: not site.nodes.up())
+                    await until(lambda: not gateway.nodes.up())
                 raise Unavailable("cut off")
 
             async def sync_unless_cut():
@@ -100,14 +100,14 @@ def test_repair_goes_on_after_the_janitor_was_cut_off_from_nodes_and_catalog(
                 await gateway.ingest.save(body(RUN.steps([day])), Terms(stream=f"s{day}"))
             await mended(gateway)
             monkeypatch.setattr(Peer, "ask", ask_until_the_first_fill)
-            monkeypatch.setattr(site.catalog, "sync", sync_unless_cut)
+            monkeypatch.setattr(gateway.catalog, "sync", sync_unless_cut)
             cluster.kill(ONE)
             shutil.rmtree(cluster.data(ONE))
             await asyncio.to_thread(cluster.start, ONE)
-            await until(lambda: cut.is_set() and not site.nodes.up())
+            await until(lambda: cut.is_set() and not gateway.nodes.up())
             await until(lambda: not any(gateway._janitor.repairer.worklist._waiting))
             nodes_back.set()
-            await until(lambda: len(site.nodes.up()) == 3)
+            await until(lambda: len(gateway.nodes.up()) == 3)
             catalog_back.set()
             await mended(gateway)
 
@@ -129,11 +129,11 @@ def test_a_sibling_reports_repairs_while_the_janitor_cannot_see_to_a_node(
 
     async def main():
         async with gateway_here(cluster) as gateway:
-            site, janitor, may_look = gateway.site, gateway._janitor, asyncio.Event()
-            peers = Server(GATEWAY, site.credentials, site.handlers)
-            section = site.config.locate(GATEWAY)[2]
+            janitor, may_look = gateway._janitor, asyncio.Event()
+            peers = Server(GATEWAY, gateway.credentials, gateway.routes.handlers)
+            section = gateway.gateways.config.locate(GATEWAY)[2]
             await peers.start(section.host, section.peer_port)
-            node, watch = site.nodes.all[ONE], janitor._watch_nodes
+            node, watch = gateway.nodes.all[ONE], janitor._watch_nodes
 
             async def ask_all_but_one(peer, call, timeout=None):
                 if peer.name == ONE:
@@ -169,8 +169,8 @@ def test_space_that_the_last_janitor_did_not_free_is_freed(make_cluster, monkeyp
             await gateway.ingest.save(body(RUN.steps([5])), Terms(expires="1h", stream="spent"))
             await mended(gateway)
             monkeypatch.setattr(gateway._janitor.reclaimer, "add", lambda number: None)
-            await gateway.site.catalog.propose(Expire(gateway.site.nodes.now() + 7200))
-            await gateway.site.catalog.checkpoint()  # so that no replay shows the expiry
+            await gateway.catalog.propose(Expire(gateway.nodes.now() + 7200))
+            await gateway.catalog.checkpoint()  # so that no replay shows the expiry
 
     asyncio.run(main())
     before = stored_bytes(cluster, ONE)
@@ -185,7 +185,7 @@ def test_an_abandoned_part_that_the_last_janitor_did_not_free_is_freed(make_clus
 
     async def main():
         async with gateway_here(cluster) as gateway:
-            catalog = gateway.site.catalog
+            catalog = gateway.catalog
             await gateway.ingest.save(body(RUN.steps([0])), Terms(running=True, part=0, of=2))
             await catalog.propose(Close(list(catalog.state.open_volumes)))
             await mended(gateway)

@@ -79,7 +79,7 @@ def test_a_receipt_names_the_idle_gateway_only_if_another_upload_competed(
                 await gateway.ingest.save(body(Simulation("0002").field(0)), terms)
                 yield run.field(1)
 
-            await until(lambda: gateway.site.gateways.siblings[0].serving)
+            await until(lambda: gateway.gateways.siblings[0].serving)
             alone = await gateway.ingest.save(body(run.field(0)), terms)
             return alone, await gateway.ingest.save(beside_another(), terms)
 

@@ -10,7 +10,7 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.config import NodeConfig, Settings
 from cubelake.gateway.reading.routing import route
-from cubelake.gateway.site import Site
+from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Register
 from cubelake.transport import Credentials
@@ -20,13 +20,10 @@ VOLUME_STEPS, A_POINT = 340, 5e-6
 
 
 class PaperSite(Register):
-    name = "kestrel"
-    layout_of = Site.layout_of
-
     def __init__(self, nodes, capacity=1000 * VOLUME, domains=None):
         self.settings, self.state = Settings(), State()
         self.view = View(self.state)
-        self.nodes = Nodes(Credentials(b"secret"), self.settings, None, self)
+        self.nodes = Nodes("kestrel", Credentials(b"secret"), self.settings, None, self)
         self.nodes.copies, self.nodes.least_copies = 3, 2
         for number in range(nodes):
             self.add_node(f"n{number}", capacity, domains and f"rack{number % domains}")
@@ -63,7 +60,10 @@ class PaperSite(Register):
     def holders(self, number):
         return self.state.tables.volumes[number].disks
 
+    def choose(self, *arguments, **options):
+        return choose_nodes(self.view, self.nodes, self.settings, *arguments, **options)
+
     def route(self, numbers, cost=A_POINT, tried=frozenset(), cells=b""):
         """Of all the steps in these volumes."""
         rows = [(n, 0, 0, VOLUME_STEPS, 1, at * VOLUME_STEPS) for at, n in enumerate(numbers)]
-        return route(self, np.array(rows), cost, tried, cells)
+        return route(self.view, self.nodes, np.array(rows), cost, tried, cells)

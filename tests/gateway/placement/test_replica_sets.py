@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from cubelake.errors import Unavailable
 from cubelake.gateway.upkeep.decisions import growth
-from cubelake.gateway.writing.placement import choose_nodes
+from cubelake.layout import ReplicatedLayout
 from cubelake.layout.placement import Predecessor
 from cubelake.model.slices import VOLUME as IN_VOLUME
 from tests.gateway.placement.paper_site import VOLUME, VOLUME_STEPS, PaperSite
@@ -25,7 +25,7 @@ def write(site, lanes, depth):
     for _ in range(depth):
         for own in written:
             after = Predecessor(own[-1], site.holders(own[-1]), VOLUME) if own else None
-            nodes = choose_nodes(site, VOLUME, after, closing=own[-1:])
+            nodes = site.choose(VOLUME, after, closing=own[-1:])
             if own:
                 site.close(own[-1])
             own.append(site.open(list(nodes)))
@@ -37,7 +37,7 @@ def write(site, lanes, depth):
 
 
 def next_after(site, names):
-    return list(choose_nodes(site, 1, Predecessor(1, names, 0)))
+    return list(site.choose(1, Predecessor(1, names, 0)))
 
 
 @pytest.mark.parametrize("nodes", [30, 100, 300])
@@ -63,7 +63,7 @@ def test_a_series_moves_to_added_nodes_before_its_small_ones_are_full():
     own = [site.open(["n0", "n1", "n2"])]
     for _ in range(39):
         site.close(own[-1])
-        nodes = choose_nodes(site, VOLUME, Predecessor(own[-1], site.holders(own[-1]), VOLUME))
+        nodes = site.choose(VOLUME, Predecessor(own[-1], site.holders(own[-1]), VOLUME))
         own.append(site.open(list(nodes)))
     assert {len(site.holders(number)) for number in own} == {3}
 
@@ -109,7 +109,9 @@ def test_repair_spreads_over_the_site_but_keeps_neighbours_together():
     added, health = [], site.nodes.health()
     for first in range(1, 600 * VOLUME_STEPS, VOLUME_STEPS):
         volumes[number] = replace(volumes[number], spans=(("s", first, first),))
-        added += growth(site.view, number, site.layout_of(number), health)[-1].disks[3:]
+        added += growth(site.view, number, ReplicatedLayout(site.holders(number), 3), health)[
+            -1
+        ].disks[3:]
     assert len(added) == 600 and len(set(added[:6])) == 1
     assert len(set(added)) > 30 and not {"n0", "n1", "n2", "n3"} & set(added)
 

@@ -123,18 +123,17 @@ def test_a_drain_that_begins_while_a_stripe_is_built_still_ends(make_cluster, mo
 
     async def main():
         async with gateway_here(cluster) as gateway:
-            site = gateway.site
 
             async def drain_first(peer, call, timeout=None):
-                if isinstance(call, BuildStripe) and not site.view.draining:
-                    await site.catalog.propose(Drain(node(4), True))
+                if isinstance(call, BuildStripe) and not gateway.catalog.view.draining:
+                    await gateway.catalog.propose(Drain(node(4), True))
                     await asyncio.sleep(1)  # for the janitor to look at what the node holds
                 return await ask(peer, call, timeout)
 
             monkeypatch.setattr(Peer, "ask", drain_first)
             await gateway.ingest.save(body(RUN.steps(DAYS)), Terms())
             await until(lambda: len(files(cluster)) == len(files(cluster, "*")) == 3)
-            await until(lambda: not site.view.volumes_on[node(4)])
+            await until(lambda: not gateway.catalog.view.volumes_on[node(4)])
 
     asyncio.run(main())
 

@@ -56,8 +56,8 @@ class Replica:
             0  # an index that a sibling has applied, so any new sync reaches it
         )
         self.trouble = "it has not been read yet"  # the last reason that it gave no answer
-        self._store = store
-        self._log_replicas = log_replicas
+        self.store = store
+        self.log_replicas = log_replicas
         self._read_wait = read_wait
         self._trusted = False  # until the store has been compared with the nodes
         self._owes_era = True  # since it last came to be trusted
@@ -74,7 +74,7 @@ class Replica:
         """The store's checkpoint, if it is at hand. Like any other, it is trusted only later."""
         with contextlib.suppress(Exception):  # The first sync meets the same trouble, and says so.
             async with asyncio.timeout(PRELOAD_WAIT):
-                page = await self._store.read(0)
+                page = await self.store.read(0)
             if page.generation:
                 await self._load(self.state)
 
@@ -127,9 +127,9 @@ class Replica:
 
     def _is_current(self) -> bool:
         """True only if a glance at the store shows that `sync` has nothing to do."""
-        state, page = self.state, self._store.glance() if self.ready else None
+        state, page = self.state, self.store.glance() if self.ready else None
         settled = Page(state.generation, state.index, state.index, self.checkpointed)
-        sound = state.generation != self._refuted and self._log_replicas.highest() <= state.index
+        sound = state.generation != self._refuted and self.log_replicas.highest() <= state.index
         return sound and page == settled
 
     async def propose(self, record: Record) -> int:
@@ -167,7 +167,7 @@ class Replica:
         # It makes an emptied node a log replica again, so it must cover all that it once held.
         await self.sync()
         checkpoint = await self._replicate_checkpoint(self.state)
-        await self._store.save_checkpoint(checkpoint)
+        await self.store.save_checkpoint(checkpoint)
         return len(checkpoint.state)
 
     async def recollect(self, call: Recollect, body: memoryview) -> Reply[Memory]:
@@ -246,21 +246,21 @@ class Replica:
 
     async def _try_append(self, state: State, entry: bytes) -> None:
         index = state.index + 1
-        taken = self._log_replicas.highest() >= index  # even if the store has forgotten that
-        if self.ready and not taken and await self._store.append(state.generation, index, entry):
+        taken = self.log_replicas.highest() >= index  # even if the store has forgotten that
+        if self.ready and not taken and await self.store.append(state.generation, index, entry):
             await self._commit(state, index, entry)
         else:
             await self._finish_pending(await self._catch_up())
 
     async def _commit(self, state: State, index: int, entry: bytes) -> None:
         try:
-            await self._log_replicas.save_entry(state.generation, state.mark(index - 1), entry)
+            await self.log_replicas.save_entry(state.generation, state.mark(index - 1), entry)
         except Conflict as error:
-            page = await self._store.read(index)
+            page = await self.store.read(index)
             if page.generation == state.generation and page.committed < index:
                 self._refute(state.generation, str(error))
             return  # Another gateway finished it long ago, and a checkpoint covers it.
-        if await self._store.commit(state.generation, index):
+        if await self.store.commit(state.generation, index):
             self._apply(state, index, [entry])
 
     async def _finish_pending(self, page: Page) -> None:
@@ -277,10 +277,10 @@ class Replica:
             doubt = (
                 None
                 if self._trusted
-                else await self._log_replicas.hear(replicated=self._store.guards_against_rollback)
+                else await self.log_replicas.hear(replicated=self.store.guards_against_rollback)
             )
-            state, after, logged = self.state, self.state.index, self._log_replicas.highest()
-            page = await self._store.read(after)
+            state, after, logged = self.state, self.state.index, self.log_replicas.highest()
+            page = await self.store.read(after)
             same = page.generation == state.generation
             if same and page.head < after:
                 self._refuted = page.generation  # also after others have brought its head here
@@ -303,7 +303,7 @@ class Replica:
                     continue
                 if not self._trusted:
                     self._owes_era = True
-                    self._log_replicas.check_owner(state)
+                    self.log_replicas.check_owner(state)
                     await self._finish_pending(page)  # An old copy may predate its commit.
                 self._trusted = True
                 if state.tables.anchored == state.generation:
@@ -346,7 +346,7 @@ class Replica:
     async def _load(self, outdated: State) -> None:
         async with self._loading:
             if self.state is outdated:
-                self.state = await asyncio.to_thread(replay, await self._store.load_checkpoint())
+                self.state = await asyncio.to_thread(replay, await self.store.load_checkpoint())
                 self.view = View(self.state)
 
     async def _anchor(self, state: State, page: Page) -> None:
@@ -356,33 +356,33 @@ class Replica:
         elif state.index == page.head:
             checkpoint = await self._replicate_checkpoint(state)
             entry = encode_entry([*self._opening(), records.Anchor(state.generation)], self.format)
-            if await self._store.append(state.generation, checkpoint.index + 1, entry):
+            if await self.store.append(state.generation, checkpoint.index + 1, entry):
                 await self._commit(state, checkpoint.index + 1, entry)
 
     async def _rebuild(self, page: Page) -> None:
         """The store is empty, or older than the nodes. A new site starts this way too."""
-        checkpoint, entries = await self._log_replicas.recover()
+        checkpoint, entries = await self.log_replicas.recover()
         state = await asyncio.to_thread(replay, checkpoint, entries)
         if not state.has_passed(self.state.mark()):
             raise Unavailable(
                 "the nodes recall less than this gateway has already served."
                 " If the whole site was restored on purpose, restart the gateway"
             )
-        if outside := self._log_replicas.outside(state):
+        if outside := self.log_replicas.outside(state):
             raise Unavailable(
                 f"the nodes hold two histories of the catalog, one of them on {', '.join(outside)}:"
                 " stop the nodes of the one that is not wanted"
             )
         if not checkpoint.generation:
-            state.tables.format = self._log_replicas.common_format()
+            state.tables.format = self.log_replicas.common_format()
         # Two beyond, to pass an entry that was decided and reached only a silent node.
         state.generation, state.index = new_generation(), state.index + 2
-        if await self._store.restore(page.generation, await self._snapshot(state)) and entries:
+        if await self.store.restore(page.generation, await self._snapshot(state)) and entries:
             log.warning("rebuilt the catalog from the nodes, up to entry %d", state.index)
 
     async def _replicate_checkpoint(self, state: State) -> Checkpoint:
         checkpoint = await self._snapshot(state)
-        await self._log_replicas.save_checkpoint(checkpoint, state.mark(checkpoint.index - 1))
+        await self.log_replicas.save_checkpoint(checkpoint, state.mark(checkpoint.index - 1))
         return checkpoint
 
     @staticmethod

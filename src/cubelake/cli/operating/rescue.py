@@ -9,7 +9,7 @@ from pathlib import Path
 import click
 
 from cubelake.cli.display import counted, print_table, printable, size_text, time_text
-from cubelake.config import load_config
+from cubelake.config import LakeConfig, load_config
 from cubelake.errors import BadRequest
 from cubelake.gateway.operations.rescue import (
     Findings,
@@ -37,14 +37,15 @@ def rescue(config: Path, gateway: str, folder: Path | None) -> None:
     Without --accept-loss it only says what may be lost. Run it on the machine of GATEWAY, whose
     certificate it uses, and leave running gateways running: they may remember the catalog.
     """
-    if load_config(config).locate(gateway)[1] != "gateway":
+    lake = load_config(config)
+    if lake.locate(gateway)[1] != "gateway":
         raise BadRequest(f"{gateway} is not a gateway")
-    asyncio.run(_rescue(config, gateway, folder))
+    asyncio.run(_rescue(lake, gateway, folder))
 
 
-async def _rescue(config: Path, gateway: str, folder: Path | None) -> None:
-    async with reach_site(config, gateway) as site:
-        findings = await survey(site)
+async def _rescue(config: LakeConfig, gateway: str, folder: Path | None) -> None:
+    async with reach_site(config, gateway) as (catalog, nodes):
+        findings = await survey(config, gateway, catalog, nodes)
         _report(findings)
         if folder is None:
             click.echo("Nothing was changed. To go ahead, add --accept-loss FOLDER.")
@@ -53,8 +54,9 @@ async def _rescue(config: Path, gateway: str, folder: Path | None) -> None:
             saved = await save_unrecorded(findings, folder)
             damaged = f" {fields - saved:,} more had no intact copy." if saved < fields else ""
             click.echo(f"Saved {counted(saved, 'field')} in {folder}.{damaged}")
-        await install(site, findings)
-        click.echo(f"{site.name} has a catalog again. `cubelake settle` waits for its copies.")
+        await install(catalog.store, findings)
+        site = config.locate(gateway)[0]
+        click.echo(f"{site} has a catalog again. `cubelake settle` waits for its copies.")
 
 
 def _report(findings: Findings) -> None:

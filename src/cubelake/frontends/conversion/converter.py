@@ -10,11 +10,11 @@ from pathlib import Path
 
 from aiohttp import web
 
+from cubelake.config import LakeConfig
 from cubelake.errors import Overloaded, StorageFull, TooLarge, Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.frontends.conversion.orders import Assignment, Order, Product
 from cubelake.frontends.conversion.workers import Workers
-from cubelake.gateway.site import Site
 from cubelake.host.process import request_id
 
 SMALL_BYTES = 16 << 20  # A job whose answer passes this starts again as a large one.
@@ -26,14 +26,14 @@ MOST_BODY_BYTES, MOST_BODY_BYTES_EACH = 512 << 20, 128 << 20  # of those orders
 class Converter:
     """Half of the spool is for files being written, and half for finished ones."""
 
-    def __init__(self, site: Site) -> None:
-        settings = site.settings
+    def __init__(self, config: LakeConfig, gateway: str) -> None:
+        settings = config.settings
         self._deadline = settings.request_deadline
-        self._folder = Path(site.config.locate(site.gateway)[2].data, "spool").absolute()
+        self._folder = Path(config.locate(gateway)[2].data, "spool").absolute()
         shutil.rmtree(self._folder, ignore_errors=True)  # what an earlier run left
         # Apart, since a process cannot take back its priority, and so that small jobs keep theirs.
-        self._small_workers = Workers(site, settings.format_workers, SMALL_NICENESS)
-        self._large_workers = Workers(site, settings.format_workers, LARGE_NICENESS)
+        self._small_workers = Workers(config, gateway, settings.format_workers, SMALL_NICENESS)
+        self._large_workers = Workers(config, gateway, settings.format_workers, LARGE_NICENESS)
         # No subject gets every worker, and large jobs get half of them, one for each subject.
         workers = max(2, settings.format_workers)
         self._jobs, self._large_jobs = FairQueue(workers, workers - 1), FairQueue(workers // 2, 1)

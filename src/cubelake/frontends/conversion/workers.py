@@ -2,10 +2,10 @@
 
 import asyncio
 
+from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import abandon
 from cubelake.frontends.conversion.orders import Assignment, Product
-from cubelake.gateway.site import Site
 from cubelake.host.pool import ChildEnded, Invocation, ProcessPool
 from cubelake.security.tls import TlsFiles
 
@@ -15,11 +15,11 @@ WORKER = f"{__package__}.worker"  # by name, so that the gateway imports none of
 
 
 class Workers:
-    def __init__(self, site: Site, size: int, niceness: int) -> None:
-        config = site.config
-        [own] = [each for each in config.sites[site.name].gateways if each.name == site.gateway]
+    def __init__(self, config: LakeConfig, gateway: str, size: int, niceness: int) -> None:
+        site = config.locate(gateway)[0]
+        [own] = [each for each in config.sites[site].gateways if each.name == gateway]
         authority = TlsFiles.of(config.tls.folder, own.name).authority if config.tls else None
-        facts = f"{site.gateway}-formats", niceness, site.name, config.url(own), authority
+        facts = f"{gateway}-formats", niceness, site, config.url(own), authority
         self._pool = ProcessPool(
             size, idle_life=IDLE_LIFE, setup=Invocation(f"{WORKER}:set_up", facts)
         )

@@ -59,7 +59,7 @@ class Collections:
 
     async def list(self, projects: Projects) -> Listed:
         survey = await self._gateway.directory.survey(projects)
-        self._known[projects] = known = await self._gateway.site.compute(_gather, survey)
+        self._known[projects] = known = await self._gateway.threads.run(_gather, survey)
         return Listed(survey, known)
 
     async def for_query(self, id: str, partial: bool, projects: Projects) -> Collection:

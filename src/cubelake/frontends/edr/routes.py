@@ -105,7 +105,7 @@ async def collections(request: web.Request) -> web.Response:
         return documents.listing(_root(request), found, listed.survey)
 
     listed = await request.app[COLLECTIONS].list(projects_of(request))
-    return _marked(await request.app[GATEWAY].site.compute(describe, listed), listed)
+    return _marked(await request.app[GATEWAY].threads.run(describe, listed), listed)
 
 
 @routes.get("/edr/collections/{id}")
@@ -127,5 +127,5 @@ async def query(request: web.Request) -> web.StreamResponse:
     names = dict.fromkeys(filter(None, given.pop("join", "").split(",")))
     others = [await request.app[COLLECTIONS].for_query(name, False, projects) for name in names]
     within = joined(within, others) if others else within
-    order = await request.app[GATEWAY].site.compute(read_order, kind, given, within, token)
+    order = await request.app[GATEWAY].threads.run(read_order, kind, given, within, token)
     return await convert_and_send(request, subject, order)

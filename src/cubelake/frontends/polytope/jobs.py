@@ -8,10 +8,11 @@ import time
 import uuid
 from dataclasses import dataclass, field
 
+from cubelake.config import Settings
 from cubelake.errors import CubelakeError, NotFound, Overloaded, Unavailable
 from cubelake.frontends.conversion.converter import Converter
 from cubelake.frontends.conversion.orders import Order, Product
-from cubelake.gateway.site import Site
+from cubelake.host.process import Background
 from cubelake.security.tokens import Projects
 
 log = logging.getLogger(__name__)
@@ -39,8 +40,9 @@ class QueuedRequest:
 
 
 class Jobs:
-    def __init__(self, site: Site, converter: Converter) -> None:
-        self._site, self._converter = site, converter
+    def __init__(self, settings: Settings, background: Background, converter: Converter) -> None:
+        self._settings, self._background = settings, background
+        self._converter = converter
         self._by_id: dict[str, QueuedRequest] = {}
         self._by_subject: dict[str, dict[str, QueuedRequest]] = {}
         converter.evict = self._evict
@@ -56,7 +58,7 @@ class Jobs:
                 self.forget(next(job for job in jobs.values() if job.outcome))
         job = QueuedRequest(subject, order.token, collection, projects)
         self._by_id[job.id] = self._by_subject.setdefault(subject, {})[job.id] = job
-        job.task = self._site.background.spawn(self._run(job, order, admission))
+        job.task = self._background.spawn(self._run(job, order, admission))
         job.task.add_done_callback(lambda _: admission.close())  # It may never have begun.
         return job
 
@@ -95,7 +97,7 @@ class Jobs:
                 job.outcome, job.status = CubelakeError("the gateway failed"), "failed"
         del order  # Its body can be large.
         job.settled.set()
-        await asyncio.sleep(self._site.settings.result_lifetime)
+        await asyncio.sleep(self._settings.result_lifetime)
         self.forget(job)
 
     async def _convert(self, job: QueuedRequest, order: Order) -> Product:
@@ -110,7 +112,7 @@ class Jobs:
                 return await self._converter.convert(job.subject, order, started)
             except (Overloaded, Unavailable) as error:
                 busy = isinstance(error, Overloaded)
-                time_limit = self._site.settings.request_deadline if busy else UNAVAILABLE_WAIT
+                time_limit = self._settings.request_deadline if busy else UNAVAILABLE_WAIT
                 if time.monotonic() > began + time_limit:
                     raise
                 job.status = "queued"

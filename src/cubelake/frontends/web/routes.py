@@ -52,7 +52,7 @@ def _files() -> dict[str, File]:
 @routes.get("/static/{name:.+}")
 async def page(request: web.Request) -> web.Response:
     name = request.match_info.get("name", "index.html")
-    if (file := (await request.app[GATEWAY].site.compute(_files)).get(name)) is None:
+    if (file := (await request.app[GATEWAY].threads.run(_files)).get(name)) is None:
         raise NotFound("the page has no such file")
     headers = HEADERS | {"ETag": file.tag, "Vary": "Accept-Encoding"}
     if request.headers.get("If-None-Match") == file.tag:

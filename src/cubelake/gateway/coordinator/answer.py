@@ -12,15 +12,15 @@ from cubelake.catalog.records import Restart
 from cubelake.errors import BadRequest, Conflict, NodesSilent, PeerBug, Unavailable
 from cubelake.flow.fair_queue import Turn
 from cubelake.flow.tasks import all_of
+from cubelake.flow.threads import Threads
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.histories import snapshot_of, unheard_restarts
 from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
 from cubelake.gateway.coordinator.site_stream import Outlet, SiteOrder, SiteStream
-from cubelake.gateway.other_sites.routes import ask_site
+from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.calls import Digests
 from cubelake.gateway.simulations.calls import Tell
 from cubelake.gateway.simulations.reconciling import note_rivals
-from cubelake.gateway.site import Site
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Buffer
 from cubelake.model.field import key_text
@@ -42,7 +42,9 @@ class Answer:
     `wait_for_place` and `relay` it. Once it is open, always `close` it.
     """
 
-    def __init__(self, site: Site, judge: Judge, admission: Admission, order: SiteOrder) -> None:
+    def __init__(
+        self, routes: Routes, threads: Threads, judge: Judge, admission: Admission, order: SiteOrder
+    ) -> None:
         request = order.request
         if order.want == "values" and request.feature is None:
             raise BadRequest(
@@ -51,13 +53,13 @@ class Answer:
             )
         if order.want == "messages" and request.feature is not None:
             raise BadRequest("a download gives whole fields; `extract` takes a feature")
-        self._site = site
+        self._routes, self._threads = routes, threads
         self._judge = judge
         self._admission = admission
         self._order = order
-        self._names = list(dict.fromkeys(map(site.check_site, request.sites or site.config.sites)))
+        self._names = list(dict.fromkeys(map(routes.check_site, request.sites or routes.sites)))
         if request.as_of:  # A site that has joined the lake since then held nothing.
-            then = [*map(site.check_site, request.as_of)]
+            then = [*map(routes.check_site, request.as_of)]
             self._names = [name for name in self._names if name in then]
         self._streams: dict[str, SiteStream] = {}
         self._ruling = Ruling()
@@ -125,7 +127,7 @@ class Answer:
         streams, ruling = self._streams_in_order(), self._ruling
         site_bytes = sum(stream.site_bytes for stream in streams.values())
         read_bytes = sum(stream.read_bytes for stream in streams.values())
-        sites = list(self._order.request.as_of or self._site.config.sites)
+        sites = list(self._order.request.as_of or self._routes.sites)
         snapshot = snapshot_of(
             sites, {name: stream.opened.history for name, stream in streams.items()}
         )
@@ -144,7 +146,7 @@ class Answer:
         tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try
         try:
             self._streams[name] = await SiteStream.open(
-                self._site, name, self._order, self._admission, tolerated, eager=bool(self._place)
+                self._routes, name, self._order, self._admission, tolerated, eager=bool(self._place)
             )
         except PeerBug:
             raise
@@ -169,7 +171,7 @@ class Answer:
             )
         self._withdraw(name)
         with contextlib.suppress(Unavailable):
-            await ask_site(self._site, name, Tell(restarts), expected=1.0)
+            await self._routes.ask(name, Tell(restarts), expected=1.0)
             await self._open_stream(name)
 
     async def _refuse_if_ambiguous(self) -> None:
@@ -258,7 +260,7 @@ class Answer:
         async def digests(name: str) -> list[bytes | None]:
             call = Digests(variable, moments.pack(), marks.get(name))
             try:
-                return await ask_site(self._site, name, call, expected=1.0)
+                return await self._routes.ask(name, call, expected=1.0)
             except Unavailable:
                 self._withdraw(name)
                 return []
@@ -276,7 +278,7 @@ class Answer:
             raise Unavailable(f"a copy of {key} expired while two sites' were compared")
         if not marks:
             sites = twin.site_a, twin.site_b
-            await note_rivals(self._site, simulation_name(variable), sites, rivals)
+            await note_rivals(self._routes, simulation_name(variable), sites, rivals)
         raise Conflict(
             f"{twin.site_a} and {twin.site_b} hold different bytes for {key}:"
             " add `site` to the request, or have a writer withdraw or supersede one of them"

@@ -8,11 +8,11 @@ from cachetools import LRUCache
 
 from cubelake import query
 from cubelake.errors import BadRequest, Missing
+from cubelake.flow.threads import Threads
 from cubelake.gateway.coordinator.histories import doubts
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.calls import ResultHistory
 from cubelake.gateway.reading.plans import selection_key
-from cubelake.gateway.site import Site
 from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import Sighting
@@ -84,8 +84,9 @@ def _off_grid(verdict: query.Verdict, site_results: list[SiteResult]) -> list[st
 class Judge:
     """Remembers which evidence made a whole answer, since the next place asked for has the same."""
 
-    def __init__(self, site: Site, federation: Summaries) -> None:
-        self._site, self._federation = site, federation
+    def __init__(self, threads: Threads, federation: Summaries) -> None:
+        self._threads = threads
+        self._federation = federation
         self._whole: LRUCache[bytes, int] = LRUCache(KEPT_BYTES, int)
 
     async def rule(self, evidence: Evidence) -> Ruling:
@@ -103,7 +104,7 @@ class Judge:
         )
         work = partial(rule, evidence, sighted)
         slow = count > SERIES_JUDGED_ON_THE_LOOP
-        ruling = await self._site.compute(work) if slow else work()
+        ruling = await self._threads.run(work) if slow else work()
         if key and ruling == WHOLE and len(key) < KEPT_BYTES // 4:
             self._whole[key] = len(key)
         return ruling

@@ -92,7 +92,7 @@ class ReducedAnswer(Answer):
         points = is_points(request.feature) and not request.interpolation
         basis = Basis(request.reduce, points, bare, *facts)
         settled, self._settled = self._settled, True
-        self._round = await self._site.compute(_plan_round, request, basis, settled)
+        self._round = await self._threads.run(_plan_round, request, basis, settled)
         return replace(ruling, missing=ruling.missing + self._round.missing)
 
     async def _relay_streams(self, outlet: Outlet) -> None:
@@ -132,14 +132,17 @@ class ReducedAnswer(Answer):
         if not self._order.request.sites:  # or the snapshot may not know the mask's site
             request.as_of = self._order.request.as_of
         order = replace(self._order, request=request, want="messages", partial=False, guess=None)
-        answer, outlet = Answer(self._site, self._judge, self._admission, order), Collector()
+        answer, outlet = (
+            Answer(self._routes, self._threads, self._judge, self._admission, order),
+            Collector(),
+        )
         with contextlib.closing(answer):
             await answer.open()
             fields = sum(len(own.rows) for own in answer.deliveries())
             if fields != 1:
                 raise BadRequest(f"reduce: a mask is one field, and its keys name {fields:,}")
             await answer.relay(outlet)
-        return await self._site.compute(pack_ranges, outlet.last_message(), mask)
+        return await self._threads.run(pack_ranges, outlet.last_message(), mask)
 
 
 def _plan_round(request: query.Request, basis: Basis, settled: bool) -> _Round:

@@ -10,7 +10,7 @@ from cubelake import geometry
 from cubelake.flow.tasks import abandon
 from cubelake.gateway.coordinator.admission import Admission, Client, Quota
 from cubelake.gateway.coordinator.window import FIRST_WINDOW, WIDEST_WINDOW, LinkWindow
-from cubelake.gateway.other_sites.routes import Route, through_any
+from cubelake.gateway.other_sites.routes import Route, Routes
 from cubelake.gateway.reading.calls import (
     Brief,
     Guess,
@@ -22,7 +22,6 @@ from cubelake.gateway.reading.calls import (
     ShortBatch,
     Want,
 )
-from cubelake.gateway.site import Site
 from cubelake.host.process import request_id
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.answer import SiteResult, frame_head
@@ -92,7 +91,7 @@ class SiteStream:
     @classmethod
     async def open(
         cls,
-        site: Site,
+        routes: Routes,
         name: str,
         order: SiteOrder,
         admission: Admission,
@@ -118,7 +117,7 @@ class SiteStream:
 
         winner = None
         try:
-            winner = await through_any(site, name, attempt)
+            winner = await routes.through_any(name, attempt)
             return winner
         finally:
             for stream in streams:
@@ -234,6 +233,6 @@ class SiteStream:
 
     def _counted(self, read_bytes: int, frames: list[Buffer]) -> list[Buffer]:
         self.read_bytes += read_bytes
-        if self.site_result.site != self._route.site.name:
+        if self.site_result.site != self._route.routes.here:
             self.site_bytes += sum(map(len, frames))
         return frames

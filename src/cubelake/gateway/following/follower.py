@@ -6,7 +6,9 @@ import itertools
 from collections import defaultdict
 from typing import TypeVar
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.summaries.listing import sealed_notice
+from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, CubelakeError, NotFound, Unavailable
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.gateway.following.calls import (
@@ -21,9 +23,8 @@ from cubelake.gateway.following.calls import (
 from cubelake.gateway.following.logs import EVENTS_A_CALL, past_the_head
 from cubelake.gateway.following.merging import Doubt, Log, count_copies, merge
 from cubelake.gateway.following.position import Position
-from cubelake.gateway.other_sites.routes import ask_site
+from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summaries import Summaries
-from cubelake.gateway.site import Site
 from cubelake.protocol.api import Cursor, Event, Events
 from cubelake.query.match.index import KEY_NAMES
 from cubelake.runtime import runtime
@@ -43,16 +44,19 @@ class Follower:
 
     def __init__(
         self,
-        site: Site,
+        catalog: Replica,
+        routes: Routes,
+        settings: Settings,
         federation: Summaries,
         followed: Followed,
         reader: Identity,
         home: str | None,
     ) -> None:
-        self._site, self._federation, self._followed = site, federation, followed
-        self._reader, self._home = reader, home and site.check_site(home)
+        self._catalog, self._routes, self._settings = catalog, routes, settings
+        self._federation, self._followed = federation, followed
+        self._reader, self._home = reader, home and routes.check_site(home)
         asked = followed.request and followed.request.sites
-        names = dict.fromkeys(map(site.check_site, asked or site.config.sites))
+        names = dict.fromkeys(map(routes.check_site, asked or routes.sites))
         self._names = sorted(names, key=lambda name: name != home)
         self._looks: dict[str, Looked] = {}
         self._settled: dict[tuple[str, str], int] = {}
@@ -66,7 +70,7 @@ class Follower:
         """Raises Unavailable rather than say that there is nothing new, if that is not known."""
         if (name := self._followed.name) and isinstance(after, int) and (at := self._at_format_1()):
             call = AwaitEvents(name, after, cursor, wait, self._reader.subject)
-            return await ask_site(self._site, at, call, wait + 1)
+            return await self._routes.ask(at, call, wait + 1)
         began, kept = runtime().monotonic(), None
         position = after if isinstance(after, Position) else await self._find(after)
         while True:
@@ -114,7 +118,7 @@ class Follower:
             raise NotFound(self._notice())
         name, before = self._followed.cursor_name(name), since.numbers if since else {}
         moves = [
-            Cursor(self._site.check_site(site), source, name, number)
+            Cursor(self._routes.check_site(site), source, name, number)
             for site, numbers in position.numbers.items()
             for source, number in numbers.items()
             if number > before.get(site, {}).get(source, 0)
@@ -128,7 +132,7 @@ class Follower:
 
         async def forget(site: str) -> None:
             try:
-                await ask_site(self._site, site, call, 1.0)
+                await self._routes.ask(site, call, 1.0)
             except Unavailable:
                 if not self._home or site == self._home or await self._may_hold(site):
                     raise
@@ -137,7 +141,7 @@ class Follower:
 
     async def _save(self, cursor: Cursor) -> int:
         call = SaveCursor(cursor, self._reader.subject, self._reader.sees)
-        return (await ask_site(self._site, cursor.site, call, 1.0)).sequence
+        return (await self._routes.ask(cursor.site, call, 1.0)).sequence
 
     async def _find(self, sequence: int) -> Position:
         """Where a subscriber stands that has heard so many events."""
@@ -233,7 +237,7 @@ class Follower:
         followed, projects = self._followed, self._reader.sees
         sources = (source for looked in self._looks.values() for source in looked.sources)
         defaults = {name for source in sources for name in source.default_names}
-        if any(self._site.view.is_written_at(name, site) for name in defaults):
+        if any(self._catalog.view.is_written_at(name, site) for name in defaults):
             return True
         if followed.request:
             return bool(await self._federation.sightings(site, followed.request, projects))
@@ -278,20 +282,26 @@ class Follower:
     async def _ask(self, site: str, call: Call[R], wait: float) -> R | None:
         """None if the site is silent."""
         with contextlib.suppress(Unavailable, TimeoutError):
-            async with asyncio.timeout(wait + self._site.settings.site_deadline):
+            async with asyncio.timeout(wait + self._settings.site_deadline):
                 if not self._is_older(site):
-                    return await ask_site(self._site, site, call, wait + 0.2)
+                    return await self._routes.ask(site, call, wait + 0.2)
         return None
 
     def _is_older(self, site: str) -> bool:
-        return site != self._site.name and self._site.gateways.runs_format_1(site)
+        return site != self._routes.here and self._routes.runs_format_1(site)
 
     def _at_format_1(self) -> str | None:
         """The one site to follow as format 1 did, where a site that matters knows no other way."""
-        site, name = self._site, self._followed.name or ""
+        name = self._followed.name or ""
         holders = [s for s in self._names if self._federation.holds(s, name, self._reader.sees)]
-        at = self._home or (holders[0] if holders and site.name not in holders else site.name)
-        return at if self._is_older(at) or (at == site.name and site.catalog.format < 2) else None
+        at = self._home or (
+            holders[0] if holders and self._routes.here not in holders else self._routes.here
+        )
+        return (
+            at
+            if self._is_older(at) or (at == self._routes.here and self._catalog.format < 2)
+            else None
+        )
 
     def _beyond(self, sequence: int, last: int) -> CubelakeError:
         """The rest may be at a silent site."""

@@ -5,10 +5,12 @@ import contextlib
 from collections.abc import Callable
 
 from cubelake.catalog.eras import Mark
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import DropCursor, MoveCursor
 from cubelake.catalog.simulations import cursors
 from cubelake.catalog.summaries.listing import sealed_notice
 from cubelake.catalog.view import View
+from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, NotFound, TooLarge
 from cubelake.gateway.following.calls import (
     AwaitChange,
@@ -19,10 +21,10 @@ from cubelake.gateway.following.calls import (
     SaveCursor,
 )
 from cubelake.gateway.following.sources import SourceReader, names_of
-from cubelake.gateway.site import Site
 from cubelake.host.process import until_tick
 from cubelake.protocol.api import Cursor, Event, Events
 from cubelake.runtime import runtime
+from cubelake.transport.server import Handlers
 
 EVENTS_A_CALL = 1000
 LOOK_EVERY = 0.05  # for steps that another gateway commits
@@ -36,11 +38,11 @@ def past_the_head(after: int, name: str, last: int) -> Conflict:
 
 
 class Logs:
-    def __init__(self, site: Site) -> None:
-        self._site = site
+    def __init__(self, site_name: str, catalog: Replica, settings: Settings) -> None:
+        self._site_name, self._catalog, self._settings = site_name, catalog, settings
         self._waiting = 0
         self._awaited = asyncio.Event()
-        site.handlers |= {
+        self.handlers: Handlers = {
             Look: self._look,
             AwaitChange: self._await_change,
             AwaitEvents: self._events_of_format_1,
@@ -50,24 +52,23 @@ class Logs:
 
     async def follow_catalog(self) -> None:
         """Keeps this gateway's catalog near the head, and nearer while subscribers wait."""
-        await self._site.catalog.current()
+        await self._catalog.current()
         began = runtime().monotonic()
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(until_tick(self._site.settings.heartbeat)):
+            async with asyncio.timeout(until_tick(self._settings.heartbeat)):
                 await self._awaited.wait()
             await asyncio.sleep(max(0.0, began + LOOK_EVERY - runtime().monotonic()))
 
     async def _look(self, call: Look, body: memoryview) -> Looked:
-        site = self._site
-        view = (await self._site.catalog.current()).narrowed(call.projects)
+        view = (await self._catalog.current()).narrowed(call.projects)
         names = names_of(view, call.followed)
         for name, number in call.numbers.items():
             if number > (last := view.last_change(name)) and (last or name == call.followed.name):
-                raise past_the_head(number, f"{name!r} at {site.name}", last)
+                raise past_the_head(number, f"{name!r} at {self._site_name}", last)
         if call.mark and not view.has_passed(Mark.parse(call.mark)):
             raise Conflict(
-                f"{site.name} was restored from an older copy since this position was given, so it"
-                " may now name other steps: subscribe again from an earlier one"
+                f"{self._site_name} was restored from an older copy since this position was given,"
+                " so it may now name other steps: subscribe again from an earlier one"
             )
         afters = {name: call.numbers.get(name, 0) for name in names}
         if call.cursor:
@@ -79,7 +80,7 @@ class Logs:
         changed = [stream.changed for name in names for stream in reader.streams(name)]
         return Looked(
             [reader.read(name, after, limit) for name, after in afters.items()],
-            str(view.mark(max(changed))) if changed and site.catalog.format >= 2 else "",
+            str(view.mark(max(changed))) if changed and self._catalog.format >= 2 else "",
             view.index,
             view.alternatives(call.followed.request) if call.followed.request and not names else {},
         )
@@ -109,34 +110,34 @@ class Logs:
         try:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(wait):
-                    while not condition(self._site.view):
-                        await self._site.catalog.changed.wait()
+                    while not condition(self._catalog.view):
+                        await self._catalog.changed.wait()
         finally:
             self._waiting -= 1
             if not self._waiting:
                 self._awaited.clear()
 
     async def _events_of_format_1(self, call: AwaitEvents, body: memoryview) -> Events:
-        site, name, after = self._site, call.stream, call.after
-        view = (await site.catalog.sync()).narrowed(())
+        name, after = call.stream, call.after
+        view = (await self._catalog.sync()).narrowed(())
         if call.cursor is not None and view.last_change(name):
             after = max(after, view.cursor(call.subject, name, call.cursor))
         if view.is_sealed(name) and after >= view.last_change(name):
             raise Conflict(sealed_notice(name, view.last_change(name)))
         if after > view.last_change(name):
-            raise past_the_head(after, f"{name!r} at {site.name}", view.last_change(name))
+            raise past_the_head(after, f"{name!r} at {self._site_name}", view.last_change(name))
         await self._wait_until(lambda now: now.narrowed(()).last_change(name) > after, call.wait)
         events = [
-            Event(c.number, c.key, name, site.name, c.expired or c.hidden, c.kind, c.reason)
-            for c in site.view.narrowed(()).changes(name, after, EVENTS_A_CALL)
+            Event(c.number, c.key, name, self._site_name, c.expired or c.hidden, c.kind, c.reason)
+            for c in self._catalog.view.narrowed(()).changes(name, after, EVENTS_A_CALL)
         ]
         return Events(after, events)
 
     async def _save_cursor(self, call: SaveCursor, body: memoryview) -> Cursor:
-        cursor, catalog = call.cursor, self._site.catalog
+        cursor, catalog = call.cursor, self._catalog
         view = (await catalog.sync()).narrowed(call.projects)
         if not (last := view.last_change(cursor.stream)):
-            raise NotFound(f"{self._site.name} has no stream named {cursor.stream[:300]!r}")
+            raise NotFound(f"{self._site_name} has no stream named {cursor.stream[:300]!r}")
         if not 0 <= cursor.sequence <= last:
             raise BadRequest(f"the stream {cursor.stream!r} has no step {cursor.sequence}")
         subject = call.subject if catalog.format >= 2 else ""
@@ -150,7 +151,7 @@ class Logs:
         return cursor
 
     async def _forget_cursor(self, call: ForgetCursor, body: memoryview) -> None:
-        catalog = self._site.catalog
+        catalog = self._catalog
         streams = (await catalog.sync()).streams_with_cursor(call.subject, call.name)
         chosen = [stream for stream in streams if call.stream in (None, stream)]
         await asyncio.gather(

@@ -44,7 +44,7 @@ def identify(request: web.Request, token: str | None) -> Identity:
 def authorize(request: web.Request, role: Role) -> Identity:
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
     identity = identify(request, token.strip() if scheme.lower() == "bearer" else None)
-    tokens.require(identity, role, request.app[GATEWAY].site.name)
+    tokens.require(identity, role, request.app[GATEWAY].site_name)
     return identity
 
 

@@ -61,7 +61,7 @@ async def events(request: web.Request) -> web.StreamResponse:
             query = await read_body(request, EventsQuery, MOST_JSON_BYTES)
         else:
             query = read_query(request, EventsQuery)
-        compute = request.app[GATEWAY].site.compute
+        compute = request.app[GATEWAY].threads.run
         followed, extraction = (
             await compute(_followed, query) if query.selector else _followed(query)
         )
@@ -91,7 +91,7 @@ async def events(request: web.Request) -> web.StreamResponse:
                 after = _start(batch.position or batch.after + len(batch.events))
             except Unavailable as error:
                 # Without its site a reader should try elsewhere. For any other site, it waits.
-                if query.site or not request.app[GATEWAY].site.catalog.ready:
+                if query.site or not request.app[GATEWAY].catalog.ready:
                     raise
                 text = b"event: waiting\ndata: %s\n\n" % msgspec.json.encode(error.to_problem())
                 await asyncio.sleep(RETRY_PAUSE if wait else 0)
@@ -132,7 +132,15 @@ async def forget_cursor(request: web.Request) -> web.Response:
 
 def _follower(request: web.Request, followed: Followed, home: str | None) -> Follower:
     gateway = request.app[GATEWAY]
-    return Follower(gateway.site, gateway.federation, followed, authorize(request, "read"), home)
+    return Follower(
+        gateway.catalog,
+        gateway.routes,
+        gateway.settings,
+        gateway.federation,
+        followed,
+        authorize(request, "read"),
+        home,
+    )
 
 
 def _followed(query: Following) -> tuple[Followed, dict[str, Any]]:

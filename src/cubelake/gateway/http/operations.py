@@ -51,9 +51,9 @@ class Revocation(msgspec.Struct, forbid_unknown_fields=True):
 
 @routes.get("/v1/health")
 async def health(request: web.Request) -> web.Response:
-    site = request.app[GATEWAY].site
-    tried = all(node.tried.is_set() for node in site.nodes.all.values())
-    if not (site.catalog.ready and tried) or site.nodes.unnamed():
+    gateway = request.app[GATEWAY]
+    tried = all(node.tried.is_set() for node in gateway.nodes.all.values())
+    if not (gateway.catalog.ready and tried) or gateway.nodes.unnamed():
         raise Unavailable("starting")
     return reply({"status": "ok"})
 
@@ -61,8 +61,8 @@ async def health(request: web.Request) -> web.Response:
 @routes.get("/v1/sites")
 async def sites(request: web.Request) -> web.Response:
     authorize(request, "read")
-    site = request.app[GATEWAY].site
-    return reply(Sites(site.name, site.config.urls()))
+    gateway = request.app[GATEWAY]
+    return reply(Sites(gateway.site_name, gateway.gateways.config.urls()))
 
 
 @routes.get("/v1/status")
@@ -80,56 +80,66 @@ async def metrics(request: web.Request) -> web.Response:
 @routes.post("/v1/admin/reload")
 async def reload(request: web.Request) -> web.Response:
     authorize(request, "admin")
-    site = request.app[GATEWAY].site
-    site.reload()
-    return reply({"config": site.config_fingerprint})
+    gateway = request.app[GATEWAY]
+    request.app[GATEWAY].reload()
+    return reply({"config": gateway.gateways.fingerprint})
 
 
 @routes.post("/v1/admin/drain")
 async def drain(request: web.Request) -> web.Response:
     authorize(request, "admin")
-    site, order = request.app[GATEWAY].site, await read_body(request, DrainOrder)
-    if order.node not in site.nodes.all:
-        raise NotFound(f"{site.name} has no node named {order.node!r}")
-    view = await site.catalog.sync()
-    left = len(site.nodes.all.keys() - view.draining - {order.node})
-    if order.drain and left < site.nodes.copies:
-        raise BadRequest(f"that would leave {left} nodes for {site.nodes.copies} copies: add one")
+    gateway, order = request.app[GATEWAY], await read_body(request, DrainOrder)
+    if order.node not in gateway.nodes.all:
+        raise NotFound(f"{gateway.site_name} has no node named {order.node!r}")
+    view = await gateway.catalog.sync()
+    left = len(gateway.nodes.all.keys() - view.draining - {order.node})
+    if order.drain and left < gateway.nodes.copies:
+        raise BadRequest(
+            f"that would leave {left} nodes for {gateway.nodes.copies} copies: add one"
+        )
     note(node=order.node, drain=order.drain)
-    await site.catalog.propose(Drain(order.node, order.drain))
+    await gateway.catalog.propose(Drain(order.node, order.drain))
     return reply(order)
 
 
 @routes.put("/v1/admin/quotas")
 async def set_quota(request: web.Request) -> web.Response:
     authorize(request, "admin")
-    site, order = request.app[GATEWAY].site, await read_body(request, QuotaOrder)
-    await site.catalog.require_format(2, "a quota")
+    gateway, order = request.app[GATEWAY], await read_body(request, QuotaOrder)
+    await gateway.catalog.require_format(2, "a quota")
     note(project=tokens.check_project(order.project), quota=order.bytes)
-    await site.catalog.propose(SetQuota(order.project, order.bytes))
-    return reply(project_use(site.view, order.project))
+    await gateway.catalog.propose(SetQuota(order.project, order.bytes))
+    return reply(project_use(gateway.catalog.view, order.project))
 
 
 @routes.post("/v1/admin/seal")
 async def seal(request: web.Request) -> web.Response:
     authorize(request, "admin")
     order = await read_body(request, SealOrder) if request.can_read_body else SealOrder()
-    return reply(await seal_now(request.app[GATEWAY].site, order.before))
+    return reply(
+        await seal_now(
+            request.app[GATEWAY].catalog,
+            request.app[GATEWAY].gateways,
+            request.app[GATEWAY].routes,
+            request.app[GATEWAY].settings,
+            order.before,
+        )
+    )
 
 
 @routes.post("/v1/admin/tokens")
 async def issue_token(request: web.Request) -> web.Response:
     admin = authorize(request, "admin")
-    site, order = request.app[GATEWAY].site, await read_body(request, TokenOrder)
+    gateway, order = request.app[GATEWAY], await read_body(request, TokenOrder)
     if order.site is not None:
-        site.check_site(order.site)
+        gateway.routes.check_site(order.site)
     if admin.site is not None and order.role != "read" and order.site != admin.site:
         raise Forbidden(f"{admin.subject!r} may give rights over {admin.site!r} only")
     if foreign := [name for name in order.projects if not tokens.is_member(admin.sees, name)]:
         raise Forbidden(f"{admin.subject!r} is not a member of {foreign[0][:80]!r}")
     confined = admin.site or order.site  # so that a site's admin can revoke what it issues
     now = await request.app[GATEWAY].access.time_of_issue(order.subject, confined)
-    lifetime, secret = parse_expiry(order.lifetime, now) - now, site.credentials.secret
+    lifetime, secret = parse_expiry(order.lifetime, now) - now, gateway.credentials.secret
     token = tokens.issue(
         secret,
         order.subject,

@@ -74,7 +74,7 @@ async def _open_answer(request: web.Request, want: Want) -> Answer:
     async with gateway.admission.opening(reader.subject):
         order = await _read_order(request, reader, want)
         kind = ReducedAnswer if order.request.reduce and want != "keys" else Answer
-        answer = kind(gateway.site, gateway.judge, gateway.admission, order)
+        answer = kind(gateway.routes, gateway.threads, gateway.judge, gateway.admission, order)
         await answer.open()
         return answer
 
@@ -86,7 +86,7 @@ async def _read_order(request: web.Request, reader: Identity, want: Want) -> Sit
         if short and not SLOW_TO_PARSE.search(str(query.request)):
             parsed = parse_request(query.request)
         else:
-            parsed = await request.app[GATEWAY].site.compute(parse_request, query.request)
+            parsed = await request.app[GATEWAY].threads.run(parse_request, query.request)
     partial = query.partial or want == "cost"
     return SiteOrder(parsed, want, reader.subject, partial, reader.sees, _newest_tiles(request))
 
@@ -101,7 +101,7 @@ def _newest_tiles(request: web.Request) -> int:
 async def _answer(request: web.Request, want: Want) -> web.StreamResponse:
     response = web.StreamResponse(headers={"Content-Type": CONTENT_TYPE})
     try:
-        async with asyncio.timeout(request.app[GATEWAY].site.settings.request_deadline):
+        async with asyncio.timeout(request.app[GATEWAY].settings.request_deadline):
             with contextlib.closing(await _open_answer(request, want)) as answer:
                 if whole := answer.whole():
                     response.content_length = sum(map(len, whole))

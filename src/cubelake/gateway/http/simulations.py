@@ -22,5 +22,5 @@ async def simulations(request: web.Request) -> web.Response:
     asked, gateway = read_query(request, SimulationsQuery), request.app[GATEWAY]
     survey = await gateway.directory.survey(projects)
     if asked.name is not None:
-        return reply(await gateway.site.compute(survey.one, asked.name))
-    return reply(await gateway.site.compute(survey.listing, asked.search, asked.limit))
+        return reply(await gateway.threads.run(survey.one, asked.name))
+    return reply(await gateway.threads.run(survey.listing, asked.search, asked.limit))

@@ -10,9 +10,9 @@ import xxhash
 from aiohttp import web
 
 from cubelake.errors import BadRequest, Unavailable
+from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.common import GATEWAY, authorize, note, read_body, read_query, reply
 from cubelake.gateway.simulations.calls import StepQuery
-from cubelake.gateway.site import Site
 from cubelake.gateway.writing.fields import Terms
 from cubelake.protocol.api import IDEMPOTENCY_KEY, Extension, Publication, Withdrawal
 from cubelake.query import parse_request
@@ -24,10 +24,11 @@ routes = web.RouteTableDef()
 class AtSite(msgspec.Struct, forbid_unknown_fields=True):
     site: str | None = None
 
-    def check(self, site: Site) -> None:
-        if self.site is not None and site.check_site(self.site) != site.name:
-            urls = ", ".join(site.config.urls()[self.site])
-            raise BadRequest(f"this gateway is at {site.name}; {self.site} is reached at {urls}")
+    def check(self, gateway: Gateway) -> None:
+        here = gateway.site_name
+        if self.site is not None and gateway.routes.check_site(self.site) != here:
+            urls = ", ".join(gateway.gateways.config.urls()[self.site])
+            raise BadRequest(f"this gateway is at {here}; {self.site} is reached at {urls}")
 
 
 class IngestQuery(AtSite):
@@ -46,7 +47,7 @@ class IngestQuery(AtSite):
 async def ingest(request: web.Request) -> web.Response:
     writer = authorize(request, "write")
     gateway, query = request.app[GATEWAY], read_query(request, IngestQuery)
-    query.check(gateway.site)
+    query.check(gateway)
     if malformed := [pair for pair in query.set if "=" not in pair]:
         raise BadRequest(f"`set` takes KEY=VALUE, not {malformed[0]!r}")
     overrides = dict(pair.split("=", 1) for pair in query.set)
@@ -62,7 +63,7 @@ async def ingest(request: web.Request) -> web.Response:
         writer.sees,
         _upload(writer, request.headers.get(IDEMPOTENCY_KEY)),
     )
-    chunks = _chunks(request, gateway.site.settings.abandon_after)
+    chunks = _chunks(request, gateway.settings.abandon_after)
     return reply(await gateway.ingest.save(chunks, terms, query.schedule))
 
 
@@ -79,7 +80,7 @@ async def extend(request: web.Request) -> web.Response:
         raise BadRequest("`first` and `last` go with a name. In a selector, give dates")
     else:
         steps = _selected(extension.stream, writer)
-    site = site or (gateway.site.name if by_sequence else None)  # Each site counts its own.
+    site = site or (gateway.site_name if by_sequence else None)  # Each site counts its own.
     expires = gateway.ingest.expiry(extension.expires)
     return reply(await gateway.amender.extend(steps, expires, permit, site))
 

@@ -3,11 +3,11 @@
 from dataclasses import dataclass
 
 from cubelake.errors import CubelakeError, Incomplete, Missing, NotFound
+from cubelake.flow.threads import Threads
 from cubelake.gateway.listing.parts import GroupSteps, parts_of
 from cubelake.gateway.listing.search import matches
 from cubelake.gateway.listing.summaries import grouped, summarize
 from cubelake.gateway.other_sites.summaries import StreamSummary, Summaries
-from cubelake.gateway.site import Site
 from cubelake.protocol.simulations import Simulations, SiteState
 from cubelake.security.tokens import Projects
 
@@ -57,8 +57,9 @@ class LiveFields:
 
 
 class Directory:
-    def __init__(self, site: Site, federation: Summaries) -> None:
-        self._site, self._federation = site, federation
+    def __init__(self, threads: Threads, federation: Summaries) -> None:
+        self._threads = threads
+        self._federation = federation
         self._divided: dict[tuple[str, str], tuple[StreamSummary, list[GroupSteps]]] = {}
 
     async def survey(self, projects: Projects) -> LiveFields:
@@ -66,7 +67,7 @@ class Directory:
         sites = [SiteState(each.site, each.reachable, each.heard) for each in listing.sites]
         streams = {each.site: self._federation.live_streams(each.site) for each in sites}
         hidden = {site: self._federation.hidden(site, projects) for site in streams}
-        return LiveFields(sites, await self._site.compute(self._gather, streams, hidden))
+        return LiveFields(sites, await self._threads.run(self._gather, streams, hidden))
 
     def _gather(
         self, streams: dict[str, list[StreamSummary]], hidden: dict[str, set[str]]

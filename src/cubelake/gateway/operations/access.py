@@ -5,13 +5,16 @@ import contextlib
 import functools
 import math
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Revoke
 from cubelake.errors import Unauthorized, Unavailable
-from cubelake.gateway.other_sites.routes import ask_site
-from cubelake.gateway.site import Site
+from cubelake.gateway.other_sites.routes import Routes
+from cubelake.membership.gateways import Gateways
+from cubelake.membership.nodes import Nodes
 from cubelake.security import tokens
 from cubelake.security.tokens import Identity
-from cubelake.transport import Call
+from cubelake.transport import Call, Credentials
+from cubelake.transport.server import Handlers
 
 KNOWN_TOKENS = 10_000
 
@@ -27,20 +30,28 @@ def revocation_name(scope: str | None, token_id: str | None, subject: str | None
 
 
 class Access:
-    def __init__(self, site: Site) -> None:
-        self._site = site
-        verify = functools.partial(tokens.verify, site.credentials.secret)
+    def __init__(
+        self,
+        catalog: Replica,
+        nodes: Nodes,
+        gateways: Gateways,
+        routes: Routes,
+        credentials: Credentials,
+    ) -> None:
+        self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
+        self._routes = routes
+        verify = functools.partial(tokens.verify, credentials.secret)
         self._verify = verify
         self._signed = functools.lru_cache(KNOWN_TOKENS)(lambda token: verify(token, 0.0))
-        site.handlers[MergeRevocations] = self._merge
+        self.handlers: Handlers = {MergeRevocations: self._merge}
 
     def identify(self, token: str) -> Identity:
         identity: Identity = self._signed(token)
-        if (now := self._site.nodes.now()) >= identity.expires:
+        if (now := self._nodes.now()) >= identity.expires:
             self._verify(token, now)
-        if not self._site.catalog.ready:
-            raise Unavailable(f"the site's catalog is not available: {self._site.catalog.trouble}")
-        revoked = self._site.view.revoked
+        if not self._catalog.ready:
+            raise Unavailable(f"the site's catalog is not available: {self._catalog.trouble}")
+        revoked = self._catalog.view.revoked
         for scope in {None, identity.site}:
             since = revoked.get(revocation_name(scope, None, identity.subject), -1.0)
             if identity.issued <= since or revocation_name(scope, identity.id, None) in revoked:
@@ -48,44 +59,44 @@ class Access:
         return identity
 
     def fingerprint(self) -> tuple[int, float]:
-        revoked = self._site.view.revoked
+        revoked = self._catalog.view.revoked
         return len(revoked), math.fsum(revoked.values())
 
     async def time_of_issue(self, subject: str, site: str | None) -> float:
         """By the site's clocks, as last heard and so never ahead of them."""
         names = [revocation_name(scope, None, subject) for scope in (None, site)]
-        return await self._after_revocations(names, self._site.nodes.now())
+        return await self._after_revocations(names, self._nodes.now())
 
     async def revoke(self, name: str) -> list[str]:
         """Returns the sites that could not be told yet. They are told when they return."""
-        nodes = self._site.nodes
+        nodes = self._nodes
         # Never behind the site's clocks, each of which was read at most a round trip earlier.
         latest = nodes.now() + max((node.round_trip for node in nodes.up()), default=0.0)
         when = await self._after_revocations([name], latest)
-        await self._site.catalog.propose(Revoke({name: when}))
-        sites = list(self._site.config.sites)
+        await self._catalog.propose(Revoke({name: when}))
+        sites = list(self._routes.sites)
         told = await asyncio.gather(*[self._tell(site, {name: when}) for site in sites])
         return [site for site, heard in zip(sites, told, strict=True) if not heard]
 
     async def spread_revocations(self) -> None:
-        revoked = self._site.view.revoked
-        for name in self._site.config.sites if revoked and self._site.gateways.leads() else ():
-            theirs = [link.presence for link in self._site.gateways.partners(name)]
+        revoked = self._catalog.view.revoked
+        for name in self._routes.sites if revoked and self._gateways.leads() else ():
+            theirs = [link.presence for link in self._gateways.partners(name)]
             if any(p and p.revocations != self.fingerprint() for p in theirs):
                 await self._tell(name, dict(revoked))
 
     async def _after_revocations(self, names: list[str], when: float) -> float:
         """So that revoking, issuing and revoking again keep their order, however quick."""
-        revoked = (await self._site.catalog.sync()).revoked
+        revoked = (await self._catalog.sync()).revoked
         return max(when, *(math.nextafter(revoked.get(name, 0.0), math.inf) for name in names))
 
     async def _tell(self, name: str, revoked: dict[str, float]) -> bool:
         with contextlib.suppress(Unavailable):
-            await ask_site(self._site, name, MergeRevocations(revoked), expected=1.0)
+            await self._routes.ask(name, MergeRevocations(revoked), expected=1.0)
             return True
         return False
 
     async def _merge(self, call: MergeRevocations, body: memoryview) -> None:
-        known = self._site.view.revoked
+        known = self._catalog.view.revoked
         if news := {name: at for name, at in call.tokens.items() if at > known.get(name, -1.0)}:
-            await self._site.catalog.propose(Revoke(news))
+            await self._catalog.propose(Revoke(news))

@@ -17,17 +17,20 @@ import numpy as np
 from cubelake.catalog import records
 from cubelake.catalog.eras import Era, new_era
 from cubelake.catalog.log.log_replicas import longest_history
-from cubelake.catalog.log.replica import new_generation, replay
+from cubelake.catalog.log.replica import Replica, new_generation, replay
 from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores import Checkpoint
+from cubelake.catalog.stores.base import LogStore
 from cubelake.catalog.view import View
-from cubelake.config import GatewayConfig
+from cubelake.config import GatewayConfig, LakeConfig
 from cubelake.errors import BadRequest, Conflict, Unavailable
-from cubelake.gateway.site import Site
+from cubelake.gateway.storage import open_storage
 from cubelake.gateway.upkeep.sealing.finding import FoundStripe, find_stripes, unrecorded_in
+from cubelake.host.process import Background
 from cubelake.membership.gateways import Memory, Recollect
 from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import new_disk_name
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import expand, slices_at, table_of
@@ -35,7 +38,7 @@ from cubelake.node import table
 from cubelake.node.calls import Contents, Fetch, Inventory, LogDump
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH, LENGTH
 from cubelake.runtime import runtime
-from cubelake.transport import Peer, Reply
+from cubelake.transport import Credentials, Peer, Reply
 
 T = TypeVar("T")
 CALL_WAIT = 30.0
@@ -80,36 +83,38 @@ class Findings:
 
 
 @contextlib.asynccontextmanager
-async def reach_site(config_path: Path, gateway: str) -> AsyncIterator[Site]:
-    """Its nodes and store, with that gateway's credentials. Nothing of a gateway runs."""
-    site = Site(config_path, gateway)
+async def reach_site(config: LakeConfig, gateway: str) -> AsyncIterator[tuple[Replica, Nodes]]:
+    """With that gateway's credentials. Nothing of a gateway runs, and the catalog is not read."""
+    background = Background()
+    catalog, nodes = open_storage(config, gateway, Credentials.of(config, gateway), background)
     try:
-        site.nodes.configure(site.config.sites[site.name])
-        await site.nodes.look_for_restarts()
-        yield site
+        nodes.configure(config.sites[config.locate(gateway)[0]])
+        await nodes.look_for_restarts()
+        yield catalog, nodes
     finally:
-        site.background.cancel()
-        await site.store.close()
-        for node in site.nodes.all.values():
+        background.cancel()
+        await catalog.store.close()
+        for node in nodes.all.values():
             node.close()
 
 
-async def survey(site: Site) -> Findings:
+async def survey(config: LakeConfig, gateway: str, catalog: Replica, nodes: Nodes) -> Findings:
     """Changes nothing."""
-    if (await site.store.read(0)).generation:
-        raise BadRequest(f"{site.name} has a catalog, and only an empty store can be rescued")
-    gateways = site.config.sites[site.name].gateways
-    replies = await asyncio.gather(*[_or_none(_recollect(site, one)) for one in gateways])
+    site, credentials = config.locate(gateway)[0], Credentials.of(config, gateway)
+    if (await catalog.store.read(0)).generation:
+        raise BadRequest(f"{site} has a catalog, and only an empty store can be rescued")
+    gateways = config.sites[site].gateways
+    replies = await asyncio.gather(*[_or_none(_recollect(one, credentials)) for one in gateways])
     memories = {one.name: reply for one, reply in zip(gateways, replies, strict=True) if reply}
     remembered = {(r.value.generation, r.value.index): bytes(r.body) for r in memories.values()}
-    heard = await site.log_replicas.dumps()
+    heard = await catalog.log_replicas.dumps()
     if not heard:
-        raise Unavailable(f"no node of {site.name} answers")
+        raise Unavailable(f"no node of {site} answers")
     history = longest_history([*heard.values(), LogDump(0, 0, [*remembered], [])])
     if (start := (history.generation, history.start)) in remembered:
         checkpoint = Checkpoint(*start, remembered[start])
     else:
-        checkpoint = await site.log_replicas.recall(heard, history)
+        checkpoint = await catalog.log_replicas.recall(heard, history)
     state, failed = await asyncio.to_thread(_replay_what_applies, checkpoint, history.entries)
     blank = [node.name for node, dump in heard.items() if dump.is_blank]
     # Whatever a client was told, some gateway had applied, and a ready one has missed nothing old.
@@ -117,15 +122,17 @@ async def survey(site: Site) -> Findings:
         g.name for g in gateways if g.name not in memories or not memories[g.name].value.ready
     ]
     restored = [node.name for node in heard if node.vitals and node.vitals.restored]
-    unsure = {*blank, *(restored if len(heard) < len(site.nodes.all) else [])}
-    proven = len(heard) - len(unsure) >= site.log_replicas.enough and state.index >= history.known
+    unsure = {*blank, *(restored if len(heard) < len(nodes.all) else [])}
+    proven = (
+        len(heard) - len(unsure) >= catalog.log_replicas.enough and state.index >= history.known
+    )
     inventories = await asyncio.gather(*[n.control.ask(Inventory(), CALL_WAIT) for n in heard])
     findings = Findings(
         state,
         whole=failed is None and (proven or not forgetful),
         known=history.known,
         failed_entry=failed,
-        silent=[name for name, node in site.nodes.all.items() if node not in heard],
+        silent=[name for name, node in nodes.all.items() if node not in heard],
         blank=blank,
         forgetful=forgetful,
         held=dict(zip(heard, map(set, inventories), strict=True)),
@@ -158,7 +165,7 @@ async def save_unrecorded(findings: Findings, folder: Path) -> int:
     return saved
 
 
-async def install(site: Site, findings: Findings) -> None:
+async def install(store: LogStore, findings: Findings) -> None:
     """Gateways load it as they would any rebuilt catalog."""
     state = findings.state
     lost_from, state.index = state.index + 1, max(state.index, findings.known) + LEAP
@@ -167,7 +174,7 @@ async def install(site: Site, findings: Findings) -> None:
     state.tables.rescued = state.index  # A node that returns with lost entries is no stranger.
     if not findings.whole:
         _allow_for_lost_entries(state, findings.held, findings.stripes)
-    if not await site.store.restore(0, Checkpoint(new_generation(), state.index, state.pack())):
+    if not await store.restore(0, Checkpoint(new_generation(), state.index, state.pack())):
         raise Conflict("the catalog came back meanwhile, so it was left as it is")
 
 
@@ -265,8 +272,8 @@ async def _copy_fields(
     return copied
 
 
-async def _recollect(site: Site, gateway: GatewayConfig) -> Reply[Memory]:
-    peer = Peer(gateway.name, gateway.host, gateway.peer_port, site.credentials)
+async def _recollect(gateway: GatewayConfig, credentials: Credentials) -> Reply[Memory]:
+    peer = Peer(gateway.name, gateway.host, gateway.peer_port, credentials)
     with contextlib.closing(peer):
         return await peer.call(Recollect(), timeout=CALL_WAIT)
 

@@ -2,16 +2,19 @@
 
 import asyncio
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.supervisor.coordinator import statuses
 from cubelake.catalog.view import View
+from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable
-from cubelake.gateway.site import Site
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.upkeep.upgrade import upgrade_waits_for
 from cubelake.gateway.writing.parts import project_staged_for
+from cubelake.host.process import Background
 from cubelake.layout.sealed import site_code
-from cubelake.membership.gateways import PARTNERS, GatewayLink, Presence
+from cubelake.membership.gateways import PARTNERS, GatewayLink, Gateways, Presence
 from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
 from cubelake.protocol.status import (
     CatalogStatus,
     FailingJob,
@@ -24,7 +27,7 @@ from cubelake.protocol.status import (
 from cubelake.runtime import runtime
 from cubelake.security import tls
 from cubelake.security.tokens import Identity, is_member
-from cubelake.transport import Peer
+from cubelake.transport import Credentials, Peer
 
 CATALOG_WAIT = 1.0
 STEPS_FORECAST_AFRESH = 50_000
@@ -37,41 +40,50 @@ def project_use(view: View, project: str) -> ProjectUse:
 
 
 class Reporter:
-    def __init__(self, site: Site) -> None:
-        self._site = site
+    def __init__(
+        self,
+        section: SiteConfig,
+        catalog: Replica,
+        nodes: Nodes,
+        gateways: Gateways,
+        settings: Settings,
+        credentials: Credentials,
+        background: Background,
+    ) -> None:
+        self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
+        self._settings, self._background = settings, background
         self._forecast: tuple[float, float | None] = 0.0, None  # until when, and its date
-        self._certificate_end = tls.certificate_end(site.config, site.gateway)
+        self._certificate_end = tls.certificate_end(gateways.config, gateways.name)
         self._supervisors = [
-            Peer(member.name, member.host, member.control_port, site.credentials)
-            for member in site.config.sites[site.name].members
+            Peer(member.name, member.host, member.control_port, credentials)
+            for member in section.members
         ]
 
     async def status(self, janitor: Janitor, ingest_lag: float, reader: Identity) -> SiteStatus:
-        site = self._site
         available, members = await asyncio.gather(self._catalog_answers(), self._members())
-        view, now, last_step = site.view, site.nodes.now(), site.catalog.last_step
+        view, now, last_step = self._catalog.view, self._nodes.now(), self._catalog.last_step
         view = view.narrowed(reader.sees)
-        manages = reader.role == "admin" and reader.site in (None, site.name)
+        manages = reader.role == "admin" and reader.site in (None, self._gateways.site)
         names = sorted(view.count_by_project().keys() | view.quotas.keys())
-        presences = [link.presence for link in site.gateways.siblings if link.up and link.presence]
+        presences = [link.presence for link in self._gateways.siblings if link.up and link.presence]
         janitors: list[Janitor | Presence] = [janitor, *presences]
-        up = {node.name for node in site.nodes.up()}
-        disks = {node: disk for disk, node in site.nodes.by_disk.items()}
-        unchecked = len(site.nodes.blank()) + sum(
+        up = {node.name for node in self._nodes.up()}
+        disks = {node: disk for disk, node in self._nodes.by_disk.items()}
+        unchecked = len(self._nodes.blank()) + sum(
             len(up.intersection(k.unwatched)) for k in janitors
         )
-        missing = view.missing_copies({d for n, d in disks.items() if n.up}, site.nodes.copies)
-        live, unsealed = view.live_bytes(), site.view.unsealed_bytes()
+        missing = view.missing_copies({d for n, d in disks.items() if n.up}, self._nodes.copies)
+        live, unsealed = view.live_bytes(), self._catalog.view.unsealed_bytes()
         known = [one.losses for one in janitors if one.losses]
         losses = max(known, key=lambda one: (one.fields, one.faulty_copies))
         return SiteStatus(
-            site=site.name,
-            gateway=site.gateway,
+            site=self._gateways.site,
+            gateway=self._gateways.name,
             time=now,
             catalog=CatalogStatus(
                 available=available,
                 index=view.index,
-                checkpoint=site.catalog.checkpointed,
+                checkpoint=self._catalog.checkpointed,
                 streams=view.count_streams(),
                 live_steps=view.count_live_steps(),
                 pending_steps=sum(
@@ -79,25 +91,27 @@ class Reporter:
                 ),
                 volumes=len(view.volumes),
                 members=members,
-                format=site.catalog.format,
+                format=self._catalog.format,
                 lake=view.lake or None,
                 streams_to_reread=len(view.unread),
-                upgrade_waits_for=upgrade_waits_for(site),
-                trouble=None if available else site.catalog.trouble,
+                upgrade_waits_for=upgrade_waits_for(self._catalog, self._nodes, self._gateways),
+                trouble=None if available else self._catalog.trouble,
             ),
-            nodes=[self._node(node, disks.get(node), now) for node in site.nodes.all.values()],
+            nodes=[self._node(node, disks.get(node), now) for node in self._nodes.all.values()],
             links=[
                 self._link(name, link)
-                for name, links in site.gateways.by_site.items()
+                for name, links in self._gateways.by_site.items()
                 for link in links
-                if link.serving or name == site.name or len(site.gateways.partners(name)) < PARTNERS
+                if link.serving
+                or name == self._gateways.site
+                or len(self._gateways.partners(name)) < PARTNERS
             ],
             missing_copies=missing + losses.faulty_copies,
             repairs_waiting=sum(one.repairs_waiting for one in janitors) + unchecked,
             repairs_sweeping=sum(one.repairs_sweeping for one in janitors),
             since_last_step=None if last_step is None else runtime().monotonic() - last_step,
             ingest_lag=ingest_lag,
-            copies=site.nodes.copies,
+            copies=self._nodes.copies,
             certificate_end=self._certificate_end,
             lost_fields=losses.fields,
             lost_streams=[
@@ -110,17 +124,17 @@ class Reporter:
             live_bytes=live,
             unsealed_bytes=unsealed,
             unsealed_share=min(1.0, unsealed / max(1, live)),
-            code=site_code(site.nodes.health(), site.nodes.copies)
-            if site.settings.sealing
+            code=site_code(self._nodes.health(), self._nodes.copies)
+            if self._settings.sealing
             else None,
         )
 
     def _has_secrets(self, reader: Identity) -> bool:
-        return bool(self._site.view.narrowed(reader.sees).closed)
+        return bool(self._catalog.view.narrowed(reader.sees).closed)
 
     def _full_at(self, now: float) -> float | None:
         """A new byte of GRIB is taken to need as much disk as those held do, on average."""
-        view, nodes = self._site.view, self._site.nodes
+        view, nodes = self._catalog.view, self._nodes
         if view.count_live_steps() > STEPS_FORECAST_AFRESH and now < self._forecast[0]:
             return self._forecast[1]
         up = nodes.up()
@@ -133,12 +147,11 @@ class Reporter:
 
     def _failing_jobs(self, *, discreet: bool) -> list[FailingJob]:
         """An error may name any simulation."""
-        site = self._site
-        failures = {site.gateway: site.background.failures.current()}
+        failures = {self._gateways.name: self._background.failures.current()}
         failures |= {
-            g.name: g.presence.failures for g in site.gateways.siblings if g.up and g.presence
+            g.name: g.presence.failures for g in self._gateways.siblings if g.up and g.presence
         }
-        failures |= {node.name: node.vitals.failures for node in site.nodes.up() if node.vitals}
+        failures |= {node.name: node.vitals.failures for node in self._nodes.up() if node.vitals}
         return [
             FailingJob(name, job, "an admin can see why" if discreet else error)
             for name, own in failures.items()
@@ -148,7 +161,7 @@ class Reporter:
     async def _catalog_answers(self) -> bool:
         try:
             async with asyncio.timeout(CATALOG_WAIT):
-                await self._site.catalog.sync()
+                await self._catalog.sync()
         except (Unavailable, TimeoutError):
             return False
         return True
@@ -164,11 +177,11 @@ class Reporter:
         ]
 
     def _link(self, site: str, link: GatewayLink) -> LinkStatus:
-        agrees = link.agrees_on(self._site.config_fingerprint)
+        agrees = link.agrees_on(self._gateways.fingerprint)
         return LinkStatus(site, link.name, link.serving, link.round_trip, agrees)
 
     def _node(self, node: NodeLink, disk: str | None, now: float) -> NodeStatus:
-        view, vitals = self._site.view, node.vitals
+        view, vitals = self._catalog.view, node.vitals
         return NodeStatus(
             name=node.name,
             up=node.up and disk is not None,

@@ -1,16 +1,16 @@
 """Calling a site, this one or another, through whichever of its gateways answers."""
 
 import functools
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 from typing import TypeVar
 
-from cubelake.errors import Unavailable
+from cubelake.errors import BadRequest, Unavailable
 from cubelake.flow.hedging import Hedging, first_of
-from cubelake.gateway.site import Site
-from cubelake.membership.gateways import GatewayLink
+from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.membership.link import look_for_restarts
 from cubelake.transport import Call, Reply
+from cubelake.transport.server import Handlers
 
 R = TypeVar("R")
 LEAST_HEDGE_DELAY = 0.15
@@ -18,12 +18,12 @@ LEAST_HEDGE_DELAY = 0.15
 
 @dataclass(frozen=True, slots=True)
 class Route:
-    site: Site
+    routes: "Routes"
     link: GatewayLink | None  # None for this gateway itself
 
     async def call(self, call: Call[R], *, bulk: bool = False) -> Reply[R]:
         if self.link is None:
-            result = await self.site.handlers[type(call)](call, memoryview(b""))
+            result = await self.routes.handlers[type(call)](call, memoryview(b""))
             return result if isinstance(result, Reply) else Reply(result)
         self.link.requests += 1
         try:
@@ -32,25 +32,45 @@ class Route:
             self.link.requests -= 1
 
 
-async def through_any(
-    site: Site, name: str, attempt: Callable[[Route], Awaitable[R]], expected: float = 0.0
-) -> R:
-    """Tries a second gateway once the first has taken well over the `expected` seconds."""
-    links = site.gateways.partners(name)
-    if name == site.name:
-        routes = [Route(site, None), *(Route(site, link) for link in links[:1])]
-    else:
-        if not links:
-            await look_for_restarts(site.gateways.by_site[name])
-            links = site.gateways.partners(name)
-        routes = [Route(site, link) for link in links]
-    if not routes:
-        raise Unavailable(f"the site {name} cannot be reached")
-    delay = LEAST_HEDGE_DELAY + expected + 2 * min((link.round_trip for link in links), default=0)
-    attempts = [functools.partial(attempt, route) for route in routes]
-    return await first_of(attempts, Hedging(delay), site.gateways.hedges)
+class Routes:
+    def __init__(self, gateways: Gateways) -> None:
+        self.here = gateways.site
+        self.handlers: Handlers = {}  # for calls from gateways, this one included
+        self._gateways = gateways
 
+    @property
+    def sites(self) -> Collection[str]:
+        return self._gateways.config.sites
 
-async def ask_site(site: Site, name: str, call: Call[R], expected: float = 0.0) -> R:
-    """For calls that are safe to make twice."""
-    return (await through_any(site, name, lambda route: route.call(call), expected)).value
+    def check_site(self, name: str) -> str:
+        if name not in self.sites:
+            raise BadRequest(f"unknown site {name!r}: choose from {', '.join(self.sites)}")
+        return name
+
+    def runs_format_1(self, site: str) -> bool:
+        """Whether it answers, but only through gateways of the first release."""
+        links = self._gateways.partners(site)
+        return bool(links) and all(link.reads_format < 2 for link in links)
+
+    async def through_any(
+        self, name: str, attempt: Callable[[Route], Awaitable[R]], expected: float = 0.0
+    ) -> R:
+        """Tries a second gateway once the first has taken well over the `expected` seconds."""
+        links = self._gateways.partners(name)
+        if name == self.here:
+            routes = [Route(self, None), *(Route(self, link) for link in links[:1])]
+        else:
+            if not links:
+                await look_for_restarts(self._gateways.by_site[name])
+                links = self._gateways.partners(name)
+            routes = [Route(self, link) for link in links]
+        if not routes:
+            raise Unavailable(f"the site {name} cannot be reached")
+        round_trip = min((link.round_trip for link in links), default=0)
+        hedging = Hedging(LEAST_HEDGE_DELAY + expected + 2 * round_trip)
+        attempts = [functools.partial(attempt, route) for route in routes]
+        return await first_of(attempts, hedging, self._gateways.hedges)
+
+    async def ask(self, name: str, call: Call[R], expected: float = 0.0) -> R:
+        """For calls that are safe to make twice."""
+        return (await self.through_any(name, lambda route: route.call(call), expected)).value

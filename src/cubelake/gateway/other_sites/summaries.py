@@ -11,6 +11,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Owner
 from cubelake.catalog.rules.forgetting import forgotten_names, name_hash
 from cubelake.catalog.state.roster import Roster
@@ -25,17 +26,19 @@ from cubelake.catalog.summaries.times import (
     unpack_members,
 )
 from cubelake.catalog.view import View
+from cubelake.config import Settings
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import all_of
-from cubelake.gateway.other_sites.routes import ask_site
-from cubelake.gateway.site import Site
+from cubelake.gateway.other_sites.routes import Routes
 from cubelake.grib.naming.streams import is_operational_forecast
 from cubelake.host.process import Pacer, until_tick
+from cubelake.membership.gateways import Gateways
 from cubelake.protocol.api import Listing, Sighting, SiteListing, StreamListing
 from cubelake.query import Request, VariableIndex
 from cubelake.runtime import runtime
 from cubelake.security.tokens import Projects, is_member
 from cubelake.transport import Call
+from cubelake.transport.server import Handlers
 
 REFRESH_PAUSE = 2.0
 CHANGES_A_CALL = 200
@@ -147,33 +150,36 @@ class Heard:
 
 
 class Summaries:
-    def __init__(self, site: Site) -> None:
-        self._site = site
+    def __init__(
+        self, catalog: Replica, gateways: Gateways, routes: Routes, settings: Settings
+    ) -> None:
+        self._catalog, self._gateways, self._routes = catalog, gateways, routes
+        self._settings = settings
         self._heard: dict[str, Heard] = {}
         # Of this site, worked out once for all who ask.
         self._described: View | None = None
         self._shapes: weakref.WeakKeyDictionary[Roster, Shaped]
         self._shapes = weakref.WeakKeyDictionary()
         self._pages: dict[tuple[int, frozenset[str]], tuple[int, bytes]] = {}
-        site.handlers[Summarize] = self._summarize
+        self.handlers: Handlers = {Summarize: self._summarize}
 
     async def keep_fresh(self) -> None:
         await asyncio.sleep(until_tick(REFRESH_PAUSE))
-        await all_of([self._refresh_if_moved(name) for name in self._site.config.sites])
+        await all_of([self._refresh_if_moved(name) for name in self._routes.sites])
 
     async def _refresh_if_moved(self, name: str) -> None:
         """Heartbeats say how far each site's catalog has come."""
-        site, heard = self._site, self._heard.get(name)
-        applied = [link.presence.applied for link in site.gateways.partners(name) if link.presence]
-        if name == site.name:
-            applied.append((site.view.generation, site.view.index))
+        heard = self._heard.get(name)
+        applied = [link.presence.applied for link in self._gateways.partners(name) if link.presence]
+        if name == self._routes.here:
+            applied.append((self._catalog.view.generation, self._catalog.view.index))
         if heard and set(applied) == {(heard.generation, heard.index)}:
             heard.when = runtime().wall_time()
         else:
             await self._refresh(name)
 
     async def listing(self, projects: Projects) -> Listing:
-        names, sites = list(self._site.config.sites), []
+        names, sites = list(self._routes.sites), []
         for name, fresh in zip(
             names, await asyncio.gather(*map(self._refresh, names)), strict=True
         ):
@@ -207,13 +213,13 @@ class Summaries:
 
     def owner_of(self, stream: str) -> Owner | None:
         """If another site was heard to have it in a project."""
-        others = (heard for name, heard in self._heard.items() if name != self._site.name)
+        others = (heard for name, heard in self._heard.items() if name != self._routes.here)
         return next(filter(None, (heard.projects.get(stream) for heard in others)), None)
 
     def last_heard(self, name: str) -> float:
         """A time by which all that the site had saved is in its summary."""
         heard = self._heard.get(name)
-        return heard.when - 2 * self._site.settings.heartbeat if heard and heard.when else 0.0
+        return heard.when - 2 * self._settings.heartbeat if heard and heard.when else 0.0
 
     def live_streams(self, name: str) -> list[StreamSummary]:
         """As last heard."""
@@ -241,14 +247,14 @@ class Summaries:
         with contextlib.suppress(Unavailable):
             while more:
                 call = Summarize(heard.generation, heard.index, heard.forgotten, True)
-                summary = await ask_site(self._site, name, call, expected=3.0)
+                summary = await self._routes.ask(name, call, expected=3.0)
                 heard.take(call, summary)
                 more = summary.more
             heard.when = runtime().wall_time()
         return not more
 
     async def _summarize(self, call: Summarize, body: memoryview) -> Summary:
-        view = await self._site.catalog.current()
+        view = await self._catalog.current()
         if view is not self._described:
             self._described = view
             self._shapes.clear()

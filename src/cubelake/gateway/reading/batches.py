@@ -7,12 +7,16 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from cubelake import geometry
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.view import View
+from cubelake.config import Settings
 from cubelake.errors import NodesSilent, TooLarge, Unavailable
+from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.calls import OpenResult, ShortBatch
 from cubelake.gateway.reading.fanout import Fetched
 from cubelake.gateway.reading.gridfiles import GridFiles
 from cubelake.gateway.reading.plan import Plan
-from cubelake.gateway.site import Site
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.interpolation import check_regriddable, select_to_interpolate
 from cubelake.geometry.regions.selection import Regions, in_columns, select_regions
@@ -101,17 +105,24 @@ class Batch:
 
 
 class Batcher:
-    def __init__(self, site: Site) -> None:
-        self._site = site
-        self._grid_files = GridFiles(site)
+    def __init__(
+        self,
+        site_name: str,
+        catalog: Replica,
+        reader: FieldReader,
+        settings: Settings,
+        threads: Threads,
+    ) -> None:
+        self._catalog, self._settings, self._threads = catalog, settings, threads
+        self._grid_files = GridFiles(site_name, catalog, reader, settings, threads)
         self._latest_grid = ""  # whose tables are therefore built
 
     async def divide(self, plan: Plan, call: OpenResult) -> Batches:
         """Also completes the plan's SiteResult with its cells. The catalog must be pinned."""
-        site, site_result, request = self._site, plan.site_result, call.request
+        site_result, request = plan.site_result, call.request
         reads, total, gaps, work = {}, SiteCost(whole_bytes=site_result.whole_bytes), [], 0
         for name in plan.slices:
-            grid, rows = site.view.grids[name], site_result.rows[name]
+            grid, rows = self._catalog.view.grids[name], site_result.rows[name]
             try:
                 reads[name] = read = await self._read_of(grid, plan, call)
             except geometry.OffGrid as error:
@@ -123,7 +134,7 @@ class Batcher:
             read.call.grid_cells = grid.size
             total.values += rows * read.values
             work += rows * read.expected.values
-            check_work(work, site)
+            check_work(work, self._settings)
             total.fields += rows
             total.answer_bytes += rows * read.sent_bytes
             total.node_seconds += rows * read.expected.seconds
@@ -140,16 +151,16 @@ class Batcher:
             if call.request.format == "headers":
                 return GridRead(Read("headers", b"", request=call.request_id), A_HEADER, 1024, 0)
             return _whole_fields(grid, site_result, call.request_id)
-        sealed = _sealed_share(self._site, plan.slices[grid.name]) if reduction else 0.0
+        sealed = _sealed_share(self._catalog.view, plan.slices[grid.name]) if reduction else 0.0
         if reduction and reduction.area:
             coordinates = await self._grid_files.coordinates(grid)
             facts = grid, feature, coordinates, reduction, call.request_id, sealed
-            read, site_result.reach[grid.name] = await self._site.compute(_over_area, *facts)
+            read, site_result.reach[grid.name] = await self._threads.run(_over_area, *facts)
             return read
         if how := call.request.interpolation:
             _check_no_components(site_result, grid, how)
             coordinates = await self._grid_files.coordinates(grid)
-            found = await self._site.compute(select_to_interpolate, grid, feature, coordinates, how)
+            found = await self._threads.run(select_to_interpolate, grid, feature, coordinates, how)
         else:
             found = await self._select(grid, feature)
         selection, site_result.cells[grid.name] = found
@@ -166,7 +177,7 @@ class Batcher:
         one_point = geometry.is_points(feature) and len(feature.coordinates) == 1
         if one_point and coordinates is None and grid.name == self._latest_grid:
             return _selected(grid, feature, None)  # It takes less than waking a thread does.
-        found = await self._site.compute(_selected, grid, feature, coordinates)
+        found = await self._threads.run(_selected, grid, feature, coordinates)
         self._latest_grid = grid.name
         return found
 
@@ -196,9 +207,9 @@ def _values(ranges: Ints, request_id: str) -> GridRead:
     return GridRead(Read("values", b"", ranges.tobytes(), request_id), seconds, size, cells)
 
 
-def _sealed_share(site: Site, slices: Ints) -> float:
+def _sealed_share(view: View, slices: Ints) -> float:
     numbers, which = np.unique(slices[:, VOLUME], return_inverse=True)
-    volumes = map(site.view.volumes.get, numbers.tolist())
+    volumes = map(view.volumes.get, numbers.tolist())
     are_sealed = np.array([bool(volume and volume.sealed_in) for volume in volumes])
     return float(np.average(are_sealed[which], weights=slices[:, COUNT]))
 
@@ -235,9 +246,9 @@ def _over_area(
     return read, Reach(read.values, read.expected.seconds, len(regions.areas), site_results, grid)
 
 
-def check_work(values: int, site: Site) -> None:
-    if values > site.settings.most_values:
-        raise TooLarge(f"the request reads over {site.settings.most_values:,} values at one site")
+def check_work(values: int, settings: Settings) -> None:
+    if values > settings.most_values:
+        raise TooLarge(f"the request reads over {settings.most_values:,} values at one site")
 
 
 def _fill_batches(grids: Iterable[tuple[str, int, int]]) -> list[list[RowRange]]:

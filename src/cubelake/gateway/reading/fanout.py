@@ -8,15 +8,17 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.errors import PeerBug, Unavailable
 from cubelake.flow.hedging import Hedging, first_of
 from cubelake.flow.tasks import all_of
+from cubelake.gateway.locator import Locator
+from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.reading.routing import into_stripes, route
-from cubelake.gateway.site import Site
-from cubelake.gateway.stripes import pack_holders
 from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
-from cubelake.model.slices import COUNT, VOLUME, Address, cut, rows_of, slices_at, table_of
+from cubelake.model.slices import COUNT, VOLUME, table_of
 from cubelake.node.calls import Read, Tiles
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.runtime import runtime
@@ -24,8 +26,6 @@ from cubelake.transport import Reply
 
 LEAST_HEDGE_DELAY = 0.04
 SEALED_MESSAGE_COST = 10  # times that of a copy: it is gathered from every piece of its grid
-DIGEST_BYTES = 16
-CHECKED_BYTES = 64 << 20  # of messages, in one read
 
 
 @dataclass(slots=True)
@@ -59,10 +59,20 @@ NOBODY = Asked()
 class Fanout:
     """`cost` is about the seconds that one field takes a healthy node through its byte index."""
 
-    def __init__(self, site: Site, call: Read, cost: float, bulk: bool = False) -> None:
-        self._site = site
+    def __init__(
+        self,
+        catalog: Replica,
+        nodes: Nodes,
+        locator: Locator,
+        metrics: Metrics,
+        call: Read,
+        cost: float,
+        bulk: bool = False,
+    ) -> None:
+        self._catalog, self._nodes, self._locator = catalog, nodes, locator
+        self._metrics = metrics
         self._call = call
-        self._pace = site.nodes.read_paces[call.want, bulk]
+        self._pace = nodes.read_paces[call.want, bulk]
         self._cost = cost
         self._bulk = bulk
 
@@ -71,14 +81,14 @@ class Fanout:
         try:
             groups = self._assign(slices, asked)
         except Unavailable:
-            await self._site.nodes.look_for_restarts()
-            await self._site.nodes.await_names()
+            await self._nodes.look_for_restarts()
+            await self._nodes.await_names()
             slices, gaps = self._set_gaps_aside(self._in_stripes(slices), asked)
             for reason, own in gaps:
                 fetched += await self._from_stripes(reason, own)
             groups = self._assign(slices, asked) if len(slices) else {}
         if not asked.tried:
-            self._site.metrics.fan_out.observe(len(groups))
+            self._metrics.fan_out.observe(len(groups))
         for part in await all_of([self._hedged(n, own, asked) for n, own in groups.items()]):
             fetched += part
         return fetched
@@ -86,13 +96,20 @@ class Fanout:
     def _assign(self, slices: Ints, asked: Asked) -> dict[NodeLink, Ints]:
         call, pace = self._call, self._pace.ratio
         return route(
-            self._site, slices, self._cost, asked.tried, call.ranges, pace, call.grid_cells
+            self._catalog.view,
+            self._nodes,
+            slices,
+            self._cost,
+            asked.tried,
+            call.ranges,
+            pace,
+            call.grid_cells,
         )
 
     def _in_stripes(self, slices: Ints, *, despite_copies: bool = False) -> Ints:
         numbers, which = np.unique(slices[:, VOLUME], return_inverse=True)
         return into_stripes(
-            self._site, slices, numbers.tolist(), which, despite_copies=despite_copies
+            self._catalog.view, slices, numbers.tolist(), which, despite_copies=despite_copies
         )
 
     async def _from_stripes(self, reason: str, slices: Ints) -> Fetched:
@@ -115,16 +132,15 @@ class Fanout:
         return rest, [(reason, slices[which]) for reason, which in among.items()]
 
     def _why_unreadable(self, number: int, asked: Asked) -> str | None:
-        site = self._site
-        layout = site.layout_of(number)
-        holders = site.nodes.holding(layout.disks if layout else ())
+        layout = self._locator.layout_of(number)
+        holders = self._nodes.holding(layout.disks if layout else ())
         if any(node.up and node not in asked.tried for node in holders):
             return None
-        certain = layout and asked.lacking.issuperset(holders) and site.knows_all(layout)
+        certain = layout and asked.lacking.issuperset(holders) and self._locator.knows_all(layout)
         return LOST if certain else UNREACHABLE
 
     def _is_stripe(self, number: int) -> bool:
-        volume = self._site.view.volumes.get(number)
+        volume = self._catalog.view.volumes.get(number)
         return bool(volume and volume.stripe)
 
     async def _hedged(self, node: NodeLink, slices: Ints, asked: Asked) -> Fetched:
@@ -144,7 +160,7 @@ class Fanout:
         ask = functools.partial(self._ask, node, slices, asked, cost)
         delay = LEAST_HEDGE_DELAY + 3 * self._pace.ratio * (cost + node.reading)
         try:
-            return await first_of([ask, elsewhere], Hedging(delay), self._site.nodes.hedges)
+            return await first_of([ask, elsewhere], Hedging(delay), self._nodes.hedges)
         except Unavailable as error:
             if isinstance(error, PeerBug) or not short:
                 raise
@@ -152,7 +168,7 @@ class Fanout:
 
     async def _ask(self, node: NodeLink, slices: Ints, asked: Asked, cost: float) -> Fetched:
         late = asked.tried - asked.lacking - {node}
-        holders = pack_holders(self._site, dict.fromkeys(slices[:, VOLUME].tolist()), late)
+        holders = self._locator.pack_holders(dict.fromkeys(slices[:, VOLUME].tolist()), late)
         call = msgspec.structs.replace(
             self._call, slices=slices.tobytes(), bulk=self._bulk, holders=holders
         )
@@ -175,45 +191,3 @@ class Fanout:
                 asked = asked._replace(lacking=asked.lacking | {node})
             fetched += await self.read(table_of(reply.value.lacking), asked)
         return fetched
-
-
-async def read_digests(
-    site: Site, addresses: list[Address], *, verify: bool = False
-) -> list[bytes | None]:
-    """The digest of the message at each address, or None if no node has it any more.
-
-    With `verify` a node reads the message too, and None means that no copy is sound.
-    """
-    if not addresses:
-        return []
-    call, cost = Read("digests", b"", verify=verify), 1e-4 if verify else 1e-6
-    fetched = await _read_pinned(site, Fanout(site, call, cost, bulk=verify), slices_at(addresses))
-    digests: list[bytes | None] = [None] * len(addresses)
-    for reply in fetched.insist(LOST).replies:
-        rows = rows_of(b"".join(tile.spans for tile in reply.value.tiles)).tolist()
-        for at, row in enumerate(rows):
-            digests[row] = bytes(reply.body[at * DIGEST_BYTES :][:DIGEST_BYTES])
-    return digests
-
-
-async def count_lost(site: Site, volume: int) -> int:
-    """Reads every message of the volume that must be kept."""
-    if volume not in site.view.volumes or not len(kept := site.view.contents(volume)[0]):
-        return 0
-    size = site.view.volumes[volume].bytes // site.view.volumes[volume].fields
-    fanout = Fanout(site, Read("digests", b"", verify=True), 1e-4 + 1e-8 * size, bulk=True)
-    lost, fields, step = 0, int(kept[:, COUNT].sum()), max(1, CHECKED_BYTES // size)
-    for start in range(0, fields, step):
-        fetched = await _read_pinned(site, fanout, cut(kept, start, min(fields, start + step)))
-        lost += sum(int(slices[:, COUNT].sum()) for _, slices in fetched.insist(LOST).gaps)
-    return lost
-
-
-async def _read_pinned(site: Site, fanout: Fanout, slices: Ints) -> Fetched:
-    """Copies that were sealed and freed unknown to this gateway must not pass for lost."""
-    fetched = await fanout.read(slices)
-    if not fetched.gaps:
-        return fetched
-    with site.catalog.pinned():
-        await site.catalog.sync()
-        return await fanout.read(slices)

@@ -5,10 +5,12 @@ import asyncio
 import numpy as np
 
 from cubelake import geometry
+from cubelake.catalog.log.replica import Replica
+from cubelake.config import Settings
 from cubelake.errors import BadRequest
-from cubelake.gateway.reading.fanout import Fanout
+from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.plan import Plan, Planner
-from cubelake.gateway.site import Site
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.limits import MAX_PLACED_CELLS
 from cubelake.grib.grids import gridfields
@@ -20,8 +22,16 @@ from cubelake.query import parse_request
 
 
 class GridFiles:
-    def __init__(self, site: Site) -> None:
-        self._site = site
+    def __init__(
+        self,
+        site_name: str,
+        catalog: Replica,
+        reader: FieldReader,
+        settings: Settings,
+        threads: Threads,
+    ) -> None:
+        self._site_name, self._catalog, self._reader = site_name, catalog, reader
+        self._settings, self._threads = settings, threads
         self._kept: dict[str, tuple[int, Coordinates]] = {}  # with its version, oldest use first
         self._reading = asyncio.Lock()
 
@@ -34,7 +44,7 @@ class GridFiles:
         if version < 0:
             known = ", ".join(f"{name} {value}" for name, value in grid.parameters.items())
             raise BadRequest(
-                f"{self._site.name} has no grid file for the unstructured grid {grid.name}"
+                f"{self._site_name} has no grid file for the unstructured grid {grid.name}"
                 f" ({known}); add it with `cubelake ingest --grid FILE`"
             )
         if self._kept.get(grid.name, (-1,))[0] < version:
@@ -57,17 +67,16 @@ class GridFiles:
         return int(max(leads)) // 3600 if leads else -1
 
     def _plan(self, selector: dict[str, str]) -> Plan:
-        site = self._site
         return Planner(
-            site.view, site.name, parse_request(selector), site.settings.most_fields
+            self._catalog.view, self._site_name, parse_request(selector), self._settings.most_fields
         ).plan()
 
     async def _read(self, plan: Plan, grid: GridSpec) -> Coordinates:
-        fanout = Fanout(self._site, Read("messages", b""), grid.size * 2e-8, bulk=True)
+        fanout = self._reader.fanout(Read("messages", b""), grid.size * 2e-8, bulk=True)
         messages: list[Buffer] = []
         for reply in (await fanout.read(plan.slices[grid.name])).insist().replies:
             lengths = np.frombuffer(b"".join(tile.lengths for tile in reply.value.tiles), "<i8")
             messages += [
                 reply.body[end - n : end] for n, end in zip(lengths, lengths.cumsum(), strict=True)
             ]
-        return await self._site.compute(gridfields.from_fields, messages)
+        return await self._threads.run(gridfields.from_fields, messages)

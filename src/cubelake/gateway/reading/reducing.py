@@ -9,15 +9,17 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 
+from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
+from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.batches import Batch, Batches, GridRead, check_work
 from cubelake.gateway.reading.calls import Brief, OpenResult
-from cubelake.gateway.reading.fanout import Fanout, Fetched
+from cubelake.gateway.reading.fanout import Fetched
 from cubelake.gateway.reading.masks import unpack_ranges
 from cubelake.gateway.reading.plan import Plan
-from cubelake.gateway.site import Site
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.geometry.regions.selection import in_columns, only_within
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.regions import ranges_between
@@ -55,9 +57,9 @@ class _Work:
     batches: list[list[Portion]]
 
 
-def reducing_turns(site: Site) -> FairQueue:
+def reducing_turns(section: SiteConfig) -> FairQueue:
     """Apart from those of plain reads, which must not wait behind statistics."""
-    each = max(PORTIONS_AT_ONCE, len(site.config.sites[site.name].nodes))
+    each = max(PORTIONS_AT_ONCE, len(section.nodes))
     return FairQueue(each + each // 2, each)
 
 
@@ -65,16 +67,26 @@ class Reducer:
     """Of one snapshot."""
 
     def __init__(
-        self, site: Site, plan: Plan, call: OpenResult, batches: Batches, turns: FairQueue
+        self,
+        site_name: str,
+        reader: FieldReader,
+        settings: Settings,
+        threads: Threads,
+        plan: Plan,
+        call: OpenResult,
+        batches: Batches,
+        turns: FairQueue,
     ) -> None:
-        self._site, self._plan, self._call, self._reads = site, plan, call, batches.reads
+        self._site_name, self._reader, self._settings = site_name, reader, settings
+        self._threads = threads
+        self._plan, self._call, self._reads = plan, call, batches.reads
         self._turns = turns
         self._unsummed = 0  # values that were read since their fields have no block sums
         self._planned: tuple[Brief, asyncio.Future[_Work]] | None = None
 
     async def read(self, brief: Brief, number: int) -> Batch:
         if self._planned is None or self._planned[0] != brief:
-            self._planned = brief, self._site.compute(self._work, brief)
+            self._planned = brief, self._threads.run(self._work, brief)
         work, batch = await asyncio.shield(self._planned[1]), Batch()
         portions = work.batches[number] if number < len(work.batches) else []
         at_once = asyncio.Semaphore(PORTIONS_AT_ONCE)
@@ -105,9 +117,9 @@ class Reducer:
     async def _reduce(
         self, flow: _Flow, portion: Portion, at_once: asyncio.Semaphore, batch: Batch
     ) -> None:
-        merger, read = _Merger(self._site, flow.program), self._reads[flow.grid]
+        merger, read = _Merger(self._threads, flow.program), self._reads[flow.grid]
         # Even a short request is spread over a node's threads.
-        most = flow.seconds(read.expected, portion) / self._site.settings.threads * 1.01
+        most = flow.seconds(read.expected, portion) / self._settings.threads * 1.01
         most = min(max(most, SHORTEST_PORTION), PORTION_SECONDS)
 
         async def reduce_all(part: Portion, way: GridRead) -> None:
@@ -119,15 +131,15 @@ class Reducer:
             async with at_once:
                 async with self._turns.turn(self._call.analyst, seconds):
                     call, slices = self._read_of(flow, part, by_blocks=way is read.by_blocks)
-                    fanout = Fanout(self._site, call, seconds / len(part.rows), bulk=True)
+                    fanout = self._reader.fanout(call, seconds / len(part.rows), bulk=True)
                     fetched = await fanout.read(slices)
-                batch.note(fetched, flow.grid, self._call, self._site.name)
+                batch.note(fetched, flow.grid, self._call, self._site_name)
                 await merger.add(fetched)
             if left := self._without_sums(part, fetched):
                 await reduce_all(left, read)
 
         await reduce_all(portion, read.by_blocks or read)
-        batch.frames += await self._site.compute(merger.frames, portion)
+        batch.frames += await self._threads.run(merger.frames, portion)
 
     def _without_sums(self, part: Portion, fetched: Fetched) -> Portion | None:
         """The fields that nodes handed back, to be read cell by cell."""
@@ -136,7 +148,7 @@ class Reducer:
             return None
         left = np.isin(part.rows, rows_of(spans))
         self._unsummed += int(left.sum()) * (part.columns[1] - part.columns[0])
-        check_work(self._unsummed, self._site)
+        check_work(self._unsummed, self._settings)
         return part._replace(inputs=part.inputs[left], rows=part.rows[left])
 
     def _read_of(self, flow: _Flow, part: Portion, *, by_blocks: bool) -> tuple[Read, Ints]:
@@ -167,8 +179,9 @@ def _smaller(portion: Portion, a_value: float, most: float, *, by_cells: bool) -
 class _Merger:
     """Takes the nodes' replies for one portion, on one thread at a time."""
 
-    def __init__(self, site: Site, program: Program) -> None:
-        self._site, self._program, self._cascade = site, program, Cascade(program)
+    def __init__(self, threads: Threads, program: Program) -> None:
+        self._threads = threads
+        self._program, self._cascade = program, Cascade(program)
         self._merging = asyncio.Lock()
 
     async def add(self, fetched: Fetched) -> None:
@@ -177,7 +190,7 @@ class _Merger:
                 for partial in wire.decode(_decode_heads(reply.value.tiles[0].spans), reply.body):
                     self._cascade.add(partial)
             if self._cascade.unsettled > MOST_UNSETTLED:
-                await self._site.compute(self._cascade.settle)
+                await self._threads.run(self._cascade.settle)
 
     def frames(self, portion: Portion) -> list[Buffer]:
         heads, body = wire.encode(self._cascade.drain())

@@ -11,10 +11,11 @@ from dataclasses import dataclass, field
 import numpy as np
 import xxhash
 
+from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.gateway.site import Site
-from cubelake.gateway.stripes import SLOW
+from cubelake.gateway.locator import SLOW
 from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import COUNT, POSITION, SLOT_POSITIONS, VOLUME
 from cubelake.sealed.head import WHOLE_GRID
@@ -34,7 +35,8 @@ class Bundle:
 
 
 def route(
-    site: Site,
+    view: View,
+    nodes: Nodes,
     slices: Ints,
     cost: float,
     tried: frozenset[NodeLink],
@@ -48,12 +50,12 @@ def route(
     """
     portion = PORTION / min(pace, 1.0)
     numbers, which = np.unique(slices[:, VOLUME], return_inverse=True)
-    if site.view.stripes_of:
-        slices = into_stripes(site, slices, numbers.tolist(), which)
+    if view.stripes_of:
+        slices = into_stripes(view, slices, numbers.tolist(), which)
         numbers, which = np.unique(slices[:, VOLUME], return_inverse=True)
     costs = np.bincount(which, slices[:, COUNT]) * cost
     held = _bundles(
-        site, numbers.tolist(), costs.tolist(), tried, portion, _place_of(cells, grid_cells)
+        view, nodes, numbers.tolist(), costs.tolist(), tried, portion, _place_of(cells, grid_cells)
     )
     shares = _cover(held, xxhash.xxh32_intdigest(cells), portion)
     if len(shares) == 1:
@@ -67,10 +69,10 @@ def route(
 
 
 def into_stripes(
-    site: Site, slices: Ints, numbers: list[int], which: Ints, *, despite_copies: bool = False
+    view: View, slices: Ints, numbers: list[int], which: Ints, *, despite_copies: bool = False
 ) -> Ints:
     """The same fields, at their addresses in stripes. Piece i is of volume `numbers[which[i]]`."""
-    volumes, moves = site.view.volumes, list[int]()
+    volumes, moves = view.volumes, list[int]()
     for number in numbers:
         volume = volumes.get(number)
         if volume and volume.sealed_in and (despite_copies or not volume.disks):
@@ -93,7 +95,8 @@ def _place_of(cells: bytes, grid_cells: int) -> int | None:
 
 
 def _bundles(
-    site: Site,
+    view: View,
+    nodes: Nodes,
     numbers: list[int],
     costs: list[float],
     tried: frozenset[NodeLink],
@@ -101,7 +104,7 @@ def _bundles(
     on_grid: int | None,
 ) -> dict[NodeLink, list[Bundle]]:
     """Those that each node could serve."""
-    volumes = site.view.volumes
+    volumes = view.volumes
     filling: dict[tuple[tuple[str, ...], int | None], Bundle] = {}
     held: defaultdict[NodeLink, list[Bundle]] = defaultdict(list)
     for place, (number, cost) in enumerate(zip(numbers, costs, strict=True)):
@@ -111,7 +114,7 @@ def _bundles(
         bundle = filling.get((holders, shard))
         if bundle is None or bundle.cost + cost > portion:
             bundle = filling[holders, shard] = Bundle()
-            for node in _usable(site, number, holders, shard, tried):
+            for node in _usable(nodes, number, holders, shard, tried):
                 held[node].append(bundle)
         bundle.cost += cost
         bundle.places.append(place)
@@ -119,15 +122,19 @@ def _bundles(
 
 
 def _usable(
-    site: Site, number: int, holders: tuple[str, ...], shard: int | None, tried: frozenset[NodeLink]
+    nodes: Nodes,
+    number: int,
+    holders: tuple[str, ...],
+    shard: int | None,
+    tried: frozenset[NodeLink],
 ) -> list[NodeLink]:
     """The shard's own node if it is well. Any other has to rebuild its bytes."""
-    owner = None if shard is None else site.nodes.by_disk.get(holders[shard])
+    owner = None if shard is None else nodes.by_disk.get(holders[shard])
     if owner and owner.up and owner not in tried and owner.slowness() <= SLOW:
         return [owner]
-    usable = [node for node in site.nodes.holding(holders) if node.up and node not in tried]
+    usable = [node for node in nodes.holding(holders) if node.up and node not in tried]
     if not usable:
-        raise Unavailable(f"no node of {site.name} can serve volume {number}")
+        raise Unavailable(f"no node of {nodes.site} can serve volume {number}")
     return usable
 
 

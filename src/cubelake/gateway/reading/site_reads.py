@@ -9,10 +9,13 @@ import contextlib
 from dataclasses import dataclass, field
 
 from cubelake.catalog.eras import Mark
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
+from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
+from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.batches import Batch, Batcher, Batches, RowRange
 from cubelake.gateway.reading.calls import (
     Digests,
@@ -23,12 +26,11 @@ from cubelake.gateway.reading.calls import (
     ReduceBatch,
     ShortBatch,
 )
-from cubelake.gateway.reading.fanout import Fanout, read_digests
 from cubelake.gateway.reading.history import history_of
 from cubelake.gateway.reading.plan import Plan
 from cubelake.gateway.reading.plans import Plans
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.gateway.reading.reducing import Reducer, reducing_turns
-from cubelake.gateway.site import Site
 from cubelake.host.process import request_id
 from cubelake.kernel import compact_tile
 from cubelake.model.arrays import Buffer
@@ -36,6 +38,7 @@ from cubelake.model.moments import Moments
 from cubelake.model.slices import cut
 from cubelake.protocol.answer import Cells, Messages, Values, frame_head
 from cubelake.transport import Reply
+from cubelake.transport.server import Handlers
 
 HOLD_WAIT = 15.0
 BATCH_TURNS = 4  # More only make points wait behind basins
@@ -52,15 +55,24 @@ class Snapshot:
 
 
 class SiteReads:
-    def __init__(self, site: Site) -> None:
-        self._site = site
+    def __init__(
+        self,
+        site_name: str,
+        section: SiteConfig,
+        catalog: Replica,
+        reader: FieldReader,
+        settings: Settings,
+        threads: Threads,
+    ) -> None:
+        self._site_name, self._catalog, self._reader = site_name, catalog, reader
+        self._settings, self._threads = settings, threads
         self._held: dict[str, Snapshot] = {}
-        self._plans = Plans(site.name, site.settings.most_fields)
-        self._batcher = Batcher(site)
+        self._plans = Plans(site_name, settings.most_fields)
+        self._batcher = Batcher(site_name, catalog, reader, settings, threads)
         self._opened = asyncio.Event()
         self._batch_turns = FairQueue(BATCH_TURNS)
-        self._reducing_turns = reducing_turns(site)
-        site.handlers |= {
+        self._reducing_turns = reducing_turns(section)
+        self.handlers: Handlers = {
             OpenResult: self._open,
             HoldResult: self._hold,
             ReadBatch: self._read_batch,
@@ -70,10 +82,9 @@ class SiteReads:
 
     async def _open(self, call: OpenResult, body: memoryview) -> Reply[Opened]:
         request_id.set(call.request_id)
-        site = self._site
         with contextlib.ExitStack() as pin:
-            pin.enter_context(site.catalog.pinned())
-            view = await self._view((call.request.as_of or {}).get(site.name))
+            pin.enter_context(self._catalog.pinned())
+            view = await self._view((call.request.as_of or {}).get(self._site_name))
             view = view.narrowed(call.projects, view.as_of)
             mark = view.mark()
             plan = await self._plans.plan(view, call.request)
@@ -87,7 +98,16 @@ class SiteReads:
             if call.request.reduce and batches.reads:
                 # What to read is known only once the entry gateway has judged all results.
                 snapshot.reducer, count = (
-                    Reducer(site, plan, call, batches, self._reducing_turns),
+                    Reducer(
+                        self._site_name,
+                        self._reader,
+                        self._settings,
+                        self._threads,
+                        plan,
+                        call,
+                        batches,
+                        self._reducing_turns,
+                    ),
                     1,
                 )
             if call.want == "cost" or not count:
@@ -106,12 +126,12 @@ class SiteReads:
         return Reply(Opened(plan.site_result, cost, count, 0, batches.gaps, history))
 
     async def _view(self, as_of: str | None) -> View:
-        view = await self._site.catalog.current()
+        view = await self._catalog.current()
         if as_of is None:
             return view
         if not (view.format >= 2 and view.has_passed(mark := Mark.parse(as_of))):
             raise Conflict(
-                f"{self._site.name} has no such snapshot: it is of another lake, or the site was"
+                f"{self._site_name} has no such snapshot: it is of another lake, or the site was"
                 " restored from an older copy since"
             )
         return view.narrowed(as_of=mark.entry)
@@ -121,7 +141,7 @@ class SiteReads:
         if snapshot and snapshot.lapse:
             snapshot.lapse.cancel()
             try:
-                await asyncio.sleep(self._site.settings.request_deadline)
+                await asyncio.sleep(self._settings.request_deadline)
             finally:
                 self._drop(call.ticket)
 
@@ -156,15 +176,15 @@ class SiteReads:
 
     async def _read_rows(self, snapshot: Snapshot, part: RowRange, batch: Batch) -> None:
         read = snapshot.batches.reads[part.grid]
-        fanout = Fanout(
-            self._site, read.call, read.seconds, bulk=len(snapshot.batches.row_ranges) > 1
+        fanout = self._reader.fanout(
+            read.call, read.seconds, bulk=len(snapshot.batches.row_ranges) > 1
         )
         fetched = await fanout.read(cut(snapshot.plan.slices[part.grid], part.start, part.stop))
-        batch.note(fetched, part.grid, snapshot.call, self._site.name)
+        batch.note(fetched, part.grid, snapshot.call, self._site_name)
         for reply in fetched.replies:
             at = 0
             for tile in reply.value.tiles:
-                place = (self._site.name, part.grid, tile.spans)
+                place = (self._site_name, part.grid, tile.spans)
                 frame = Messages(*place, tile.lengths) if tile.lengths else Values(*place)
                 body: Buffer = reply.body[at : at + tile.length]
                 if not tile.lengths:
@@ -173,10 +193,10 @@ class SiteReads:
                 at += tile.length
 
     async def _digests(self, call: Digests, body: memoryview) -> list[bytes | None]:
-        with self._site.catalog.pinned():
+        with self._catalog.pinned():
             view = await self._view(call.as_of)
             number = view.numbers[call.variable.identity]
             found = [view.locate(number, moment) for moment in Moments.unpack(call.moments).pairs()]
             addresses = [saved.address if saved else None for saved in found]
-            digests = iter(await read_digests(self._site, [a for a in addresses if a]))
+            digests = iter(await self._reader.digests([a for a in addresses if a]))
         return [next(digests) if address else b"" for address in addresses]

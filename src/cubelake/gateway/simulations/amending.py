@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Commit, FieldSelection, Lengthen, Publish, Withdraw
 from cubelake.catalog.state.stream import ranges_of
 from cubelake.errors import (
@@ -14,22 +15,23 @@ from cubelake.errors import (
     NotFound,
     Unavailable,
 )
-from cubelake.gateway.other_sites.routes import ask_site
+from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.simulations.calls import Amend, StepCounts, StepQuery
 from cubelake.gateway.simulations.selecting import count, is_foreign, is_whole, select
-from cubelake.gateway.site import Site
+from cubelake.membership.nodes import Nodes
 from cubelake.protocol.api import Extended, Published, Withdrawn
 from cubelake.query.parse.spelling import canonical_key, shorten
 from cubelake.query.window import time_text
+from cubelake.transport.server import Handlers
 
 LONGEST_REASON = 500
 Permit = Callable[[str], None]  # raises unless the caller may change that site
 
 
 class Amender:
-    def __init__(self, site: Site) -> None:
-        self._site = site
-        site.handlers[Amend] = self._amend
+    def __init__(self, catalog: Replica, nodes: Nodes, routes: Routes) -> None:
+        self._catalog, self._nodes, self._routes = catalog, nodes, routes
+        self.handlers: Handlers = {Amend: self._amend}
 
     async def extend(
         self, steps: StepQuery, expires: float, permit: Permit, site: str | None
@@ -87,7 +89,7 @@ class Amender:
     async def publish(self, steps: StepQuery) -> Published:
         """A writer of the project may do so from any site. Doing it twice is safe."""
         found, silent = await self._look(steps, None)
-        if silent := [name for name in silent if not self._site.gateways.runs_format_1(name)]:
+        if silent := [name for name in silent if not self._routes.runs_format_1(name)]:
             raise Unavailable(f"nothing was published, since {', '.join(silent)} cannot be asked")
         if not found:
             raise NotFound(f"the lake has no {_described(steps)}")
@@ -104,7 +106,7 @@ class Amender:
     ) -> tuple[dict[str, StepCounts], list[str]]:
         """What the sites that hold any of it have, and which did not answer."""
         asked = [only] if only else (steps.request and steps.request.sites)
-        names = [*map(self._site.check_site, asked or self._site.config.sites)]
+        names = [*map(self._routes.check_site, asked or self._routes.sites)]
         found, silent = await self._ask(names, Amend(steps))
         if any(one.foreign for one in found.values()):
             raise Forbidden("only the writers of its project may change a simulation")
@@ -113,7 +115,7 @@ class Amender:
     async def _ask(self, names: list[str], call: Amend) -> tuple[dict[str, StepCounts], list[str]]:
         async def ask(name: str) -> StepCounts | None:
             try:
-                return await ask_site(self._site, name, call, expected=2.0)
+                return await self._routes.ask(name, call, expected=2.0)
             except Unavailable:
                 return None
 
@@ -121,7 +123,7 @@ class Amender:
         return {n: a for n, a in answers.items() if a}, [n for n, a in answers.items() if not a]
 
     async def _amend(self, call: Amend, body: memoryview) -> StepCounts:
-        catalog = self._site.catalog
+        catalog = self._catalog
         if call.withdrawal_reason:
             await catalog.require_format(2, "withdrawing")
         view = (await catalog.sync()).narrowed(call.steps.projects)
@@ -145,7 +147,7 @@ class Amender:
             ]
             if selections:
                 await catalog.propose(
-                    Withdraw(selections, call.withdrawal_reason, self._site.nodes.now())
+                    Withdraw(selections, call.withdrawal_reason, self._nodes.now())
                 )
         found = count(catalog.view, chosen)
         found.whole = is_whole(catalog.view, chosen)

@@ -9,13 +9,15 @@ from typing import TypeVar
 
 import numpy as np
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteWriter, Record, Restart
 from cubelake.catalog.simulations.hiding import end_of
 from cubelake.catalog.simulations.numbering import latest_step
 from cubelake.catalog.view import View
+from cubelake.config import Settings
 from cubelake.errors import Unavailable
-from cubelake.gateway.other_sites.routes import ask_site
-from cubelake.gateway.reading.fanout import read_digests
+from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.gateway.simulations.calls import (
     Compare,
     Compared,
@@ -29,10 +31,11 @@ from cubelake.gateway.simulations.calls import (
     Surveyed,
     Tell,
 )
-from cubelake.gateway.site import Site
+from cubelake.membership.gateways import Gateways
 from cubelake.model.moments import Moment, Moments
 from cubelake.runtime import runtime
 from cubelake.transport import Call
+from cubelake.transport.server import Handlers
 
 R = TypeVar("R")
 Key = tuple[int, Moment]  # a variable's number here, and a moment
@@ -66,11 +69,19 @@ def restarts_of(view: View, runs: Iterable[Run]) -> list[Restart]:
 
 
 class Comparer:
-    def __init__(self, site: Site) -> None:
-        self._site = site
+    def __init__(
+        self,
+        catalog: Replica,
+        gateways: Gateways,
+        routes: Routes,
+        reader: FieldReader,
+        settings: Settings,
+    ) -> None:
+        self._catalog, self._gateways, self._routes = catalog, gateways, routes
+        self._reader, self._settings = reader, settings
         # By site and name: until when it need not be asked again, and its links' outages so far.
         self._absences: dict[tuple[str, str], tuple[float, int]] = {}
-        site.handlers |= {
+        self.handlers: Handlers = {
             Survey: self._survey,
             Compare: self._compare,
             FindOwners: self._find_owners,
@@ -80,16 +91,17 @@ class Comparer:
 
     @property
     def others(self) -> list[str]:
-        site = self._site
         return [
-            name for name in site.config.sites if name != site.name and site.catalog.format >= 2
+            name
+            for name in self._routes.sites
+            if name != self._routes.here and self._catalog.format >= 2
         ]
 
     async def look_elsewhere(self, keys: dict[Run, list[Key]], *, ahead: bool) -> Elsewhere:
         """`ahead`: at later steps too, as a restart must. A site that cannot be asked is silent."""
         found = Elsewhere()
         if keys and self.others:
-            await self._site.catalog.current()
+            await self._catalog.current()
             await asyncio.gather(*[self._look_at(name, keys, ahead, found) for name in self.others])
         return found
 
@@ -107,16 +119,15 @@ class Comparer:
 
     async def survey(self, name: str, spans: list[Span]) -> list[Held]:
         """Both sites first learn of each other's restarts of these simulations."""
-        site = self._site
-        own = restarts_of(site.view, {span.run for span in spans})
-        surveyed = await self.ask(name, Survey(site.name, spans, own))
+        own = restarts_of(self._catalog.view, {span.run for span in spans})
+        surveyed = await self.ask(name, Survey(self._routes.here, spans, own))
         await self.adopt(surveyed.restarts)
         return surveyed.held
 
     async def compare(self, name: str, span: Span, numbers: list[int], keys: list[Key]) -> Compared:
         places = {number: place for place, number in enumerate(numbers)}
         which = np.array([places[number] for number, _ in keys], "<i8").tobytes()
-        variables = [self._site.view.variable(number) for number in numbers]
+        variables = [self._catalog.view.variable(number) for number in numbers]
         moments = Moments.of(moment for _, moment in keys).pack()
         return await self.ask(name, Compare(span, variables, which, moments), len(keys) / 1e4)
 
@@ -128,22 +139,21 @@ class Comparer:
                 raise outcome
 
     async def adopt(self, restarts: Sequence[Restart]) -> None:
-        await self._propose([one for one in restarts if not self._site.view.knows_of(one)])
+        await self._propose([one for one in restarts if not self._catalog.view.knows_of(one)])
 
     async def ask(self, name: str, call: Call[R], work: float = 0.0) -> R:
         """`work`: the seconds that it may take, beyond those of any call."""
-        site = self._site
-        if site.gateways.runs_format_1(name):
+        if self._routes.runs_format_1(name):
             raise Unavailable(f"{name} runs an older release")
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(site.settings.site_deadline + work):
-                return await ask_site(site, name, call, expected=0.1 + work)
+            async with asyncio.timeout(self._settings.site_deadline + work):
+                return await self._routes.ask(name, call, expected=0.1 + work)
         raise Unavailable(f"{name} did not answer in time")
 
     async def _look_at(
         self, name: str, keys: dict[Run, list[Key]], ahead: bool, found: Elsewhere
     ) -> None:
-        outages = sum(link.outages for link in self._site.gateways.by_site[name])
+        outages = sum(link.outages for link in self._gateways.by_site[name])
         moments = {run: [moment for _, moment in own] for run, own in keys.items()}
         spans = [Span(run, min(own), max(own)) for run, own in moments.items()]
         spans = [span for span in spans if ahead or not self._lacks(name, span.run.name, outages)]
@@ -174,15 +184,17 @@ class Comparer:
     def _lacks(self, name: str, simulation: str, outages: int) -> bool:
         """A site that begins to write it says so first, unless the link is down then."""
         until, outages_then = self._absences.get((name, simulation), (0.0, 0))
-        unchanged = outages == outages_then and not self._site.view.is_written_at(simulation, name)
+        unchanged = outages == outages_then and not self._catalog.view.is_written_at(
+            simulation, name
+        )
         return unchanged and runtime().monotonic() < until
 
     async def _propose(self, records: Sequence[Record]) -> None:
-        await asyncio.gather(*map(self._site.catalog.propose, records))
+        await asyncio.gather(*map(self._catalog.propose, records))
 
     async def _current(self) -> View:
-        view = await self._site.catalog.current()
-        await self._site.catalog.require_format(2, "comparing with other sites")
+        view = await self._catalog.current()
+        await self._catalog.require_format(2, "comparing with other sites")
         return view
 
     async def _find_owners(self, call: FindOwners, body: memoryview) -> dict[str, Holder]:
@@ -199,7 +211,7 @@ class Comparer:
         unheard = [name for name in names if not view.is_written_at(name, call.caller)]
         await self._propose([NoteWriter(name, call.caller) for name in unheard])
         await self.adopt(call.restarts)
-        view, held = self._site.view, []
+        view, held = self._catalog.view, []
         for run, first, last in call.spans:
             if view.project_by_keys(run.name) != run.project:
                 held.append(Held(False, False, None))
@@ -211,7 +223,7 @@ class Comparer:
         return Surveyed(held, restarts_of(view, {span.run for span in call.spans}))
 
     async def _compare(self, call: Compare, body: memoryview) -> Compared:
-        with self._site.catalog.pinned():
+        with self._catalog.pinned():
             view = await self._current()
             if view.project_by_keys(call.span.run.name) != call.span.run.project:
                 return Compared({}, [None] * len(call.variables))
@@ -228,18 +240,18 @@ class Comparer:
                 and (number := numbers[at]) is not None
                 and (saved := view.locate(number, moment))
             }
-            digests = await read_digests(self._site, list(addresses.values()))
+            digests = await self._reader.digests(list(addresses.values()))
         sound = {place: digest for place, digest in zip(addresses, digests, strict=True) if digest}
         return Compared(sound, latest)
 
     async def _take_news(self, call: Tell, body: memoryview) -> None:
         await self._current()
         await self.adopt(call.restarts)
-        await self._propose([one for one in call.rivals if not self._site.view.has_noted(one)])
+        await self._propose([one for one in call.rivals if not self._catalog.view.has_noted(one)])
 
     async def _list_restarts(
         self, call: ListRestarts, body: memoryview
     ) -> tuple[int, list[Restart]]:
-        view = self._site.view
+        view = self._catalog.view
         start = call.heard if call.generation == view.generation else 0
         return view.generation, [one.restart for one in view.restarts[start:]]

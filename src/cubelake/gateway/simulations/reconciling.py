@@ -7,14 +7,15 @@ from collections.abc import Collection, Iterator
 
 import numpy as np
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteRivals
 from cubelake.catalog.state.stream import Stream
 from cubelake.errors import Unavailable
-from cubelake.gateway.other_sites.routes import ask_site
-from cubelake.gateway.reading.fanout import read_digests
+from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.gateway.simulations.calls import ListRestarts, Run, Span, Tell
 from cubelake.gateway.simulations.comparing import Comparer, Key
-from cubelake.gateway.site import Site
+from cubelake.membership.gateways import Gateways
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments
 
@@ -27,8 +28,17 @@ REST = 0.05  # seconds between calls, since a simulation may be mirrored whole
 class Reconciler:
     """Each site compares its own new steps with the others, so the later rival finds both."""
 
-    def __init__(self, site: Site, comparer: Comparer) -> None:
-        self._site, self._comparer = site, comparer
+    def __init__(
+        self,
+        catalog: Replica,
+        gateways: Gateways,
+        routes: Routes,
+        reader: FieldReader,
+        comparer: Comparer,
+    ) -> None:
+        self._catalog, self._gateways, self._routes = catalog, gateways, routes
+        self._reader = reader
+        self._comparer = comparer
         self._restarts_heard: dict[str, tuple[int, int]] = {}  # by site: a generation, and a count
         self._compared: dict[str, int] = {}  # by site: the entry here up to which steps have been
 
@@ -42,16 +52,16 @@ class Reconciler:
 
     async def recheck_rivals(self) -> None:
         """One of the two may have been withdrawn, been superseded or expired."""
-        for (default_name, name), packed in list(self._site.view.rivals.items()):
+        for (default_name, name), packed in list(self._catalog.view.rivals.items()):
             with contextlib.suppress(Unavailable):
                 if name in self._others():
                     await self._recheck(default_name, name, Moments.unpack(packed))
 
     def _run(self, default_name: str) -> Run:
-        return Run(default_name, None, self._site.view.project_by_keys(default_name) or "")
+        return Run(default_name, None, self._catalog.view.project_by_keys(default_name) or "")
 
     def _others(self) -> list[str]:
-        on_duty = self._site.catalog.ready and self._site.gateways.leads()
+        on_duty = self._catalog.ready and self._gateways.leads()
         return self._comparer.others if on_duty else []
 
     async def _hear_of_restarts(self, name: str) -> None:
@@ -62,7 +72,7 @@ class Reconciler:
             self._restarts_heard[name] = now, heard * (now == generation) + len(restarts)
 
     async def _compare_new_steps(self, name: str) -> None:
-        view, since = self._site.view, self._compared.get(name, -1)
+        view, since = self._catalog.view, self._compared.get(name, -1)
         reached, streams = view.index, view.streams_changed_since(since)
         for at in range(0, len(streams), SPANS_A_CALL):
             fresh = [
@@ -74,33 +84,33 @@ class Reconciler:
             held = await self._comparer.survey(name, [span for *_, span in fresh]) if fresh else []
             for (stream, steps, span), theirs in zip(fresh, held, strict=True):
                 found = theirs.in_span and await self._differing(name, span, stream, steps)
-                holders = self._site.name, name
-                if found and not await note_rivals(self._site, span.run.name, holders, found):
+                holders = self._routes.here, name
+                if found and not await note_rivals(self._routes, span.run.name, holders, found):
                     return
         self._compared[name] = reached
 
     async def _recheck(self, default_name: str, name: str, noted: Moments) -> None:
         moments = noted.pairs()
         span, still = Span(self._run(default_name), moments[0], moments[-1]), set[Moment]()
-        for stream in self._site.view.streams_by_default_name(default_name):
+        for stream in self._catalog.view.streams_by_default_name(default_name):
             steps = stream.steps_between(span.first, span.last)
             if len(steps := steps[np.isin(stream.moments(steps).sortable(), noted.sortable())]):
                 still |= await self._differing(name, span, stream, steps)
         if gone := [moment for moment in moments if moment not in still]:
             settled = NoteRivals(default_name, name, b"", Moments.of(gone).pack())
-            await self._site.catalog.propose(settled)
+            await self._catalog.propose(settled)
 
     async def _differing(self, name: str, span: Span, stream: Stream, steps: Ints) -> set[Moment]:
-        site, found = self._site, set[Moment]()
+        found = set[Moment]()
         numbers = stream.roster.variables.tolist()
         latest = (await self._comparer.compare(name, span, numbers, [])).latest
         shared = [number for number, last in zip(numbers, latest, strict=True) if last]
         for keys in _in_batches(shared, stream.moments(steps).pairs()):
             theirs = (await self._comparer.compare(name, span, shared, keys)).digests
-            with site.catalog.pinned():
-                view = await site.catalog.sync()
+            with self._catalog.pinned():
+                view = await self._catalog.sync()
                 own = {place: saved for place in theirs if (saved := view.locate(*keys[place]))}
-                digests = await read_digests(site, [saved.address for saved in own.values()])
+                digests = await self._reader.digests([saved.address for saved in own.values()])
             pairs = zip(own, digests, strict=True)
             found |= {
                 keys[place][1] for place, digest in pairs if digest not in (None, theirs[place])
@@ -110,7 +120,7 @@ class Reconciler:
 
 
 async def note_rivals(
-    site: Site, default_name: str, holders: tuple[str, str], moments: Collection[Moment]
+    routes: Routes, default_name: str, holders: tuple[str, str], moments: Collection[Moment]
 ) -> bool:
     """At both sites. Returns whether both could be told."""
     log.warning(
@@ -119,7 +129,7 @@ async def note_rivals(
     packed = Moments.of(sorted(moments)).pack()
     with contextlib.suppress(Unavailable):
         for name, other in holders, holders[::-1]:
-            await ask_site(site, name, Tell(rivals=[NoteRivals(default_name, other, packed)]), 1.0)
+            await routes.ask(name, Tell(rivals=[NoteRivals(default_name, other, packed)]), 1.0)
         return True
     return False
 

@@ -1,10 +1,11 @@
 """Has the catalog forget the streams that expired longest ago."""
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Forget
-from cubelake.gateway.site import Site
+from cubelake.membership.gateways import Gateways
 
 
-async def forget_spent_streams(site: Site) -> None:
-    on_duty = site.catalog.ready and site.catalog.format >= 2 and site.gateways.leads()
-    if on_duty and (names := site.view.due_to_be_forgotten()):
-        await site.catalog.propose(Forget(names))
+async def forget_spent_streams(catalog: Replica, gateways: Gateways) -> None:
+    on_duty = catalog.ready and catalog.format >= 2 and gateways.leads()
+    if on_duty and (names := catalog.view.due_to_be_forgotten()):
+        await catalog.propose(Forget(names))

@@ -7,20 +7,26 @@ breaks if two gateways do this at once, or if one wakes from a pause.
 import contextlib
 from typing import NamedTuple
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Close, Drain
 from cubelake.catalog.state.tables import Writer
 from cubelake.catalog.view import View
+from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable
-from cubelake.gateway.site import Site
+from cubelake.gateway.locator import Locator
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.gateway.upkeep import decisions
+from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.repair import Repairer
 from cubelake.gateway.upkeep.sealing import balance
 from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.strays import Strays
-from cubelake.host.process import Pacer
+from cubelake.host.process import Background, Pacer
 from cubelake.layout import SiteHealth
+from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
 from cubelake.protocol.status import Losses, SealProgress
 from cubelake.runtime import runtime
 
@@ -42,17 +48,55 @@ class DiskStanding(NamedTuple):
 
 
 class Janitor:
-    def __init__(self, site: Site) -> None:
-        self._site = site
-        self.strays = Strays(site, lambda number: self.repairer.worklist.add([number], urgent=True))
+    def __init__(
+        self,
+        section: SiteConfig,
+        catalog: Replica,
+        nodes: Nodes,
+        gateways: Gateways,
+        locator: Locator,
+        reader: FieldReader,
+        requests: RunningRequests,
+        settings: Settings,
+        background: Background,
+    ) -> None:
+        self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
+        self._locator, self._settings, self._background = locator, settings, background
+        self.strays = Strays(
+            catalog,
+            nodes,
+            locator,
+            requests,
+            background,
+            lambda number: self.repairer.worklist.add([number], urgent=True),
+        )
         self.sealer = Sealer(
-            site,
+            catalog,
+            nodes,
+            gateways,
+            locator,
+            requests,
+            settings,
+            background,
             self.strays,
             lambda number: self.reclaimer.add(number),
             lambda numbers: self.repairer.worklist.add(numbers),
         )
-        self.reclaimer: Reclaimer = Reclaimer(site, self.strays, self.sealer)
-        self.repairer: Repairer = Repairer(site, self.reclaimer, self.strays, self.sealer.review)
+        self.reclaimer: Reclaimer = Reclaimer(
+            catalog, nodes, locator, requests, background, self.strays, self.sealer
+        )
+        self.repairer: Repairer = Repairer(
+            section,
+            catalog,
+            nodes,
+            gateways,
+            locator,
+            reader,
+            background,
+            self.reclaimer,
+            self.strays,
+            self.sealer.review,
+        )
         self._view: View | None = None
         self._standings: dict[str, DiskStanding] = {}
         self._unasked: set[str] = set()  # disks whose nodes have not said what they need
@@ -69,7 +113,6 @@ class Janitor:
         self._next_checkpoint = 0.0
 
     async def look_around(self) -> None:
-        site = self._site
         if not self._on_duty:
             self._view = None
             self._unchecked.clear()
@@ -81,30 +124,30 @@ class Janitor:
             self.reclaimer.worklist.clear()
             self.strays.worklist.clear()
             return
-        view = site.view if site.catalog.fresh_index else await site.catalog.sync()
+        view = self._catalog.view if self._catalog.fresh_index else await self._catalog.sync()
         if view is not self._view:
             self._take_over(view)
         await self._watch_nodes(view)
         await self._watch_volumes(view)
-        if site.siblings_agree():
+        if self._gateways.siblings_agree():
             await self._forget_removed(view)
         await self._close_orphans(view)
         self.sealer.look()
-        if (now := site.nodes.passed_by_most()) is not None:
-            for record in decisions.expiry(view, now, site.settings.abandon_after):
-                await site.catalog.propose(record)
+        if (now := self._nodes.passed_by_most()) is not None:
+            for record in decisions.expiry(view, now, self._settings.abandon_after):
+                await self._catalog.propose(record)
 
     def hurry_sealing(self, before: int) -> SealProgress | None:
-        if not (self._on_duty and self._view is self._site.view):
+        if not (self._on_duty and self._view is self._catalog.view):
             return None
         progress = self.sealer.hurry(before)
-        progress.waiting += len(self._unasked & self._site.nodes.answering(self._unasked).keys())
+        progress.waiting += len(self._unasked & self._nodes.answering(self._unasked).keys())
         progress.waiting += len(self._asking)  # Their disks may have copies that are replaced.
         return progress
 
     async def rebalance(self) -> None:
         """Only while nothing needs repair, and the last round's shards have left their disks."""
-        site, repairer = self._site, self.repairer
+        repairer = self.repairer
         is_idle = not (
             repairer.stripes.moves or len(repairer.worklist) or len(self.strays.worklist)
         )
@@ -112,18 +155,23 @@ class Janitor:
             repairer.stripes.takers.forget()
         was_idle, self._was_idle = self._was_idle, is_idle  # Heartbeats have brought the new sizes.
         is_due = was_idle and runtime().monotonic() >= self._next_rebalance
-        if is_idle and is_due and self._view is site.view and site.siblings_agree():
-            self._next_rebalance = runtime().monotonic() + site.settings.scrub_pause
-            for number, giver, taker in balance.moves(site.view, site.nodes.health()):
+        if (
+            is_idle
+            and is_due
+            and self._view is self._catalog.view
+            and self._gateways.siblings_agree()
+        ):
+            self._next_rebalance = runtime().monotonic() + self._settings.scrub_pause
+            for number, giver, taker in balance.moves(self._catalog.view, self._nodes.health()):
                 repairer.stripes.moves[number], self._was_idle = (giver, taker), False
                 self._next_rebalance = 0.0
             repairer.worklist.add(list(repairer.stripes.moves))
 
     async def checkpoint(self) -> None:
         """When the log has grown as large as the state, or a node may have lost its copy."""
-        catalog = self._site.catalog
+        catalog = self._catalog
         routine = runtime().monotonic() > self._next_checkpoint and (
-            self._site.nodes.blank()  # It missed the last checkpoint's notice.
+            self._nodes.blank()  # It missed the last checkpoint's notice.
             or catalog.view.index - catalog.checkpointed > CHECKPOINT_ENTRIES
             or catalog.replay_seconds > CHECKPOINT_REPLAY
             or catalog.logged_bytes > max(CHECKPOINT_BYTES, self._checkpoint_bytes)
@@ -140,7 +188,7 @@ class Janitor:
 
     @property
     def losses(self) -> Losses:
-        return self.repairer.losses.summary(self._site.view)
+        return self.repairer.losses.summary(self._catalog.view)
 
     @property
     def repairs_sweeping(self) -> int:
@@ -151,8 +199,8 @@ class Janitor:
         """Nodes whose repairs cannot be in the queue: out of reach, or changed since the look."""
         if not self._on_duty:
             return []
-        seen = self._standings if self._view is self._site.view else {}
-        nodes, health = self._site.nodes, self._site.nodes.health()
+        seen = self._standings if self._view is self._catalog.view else {}
+        nodes, health = self._nodes, self._nodes.health()
         watched = {
             node.name
             for disk, node in nodes.answering(nodes.by_disk).items()
@@ -162,7 +210,7 @@ class Janitor:
 
     @property
     def _on_duty(self) -> bool:
-        return self._site.catalog.ready and self._site.gateways.leads()
+        return self._catalog.ready and self._gateways.leads()
 
     @property
     def _owes_checkpoint(self) -> bool:
@@ -171,7 +219,7 @@ class Janitor:
 
     async def take_stock(self) -> None:
         """A deletion can be lost, or undone by a late copy, with no change that is noticed."""
-        nodes = self._site.nodes
+        nodes = self._nodes
         for disk, node in nodes.answering(nodes.by_disk if self._view else ()).items():
             with contextlib.suppress(Unavailable):
                 await self.reclaimer.take_stock(disk, node)
@@ -181,11 +229,11 @@ class Janitor:
         self._view, self._standings = view, {}
         self._unseen_volume, self._unseen_entry = view.next_volume, view.index + 1
         self._open = set(view.open_volumes)
-        self._site.background.spawn(self._find_expired(view))
+        self._background.spawn(self._find_expired(view))
         self.sealer.take_over()
         self.reclaimer.worklist.add(view.empty_stripes())
         for holders, some in view.by_holders.items():
-            if holders != self._site.nodes.copies:
+            if holders != self._nodes.copies:
                 self.repairer.worklist.add(some, urgent=True)
 
     async def _find_expired(self, view: View) -> None:
@@ -196,13 +244,13 @@ class Janitor:
             await pacer.rest()
 
     def _standing(self, disk: str, health: SiteHealth) -> DiskStanding:
-        node, session = self._site.nodes.by_disk.get(disk), None
+        node, session = self._nodes.by_disk.get(disk), None
         if node and node.up and node.vitals:
             session = node.vitals.incarnation, node.outages, node.vitals.held > 0
         return DiskStanding(session, not health.is_staying(disk), health.is_gone(disk))
 
     async def _watch_nodes(self, view: View) -> None:
-        site, nodes, repairs, pacer = self._site, self._site.nodes, self.repairer.worklist, Pacer()
+        nodes, repairs, pacer = self._nodes, self.repairer.worklist, Pacer()
         if view.lake != self._lake:  # A starting gateway finds it in the checkpoint.
             self._lake = view.lake
             self._replica_changes += 1
@@ -227,12 +275,14 @@ class Janitor:
                 self._unasked.add(disk)
             await pacer.rest()
         if has_left:
-            repairs.order_by(lambda number: decisions.safety(number, site.layout_of(number), up))
+            repairs.order_by(
+                lambda number: decisions.safety(number, self._locator.layout_of(number), up)
+            )
         for disk, node in nodes.answering(nodes.by_disk).items():
             if disk in self._unasked and disk not in self._asking:
                 self._unasked.remove(disk)
                 self._asking.add(disk)
-                self._site.background.spawn(self._ask_what_is_due(disk, node))
+                self._background.spawn(self._ask_what_is_due(disk, node))
             damaged = node.vitals.damaged if node.vitals else []
             repairs.add([number for number in damaged if number not in repairs], urgent=True)
 
@@ -245,7 +295,7 @@ class Janitor:
         else:
             self.repairer.worklist.add(absent, urgent=True)
             self.repairer.worklist.add(unsettled)  # the newest first, which an old disk would lack
-            volumes = self._site.view.volumes
+            volumes = self._catalog.view.volumes
             never_written = [n for n in absent if n in volumes and not volumes[n].fields]
             self.reclaimer.worklist.add([*never_written, *unsettled])
         finally:
@@ -267,7 +317,7 @@ class Janitor:
         for number in sorted(closed.union(shrunk)):
             self.reclaimer.add(number)
             await pacer.rest()
-        health = self._site.nodes.health()
+        health = self._nodes.health()
         self._check_closed(health)
         self._look_for_room(health)
 
@@ -275,7 +325,7 @@ class Janitor:
         """Once for each volume, so that its nodes can tell a later janitor that it is whole."""
         # Repair would replace a disk that has only just failed the write that closed the volume.
         shunned = {disk.name for disk in health.up() if not disk.writable}
-        layouts = {number: self._site.layout_of(number) for number in sorted(self._unchecked)}
+        layouts = {number: self._locator.layout_of(number) for number in sorted(self._unchecked)}
         due = [n for n, layout in layouts.items() if not layout or shunned.isdisjoint(layout.disks)]
         self._unchecked.difference_update(due)
         self.repairer.worklist.sweep(due)
@@ -286,7 +336,7 @@ class Janitor:
         spare = {disk.name for disk in health.up() if disk.free and not disk.draining}
         for _ in range(min(len(short), SHORT_A_LOOK)):
             number, _ = short.popitem(last=False)
-            layout = self._site.layout_of(number)
+            layout = self._locator.layout_of(number)
             if layout and decisions.is_short(layout, health):
                 short[number] = None
                 if spare.difference(layout.disks) and number not in repairs:
@@ -294,18 +344,18 @@ class Janitor:
 
     async def _forget_removed(self, view: View) -> None:
         """A drained node that has left the config frees its name for a new one."""
-        for name in sorted(view.draining - self._site.nodes.all.keys()):
-            await self._site.catalog.propose(Drain(name, False))
+        for name in sorted(view.draining - self._nodes.all.keys()):
+            await self._catalog.propose(Drain(name, False))
 
     async def _close_orphans(self, view: View) -> None:
         """Volumes whose writer is gone. Closing them frees its half steps."""
-        site, now = self._site, runtime().monotonic()
-        writers = {(site.gateway, site.incarnation)} | {
+        now = runtime().monotonic()
+        writers = {(self._gateways.name, self._gateways.incarnation)} | {
             (link.name, link.presence.incarnation)
-            for link in site.gateways.siblings
-            if link.presence and link.silent_for() < site.settings.repair_after
+            for link in self._gateways.siblings
+            if link.presence and link.silent_for() < self._settings.repair_after
         }
         self._orphans = {w: self._orphans.get(w, now) for w in view.opened_by if w not in writers}
         gone = [writer for writer, since in self._orphans.items() if now - since > ORPHAN_WAIT]
         if due := [number for writer in gone for number in view.opened_by[writer]]:
-            await site.catalog.propose(Close(due))
+            await self._catalog.propose(Close(due))

@@ -2,18 +2,25 @@
 
 import asyncio
 
-from cubelake.gateway.site import Site
+from cubelake.catalog.log.replica import Replica
+from cubelake.config import Settings
+from cubelake.membership.gateways import Gateways
 
 
-async def await_readers(site: Site, index: int) -> None:
-    """Until every request that could have planned on a state before `index` is over."""
-    while True:
-        horizons = [
-            link.horizon
-            for link in site.gateways.siblings
-            if link.up or not (link.refused or link.silent_for() > site.settings.request_deadline)
-        ]
-        own = site.catalog.oldest_pin()
-        if min(horizons, default=index) >= index and (own is None or own >= index):
-            return
-        await asyncio.sleep(site.settings.heartbeat / 2)
+class RunningRequests:
+    def __init__(self, catalog: Replica, gateways: Gateways, settings: Settings) -> None:
+        self._catalog, self._gateways, self._settings = catalog, gateways, settings
+
+    async def outlast(self, index: int) -> None:
+        """Until every request that could have planned on a state before `index` is over."""
+        deadline = self._settings.request_deadline
+        while True:
+            horizons = [
+                link.horizon
+                for link in self._gateways.siblings
+                if link.up or not (link.refused or link.silent_for() > deadline)
+            ]
+            own = self._catalog.oldest_pin()
+            if min(horizons, default=index) >= index and (own is None or own >= index):
+                return
+            await asyncio.sleep(self._settings.heartbeat / 2)

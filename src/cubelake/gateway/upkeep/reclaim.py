@@ -2,15 +2,18 @@
 
 import asyncio
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Drop
 from cubelake.catalog.view import View
-from cubelake.gateway.site import Site
+from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep import decisions
-from cubelake.gateway.upkeep.readers import await_readers
+from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.gateway.upkeep.worklist import Worklist
+from cubelake.host.process import Background
 from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
 from cubelake.model.slices import COUNT
 from cubelake.node.calls import Delete, Inventory
 
@@ -19,17 +22,27 @@ CALL_WAIT = 60.0
 
 
 class Reclaimer:
-    def __init__(self, site: Site, strays: Strays, sealer: Sealer) -> None:
+    def __init__(
+        self,
+        catalog: Replica,
+        nodes: Nodes,
+        locator: Locator,
+        requests: RunningRequests,
+        background: Background,
+        strays: Strays,
+        sealer: Sealer,
+    ) -> None:
         self._sealer = sealer
-        self._site = site
+        self._catalog, self._nodes, self._locator = catalog, nodes, locator
+        self._requests = requests
         self._strays = strays
-        self.worklist = Worklist(self._reclaim, WORKERS, site.background)
+        self.worklist = Worklist(self._reclaim, WORKERS, background)
         self._stocktaking = asyncio.Lock()
 
     def add(self, number: int) -> None:
         """A volume that is wholly expired goes first: it frees the most, and leaves the catalog."""
-        if volume := self._site.view.volumes.get(number):
-            self.worklist.add([number], urgent=self._site.view.is_spent(volume))
+        if volume := self._catalog.view.volumes.get(number):
+            self.worklist.add([number], urgent=self._catalog.view.is_spent(volume))
 
     async def take_stock(self, disk: str, node: NodeLink) -> set[int]:
         """Notes the disk's strays, and returns the volumes that it should hold and does not."""
@@ -47,53 +60,53 @@ class Reclaimer:
 
     async def _sync_in_turn(self) -> View:
         async with self._stocktaking:  # One at a time, or one read would wake them all at once.
-            return await self._site.catalog.sync()
+            return await self._catalog.sync()
 
     async def _reclaim(self, number: int) -> bool:
         """A node that misses its call is told when it returns, or at the next stock-taking."""
-        site = self._site
-        volume, layout = site.view.volumes.get(number), site.layout_of(number)
+        volume, layout = self._catalog.view.volumes.get(number), self._locator.layout_of(number)
         if volume and volume.stripe:
             return await self._reclaim_stripe(number)
-        plan = decisions.reclaiming(site.view, number) if layout else None
+        plan = decisions.reclaiming(self._catalog.view, number) if layout else None
         if not (layout and plan):
             return True
         if plan.expired:
-            self._sealer.note_live(number, int(site.view.contents(number)[0][:, COUNT].sum()))
-        await await_readers(site, plan.index)
+            self._sealer.note_live(
+                number, int(self._catalog.view.contents(number)[0][:, COUNT].sum())
+            )
+        await self._requests.outlast(plan.index)
         if plan.expired and self._sealer.is_using(number):
             return False
         if plan.record:
             self._strays.note_drop(number, plan.expired)
-            if not await site.catalog.propose(plan.record):
+            if not await self._catalog.propose(plan.record):
                 return True
             self._sealer.forget(number)
         calls = dict.fromkeys(self._strays.disks_with(number), plan.to_strays)
         calls |= dict.fromkeys(layout.disks, plan.to_holders)
-        nodes = site.nodes.answering(calls)
+        nodes = self._nodes.answering(calls)
         await asyncio.gather(*[n.control.ask(calls[disk], CALL_WAIT) for disk, n in nodes.items()])
         return True
 
     async def _reclaim_stripe(self, number: int) -> bool:
         """It goes once no volume is in it, and those that took any of them over are sound."""
-        site = self._site
-        volume, index = site.view.volumes[number], site.view.index
+        volume, index = self._catalog.view.volumes[number], self._catalog.view.index
         assert volume.stripe
         if any(volume.stripe.volumes):
             self._sealer.review(number)
             return True
-        await await_readers(site, index)
+        await self._requests.outlast(index)
         if self._sealer.is_using(number) or not await self._strays.are_sound(
             volume.stripe.successors
         ):
             return False
-        if site.view.volumes.get(number) != volume:
+        if self._catalog.view.volumes.get(number) != volume:
             return False
         self._strays.note_drop(number, b"")
-        if await site.catalog.propose(Drop(number)):
+        if await self._catalog.propose(Drop(number)):
             self._sealer.forget(number)
-            call = Delete([number], site.view.index, "replaced")
-            nodes = site.nodes.answering([*volume.disks, *self._strays.disks_with(number)])
+            call = Delete([number], self._catalog.view.index, "replaced")
+            nodes = self._nodes.answering([*volume.disks, *self._strays.disks_with(number)])
             with self._strays.deleting():
                 await asyncio.gather(
                     *[node.control.ask(call, CALL_WAIT) for node in nodes.values()]

@@ -7,18 +7,23 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
+from cubelake.config import SiteConfig
 from cubelake.errors import CubelakeError
-from cubelake.gateway.site import Site
-from cubelake.gateway.stripes import sealed_origins
+from cubelake.gateway.locator import Locator
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.losses import LossRecord
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.gateway.upkeep.worklist import Worklist
+from cubelake.host.process import Background
 from cubelake.layout import ReplicatedLayout, SealedLayout
+from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import Fill
 from cubelake.runtime import runtime
 
@@ -28,60 +33,75 @@ WORKERS_A_NODE = 4  # Work falls on nodes at random, so with fewer many would st
 
 class Repairer:
     def __init__(
-        self, site: Site, reclaimer: Reclaimer, strays: Strays, review: Callable[..., None]
+        self,
+        section: SiteConfig,
+        catalog: Replica,
+        nodes: Nodes,
+        gateways: Gateways,
+        locator: Locator,
+        reader: FieldReader,
+        background: Background,
+        reclaimer: Reclaimer,
+        strays: Strays,
+        review: Callable[..., None],
     ) -> None:
-        self._site = site
+        self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
+        self._locator = locator
         self._reclaimer = reclaimer
         self._strays = strays
         self.losses = LossRecord()
-        self.stripes = StripeRepairer(site, strays, self.losses, review)
-        workers = WORKERS_A_NODE * len(site.config.sites[site.name].nodes)
-        self.worklist = Worklist(self._repair, workers, site.background)
+        self.stripes = StripeRepairer(catalog, nodes, locator, reader, strays, self.losses, review)
+        workers = WORKERS_A_NODE * len(section.nodes)
+        self.worklist = Worklist(self._repair, workers, background)
         self.short: OrderedDict[int, None] = OrderedDict()  # volumes that may want a disk
         # A later commit may name fields that a holder took, and lost, before the repair.
         self.repaired_while_open: set[int] = set()
 
     async def _repair(self, number: int) -> bool:
         """False to be tried again. What only a change of nodes can help waits for that change."""
-        site = self._site
-        layout = site.layout_of(number)
+        layout = self._locator.layout_of(number)
         if layout is None:
             return True
-        if not (site.siblings_agree() or site.nodes.by_disk.keys() >= set(layout.disks)):
+        if not (self._gateways.siblings_agree() or self._nodes.by_disk.keys() >= set(layout.disks)):
             return False  # A disk that is unknown here may be new, not removed.
         if isinstance(layout, SealedLayout):
-            if decisions.is_short(layout, site.nodes.health()):
+            if decisions.is_short(layout, self._nodes.health()):
                 self.short[number] = None
             return await self.stripes.repair(number, layout)
-        for record in decisions.growth(site.view, number, layout, site.nodes.health()):
+        for record in decisions.growth(self._catalog.view, number, layout, self._nodes.health()):
             if isinstance(record, Place):
                 added = record.disks[len(layout.disks) :]
                 log.info("copying volume %d to %s", number, ", ".join(added))
-            await site.catalog.propose(record)
+            await self._catalog.propose(record)
         return await self._fill(number)
 
     async def _fill(self, number: int) -> bool:
-        site = self._site
-        layout, health, nodes = site.layout_of(number), site.nodes.health(), site.nodes.by_disk
+        layout, health, nodes = (
+            self._locator.layout_of(number),
+            self._nodes.health(),
+            self._nodes.by_disk,
+        )
         if not (isinstance(layout, ReplicatedLayout) and layout.disks):
             return True
         if decisions.is_short(layout, health):
             self.short[number] = None
-        if number in site.view.open_volumes:
+        if number in self._catalog.view.open_volumes:
             self.repaired_while_open.add(number)
-        call, refills = decisions.fill(site.view, number), layout.refills(health)
-        call.sealed = sealed_origins(site, number)
-        all_asked = all(n.up for n in site.nodes.holding(layout.disks)) and site.knows_all(layout)
+        call, refills = decisions.fill(self._catalog.view, number), layout.refills(health)
+        call.sealed = self._locator.sealed_origins(number)
+        all_asked = all(
+            n.up for n in self._nodes.holding(layout.disks)
+        ) and self._locator.knows_all(layout)
         lacking = await asyncio.gather(
             *[self._ask(nodes[r.disk], call, [nodes[one] for one in r.sources]) for r in refills]
         )
-        volume = site.view.volumes.get(number)
+        volume = self._catalog.view.volumes.get(number)
         if volume and volume.sealed_in and volume.placed != call.index:
             return False  # It was sealed meanwhile, and its copies may have been freed.
         self.losses.note(number, lacking, all_asked=all_asked)
         complete = [one.disk for one, count in zip(refills, lacking, strict=True) if count == 0]
         if record := decisions.shrinking(call, layout, complete):
-            if not await site.catalog.propose(record):
+            if not await self._catalog.propose(record):
                 return False
             self._strays.left_behind(number, [d for d in layout.disks if d not in record.disks])
             self._reclaimer.worklist.add([number])

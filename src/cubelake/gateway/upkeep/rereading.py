@@ -4,7 +4,6 @@ No stored byte changes. Each correction is one entry of the log, which also says
 has got, so any gateway can carry it on after a crash.
 """
 
-import asyncio
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -12,13 +11,15 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake import grib
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Define, Relabel, Relabelling
 from cubelake.catalog.rules.relabelling import Fields, fields_of
 from cubelake.catalog.state.stream import Stream
 from cubelake.errors import BadGrib
-from cubelake.gateway.reading.fanout import Fanout, read_digests
-from cubelake.gateway.site import Site
+from cubelake.flow.threads import Threads
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.grib.naming.revision import revised
+from cubelake.membership.gateways import Gateways
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.slices import Address, rows_of, slices_at
 from cubelake.node.calls import Read
@@ -50,18 +51,30 @@ class Corrections:
     fields: int = 0
 
 
-async def reread_stored_fields(site: Site) -> None:
-    while site.catalog.ready and site.gateways.leads() and site.view.unread:
-        view = await site.catalog.sync()
+async def reread_stored_fields(
+    catalog: Replica, gateways: Gateways, reader: FieldReader, upload_threads: Threads
+) -> None:
+    while catalog.ready and gateways.leads() and catalog.view.unread:
+        view = await catalog.sync()
         if stream := view.stream(next(iter(view.unread), "")):
-            await _Rereading(site, stream, view.unread[stream.name]).advance()
+            await _Rereading(
+                catalog, reader, upload_threads, stream, view.unread[stream.name]
+            ).advance()
 
 
 class _Rereading:
     """Of some of one stream's variables."""
 
-    def __init__(self, site: Site, stream: Stream, unread: tuple[int, int]) -> None:
-        self._site, self._stream, self._unread = site, stream, unread
+    def __init__(
+        self,
+        catalog: Replica,
+        reader: FieldReader,
+        upload_threads: Threads,
+        stream: Stream,
+        unread: tuple[int, int],
+    ) -> None:
+        self._catalog, self._reader, self._upload_threads = catalog, reader, upload_threads
+        self._stream, self._unread = stream, unread
         self._first, self._last = unread
         self._found = Corrections()
         self._next: int | None = None  # the first variable left for another entry
@@ -90,7 +103,7 @@ class _Rereading:
 
     async def _read(self, batch: list[StoredField]) -> None:
         """A field that is lost, or that can no longer be read, goes with the one before it."""
-        view = self._site.view
+        view = self._catalog.view
         for stored, label in zip(batch, await self._labels(batch), strict=True):
             known = self._found.labels.setdefault(stored.variable, [])
             old = view.variable(stored.variable)
@@ -106,39 +119,36 @@ class _Rereading:
     async def _labels(
         self, batch: list[StoredField], *, verify: bool = False
     ) -> list[FieldLabel | None]:
-        headers = await _read_headers(self._site, [one.address for one in batch], verify=verify)
-        variables = [self._site.view.variable(one.variable) for one in batch]
-        return await asyncio.wrap_future(
-            self._site.upload_threads.submit(lambda: list(map(_label, variables, headers)))
-        )
+        headers = await _read_headers(self._reader, [one.address for one in batch], verify=verify)
+        variables = [self._catalog.view.variable(one.variable) for one in batch]
+        return await self._upload_threads.run(list, map(_label, variables, headers))
 
     async def _has_rival(self, stored: StoredField, label: FieldLabel) -> bool:
         """Whether other bytes have been saved under the new key. Both then keep their own."""
-        view = self._site.view
+        view = self._catalog.view
         number = view.numbers.get(label.variable.identity)
         if number is None or number == stored.variable:
             return False
         saved = view.locate(number, self._stream.moment(stored.sequence))
         if not (saved and saved.address):
             return False
-        ours, theirs = await read_digests(self._site, [stored.address, saved.address])
+        ours, theirs = await self._reader.digests([stored.address, saved.address])
         return ours != theirs
 
     async def _record(self) -> None:
-        site = self._site
         changing = {number: self._found.labels[number] for number in sorted(self._found.changing)}
         labels = [label for own in changing.values() for _, label in own]
         if labels:
             variables = {label.variable.identity: label.variable for label in labels}
             grids = {label.grid.name: label.grid for label in labels}
-            await site.catalog.propose(Define(list(variables.values()), list(grids.values())))
+            await self._catalog.propose(Define(list(variables.values()), list(grids.values())))
         changes = []
         for number, own in changing.items():
-            becomes = [site.view.numbers[label.variable.identity] for _, label in own]
+            becomes = [self._catalog.view.numbers[label.variable.identity] for _, label in own]
             if set(becomes) != {number}:
                 changes.append(Relabelling(number, [first for first, _ in own], becomes))
         name = self._stream.name
-        await site.catalog.propose(Relabel(name, self._unread, self._next, changes))
+        await self._catalog.propose(Relabel(name, self._unread, self._next, changes))
 
 
 def _label(stored: Variable, header: bytes | None) -> FieldLabel | None:
@@ -150,12 +160,12 @@ def _label(stored: Variable, header: bytes | None) -> FieldLabel | None:
 
 
 async def _read_headers(
-    site: Site, addresses: list[Address], *, verify: bool
+    reader: FieldReader, addresses: list[Address], *, verify: bool
 ) -> list[bytes | None]:
     headers: list[bytes | None] = [None] * len(addresses)
     if not addresses:
         return headers
-    fanout = Fanout(site, Read("headers", b"", verify=verify), HEADER_COST, bulk=True)
+    fanout = reader.fanout(Read("headers", b"", verify=verify), HEADER_COST, bulk=True)
     for reply in (await fanout.read(slices_at(addresses))).insist(LOST).replies:
         tiles = reply.value.tiles
         rows = rows_of(b"".join(tile.spans for tile in tiles)).tolist()

@@ -10,14 +10,17 @@ import logging
 from collections.abc import Callable, Iterable, Iterator
 from weakref import WeakValueDictionary
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
-from cubelake.gateway.site import Site
+from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
-from cubelake.gateway.upkeep.readers import await_readers
+from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing.inspection import inspect, sound_shards
 from cubelake.gateway.upkeep.worklist import Worklist
+from cubelake.host.process import Background
 from cubelake.layout import Layout
 from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
 from cubelake.membership.recognition import hold_same_fields
 from cubelake.node.calls import Delete, Verify
 from cubelake.runtime import runtime
@@ -30,10 +33,19 @@ TRUSTED_FOR = 60.0  # a stripe, after every shard of it was read back
 
 
 class Strays:
-    def __init__(self, site: Site, on_adoption: Callable[[int], None]) -> None:
-        self._site = site
+    def __init__(
+        self,
+        catalog: Replica,
+        nodes: Nodes,
+        locator: Locator,
+        requests: RunningRequests,
+        background: Background,
+        on_adoption: Callable[[int], None],
+    ) -> None:
+        self._catalog, self._nodes, self._locator = catalog, nodes, locator
+        self._requests = requests
         self._on_adoption = on_adoption
-        self.worklist = Worklist(self._settle, WORKERS, site.background)
+        self.worklist = Worklist(self._settle, WORKERS, background)
         self._on_disk: dict[str, set[int]] = {}
         self._expired: dict[int, bytes] = {}  # of volumes dropped lately, for a node that missed it
         self._moved: set[tuple[int, str]] = set()  # shards that were moved to even out the disks
@@ -71,7 +83,7 @@ class Strays:
     async def are_sound(self, stripes: Iterable[int]) -> bool:
         """These, or for any that was emptied in its turn, those that followed it."""
         for number in stripes:
-            volume = self._site.view.volumes.get(number)
+            volume = self._catalog.view.volumes.get(number)
             if stripe := volume and volume.stripe:
                 if not any(stripe.volumes):
                     if not await self.are_sound(stripe.successors):
@@ -90,17 +102,17 @@ class Strays:
 
     def count_replaced(self, before: int) -> int:
         """What stripes have replaced, of the volumes older than that, and is not freed yet."""
-        volumes, up = self._site.view.volumes, self._site.nodes.answering(self._on_disk)
+        volumes, up = self._catalog.view.volumes, self._nodes.answering(self._on_disk)
         numbers = {number for disk in up for number in self._on_disk[disk] if number < before}
         return self._deletions + sum(n in volumes and volumes[n].sealed_in > 0 for n in numbers)
 
     async def adopt_copies(self, number: int) -> None:
         """Of a sealed volume whose stripe has lost fields, if any are not freed yet."""
-        volume = self._site.view.volumes.get(number)
-        disks = list(self._site.nodes.answering(self.disks_with(number)))
+        volume = self._catalog.view.volumes.get(number)
+        disks = list(self._nodes.answering(self.disks_with(number)))
         if not volume or volume.disks or not disks:
             return
-        if await self._site.catalog.propose(Place(number, volume.placed, disks)):
+        if await self._catalog.propose(Place(number, volume.placed, disks)):
             log.warning("volume %d needs its copies again, since its stripe is damaged", number)
             self._on_adoption(number)
 
@@ -108,15 +120,15 @@ class Strays:
         async with self._rereading.setdefault(number, asyncio.Lock()):
             read_back = self._read_back.get(number)
             reread = read_back is None or read_back + TRUSTED_FOR < runtime().monotonic()
-            sound = await sound_shards(self._site, number, reread=False)
+            sound = await sound_shards(self._catalog, self._nodes, number, reread=False)
             if reread and all(sound):
-                sound = await sound_shards(self._site, number, reread=True)
+                sound = await sound_shards(self._catalog, self._nodes, number, reread=True)
                 if all(sound):
                     self.trust(number)
         return sound
 
     async def _settle(self, number: int) -> bool:
-        volume = self._site.view.volumes.get(number)
+        volume = self._catalog.view.volumes.get(number)
         if volume and volume.stripe:
             return all([await self._settle_shard(d, number) for d in self.disks_with(number)])
         if volume and volume.sealed_in and not volume.disks:
@@ -125,17 +137,17 @@ class Strays:
 
     async def _free_replaced(self, number: int) -> bool:
         """The copies of a sealed volume, once no request reads them and its stripe is whole."""
-        site, volume = self._site, self._site.view.volumes[number]
-        await await_readers(site, volume.placed)
-        nodes = site.nodes.answering(self.disks_with(number))
+        volume = self._catalog.view.volumes[number]
+        await self._requests.outlast(volume.placed)
+        nodes = self._nodes.answering(self.disks_with(number))
         if not nodes:
             return True
         sound = await self._check_stripe(volume.sealed_in)
-        view = await site.catalog.sync()
+        view = await self._catalog.sync()
         if view.volumes.get(number) != volume:
             return False
         if not all(sound):
-            layout, health = site.layout_of(volume.sealed_in), site.nodes.health()
+            layout, health = self._locator.layout_of(volume.sealed_in), self._nodes.health()
             pairs = zip(layout.disks if layout else (), sound, strict=False)
             hopeful = [d for d, one in pairs if one or (one is None and not health.is_gone(d))]
             if layout and layout.margin(hopeful) < 0:
@@ -152,15 +164,15 @@ class Strays:
 
     async def _settle_shard(self, disk: str, number: int) -> bool:
         """It goes once the holder of the same shard has reread it. Until then repair uses it."""
-        site, volume = self._site, self._site.view.volumes.get(number)
+        volume = self._catalog.view.volumes.get(number)
         if not (volume and volume.stripe):
             return False
         if disk in volume.disks or not any(volume.stripe.volumes):
             if disk in volume.disks:
                 self._on_disk[disk].discard(number)
             return True
-        await await_readers(site, volume.placed)
-        report = (await inspect(site, number, [disk])).get(disk)
+        await self._requests.outlast(volume.placed)
+        report = (await inspect(self._nodes, number, [disk])).get(disk)
         if report is None:
             return True
         index = report.shard(volume.stripe.mark)
@@ -168,10 +180,12 @@ class Strays:
             log.error("stripe %d on %s is of another history, and is not used", number, disk)
             return True
         if report.info:
-            is_surplus = (await sound_shards(site, number, reread=True, only=index))[index]
+            is_surplus = (
+                await sound_shards(self._catalog, self._nodes, number, reread=True, only=index)
+            )[index]
         else:
-            is_surplus = all(await sound_shards(site, number, reread=False))
-        view, node = await site.catalog.sync(), site.nodes.by_disk.get(disk)
+            is_surplus = all(await sound_shards(self._catalog, self._nodes, number, reread=False))
+        view, node = await self._catalog.sync(), self._nodes.by_disk.get(disk)
         if not (is_surplus and node) or view.volumes.get(number) != volume:
             self._on_adoption(number)
             return False
@@ -185,18 +199,17 @@ class Strays:
 
     async def _settle_on(self, disk: str, number: int) -> bool:
         """False to be tried again soon. Whatever stays is found again at the next stock-taking."""
-        site = self._site
-        index = (await site.catalog.sync()).index
-        await await_readers(site, index)
-        view, health = site.view, site.nodes.health()
+        index = (await self._catalog.sync()).index
+        await self._requests.outlast(index)
+        view, health = self._catalog.view, self._nodes.health()
         volume = view.volumes.get(number)
         if volume and (volume.placed > index or volume.stripe or not volume.disks):
             return False
-        layout = site.layout_of(number)
+        layout = self._locator.layout_of(number)
         fate = fate_of_stray(view, number, disk, layout, health)
         if fate in (Stray.LEAVE, Stray.WAIT):
             return fate is Stray.LEAVE
-        node = site.nodes.by_disk[disk]
+        node = self._nodes.by_disk[disk]
         if not (volume and layout):
             expired = self._expired.get(number)
             call = Delete(
@@ -212,7 +225,7 @@ class Strays:
                 return await self._adopt(node, Place(number, volume.placed, [*layout.disks, disk]))
             if stopped:
                 return True
-            now = (await site.catalog.sync()).volumes.get(number)
+            now = (await self._catalog.sync()).volumes.get(number)
             if now is None or now.placed != volume.placed:
                 return False
             call = Delete([number], index, "drained" if drained else "surplus", expired)
@@ -221,19 +234,19 @@ class Strays:
         return True
 
     async def _is_complete(self, layout: Layout, check: Verify) -> bool:
-        holders = self._site.nodes.answering(layout.disks)
+        holders = self._nodes.answering(layout.disks)
         lacking = await asyncio.gather(*[node.control.ask(check) for node in holders.values()])
         return not layout.lacking([d for d, n in zip(holders, lacking, strict=True) if not n])
 
     async def _adopt(self, node: NodeLink, record: Place) -> bool:
         number, (*holders, disk) = record.volume, record.disks
-        for holder in self._site.nodes.answering(holders).values():
+        for holder in self._nodes.answering(holders).values():
             if await hold_same_fields(node, holder, number) is False:
                 log.error(
                     "volume %d on %s is of another history, and is not used", number, node.name
                 )
                 return True
-        if not await self._site.catalog.propose(record):
+        if not await self._catalog.propose(record):
             return False
         log.warning("volume %d needs its copy on %s, which becomes a holder", number, node.name)
         self._on_disk[disk].discard(number)

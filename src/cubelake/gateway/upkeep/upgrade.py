@@ -2,26 +2,27 @@
 
 import logging
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Upgrade
-from cubelake.gateway.site import Site
-from cubelake.membership.gateways import GatewayLink
+from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
 from cubelake.protocol.formats import NEWEST_FORMAT
 
 log = logging.getLogger(__name__)
 
 
-def upgrade_waits_for(site: Site) -> list[str]:
+def upgrade_waits_for(catalog: Replica, nodes: Nodes, gateways: Gateways) -> list[str]:
     """The processes that run an older release, or are down and so may come back with one."""
-    if site.catalog.format >= NEWEST_FORMAT:
+    if catalog.format >= NEWEST_FORMAT:
         return []
-    links: list[NodeLink | GatewayLink] = [*site.gateways.siblings, *site.nodes.all.values()]
+    links: list[NodeLink | GatewayLink] = [*gateways.siblings, *nodes.all.values()]
     return [link.name for link in links if link.reads_format < NEWEST_FORMAT]
 
 
-async def upgrade_when_ready(site: Site) -> None:
+async def upgrade_when_ready(catalog: Replica, nodes: Nodes, gateways: Gateways) -> None:
     """A gateway with another config may know of processes that this one does not."""
-    behind = site.catalog.ready and site.catalog.format < NEWEST_FORMAT
-    if behind and site.siblings_agree() and not upgrade_waits_for(site):
-        await site.catalog.propose(Upgrade(NEWEST_FORMAT))
+    behind = catalog.ready and catalog.format < NEWEST_FORMAT
+    if behind and gateways.siblings_agree() and not upgrade_waits_for(catalog, nodes, gateways):
+        await catalog.propose(Upgrade(NEWEST_FORMAT))
         log.info("the site now uses format %d", NEWEST_FORMAT)

@@ -3,13 +3,15 @@
 from collections import Counter
 from collections.abc import Sequence
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Commit, Restart
 from cubelake.catalog.simulations.hiding import supersedes
+from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.reading.fanout import read_digests
+from cubelake.gateway.locator import Locator
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.comparing import Comparer, Elsewhere, Key, restarts_of
-from cubelake.gateway.site import Site
 from cubelake.gateway.writing.fields import (
     WAY_ON,
     Sorting,
@@ -24,14 +26,25 @@ from cubelake.gateway.writing.owners import Owners
 from cubelake.gateway.writing.restarts import check_continues, restart_for, superseded_copies
 from cubelake.gateway.writing.restoring import restore
 from cubelake.gateway.writing.steps import Step, appends_for, lengthenings, number_steps, receipts
+from cubelake.membership.nodes import Nodes
 from cubelake.protocol.api import Receipt
 
 ATTEMPTS = 20
 
 
 class Committer:
-    def __init__(self, site: Site, comparer: Comparer) -> None:
-        self._site, self._comparer = site, comparer
+    def __init__(
+        self,
+        catalog: Replica,
+        nodes: Nodes,
+        locator: Locator,
+        reader: FieldReader,
+        settings: Settings,
+        comparer: Comparer,
+    ) -> None:
+        self._catalog, self._nodes, self._locator = catalog, nodes, locator
+        self._reader, self._settings = reader, settings
+        self._comparer = comparer
 
     async def commit(
         self,
@@ -42,22 +55,24 @@ class Committer:
         completes: Sequence[tuple[str, float]] = (),
     ) -> Receipt | None:
         """None if a staged step that this `completes` was settled by someone else."""
-        site, restored = self._site, set[Step]()
-        alone = not (terms.supersede or self._comparer.others or site.view.restarts)
-        runs = {} if alone else by_run(site.view, fields)
+        restored = set[Step]()
+        alone = not (terms.supersede or self._comparer.others or self._catalog.view.restarts)
+        runs = {} if alone else by_run(self._catalog.view, fields)
         runs = {r._replace(project=owners.by_keys.get(r.name, "")): own for r, own in runs.items()}
         keys = {run: [one.key for one in own] for run, own in runs.items()}
         for _ in range(ATTEMPTS):
             elsewhere = await self._comparer.look_elsewhere(keys, ahead=terms.supersede)
-            seen, restarts_seen = site.view.index, len(site.view.restarts)
-            owners.check(site.view)
-            sorting = await sort_out(site, fields, terms)
+            seen, restarts_seen = self._catalog.view.index, len(self._catalog.view.restarts)
+            owners.check(self._catalog.view)
+            sorting = await sort_out(self._catalog, self._reader, fields, terms)
             restarts = await self._settle_rivalry(runs, sorting, terms, elsewhere)
             replacing = self._replace(sorting, restarts)
             for sent, lost in sorting.lost:
-                await restore(site, sent, lost.address)
+                await restore(
+                    self._catalog, self._nodes, self._locator, self._settings, sent, lost.address
+                )
                 restored.add((lost.stream.name, lost.sequence))
-            view = site.view
+            view = self._catalog.view
             unsaved = (one for one in sorting.new if one.key not in replacing)
             if view.index != seen and any(
                 view.locate(*one.key) or view.saved_by(terms.upload, *one.key) for one in unsaved
@@ -72,7 +87,7 @@ class Committer:
             if not completes and not sizes.keys() <= view.open_volumes:
                 raise Unavailable("the upload's volume was closed; send the step again")
             replayed = Counter((saved.stream.name, saved.sequence) for _, saved in sorting.replayed)
-            charges = owners.charge(view, site.name, sorting.new)
+            charges = owners.charge(view, self._nodes.site, sorting.new)
             record = Commit(
                 appends_for(steps, expires),
                 lengthenings(view, replayed, expires),
@@ -80,27 +95,29 @@ class Committer:
                 next(iter(completes), None),
                 list(completes[1:]),
                 restarts,
-                restarts_seen if site.catalog.format >= 2 else None,
-                site.nodes.now() if site.catalog.format >= 2 else 0.0,
+                restarts_seen if self._catalog.format >= 2 else None,
+                self._nodes.now() if self._catalog.format >= 2 else 0.0,
                 owners.for_commit({name: own[0] for (name, _), own in steps.items()}, charges),
                 any(elsewhere.is_ahead(run, own) for run, own in keys.items()),
-                terms.upload if steps and site.catalog.format >= 2 else 0,
+                terms.upload if steps and self._catalog.format >= 2 else 0,
             )
             if not (steps or record.lengthen or completes):
-                if len((await site.catalog.sync()).restarts) != restarts_seen:
+                if len((await self._catalog.sync()).restarts) != restarts_seen:
                     continue
-            elif not await site.catalog.propose(record):
+            elif not await self._catalog.propose(record):
                 continue
             counts = replayed + Counter({step: len(members) for step, members in steps.items()})
             counts.update(sorting.gone.values())
-            told = receipts(site.view, counts, {*steps, *restored})
+            told = receipts(self._catalog.view, counts, {*steps, *restored})
             if restarts:
-                await self._comparer.tell_others(restarts_of(site.view, set(runs)))
+                await self._comparer.tell_others(restarts_of(self._catalog.view, set(runs)))
             sides = {step.stream for step in told if step.status == "saved"} - {
                 one.stream for one in fields
             }
             size = sum(one.size for one in fields)
-            return Receipt(site.name, told, sorted(sides) if steps else [], len(fields), size)
+            return Receipt(
+                self._nodes.site, told, sorted(sides) if steps else [], len(fields), size
+            )
         raise Unavailable("other writers kept changing the stream; send the step again")
 
     async def _settle_rivalry(
@@ -111,11 +128,11 @@ class Committer:
         elsewhere: Elsewhere,
     ) -> list[Restart]:
         """The restarts that the upload makes. Conflict if it needs one without `supersede`."""
-        site, view = self._site, self._site.view
+        view = self._catalog.view
         doubled = [one for one in sorting.new if one.key in elsewhere.digests]
         alike: set[Key] = {one.key for one, _ in sorting.replayed}
         alike.update(one.key for one in sorting.gone)
-        for one, digest in zip(doubled, await digests_of(site, doubled), strict=True):
+        for one, digest in zip(doubled, await digests_of(self._reader, doubled), strict=True):
             rivals = [
                 name for name, theirs in elsewhere.digests[one.key].items() if theirs != digest
             ]
@@ -129,8 +146,10 @@ class Committer:
         for run, own in runs.items():
             keys = [one.key for one in own]
             if terms.supersede:
-                now = site.nodes.now()
-                restarts.append(restart_for(view, run, keys, alike, elsewhere, site.name, now))
+                now = self._nodes.now()
+                restarts.append(
+                    restart_for(view, run, keys, alike, elsewhere, self._nodes.site, now)
+                )
             elif view.restarts_of(run.name, run.project):
                 news = {one.key: one for one in own if one.key not in alike}
                 await self._refuse_old_run(run, list(news.values()), elsewhere)
@@ -139,13 +158,13 @@ class Committer:
     async def _refuse_old_run(
         self, run: Run, news: list[UploadedField], elsewhere: Elsewhere
     ) -> None:
-        site, view = self._site, self._site.view
+        view = self._catalog.view
         if not news:
             return
         first = min(news, key=lambda one: one.moment)
         check_continues(view, run, first.key, elsewhere)
         copies = superseded_copies(view, run, [one.key for one in news])
-        if copies and await read_digests(site, copies) == await digests_of(site, news):
+        if copies and await self._reader.digests(copies) == await digests_of(self._reader, news):
             raise Conflict(
                 f"these bytes for {key_of(view, first)} have been superseded."
                 " If they belong to the new run too, pass `supersede`"
@@ -153,7 +172,7 @@ class Committer:
 
     def _replace(self, sorting: Sorting, restarts: list[Restart]) -> set[Key]:
         """From a restart on every field is new, even one whose bytes are the same as before."""
-        view = self._site.view
+        view = self._catalog.view
         sent = [*sorting.new, *sorting.differing, *(one for one, _ in sorting.replayed)]
         replacing = {
             one.key

@@ -3,14 +3,14 @@
 from collections import defaultdict
 from functools import cache
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Declare
-from cubelake.gateway.site import Site
 from cubelake.query import Cadence
 from cubelake.query.completeness.schedule import Schedule
 from cubelake.query.parse.schedules import Declared, schedule_of
 
 
-async def declare(site: Site, declared: list[Declared], variables: list[int]) -> None:
+async def declare(catalog: Replica, declared: list[Declared], variables: list[int]) -> None:
     """Proposes nothing if that would change nothing, as for every step but a run's first."""
 
     @cache
@@ -19,8 +19,8 @@ async def declare(site: Site, declared: list[Declared], variables: list[int]) ->
         return known.then(schedule) != known
 
     news: defaultdict[Schedule, list[int]] = defaultdict(list)
-    for number, known in zip(variables, site.view.all_about(variables)[1], strict=True):
+    for number, known in zip(variables, catalog.view.all_about(variables)[1], strict=True):
         if is_news(known.cadence, schedule := schedule_of(declared, known.variable)):
             news[schedule].append(number)
     for schedule, numbers in news.items():
-        await site.catalog.propose(Declare(numbers, schedule.pack()))
+        await catalog.propose(Declare(numbers, schedule.pack()))

@@ -3,12 +3,12 @@
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.reading.fanout import read_digests
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.gateway.simulations.calls import Run
-from cubelake.gateway.site import Site
 from cubelake.grib.naming.streams import is_operational_forecast, simulation_name
 from cubelake.model.field import GRID_FILE_KEY, key_text
 from cubelake.model.moments import Moment
@@ -80,9 +80,11 @@ def by_run(view: View, fields: list[UploadedField]) -> dict[Run, list[UploadedFi
     return runs
 
 
-async def sort_out(site: Site, fields: list[UploadedField], terms: Terms) -> Sorting:
+async def sort_out(
+    catalog: Replica, reader: FieldReader, fields: list[UploadedField], terms: Terms
+) -> Sorting:
     """Raises Conflict if a key comes with other bytes than it has here or, without leave, had."""
-    view, sorting = site.view, Sorting()
+    view, sorting = catalog.view, Sorting()
     firsts: dict[tuple[int, Moment], UploadedField] = {}
     pairs: list[tuple[UploadedField, UploadedField | Saved]] = []
     for one in fields:
@@ -102,7 +104,7 @@ async def sort_out(site: Site, fields: list[UploadedField], terms: Terms) -> Sor
             sorting.new.append(one)
     sides = [(_source(one), _source(other)) for one, other in pairs]
     addresses = sorted({side for pair in sides for side in pair if isinstance(side, tuple)})
-    digests = dict(zip(addresses, await read_digests(site, addresses), strict=True))
+    digests = dict(zip(addresses, await reader.digests(addresses), strict=True))
     for (one, other), pair in zip(pairs, sides, strict=True):
         mine, theirs = (digests[side] if isinstance(side, tuple) else side for side in pair)
         differs = mine and theirs and mine != theirs
@@ -119,7 +121,7 @@ async def sort_out(site: Site, fields: list[UploadedField], terms: Terms) -> Sor
             sorting.replayed.append((one, other))
     # An upload skips only what it found sound.
     doubted = [(one.address, saved) for one, saved in sorting.replayed if one.address]
-    sound = await read_digests(site, [saved.address for _, saved in doubted], verify=True)
+    sound = await reader.digests([saved.address for _, saved in doubted], verify=True)
     for (sent, saved), digest in zip(doubted, sound, strict=True):
         if not digest:
             sorting.lost.append((sent, saved))
@@ -128,9 +130,9 @@ async def sort_out(site: Site, fields: list[UploadedField], terms: Terms) -> Sor
     return sorting
 
 
-async def digests_of(site: Site, fields: list[UploadedField]) -> list[bytes | None]:
+async def digests_of(reader: FieldReader, fields: list[UploadedField]) -> list[bytes | None]:
     addresses = [one.address for one in fields if one.address and not one.digest]
-    read = dict(zip(addresses, await read_digests(site, addresses), strict=True))
+    read = dict(zip(addresses, await reader.digests(addresses), strict=True))
     return [one.digest or (read[one.address] if one.address else None) for one in fields]
 
 

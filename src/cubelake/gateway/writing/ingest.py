@@ -2,10 +2,14 @@
 
 from collections.abc import AsyncIterator
 
+from cubelake.catalog.log.replica import Replica
+from cubelake.config import Settings
 from cubelake.errors import BadRequest, Forbidden
+from cubelake.flow.threads import Threads
+from cubelake.gateway.locator import Locator
 from cubelake.gateway.other_sites.summaries import Summaries
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.gateway.simulations.comparing import Comparer
-from cubelake.gateway.site import Site
 from cubelake.gateway.writing.balance import Intake
 from cubelake.gateway.writing.commit import Committer
 from cubelake.gateway.writing.declaring import declare
@@ -14,6 +18,8 @@ from cubelake.gateway.writing.owners import find_owners
 from cubelake.gateway.writing.parts import Parts
 from cubelake.gateway.writing.upload import Upload
 from cubelake.gateway.writing.volumes import Volumes
+from cubelake.membership.gateways import Gateways
+from cubelake.membership.nodes import Nodes
 from cubelake.protocol.api import Receipt
 from cubelake.query import parse_expiry
 from cubelake.query.parse.schedules import read_schedule
@@ -31,12 +37,24 @@ def check_name(kind: str, name: str) -> str:
 
 
 class Ingest:
-    def __init__(self, site: Site, comparer: Comparer, federation: Summaries) -> None:
+    def __init__(
+        self,
+        catalog: Replica,
+        nodes: Nodes,
+        gateways: Gateways,
+        locator: Locator,
+        reader: FieldReader,
+        settings: Settings,
+        upload_threads: Threads,
+        comparer: Comparer,
+        federation: Summaries,
+    ) -> None:
         self._comparer, self._federation = comparer, federation
-        self._committer = Committer(site, comparer)
-        self.volumes = Volumes(site)
+        self.committer = Committer(catalog, nodes, locator, reader, settings, comparer)
+        self.volumes = Volumes(catalog, nodes, gateways, settings)
         self.intake = Intake()
-        self._site = site
+        self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
+        self._reader, self._settings, self._upload_threads = reader, settings, upload_threads
         self._uploads: set[Upload] = set()
 
     def lag(self) -> float:
@@ -46,31 +64,51 @@ class Ingest:
         self, chunks: AsyncIterator[bytes], terms: Terms, schedule: str | None = None
     ) -> Receipt:
         self._check(terms)
-        site, receipt = self._site, None
+        receipt = None
         if declared := [] if schedule is None else read_schedule(schedule):
-            await site.catalog.require_format(2, "A schedule")
+            await self._catalog.require_format(2, "A schedule")
         if terms.supersede or (terms.part is not None and not terms.running):
-            await site.catalog.require_format(2, "`supersede`, or sending files in parts,")
+            await self._catalog.require_format(2, "`supersede`, or sending files in parts,")
         if terms.project is not None:
-            await site.catalog.require_format(2, "a project")
-        upload = Upload(site, self.volumes, terms, self._uploads)
+            await self._catalog.require_format(2, "a project")
+        upload = Upload(
+            self._catalog,
+            self._nodes,
+            self._reader,
+            self._settings,
+            self._upload_threads,
+            self.volumes,
+            terms,
+            self._uploads,
+        )
         self._uploads.add(upload)
         brought = self.intake.total
         try:
             fields = await upload.receive(self._counted(chunks))
             if terms.running:
                 self._check_one_step(fields)
-            owners = await find_owners(site, self._comparer, self._federation, fields, terms)
-            with site.catalog.pinned():
+            owners = await find_owners(
+                self._catalog, self._comparer, self._federation, fields, terms
+            )
+            with self._catalog.pinned():
                 expires = self.expiry(terms.expires)
                 if terms.part is None:
-                    receipt = await self._committer.commit(fields, terms, owners, expires)
+                    receipt = await self.committer.commit(fields, terms, owners, expires)
                 else:
-                    parts = Parts(site, self._committer, fields, terms, owners, expires)
+                    parts = Parts(
+                        self._catalog,
+                        self._nodes,
+                        self._reader,
+                        self.committer,
+                        fields,
+                        terms,
+                        owners,
+                        expires,
+                    )
                     receipt = await parts.commit()
             assert receipt
             if declared:
-                await declare(site, declared, sorted({one.variable for one in fields}))
+                await declare(self._catalog, declared, sorted({one.variable for one in fields}))
             if terms.running:
                 receipt.lighter_gateway = self.intake.lighter(
                     receipt.bytes, self.intake.total - brought, self._intakes_elsewhere()
@@ -87,14 +125,14 @@ class Ingest:
 
     def _intakes_elsewhere(self) -> dict[str, float]:
         return {
-            self._site.config.url(link.address[0]): link.presence.intake
-            for link in self._site.gateways.siblings
+            self._gateways.config.url(link.address[0]): link.presence.intake
+            for link in self._gateways.siblings
             if link.serving and link.presence and link.presence.intake is not None
         }
 
     def expiry(self, text: str | None) -> float:
-        now = self._site.nodes.now()
-        return now + self._site.settings.default_expiry if text is None else parse_expiry(text, now)
+        now = self._nodes.now()
+        return now + self._settings.default_expiry if text is None else parse_expiry(text, now)
 
     def _check(self, terms: Terms) -> None:
         self.expiry(terms.expires)
@@ -112,7 +150,7 @@ class Ingest:
             raise BadRequest(f"there is no part {terms.part} of {terms.of} (at most {MOST_PARTS})")
 
     def _check_one_step(self, fields: list[UploadedField]) -> None:
-        first, view = fields[0], self._site.view
+        first, view = fields[0], self._catalog.view
         for other in fields:
             if (other.moment, other.stream) != (first.moment, first.stream):
                 cause = "time" if other.moment != first.moment else "simulation, or a named stream"

@@ -3,12 +3,12 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN, Owner, Ownership
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Forbidden, OverQuota, Unavailable
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations.comparing import Comparer
-from cubelake.gateway.site import Site
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
 from cubelake.security.tokens import is_member
 
@@ -56,15 +56,19 @@ class Owners:
 
 
 async def find_owners(
-    site: Site, comparer: Comparer, federation: Summaries, fields: list[UploadedField], terms: Terms
+    catalog: Replica,
+    comparer: Comparer,
+    federation: Summaries,
+    fields: list[UploadedField],
+    terms: Terms,
 ) -> Owners:
     """What this site has decides. A simulation that is new here is whose it is elsewhere."""
-    view = site.view
+    view = catalog.view
     if view.format < 2:
         heard_of = (federation.owner_of(name) for name in {one.stream for one in fields})
         if theirs := {owner.project for owner in heard_of if owner}:
             _choose(theirs, terms, "this upload")
-            await site.catalog.require_format(2, "saving a project's simulation")
+            await catalog.require_format(2, "saving a project's simulation")
         return Owners()
     samples = list({(one.stream, one.variable): one for one in fields}.values())
     names = sorted({one.stream for one in samples})
@@ -77,7 +81,7 @@ async def find_owners(
     for run, own in by_run(view, samples).items():
         for stream in {one.stream for one in own}:
             defaults[stream].add(run.name)
-    view = view if known else await site.catalog.sync()
+    view = view if known else await catalog.sync()
     asked = {
         default
         for name in names

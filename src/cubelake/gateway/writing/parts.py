@@ -6,14 +6,16 @@ from dataclasses import replace
 
 import numpy as np
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import STAGED_FIELD, Abandon, StagePart
 from cubelake.catalog.state.tables import Staged
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.site import Site
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.gateway.writing.commit import ATTEMPTS, Committer
 from cubelake.gateway.writing.fields import Terms, UploadedField, sort_out
 from cubelake.gateway.writing.owners import Owners
 from cubelake.gateway.writing.steps import is_there
+from cubelake.membership.nodes import Nodes
 from cubelake.model.moments import time_key
 from cubelake.node.table import digest
 from cubelake.protocol.api import Receipt, StepReceipt
@@ -28,14 +30,17 @@ class Parts:
 
     def __init__(
         self,
-        site: Site,
+        catalog: Replica,
+        nodes: Nodes,
+        reader: FieldReader,
         committer: Committer,
         fields: list[UploadedField],
         terms: Terms,
         owners: Owners,
         expires: float,
     ) -> None:
-        self._site, self._committer, self._terms, self._expires = site, committer, terms, expires
+        self._catalog, self._nodes, self._reader = catalog, nodes, reader
+        self._committer, self._terms, self._expires = committer, terms, expires
         self._fields, self._owners = fields, owners
         self._waiting: defaultdict[str, list[UploadedField]] = defaultdict(
             list
@@ -45,12 +50,12 @@ class Parts:
             self._waiting[f"{step}\n{project}" if project else step].append(one)
         self._own = {step: self._stage(step, own) for step, own in self._waiting.items()}
         self._staged_once: set[str] = set()
-        self._receipt = Receipt(site.name, fields=len(fields), bytes=sum(f.size for f in fields))
+        self._receipt = Receipt(nodes.site, fields=len(fields), bytes=sum(f.size for f in fields))
 
     async def commit(self) -> Receipt:
-        await self._site.catalog.sync()
-        sorting = await sort_out(self._site, self._fields, self._terms)
-        self._owners.charge(self._site.view, self._site.name, sorting.new)
+        await self._catalog.sync()
+        sorting = await sort_out(self._catalog, self._reader, self._fields, self._terms)
+        self._owners.charge(self._catalog.view, self._nodes.site, sorting.new)
         for _ in range(ATTEMPTS):
             await self._settle_those_there()
             await self._stage_or_complete()
@@ -66,13 +71,13 @@ class Parts:
             (step, self._terms.part, self._terms.of),
             np.array(rows, STAGED_FIELD).tobytes(),
         )
-        upload = self._terms.upload if self._site.catalog.format >= 2 else 0
-        now = self._site.nodes.now()
+        upload = self._terms.upload if self._catalog.format >= 2 else 0
+        now = self._nodes.now()
         return StagePart(*place, digest(b"".join(sums)), table, self._expires, now, upload)
 
     async def _settle_those_there(self) -> None:
         """A replay, or too late. With `supersede`, a step that is there may be the old run's."""
-        view, supersede = self._site.view, self._terms.supersede
+        view, supersede = self._catalog.view, self._terms.supersede
         there = [
             step
             for step, (first, *_) in self._waiting.items()
@@ -96,7 +101,7 @@ class Parts:
             )
 
     async def _stage_or_complete(self) -> None:
-        site, staged = self._site, self._site.view.staged
+        staged = self._catalog.view.staged
         among = {
             s: staged[s]
             for s in self._waiting
@@ -105,16 +110,20 @@ class Parts:
         self._staged_once.update(among)
         if unstaged := [step for step in self._waiting if step not in among]:
             volumes = {one.address[0] for s in unstaged for one in self._waiting[s] if one.address}
-            if not volumes <= site.view.open_volumes:
+            if not volumes <= self._catalog.view.open_volumes:
                 raise Unavailable("the part could not be staged; send it again")
-            outcomes = await asyncio.gather(*[site.catalog.propose(self._own[s]) for s in unstaged])
+            outcomes = await asyncio.gather(
+                *[self._catalog.propose(self._own[s]) for s in unstaged]
+            )
             self._staged_once.update(
                 s for s, taken in zip(unstaged, outcomes, strict=True) if taken
             )
             return
         whole = {step: own for step, own in among.items() if len(own.parts) >= self._own[step].of}
         pending = [self._pending(step) for step in among if step not in whole]
-        self._settle([step for step in among if step not in whole], Receipt(site.name, pending))
+        self._settle(
+            [step for step in among if step not in whole], Receipt(self._nodes.site, pending)
+        )
         if whole:
             self._settle(list(whole), await self._complete(whole))
 
@@ -140,7 +149,7 @@ class Parts:
             raise
 
     async def _abandon(self, steps: list[tuple[str, float]]) -> None:
-        await asyncio.gather(*[self._site.catalog.propose(Abandon(*step)) for step in steps])
+        await asyncio.gather(*[self._catalog.propose(Abandon(*step)) for step in steps])
 
     def _settle(self, steps: list[str], receipt: Receipt | None) -> None:
         if receipt:
@@ -151,7 +160,7 @@ class Parts:
 
     def _pending(self, step: str) -> StepReceipt:
         first = self._waiting[step][0]
-        key = time_key(self._site.view.variable(first.variable).axes, *first.moment)
+        key = time_key(self._catalog.view.variable(first.variable).axes, *first.moment)
         return StepReceipt(first.stream, key, "pending", len(self._waiting[step]))
 
 

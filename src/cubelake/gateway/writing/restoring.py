@@ -4,11 +4,14 @@ import contextlib
 
 import numpy as np
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
+from cubelake.config import Settings
 from cubelake.errors import Unavailable
-from cubelake.gateway.site import Site
+from cubelake.gateway.locator import Locator
 from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
 from cubelake.model.slices import Address, slices_at, table_of
 from cubelake.node.calls import Fetch, Fill, Restore
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH
@@ -17,39 +20,50 @@ from cubelake.transport import Reply
 CALL_WAIT = 60.0
 
 
-async def restore(site: Site, sent: Address, lost: Address) -> None:
+async def restore(
+    catalog: Replica,
+    nodes: Nodes,
+    locator: Locator,
+    settings: Settings,
+    sent: Address,
+    lost: Address,
+) -> None:
     """Returns once it is synced on every node of its volume that is up."""
-    copy = await _fetch(site, sent)
+    copy = await _fetch(nodes, locator, sent)
     entry = table_of(copy.value, ENTRY_WIDTH).copy()
     entry[0, [AT_COLUMN, AT_POSITION]] = lost[1:]
     call = Restore(lost[0], np.asarray(entry, "<i8").tobytes())
-    placed = await _with_copies(site, lost[0], len(copy.body))
-    holders = [node for node in _holders(site, lost) if node.up]
-    if len(holders) < site.nodes.least_copies:
+    placed = await _with_copies(catalog, nodes, settings, lost[0], len(copy.body))
+    holders = [node for node in _holders(nodes, locator, lost) if node.up]
+    if len(holders) < nodes.least_copies:
         raise Unavailable("too few nodes are up to restore a lost field; send it again")
     for node in holders:  # In turn, so that the first settles a race between different bytes.
         if placed is not None:  # so that no late order to free the old copy takes this one
             await node.control.ask(Fill(lost[0], placed, b"", []), CALL_WAIT)
         await node.writes.call(call, copy.buffers, CALL_WAIT)
-    volume = (await site.catalog.sync()).volumes.get(lost[0])
+    volume = (await catalog.sync()).volumes.get(lost[0])
     if volume and volume.sealed_in and volume.placed != placed:
         raise Unavailable("the lost field's volume has just been sealed; send it again")
 
 
-async def _with_copies(site: Site, number: int, size: int) -> int | None:
+async def _with_copies(
+    catalog: Replica, nodes: Nodes, settings: Settings, number: int, size: int
+) -> int | None:
     """A stripe never changes, so a volume in one gets copies again, and is later sealed anew.
 
     Returns the entry that placed those, if it is in a stripe.
     """
-    volume = site.view.volumes.get(number)
+    volume = catalog.view.volumes.get(number)
     if volume and volume.sealed_in and not volume.disks:
-        await site.catalog.propose(Place(number, volume.placed, list(choose_nodes(site, size))))
-        volume = site.view.volumes.get(number)
+        await catalog.propose(
+            Place(number, volume.placed, list(choose_nodes(catalog.view, nodes, settings, size)))
+        )
+        volume = catalog.view.volumes.get(number)
     return volume.placed if volume and volume.sealed_in else None
 
 
-async def _fetch(site: Site, address: Address) -> Reply[bytes]:
-    for node in _holders(site, address):
+async def _fetch(nodes: Nodes, locator: Locator, address: Address) -> Reply[bytes]:
+    for node in _holders(nodes, locator, address):
         with contextlib.suppress(Unavailable):
             reply = await node.bulk.call(Fetch(slices_at([address]).tobytes()), timeout=CALL_WAIT)
             if reply.value:
@@ -57,6 +71,6 @@ async def _fetch(site: Site, address: Address) -> Reply[bytes]:
     raise Unavailable("the upload's volume was closed; send the step again")
 
 
-def _holders(site: Site, address: Address) -> list[NodeLink]:
-    layout = site.layout_of(address[0])
-    return site.nodes.holding(layout.disks if layout else ())
+def _holders(nodes: Nodes, locator: Locator, address: Address) -> list[NodeLink]:
+    layout = locator.layout_of(address[0])
+    return nodes.holding(layout.disks if layout else ())

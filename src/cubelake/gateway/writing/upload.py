@@ -8,15 +8,18 @@ from dataclasses import dataclass
 import numpy as np
 
 from cubelake import grib, kernel
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Define
+from cubelake.config import Settings
 from cubelake.errors import StorageFull, TooLarge, Unavailable
 from cubelake.flow.tasks import abandon, all_of
-from cubelake.gateway.reading.fanout import read_digests
-from cubelake.gateway.site import Site
+from cubelake.flow.threads import Threads
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.gateway.writing.volumes import OpenVolume, Volumes
 from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Buffer
 from cubelake.model.field import FieldHeader, Identity
 from cubelake.model.slices import Address
@@ -69,10 +72,19 @@ class Upload:
     """Nothing that it writes is visible until a commit names it."""
 
     def __init__(
-        self, site: Site, volumes: Volumes, terms: Terms, uploads: Collection["Upload"]
+        self,
+        catalog: Replica,
+        nodes: Nodes,
+        reader: FieldReader,
+        settings: Settings,
+        upload_threads: Threads,
+        volumes: Volumes,
+        terms: Terms,
+        uploads: Collection["Upload"],
     ) -> None:
         self.began = runtime().monotonic()
-        self._site = site
+        self._catalog, self._nodes, self._reader = catalog, nodes, reader
+        self._settings, self._upload_threads = settings, upload_threads
         self._volumes = volumes
         self._terms = terms
         self._uploads = uploads  # all that run at this gateway
@@ -135,7 +147,7 @@ class Upload:
         """Waits only for its own batches, so that no stalled upload holds up another."""
         while self._batches and (
             self._batches[0][0].done()
-            or len(self._batches) > 2 * self._site.settings.threads
+            or len(self._batches) > 2 * self._settings.threads
             or sum(upload.bytes_in_flight() for upload in self._uploads) > BYTES_IN_FLIGHT
         ):
             await self._batches[0][0]
@@ -144,8 +156,9 @@ class Upload:
     def _start_preparing(self) -> None:
         if messages := self._unprepared:
             self._unprepared = []
-            work = self._site.upload_threads.submit(prepare, messages, self._terms.overrides)
-            self._preparing.append(asyncio.wrap_future(work))
+            self._preparing.append(
+                self._upload_threads.run(prepare, messages, self._terms.overrides)
+            )
 
     def _start_batch(self) -> None:
         self._start_preparing()
@@ -197,13 +210,13 @@ class Upload:
 
     async def _are_saved(self, prepared: list[Prepared]) -> list[bool]:
         """A key counts only if a node has just read a sound copy. A restart needs every field."""
-        view, saved, live = self._site.view, [False] * len(prepared), {}
+        view, saved, live = self._catalog.view, [False] * len(prepared), {}
         for at, one in enumerate([] if self._terms.supersede else prepared):
             number = view.numbers.get(one.header.variable.identity)
             moment = one.header.base, one.header.lead
             if number is not None and (found := view.locate(number, moment)):
                 live[at] = found.address
-        digests = await read_digests(self._site, list(live.values()), verify=True)
+        digests = await self._reader.digests(list(live.values()), verify=True)
         for at, digest in zip(live, digests, strict=True):
             saved[at] = digest is not None
         return saved
@@ -221,24 +234,31 @@ class Upload:
         except StorageFull as error:
             if node.vitals:
                 node.vitals.free = 0
-            choose_nodes(self._site, size)  # Raises if the whole site is full.
+            choose_nodes(
+                self._catalog.view, self._nodes, self._settings, size
+            )  # Raises if the whole site is full.
             node.shun()
             raise Unavailable(f"{node.name} is full; send the step again") from error
         except Unavailable:
-            if call.volume in self._site.view.open_volumes:
+            if call.volume in self._catalog.view.open_volumes:
                 node.shun()
             raise
 
     async def _numbered(self) -> list[UploadedField]:
-        site = self._site
         headers = {one.variable: one.header for one in self._received}
-        new = [header for identity, header in headers.items() if site.view.needs_defining(identity)]
+        new = [
+            header
+            for identity, header in headers.items()
+            if self._catalog.view.needs_defining(identity)
+        ]
         if new:
-            grids = {h.grid.name: h.grid for h in new if h.grid.name not in site.view.grids}
-            await site.catalog.propose(Define([h.variable for h in new], list(grids.values())))
+            grids = {
+                h.grid.name: h.grid for h in new if h.grid.name not in self._catalog.view.grids
+            }
+            await self._catalog.propose(Define([h.variable for h in new], list(grids.values())))
         return [
             UploadedField(
-                site.view.numbers[one.variable],
+                self._catalog.view.numbers[one.variable],
                 self._terms.stream or one.header.stream,
                 (one.header.base, one.header.lead),
                 one.address,

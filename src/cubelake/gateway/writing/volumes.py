@@ -5,12 +5,15 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Close, Open
-from cubelake.gateway.site import Site
+from cubelake.config import Settings
 from cubelake.gateway.writing.lanes import Lane, Lanes, past_of
 from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.layout.placement import Predecessor
+from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
 from cubelake.model.field import Identity
 from cubelake.model.slices import Address
 from cubelake.runtime import runtime
@@ -86,10 +89,10 @@ class Writing:
 class Standard:
     """The nodes that a new volume could get now, which an open one must be as good as."""
 
-    def __init__(self, site: Site) -> None:
-        self._site = site
-        copies, draining = site.nodes.copies, site.view.draining
-        writable = [node for node in site.nodes.by_disk.values() if node.writable]
+    def __init__(self, catalog: Replica, nodes: Nodes) -> None:
+        self._catalog, self._nodes = catalog, nodes
+        copies, draining = nodes.copies, catalog.view.draining
+        writable = [node for node in nodes.by_disk.values() if node.writable]
         self._copies = min(copies, len(writable))
         self._allowed = {node for node in writable if node.free}
         kept = {node for node in self._allowed if node.name not in draining}
@@ -103,36 +106,38 @@ class Standard:
         if volume.judged_by is not self:
             volume.judged_by = self
             volume.retired |= (
-                volume.number not in self._site.view.open_volumes
+                volume.number not in self._catalog.view.open_volumes
                 or volume.has_restarted_node()
-                or self._site.nodes.answering(volume.disks) != volume.disks
+                or self._nodes.answering(volume.disks) != volume.disks
                 or len(volume.nodes) < self._copies
                 or not self._allowed.issuperset(volume.nodes)
             )
 
 
 class Volumes:
-    def __init__(self, site: Site) -> None:
-        self._site = site
+    def __init__(
+        self, catalog: Replica, nodes: Nodes, gateways: Gateways, settings: Settings
+    ) -> None:
+        self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
+        self._settings = settings
         self._sources: dict[Source, Writing] = {}
         self._open: set[OpenVolume] = set()
-        self._standard = Standard(site)
+        self._standard = Standard(catalog, nodes)
         self._paces: dict[Source, WriterPace] = {}
 
     async def volume_for(self, source: Source, variable: Identity, size: int) -> OpenVolume:
-        site = self._site
         if source not in self._sources:
-            self._sources[source] = Writing(Lanes(site.settings.lane_step_bytes))
+            self._sources[source] = Writing(Lanes(self._settings.lane_step_bytes))
         writing, now = self._sources[source], runtime().monotonic()
         pace = self._paces.get(source) or self._paces.setdefault(source, WriterPace(now))
         pace.note(now)
         if variable not in writing.lanes.of:
-            writing.lanes.add(variable, size, past_of(site.view, source[0], variable))
+            writing.lanes.add(variable, size, past_of(self._catalog.view, source[0], variable))
         lane = writing.lanes.of[variable]
         async with writing.opening:
             if volume := writing.volumes.get(lane):
                 self._standard.judge(volume)
-            if volume is None or not volume.has_room(variable, site.settings.volume_bytes):
+            if volume is None or not volume.has_room(variable, self._settings.volume_bytes):
                 if volume:
                     volume.retired = True
                 columns = volume.columns if volume else {}  # kept, whatever order fields come in
@@ -143,9 +148,9 @@ class Volumes:
 
     async def review(self) -> None:
         """From now on, retire volumes whose nodes are not ones that a new volume would get."""
-        await self._site.nodes.recheck()
-        await self._site.nodes.await_names()
-        self._standard = Standard(self._site)
+        await self._nodes.recheck()
+        await self._nodes.await_names()
+        self._standard = Standard(self._catalog, self._nodes)
 
     def retire_before(self, number: int) -> None:
         for volume in self._open:
@@ -156,14 +161,14 @@ class Volumes:
         for volume in self._open:
             self._standard.judge(volume)
             volume.retired |= self._is_due_for_sealing(volume)
-        idle_since = runtime().monotonic() - self._site.settings.abandon_after
+        idle_since = runtime().monotonic() - self._settings.abandon_after
         self._paces = {key: pace for key, pace in self._paces.items() if pace.last > idle_since}
         unused = (volume for volume in self._open if not volume.uploads)
         done = {v for v in unused if v.retired or v.used < idle_since or self._has_expired(v)}
         for volume in done:
             volume.retired = True
         if numbers := [*(volume.number for volume in done), *self._unheard()]:
-            await self._site.catalog.propose(Close(numbers))
+            await self._catalog.propose(Close(numbers))
             self._open -= done
             for source, writing in list(self._sources.items()):
                 if not writing.opening.locked() and self._open.isdisjoint(writing.volumes.values()):
@@ -171,8 +176,8 @@ class Volumes:
 
     def _is_due_for_sealing(self, volume: OpenVolume) -> bool:
         """A fast writer's volume is left to fill, so that its fields are rewritten only once."""
-        settings, now = self._site.settings, runtime().monotonic()
-        if not (settings.sealing and self._site.catalog.format >= 2 and volume.pace):
+        settings, now = self._settings, runtime().monotonic()
+        if not (settings.sealing and self._catalog.format >= 2 and volume.pace):
             return False
         pause = max(settings.seal_after, PAUSE_GAPS * volume.pace.gap)
         is_old = now - volume.opened > SLOW_AGE * settings.seal_after
@@ -183,7 +188,7 @@ class Volumes:
         """All that it holds, and its writer has paused."""
         if runtime().monotonic() - volume.used < SPENT_PAUSE:
             return False
-        view = self._site.view
+        view = self._catalog.view
         saved = view.volumes.get(volume.number)
         return bool(saved and saved.spans and view.is_spent(replace(saved, writer=None)))
 
@@ -191,24 +196,32 @@ class Volumes:
         """Volumes whose Open took effect after its proposer had given up."""
         if any(writing.opening.locked() for writing in self._sources.values()):
             return set()
-        own = self._site.view.opened_by.get((self._site.gateway, self._site.incarnation), set())
+        own = self._catalog.view.opened_by.get(
+            (self._gateways.name, self._gateways.incarnation), set()
+        )
         return set(own) - {volume.number for volume in self._open}
 
     def _predecessor(self, lane: Lane, last: OpenVolume | None) -> Predecessor | None:
         if last:
             return Predecessor(last.number, list(last.disks), last.bytes)
-        saved = self._site.view.volumes.get(lane.continues)
+        saved = self._catalog.view.volumes.get(lane.continues)
         has_copies = saved and saved.disks
         return (
             Predecessor(lane.continues, saved.disks, saved.bytes) if saved and has_copies else None
         )
 
     async def _open_volume(self, size: int, after: Predecessor | None) -> OpenVolume:
-        site = self._site
-        disks = choose_nodes(site, size, after, [v.number for v in self._open if v.retired])
-        record = Open(list(disks), site.gateway, site.incarnation)
+        disks = choose_nodes(
+            self._catalog.view,
+            self._nodes,
+            self._settings,
+            size,
+            after,
+            [v.number for v in self._open if v.retired],
+        )
+        record = Open(list(disks), self._gateways.name, self._gateways.incarnation)
         incarnations = {node: node.vitals.incarnation for node in disks.values() if node.vitals}
-        volume = OpenVolume(await site.catalog.propose(record), disks, incarnations=incarnations)
+        volume = OpenVolume(await self._catalog.propose(record), disks, incarnations=incarnations)
         volume.judged_by = self._standard  # Its nodes were chosen on later news than that.
         self._open.add(volume)
         return volume

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 
+from cubelake.catalog.log.replica import Replica
+from cubelake.config import Settings
 from cubelake.errors import BadRequest, Unavailable
-from cubelake.gateway.site import Site
-from cubelake.membership.gateways import GatewayLink
+from cubelake.gateway.other_sites.routes import Routes
+from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.protocol.status import SealProgress
 from cubelake.transport import Call
 
@@ -18,19 +20,21 @@ class SealNow(Call[SealProgress | None]):
     before: int
 
 
-async def seal_now(site: Site, before: int | None) -> SealProgress:
+async def seal_now(
+    catalog: Replica, gateways: Gateways, routes: Routes, settings: Settings, before: int | None
+) -> SealProgress:
     """Safe to repeat, with the `before` of the first answer, until nothing is waiting."""
-    if not site.settings.sealing:
+    if not settings.sealing:
         raise BadRequest("the setting `sealing` is off")
-    await site.catalog.require_format(2, "sealing")
-    call = SealNow(before or (await site.catalog.sync()).next_volume)
+    await catalog.require_format(2, "sealing")
+    call = SealNow(before or (await catalog.sync()).next_volume)
 
     async def ask(link: GatewayLink) -> SealProgress | None:
         with contextlib.suppress(Unavailable):
             return await link.control.ask(call, CALL_WAIT)
         return None
 
-    own = site.handlers[SealNow](call, memoryview(b""))
-    answers = await asyncio.gather(own, *[ask(link) for link in site.gateways.siblings if link.up])
+    own = routes.handlers[SealNow](call, memoryview(b""))
+    answers = await asyncio.gather(own, *[ask(link) for link in gateways.siblings if link.up])
     unknown = SealProgress(call.before, 1, 0, "no gateway is looking after the site")
     return max(filter(None, answers), key=lambda one: one.waiting, default=unknown)

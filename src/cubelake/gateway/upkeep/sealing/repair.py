@@ -7,16 +7,17 @@ import asyncio
 import logging
 from collections.abc import Callable
 
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
 from cubelake.errors import CubelakeError
-from cubelake.gateway.reading.fanout import count_lost
-from cubelake.gateway.site import Site
-from cubelake.gateway.stripes import holders_of
+from cubelake.gateway.locator import Locator
+from cubelake.gateway.reading.reader import FieldReader
 from cubelake.gateway.upkeep.losses import LossRecord
 from cubelake.gateway.upkeep.sealing.inspection import inspect
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.layout import SealedLayout
 from cubelake.layout.sealed import Takers
+from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import FillShard, ShardReport
 
 log = logging.getLogger(__name__)
@@ -24,11 +25,20 @@ log = logging.getLogger(__name__)
 
 class StripeRepairer:
     def __init__(
-        self, site: Site, strays: Strays, losses: LossRecord, review: Callable[..., None]
+        self,
+        catalog: Replica,
+        nodes: Nodes,
+        locator: Locator,
+        reader: FieldReader,
+        strays: Strays,
+        losses: LossRecord,
+        review: Callable[..., None],
     ) -> None:
         self.moves: dict[int, tuple[str, str]] = {}  # by stripe: from which disk, to which
         self.takers = Takers()
-        self._site, self._strays, self._losses, self._review = site, strays, losses, review
+        self._catalog, self._nodes, self._locator = catalog, nodes, locator
+        self._reader = reader
+        self._strays, self._losses, self._review = strays, losses, review
         self._counted: dict[int, object] = {}  # the faults for which lost fields were last counted
 
     async def repair(self, number: int, layout: SealedLayout) -> bool:
@@ -39,7 +49,7 @@ class StripeRepairer:
             self.moves.pop(number, None)
 
     async def _repair(self, number: int, layout: SealedLayout) -> bool:
-        site, volume = self._site, self._site.view.volumes[number]
+        volume = self._catalog.view.volumes[number]
         stripe = volume.stripe
         if stripe and not stripe.shard_bytes:
             return False  # Whatever befell its disks will matter once it is sealed.
@@ -47,11 +57,11 @@ class StripeRepairer:
             self._counted.pop(number, None)
             self._losses.note(number, [], all_asked=True)
             return True
-        asked = site.nodes.answering([*layout.disks, *self._strays.disks_with(number)])
-        reports = await inspect(site, number, asked)
+        asked = self._nodes.answering([*layout.disks, *self._strays.disks_with(number)])
+        reports = await inspect(self._nodes, number, asked)
         if len(reports) < len(asked):
             return False
-        health = site.nodes.health()
+        health = self._nodes.health()
         # A disk with a shard of another history is in nobody's way but its own.
         found = {disk: one.shard(stripe.mark) for disk, one in reports.items() if one.info}
         plan = self.takers.plan(layout, health, found, stripe.shard_bytes)
@@ -61,7 +71,11 @@ class StripeRepairer:
             plan[plan.index(giver)] = taker
         sources = [_best_source(at, found, reports) for at in range(len(plan))]
         call = FillShard(
-            number, site.view.index, 0, stripe.mark, holders_of(site, [number], sources)
+            number,
+            self._catalog.view.index,
+            0,
+            stripe.mark,
+            self._locator.holders_of([number], sources),
         )
         enough = len(sources) - sources.count(None) >= layout.data_shards
 
@@ -81,7 +95,7 @@ class StripeRepairer:
             for at, (disk, count) in enumerate(zip(plan, lacking, strict=True))
         ]
         if (disks := layout.placed(holders)) != layout.disks:
-            if not await site.catalog.propose(Place(number, volume.placed, list(disks))):
+            if not await self._catalog.propose(Place(number, volume.placed, list(disks))):
                 return False
             left = [disk for disk in layout.disks if disk not in disks]
             self._strays.left_behind(number, left, moved=is_move)
@@ -101,11 +115,11 @@ class StripeRepairer:
 
     def _reports(self, disk: str, number: int) -> bool:
         """Its heartbeat still names the stripe as damaged."""
-        node = self._site.nodes.by_disk.get(disk)
+        node = self._nodes.by_disk.get(disk)
         return bool(node and node.vitals and number in node.vitals.damaged)
 
     async def _fill(self, disk: str, call: FillShard, index: int) -> int | None:
-        node = self._site.nodes.by_disk.get(disk)
+        node = self._nodes.by_disk.get(disk)
         own = FillShard(call.stripe, call.entry, index, call.mark, call.holders)
         try:
             return await node.control.ask(own) if node else None
@@ -119,18 +133,22 @@ class StripeRepairer:
         self, number: int, layout: SealedLayout, faults: list[int | None], *, enough: bool
     ) -> None:
         """Only reading its fields tells which of them lost blocks took with them."""
-        site, volume = self._site, self._site.view.volumes.get(number)
+        volume = self._catalog.view.volumes.get(number)
         self._losses.note_faulty(number, sum(count != 0 for count in faults))
         inside = [n for n in (volume.stripe.volumes if volume and volume.stripe else ()) if n]
         if enough and not any(faults):
             for member in inside if self._counted.pop(number, None) else ():
                 self._losses.note_lost(member, number, 0)
             return
-        all_asked = all(node.up for node in site.nodes.holding(layout.disks))
-        if all_asked and site.knows_all(layout) and self._counted.get(number) != (faults, enough):
+        all_asked = all(node.up for node in self._nodes.holding(layout.disks))
+        if (
+            all_asked
+            and self._locator.knows_all(layout)
+            and self._counted.get(number) != (faults, enough)
+        ):
             for member in inside:
                 await self._strays.adopt_copies(member)
-                self._losses.note_lost(member, number, await count_lost(site, member))
+                self._losses.note_lost(member, number, await self._reader.count_lost(member))
             self._counted[number] = faults, enough
 
 

@@ -7,16 +7,22 @@ from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
+from cubelake.catalog.log.replica import Replica
+from cubelake.config import Settings
 from cubelake.errors import Conflict, CubelakeError, PeerBug
-from cubelake.gateway.site import Site
+from cubelake.gateway.locator import Locator
+from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing import job as jobs
 from cubelake.gateway.upkeep.sealing import plan
 from cubelake.gateway.upkeep.sealing.job import SealJob
 from cubelake.gateway.upkeep.sealing.plan import Decay, Unit
 from cubelake.gateway.upkeep.strays import Strays
+from cubelake.host.process import Background
 from cubelake.layout import SealedLayout, SiteHealth
 from cubelake.layout.sealed import STRIPES_A_HOME, StripeCode, choose_shard_disks, site_code
+from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
 from cubelake.protocol.status import SealProgress
 from cubelake.runtime import runtime
 
@@ -42,13 +48,22 @@ class Sealer:
 
     def __init__(
         self,
-        site: Site,
+        catalog: Replica,
+        nodes: Nodes,
+        gateways: Gateways,
+        locator: Locator,
+        requests: RunningRequests,
+        settings: Settings,
+        background: Background,
         strays: Strays,
         reclaim: Callable[[int], None],
         repair: Callable[[list[int]], None],
     ) -> None:
         self._repair = repair
-        self._site, self._strays, self._reclaim = site, strays, reclaim
+        self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
+        self._locator, self._requests, self._settings = locator, requests, settings
+        self._background = background
+        self._strays, self._reclaim = strays, reclaim
         self._jobs: list[SealJob] = []
         self._loads: Counter[NodeLink] = Counter()  # jobs, by builder
         self._busy: set[int] = set()  # volumes
@@ -70,14 +85,14 @@ class Sealer:
 
     def take_over(self) -> None:
         self._on_duty, self._code = True, None
-        self._to_merge = OrderedDict.fromkeys(self._site.view.stripes_of)
+        self._to_merge = OrderedDict.fromkeys(self._catalog.view.stripes_of)
 
     def stand_down(self) -> None:
         self._on_duty = False
 
     def is_using(self, number: int) -> bool:
         """A job reads that volume, or writes that stripe, or may be about to learn that it does."""
-        volume = self._site.view.volumes.get(number)
+        volume = self._catalog.view.volumes.get(number)
         if volume and volume.stripe and not volume.stripe.shard_bytes:
             return any(job.stripe in (0, number) for job in self._jobs)
         return number in self._busy
@@ -85,7 +100,7 @@ class Sealer:
     def note_live(self, number: int, fields: int) -> None:
         """Of a volume in which some fields have expired."""
         self._live[number] = fields
-        if stripe := self._site.view.volumes[number].sealed_in:
+        if stripe := self._catalog.view.volumes[number].sealed_in:
             self.review(stripe)
 
     def review(self, stripe: int, *, broken: bool | None = None) -> None:
@@ -102,7 +117,7 @@ class Sealer:
 
     def hurry(self, before: int) -> SealProgress:
         """What is left to do for the volumes that are older than that one."""
-        view, now = self._site.view, runtime().monotonic()
+        view, now = self._catalog.view, runtime().monotonic()
         if before > self._order:  # All that failed gets another try.
             self._to_merge |= dict.fromkeys(view.stripes_of)
             for number, (failures, _, why) in self._setbacks.items():
@@ -125,14 +140,16 @@ class Sealer:
         )
 
     def look(self) -> None:
-        site, self._unstarted, self._looked = self._site, [], runtime().monotonic()
+        self._unstarted, self._looked = [], runtime().monotonic()
         self._unseen = max(0, self._unseen - 1)
-        self._obstacle = self._why_not(health := site.nodes.health())
+        self._obstacle = self._why_not(health := self._nodes.health())
         if self._obstacle:
             return
-        if (code := site_code(health, site.nodes.copies)) != self._code:
+        if (code := site_code(health, self._nodes.copies)) != self._code:
             self._code = code
-            self._to_review |= dict.fromkeys(itertools.chain(*site.view.stripes_of.values()))
+            self._to_review |= dict.fromkeys(
+                itertools.chain(*self._catalog.view.stripes_of.values())
+            )
         due: defaultdict[int, list[Unit]] = defaultdict(list)
         for family, unit in [*self._due_again(health, code), *self._closed_volumes()]:
             due[family].append(unit)
@@ -142,17 +159,16 @@ class Sealer:
             self._merge(family, health)
 
     def _why_not(self, health: SiteHealth) -> str | None:
-        site = self._site
-        if not site.settings.sealing:
+        if not self._settings.sealing:
             return "the setting `sealing` is off"
-        if site.catalog.format < 2:
+        if self._catalog.format < 2:
             return "the site's upgrade is not finished"
-        if not (self._on_duty and site.siblings_agree()) or health.awaiting_disks:
+        if not (self._on_duty and self._gateways.siblings_agree()) or health.awaiting_disks:
             return "the gateways have yet to agree on the site's disks"
         return None
 
     def _closed_volumes(self) -> Iterator[tuple[int, Unit]]:
-        view = self._site.view
+        view = self._catalog.view
         staging = view.staging()
         ready = (
             number
@@ -169,9 +185,9 @@ class Sealer:
 
     def _due_again(self, health: SiteHealth, code: StripeCode) -> Iterator[tuple[int, Unit]]:
         """Stripes that cannot be repaired, are too narrow for the site, or are partly dead."""
-        site, now = self._site, runtime().monotonic()
+        now = runtime().monotonic()
         for number in _in_turn(self._to_review, STRIPES_A_LOOK):
-            volume, layout = site.view.volumes.get(number), site.layout_of(number)
+            volume, layout = self._catalog.view.volumes.get(number), self._locator.layout_of(number)
             unit = self._stripe_unit(number)
             if not (volume and volume.stripe and isinstance(layout, SealedLayout) and unit.volumes):
                 del self._to_review[number]
@@ -183,7 +199,7 @@ class Sealer:
                 del self._to_review[number]
                 continue
             # Unless the site has shrunk, repair may yet succeed, and is far cheaper.
-            time_limit = 0 if code.shards < len(layout.disks) else site.settings.repair_after
+            time_limit = 0 if code.shards < len(layout.disks) else self._settings.repair_after
             beyond_repair = self._broken.get(number, math.inf) + time_limit <= now
             if outgrown or beyond_repair or self._has_decayed(unit, volume.fields):
                 free = tuple(filter(self._is_free, unit.volumes))
@@ -191,23 +207,23 @@ class Sealer:
                     yield volume.stripe.family, self._unit(number, free)
 
     def _has_decayed(self, unit: Unit, fields: int) -> bool:
-        site, now = self._site, runtime().monotonic()
+        now = runtime().monotonic()
         if unit.number not in self._dead_since:
             return False
-        lives_for = max(map(site.view.last_expiry, unit.volumes)) - site.nodes.now()
+        lives_for = max(map(self._catalog.view.last_expiry, unit.volumes)) - self._nodes.now()
         decay = Decay(
             1 - unit.fields / fields, unit.bytes, now - self._dead_since[unit.number], lives_for
         )
         if now < self._hurried_until:
             return plan.is_worth_rewriting(decay, pause=0, grace=0)
-        settings = site.settings
+        settings = self._settings
         return plan.is_worth_rewriting(
             decay, CHEAP_PAUSE * settings.seal_after, settings.abandon_after
         )
 
     def _start_all(self, family: int, units: list[Unit], health: SiteHealth) -> None:
         """A family's small volumes wait for its last such job, and so gather."""
-        most_bytes, small = self._site.settings.volume_bytes, []
+        most_bytes, small = self._settings.volume_bytes, []
         for unit in units:
             if any(self._failures(number) >= ALONE_FROM for number in unit.volumes):
                 for number in unit.volumes:
@@ -222,8 +238,8 @@ class Sealer:
             self._start(family, chosen, health, is_small=not small)
 
     def _merge(self, family: int, health: SiteHealth) -> None:
-        most_bytes = self._site.settings.volume_bytes
-        units = map(self._stripe_unit, sorted(self._site.view.stripes_of.get(family, ())))
+        most_bytes = self._settings.volume_bytes
+        units = map(self._stripe_unit, sorted(self._catalog.view.stripes_of.get(family, ())))
         small = [
             unit
             for unit in units
@@ -238,7 +254,6 @@ class Sealer:
             del self._to_merge[family]
 
     def _start(self, family: int, units: list[Unit], health: SiteHealth, *, is_small: bool) -> None:
-        site = self._site
         volumes = sorted(number for unit in units for number in unit.volumes)
         is_full = len(self._jobs) >= JOBS_A_NODE * len(health.disks)
         waits = is_small and any(job.is_small and job.family == family for job in self._jobs)
@@ -249,12 +264,12 @@ class Sealer:
         self._jobs.append(job)
         self._loads[job.builder] += 1
         self._busy.update(volumes)
-        site.background.spawn(self._seal(job))
+        self._background.spawn(self._seal(job))
 
     def _job_for(self, family: int, units: list[Unit], health: SiteHealth) -> SealJob | None:
         """The node that builds is one that has the most of it already, unless those are busy."""
-        site, size = self._site, sum(unit.bytes for unit in units)
-        view, loads = site.view, self._loads
+        size = sum(unit.bytes for unit in units)
+        view, loads = self._catalog.view, self._loads
         held: Counter[str] = Counter()
         for unit in units:
             volume = view.volumes[unit.number]
@@ -265,7 +280,7 @@ class Sealer:
         def roomy(names: Iterable[str]) -> dict[str, NodeLink]:
             disks = (health.disks[name] for name in names if name in health.disks)
             fit = (disk.name for disk in disks if disk.writable and disk.free > ROOM_A_BYTE * size)
-            return site.nodes.answering(fit)
+            return self._nodes.answering(fit)
 
         nodes = roomy(held) or roomy(health.disks)
         idle = [disk for disk, node in nodes.items() if loads[node] < JOBS_A_NODE]
@@ -275,7 +290,7 @@ class Sealer:
         homes = [view.volumes[number].disks for number in stripes]
         homes += [job.layout.disks for job in self._jobs if job.family == family]
         after = homes[-1] if homes and homes.count(homes[-1]) < STRIPES_A_HOME else ()
-        code = site_code(health, site.nodes.copies, size)
+        code = site_code(health, self._nodes.copies, size)
         disks = choose_shard_disks(health, code, ROOM_A_BYTE * size, after, (family, stripes[-1:]))
         if not (disks and idle):
             self._obstacle = f"fewer than {code.shards} nodes are up and have room"
@@ -291,13 +306,15 @@ class Sealer:
             for number, disks in replaced.items():
                 self._setbacks.pop(number, None)
                 self._families.pop(number, None)
-                self._site.background.failures.clear(("sealing", number))
+                self._background.failures.clear(("sealing", number))
                 self._strays.left_behind(number, disks)
             self._to_merge[job.family] = None
             self.review(job.stripe)
 
         try:
-            await jobs.run(self._site, job, on_sealed)
+            await jobs.run(
+                self._catalog, self._nodes, self._locator, self._requests, job, on_sealed
+            )
         except CubelakeError as error:
             self._note_failure(job, error)
         finally:
@@ -312,12 +329,12 @@ class Sealer:
         log.warning("%s could not seal volume %d: %s", job.builder.name, job.volumes[0], error)
         for number in job.volumes:
             count = self._failures(number) + 1
-            rest = min(LONGEST_REST, self._site.settings.heartbeat * 2 ** min(count, 20))
+            rest = min(LONGEST_REST, self._settings.heartbeat * 2 ** min(count, 20))
             self._setbacks[number] = Setback(count, runtime().monotonic() + rest, str(error))
         self._repair(job.volumes)
         if isinstance(error, Conflict | PeerBug) and len(job.volumes) == 1:
             key = "sealing", job.volumes[0]
-            self._site.background.failures.note(key, "sealing", error, 2 * LONGEST_REST)
+            self._background.failures.note(key, "sealing", error, 2 * LONGEST_REST)
 
     def _failures(self, number: int) -> int:
         return self._setbacks[number].failures if number in self._setbacks else 0
@@ -328,13 +345,13 @@ class Sealer:
 
     def _stripe_unit(self, number: int) -> Unit:
         """Leaving out a volume that has copies again, which is sealed for that reason."""
-        volumes = self._site.view.volumes
+        volumes = self._catalog.view.volumes
         stripe = volumes[number].stripe if number in volumes else None
         inside = [n for n in (stripe.volumes if stripe else ()) if n and not volumes[n].disks]
         return self._unit(number, tuple(n for n in inside if self._live.get(n, 1)))
 
     def _unit(self, number: int, inside: tuple[int, ...]) -> Unit:
-        volumes, fields, size = self._site.view.volumes, 0, 0
+        volumes, fields, size = self._catalog.view.volumes, 0, 0
         for one in inside:
             live = self._live.get(one, volumes[one].fields)
             fields, size = fields + live, size + volumes[one].bytes * live // volumes[one].fields

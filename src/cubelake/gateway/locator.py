@@ -1,0 +1,67 @@
+"""Where a volume is now: the catalog's disks, joined with the nodes that have them."""
+
+from collections.abc import Container, Iterable, Sequence
+
+import msgspec
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.layout import Layout, ReplicatedLayout, SealedLayout
+from cubelake.membership.gateways import Gateways
+from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
+from cubelake.model.slices import SLOT_POSITIONS
+from cubelake.node.calls import Holders, Origin
+from cubelake.runtime import runtime
+
+SLOW = 4.0  # times as long as expected, from which it is quicker to rebuild a node's bytes
+ORIGINS = 2  # of a stripe's nodes, any of which can give all of it
+
+
+class Locator:
+    def __init__(self, catalog: Replica, nodes: Nodes, gateways: Gateways) -> None:
+        self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
+
+    def layout_of(self, number: int) -> ReplicatedLayout | SealedLayout | None:
+        """None for a volume that the catalog has dropped."""
+        volume = self._catalog.view.volumes.get(number)
+        if volume and volume.stripe:
+            return SealedLayout(volume.disks, volume.stripe.data_shards)
+        copies = self._nodes.copies if volume and volume.disks else 0  # Else it is in a stripe.
+        return ReplicatedLayout(volume.disks, copies) if volume else None
+
+    def knows_all(self, layout: Layout) -> bool:
+        """Whether any of its disks that no node has is gone for good, and not just unheard."""
+        nodes = self._nodes
+        if len(nodes.holding(layout.disks)) == len(layout.disks):
+            return True
+        all_answer = len(nodes.answering(nodes.by_disk)) == len(nodes.all)
+        return all_answer and self._gateways.siblings_agree()
+
+    def holders_of(
+        self, stripes: list[int], disks: Sequence[str | None], late: Container[NodeLink] = ()
+    ) -> Holders:
+        """Tells a node where the other shards of these stripes are."""
+        nodes = [self._nodes.by_disk.get(disk or "") for disk in disks]
+        slow = [at for at, n in enumerate(nodes) if n and (n in late or n.slowness() > SLOW)]
+        return Holders(stripes, [node.source if node and node.up else None for node in nodes], slow)
+
+    def pack_holders(self, numbers: Iterable[int], late: Container[NodeLink] = ()) -> bytes:
+        """For those of these volumes that are stripes. Empty if none is."""
+        volumes, alike = self._catalog.view.volumes, dict[tuple[str, ...], list[int]]()
+        for number in numbers:
+            if (volume := volumes.get(number)) and volume.stripe:
+                alike.setdefault(volume.disks, []).append(number)
+        holders = [self.holders_of(stripes, disks, late) for disks, stripes in alike.items()]
+        return msgspec.msgpack.encode(holders) if holders else b""
+
+    def sealed_origins(self, number: int, first: NodeLink | None = None) -> list[Origin]:
+        """Where a node can fetch the volume's fields from its stripe, if it is in one."""
+        volumes = self._catalog.view.volumes
+        stripe, shift = volumes[number].sealed_in, volumes[number].slot * SLOT_POSITIONS
+        if not stripe:
+            return []
+        nodes = list(self._nodes.answering(volumes[stripe].disks).values())
+        runtime().random.shuffle(nodes)
+        nodes.sort(key=lambda node: node is not first)
+        holders = self.pack_holders([stripe])
+        return [Origin(node.source, stripe, shift, holders) for node in nodes[:ORIGINS]]

@@ -1,0 +1,63 @@
+"""Reads stored fields by address, for requests, writers and upkeep alike."""
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.gateway.locator import Locator
+from cubelake.gateway.operations.metrics import Metrics
+from cubelake.gateway.reading.fanout import Fanout, Fetched
+from cubelake.membership.nodes import Nodes
+from cubelake.model.arrays import Ints
+from cubelake.model.slices import COUNT, Address, cut, rows_of, slices_at
+from cubelake.node.calls import Read
+from cubelake.query.completeness.gaps import LOST
+
+DIGEST_BYTES = 16
+CHECKED_BYTES = 64 << 20  # of messages, in one read
+
+
+class FieldReader:
+    def __init__(self, catalog: Replica, nodes: Nodes, locator: Locator, metrics: Metrics) -> None:
+        self._catalog, self._nodes, self._locator = catalog, nodes, locator
+        self._metrics = metrics
+
+    def fanout(self, call: Read, cost: float, bulk: bool = False) -> Fanout:
+        return Fanout(self._catalog, self._nodes, self._locator, self._metrics, call, cost, bulk)
+
+    async def digests(
+        self, addresses: list[Address], *, verify: bool = False
+    ) -> list[bytes | None]:
+        """The digest of the message at each address, or None if no node has it any more.
+
+        With `verify` a node reads the message too, and None means that no copy is sound.
+        """
+        if not addresses:
+            return []
+        fanout = self.fanout(Read("digests", b"", verify=verify), 1e-4 if verify else 1e-6, verify)
+        fetched = await self._read_pinned(fanout, slices_at(addresses))
+        digests: list[bytes | None] = [None] * len(addresses)
+        for reply in fetched.insist(LOST).replies:
+            rows = rows_of(b"".join(tile.spans for tile in reply.value.tiles)).tolist()
+            for at, row in enumerate(rows):
+                digests[row] = bytes(reply.body[at * DIGEST_BYTES :][:DIGEST_BYTES])
+        return digests
+
+    async def count_lost(self, volume: int) -> int:
+        """Reads every message of the volume that must be kept."""
+        view = self._catalog.view
+        if volume not in view.volumes or not len(kept := view.contents(volume)[0]):
+            return 0
+        size = view.volumes[volume].bytes // view.volumes[volume].fields
+        fanout = self.fanout(Read("digests", b"", verify=True), 1e-4 + 1e-8 * size, bulk=True)
+        lost, fields, step = 0, int(kept[:, COUNT].sum()), max(1, CHECKED_BYTES // size)
+        for start in range(0, fields, step):
+            fetched = await self._read_pinned(fanout, cut(kept, start, min(fields, start + step)))
+            lost += sum(int(slices[:, COUNT].sum()) for _, slices in fetched.insist(LOST).gaps)
+        return lost
+
+    async def _read_pinned(self, fanout: Fanout, slices: Ints) -> Fetched:
+        """Copies that were sealed and freed unknown to this gateway must not pass for lost."""
+        fetched = await fanout.read(slices)
+        if not fetched.gaps:
+            return fetched
+        with self._catalog.pinned():
+            await self._catalog.sync()
+            return await fanout.read(slices)

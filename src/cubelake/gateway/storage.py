@@ -1,0 +1,43 @@
+"""Joins a site's catalog and its nodes. The nodes copy its log, and it names their disks."""
+
+from collections.abc import Callable, Container, Mapping
+
+from cubelake.catalog.log.log_replicas import LogReplicas
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.stores import open_store
+from cubelake.config import LakeConfig
+from cubelake.host.process import Background
+from cubelake.membership.belonging import CatalogIdentity
+from cubelake.membership.nodes import Nodes
+from cubelake.membership.register import Enrolled, Register
+from cubelake.node.calls import Pulse
+from cubelake.transport import Credentials
+
+
+def open_storage(
+    config: LakeConfig, gateway: str, credentials: Credentials, background: Background
+) -> tuple[Replica, Nodes]:
+    site, settings = config.locate(gateway)[0], config.settings
+    store = open_store(config, site, gateway)
+    nodes = Nodes(site, credentials, settings, background, _Register(site, lambda: catalog))
+    log_replicas = LogReplicas(nodes, lambda: catalog.view.draining, settings.repair_after)
+    catalog: Replica = Replica(store, log_replicas, settings.site_deadline)
+    nodes.pulse = lambda: Pulse(catalog.format, catalog.fresh_index)
+    nodes.disowned = lambda vitals: catalog.view.disowns(vitals)
+    return catalog, nodes
+
+
+class _Register(Register):
+    def __init__(self, site: str, catalog: Callable[[], Replica]) -> None:
+        self._site, self._catalog = site, catalog
+
+    def owner(self) -> CatalogIdentity:
+        view, trusted = self._catalog().view, self._catalog().ready
+        other_site = "" if view.site == self._site else view.site
+        return CatalogIdentity(view.lake, view.generation, trusted, view.next_volume, other_site)
+
+    def disks(self) -> Mapping[str, Enrolled]:
+        return self._catalog().view.disks
+
+    def draining(self) -> Container[str]:
+        return self._catalog().view.draining
