@@ -2,7 +2,6 @@
 
 # mypy: disable-error-code="assignment, method-assign, attr-defined, misc"
 
-import itertools
 from collections.abc import Callable
 from typing import Any
 
@@ -79,11 +78,11 @@ def unsynced_shards() -> None:
 
 
 def dropped_shard_repairs() -> None:
-    """One repair of a stripe in ten is taken for done."""
-    repair, turns = StripeRepairer._repair, itertools.count(1)
+    """The repairs of one stripe in ten are taken for done."""
+    repair = StripeRepairer._repair
 
-    async def mostly(*arguments: Any) -> bool:
-        return not next(turns) % 10 or await repair(*arguments)
+    async def mostly(repairer: StripeRepairer, number: int, layout: Any) -> bool:
+        return not number % 10 or await repair(repairer, number, layout)
 
     StripeRepairer._repair = mostly
 
