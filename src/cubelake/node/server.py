@@ -11,6 +11,7 @@ from typing import Any
 
 from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import Unavailable
+from cubelake.flow.rate import Rate
 from cubelake.host.process import Background, halt, log_as, until_stopped
 from cubelake.model.slices import COUNT, VOLUME, table_of
 from cubelake.node import calls
@@ -131,8 +132,17 @@ class Node:
         self.background.repeat(self.discard_drafts, self._settings.abandon_after)
         self.background.repeat(self.scrub, self._settings.scrub_pause)
         self.background.spawn(asyncio.to_thread(self.remover.clear_series_copy))
+        self.background.spawn(self.open_shards())
         self.background.repeat(self.probe_disk, PROBE_PAUSE)
         self.background.repeat(self.free_aside, min(ASIDE_PAUSE, self._settings.scrub_pause))
+
+    async def open_shards(self) -> None:
+        """So that no read waits for a head. The newest first, and in half of a thread's time."""
+        for number in sorted(filter(self.disk.has_shard, self.disk.numbers()), reverse=True):
+            if self.disk.has_room_for_heads:
+                began = runtime().monotonic()
+                await asyncio.to_thread(self.shards.get, number)
+                await asyncio.sleep(runtime().monotonic() - began)
 
     async def probe_disk(self) -> None:
         await asyncio.to_thread(self.watchdog.probe, self.disk.root)
@@ -149,7 +159,7 @@ class Node:
         await asyncio.to_thread(self.journal.verify)
         numbers = sorted(self.disk.numbers())
         start = runtime().random.randrange(len(numbers) + 1)  # or restarts would starve the last
-        rate = max(self._settings.scrub_rate, self.disk.field_bytes / SCRUB_WITHIN)
+        rate = Rate(max(self._settings.scrub_rate, self.disk.field_bytes / SCRUB_WITHIN))
         for number in numbers[start:] + numbers[:start]:
             scrubber = self._shard_repairer if self.disk.has_shard(number) else self.copy_repairer
             await scrubber.scrub(number, rate)
@@ -216,7 +226,7 @@ class Node:
 
     async def _read_shards(self, call: calls.ReadShards) -> Reply[bytes]:
         is_bulk = table_of(call.ranges, 3)[:, calls.LENGTH].sum() >= BULK_BYTES
-        pool = self._bulk_readers if is_bulk else self._readers
+        pool = None if call.verify else self._bulk_readers if is_bulk else self._readers
         return await asyncio.get_running_loop().run_in_executor(pool, self.shards.serve, call)
 
     async def _fetch(self, call: calls.Fetch, body: memoryview) -> Reply[bytes]:

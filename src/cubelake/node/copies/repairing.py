@@ -9,6 +9,7 @@ import numpy as np
 
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
+from cubelake.flow.rate import Rate
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import COUNT, POSITION, VOLUME, expand, gather, slices_at, table_of
 from cubelake.node import table
@@ -146,19 +147,18 @@ class CopyRepairer:
         damaged = np.isin(address_keys(held), list(self._disk.damage.get(call.volume, ())))
         return len(entries) - len(held) + int(damaged.sum())
 
-    async def scrub(self, number: int, rate: float) -> None:
+    async def scrub(self, number: int, rate: Rate) -> None:
         volume = await asyncio.to_thread(self._disk.volume, number)
         if volume is None:
             return
         if not await asyncio.to_thread(volume.table_matches_disk):
             await asyncio.to_thread(volume.write_table_again)
         for batch in batches(volume.entries()):
+            await rate.wait_for(size := int(table.sizes(batch).sum()))
             if not self._disk.holds(number):
                 break
             await asyncio.to_thread(read_verified, self._disk, volume, batch)
-            size = int(table.sizes(batch).sum())
             self._disk.counters["scrubbed_bytes"] += size
-            await asyncio.sleep(size / rate)
 
     def _lacking(self, call: Fill, damaged: set[int]) -> Ints:
         slices = table_of(call.slices)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
+from cubelake.flow.rate import Rate
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.node.calls import LENGTH, FetchHead, FillShard, InspectShard, ShardInfo, ShardReport
 from cubelake.node.shards import file
@@ -17,15 +18,14 @@ from cubelake.node.shards.file import BLOCK, SUM_BYTES, Shard
 from cubelake.node.shards.gathering import CALL_WAIT, Got, Peers, StripeGroup
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk, writing
-from cubelake.runtime import runtime
 
 BATCHES_AT_ONCE = 3
 
 
 class ShardRepairer:
     def __init__(self, disk: Disk, store: ShardStore, peers: Peers, settings: Settings) -> None:
-        self._disk, self._store, self._peers, self._settings = disk, store, peers, settings
-        self._batches, self._busy_until = asyncio.Semaphore(BATCHES_AT_ONCE), 0.0
+        self._disk, self._store, self._peers = disk, store, peers
+        self._batches, self._rate = asyncio.Semaphore(BATCHES_AT_ONCE), Rate(settings.repair_rate)
         self._filling: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
 
     async def inspect(self, call: InspectShard) -> ShardReport:
@@ -35,15 +35,15 @@ class ShardRepairer:
                     await asyncio.to_thread(self._store.check, shard, batch)
         return await asyncio.to_thread(self._store.report, call.stripe)
 
-    async def scrub(self, stripe: int, rate: float) -> None:
+    async def scrub(self, stripe: int, rate: Rate) -> None:
         if found := await asyncio.to_thread(self._store.head, stripe):
             shard = found[0]
             for batch in _all_blocks(shard.info):
+                await rate.wait_for(size := _size(shard.info, batch))
                 if not self._disk.holds(stripe):
                     break
                 await asyncio.to_thread(self._store.check, shard, batch)
-                self._disk.counters["scrubbed_bytes"] += (size := _size(shard.info, batch))
-                await asyncio.sleep(size / rate)
+                self._disk.counters["scrubbed_bytes"] += size
 
     async def finish(self, info: ShardInfo, head: Buffer, lost: set[int] | None = None) -> None:
         """A draft becomes the shard once it is synced, and all of it has been read back."""
@@ -117,9 +117,7 @@ class ShardRepairer:
     async def _turn(self, size: int) -> AsyncIterator[None]:
         """The rate, and the memory, are the node's, however many stripes it has been given."""
         async with self._batches:
-            start = max(now := runtime().monotonic(), self._busy_until)
-            self._busy_until = start + size / self._settings.repair_rate
-            await asyncio.sleep(start - now)
+            await self._rate.wait_for(size)
             yield
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import logging
+import os
 import weakref
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
@@ -25,7 +26,8 @@ log = logging.getLogger(__name__)
 
 LAYOUT = "v1"  # Each later format adds an empty folder beside it, which older releases refuse.
 RESERVE_BYTES = 32 << 20  # left for the journal, so that a full disk can still record expiry
-SHARD_MEMORY = 2 << 30  # for the heads of open shards
+HEAD_MEMORY = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 4  # for open shards
+MOST_OPEN_SHARDS = 1 << 17
 
 
 @contextlib.contextmanager
@@ -69,7 +71,7 @@ class Disk:
         shards = {int(path.stem): _stored(path) for path in self.folder.glob("[0-9]*.shard")}
         self._stripes, self._sizes = set(shards), self._sizes | shards
         self.shard_changes = 0
-        self._open_shards: Recent[int, Shard] = Recent(SHARD_MEMORY)
+        self._open_shards: Recent[int, Shard] = Recent(HEAD_MEMORY, MOST_OPEN_SHARDS)
         self.holdings = digest_volumes(self._sizes)
         self.field_bytes = sum(self._sizes.values())
         self.aside_bytes = 0
@@ -125,6 +127,10 @@ class Disk:
             found = {n: self._open_shards.use(n) for n in self._stripes.intersection(numbers)}
         closed = sorted(stripe for stripe, shard in found.items() if shard is None)
         return {stripe: shard for stripe, shard in found.items() if shard}, closed
+
+    @property
+    def has_room_for_heads(self) -> bool:
+        return not self._open_shards.has_overflowed
 
     def keep_shard_open(self, stripe: int, shard: Shard, changes: int) -> None:
         """Unless its file may have been replaced since `shard_changes` was that."""

@@ -23,12 +23,13 @@ def announce(paths: list[Path], length: int = 0) -> None:
 class Recent(Generic[K, V]):
     """Drops the least recently used. Not thread-safe."""
 
-    def __init__(self, budget: int | None = None) -> None:
+    def __init__(self, budget: int | None = None, most: int = MOST) -> None:
+        self.has_overflowed = False
         self._budget = budget or BUDGET
         self._held: OrderedDict[K, tuple[V, int]] = OrderedDict()
         self._bytes = 0
         files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-        self._most = MOST if files == resource.RLIM_INFINITY else min(MOST, files // 8)
+        self._most = most if files == resource.RLIM_INFINITY else min(most, files // 8)
 
     def __contains__(self, key: K) -> bool:
         return key in self._held
@@ -45,6 +46,7 @@ class Recent(Generic[K, V]):
         self._bytes += size
         while len(self._held) > (FEWEST if self._bytes > self._budget else max(FEWEST, self._most)):
             self.pop(next(iter(self._held)))
+            self.has_overflowed = True
 
     def pop(self, key: K) -> V | None:
         value, size = self._held.pop(key, (None, 0))
