@@ -14,6 +14,7 @@ import click
 import numpy as np
 
 from cubelake.client import Lake
+from cubelake.client.read.download import GribBytes
 from cubelake.grib import decode
 from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
@@ -48,8 +49,9 @@ class Archive:
                     expected = self._values[series.name][:, series.index]
                     assert series.values.tobytes() == expected.tobytes()
         param = self._dice.choice(PARAMS)
-        whole = self._lake.download(request | {"param": param}).messages()
-        assert list(map(bytes, whole)) == self._sent[param]
+        whole = self._lake.download(request | {"param": param})
+        assert isinstance(whole, GribBytes)
+        assert list(map(bytes, whole.messages())) == self._sent[param]
 
 
 @click.command()
