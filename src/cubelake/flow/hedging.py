@@ -1,9 +1,10 @@
 """Hedged attempts: when one is slow or fails, the next is started, and the first result counts."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
-from dataclasses import dataclass
-from typing import Generic, NamedTuple, TypeVar
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
+from typing import Any, Generic, TypeVar
+
+import msgspec
 
 from cubelake.errors import PeerBug, Unavailable
 from cubelake.flow.tasks import abandon
@@ -12,15 +13,14 @@ T = TypeVar("T")
 Attempt = Callable[[], Awaitable[T]]
 
 
-class Progress(NamedTuple):
-    running: int  # attempts
-    waits: int  # that have run out with no answer
-    since: float  # the last start, failure or wait that ran out
-    failed: bool  # whether that was a failure
+class Progress(msgspec.Struct):
+    running: int = 1  # attempts
+    waits: int = 0  # that have run out with no answer
+    since: float = 0.0  # the last start, failure or wait that ran out
+    failed: bool = False  # whether that was a failure
 
 
-@dataclass(frozen=True, slots=True)
-class Hedging:
+class Hedging(msgspec.Struct, frozen=True):
     delay: float  # without an answer, before another attempt joins in
     growth: float = 1.0  # of that delay, each time
     retry_pause: float = 0.0  # after a failure
@@ -60,91 +60,93 @@ class Pace:
         self.ratio = min(max(self.ratio * (1.2 if late else 0.98), 0.02), 20.0)
 
 
-async def first_of(
+def first_of(
     attempts: Iterable[Attempt[T]], hedging: Hedging, budget: HedgeBudget | None = None
-) -> T:
+) -> Coroutine[Any, Any, T]:
     """The first result. An attempt fails by raising Unavailable; any other error is final."""
-    return await _Race(attempts, hedging, budget).run()
+    return _Race(iter(attempts), hedging, budget).run()
 
 
-class _Race(Generic[T]):
+class _Race(msgspec.Struct, Generic[T]):
     """The first attempt runs in the caller's own task, since it is nearly always the only one."""
 
-    def __init__(
-        self, attempts: Iterable[Attempt[T]], hedging: Hedging, budget: HedgeBudget | None
-    ) -> None:
-        self._loop = asyncio.get_running_loop()
-        self._attempts = iter(attempts)
-        self._hedging, self._budget = hedging, budget
-        self._progress = Progress(1, 0, self._loop.time(), failed=False)
-        self._timer: asyncio.TimerHandle | None = None
-        self._hedges: list[asyncio.Future[T]] = []
-        self._decider: asyncio.Future[T] | None = None
-        self._failure: Unavailable | None = None
-        self._interrupt: asyncio.Timeout | None = None  # of the caller, once the race is decided
-        self._next: Attempt[T] | None = None
+    attempts: Iterator[Attempt[T]]
+    hedging: Hedging
+    budget: HedgeBudget | None
+    progress: Progress = msgspec.field(default_factory=Progress)
+    following: Attempt[T] | None = None
+    timer: asyncio.TimerHandle | None = None
+    hedges: list[asyncio.Future[T]] = []
+    decider: asyncio.Future[T] | None = None
+    failure: Unavailable | None = None
+    caller: asyncio.Task[Any] | None = None  # until the race is decided, which interrupts it
 
     async def run(self) -> T:
-        first, self._next = next(self._attempts), next(self._attempts, None)
-        if self._next is None:
+        first, self.following = next(self.attempts), next(self.attempts, None)
+        if self.following is None:
             return await first()
-        if self._budget:
-            self._budget.earn()
-        interrupt = self._interrupt = asyncio.timeout(None)
+        if self.budget:
+            self.budget.earn()
+        loop = asyncio.get_running_loop()
+        caller = self.caller = asyncio.current_task()
+        assert caller
+        cancellations = caller.cancelling()
+        self.timer = loop.call_later(self.hedging.delay, self._start_next)
         try:
-            async with interrupt:
-                self._schedule()
-                try:
-                    return await first()
-                except Unavailable as error:
+            try:
+                return await first()
+            except Unavailable as error:
+                if self.caller:
                     self._failed(error)
-                await self._loop.create_future()
-        except TimeoutError:
-            if not interrupt.expired():
+                    await loop.create_future()
+        except asyncio.CancelledError:
+            if self.caller or caller.cancelling() > cancellations + 1:
                 raise
         finally:
-            self._interrupt = self._next = None
-            self._schedule()
-            abandon(self._hedges)
-        if self._decider:
-            return self._decider.result()
-        assert self._failure
-        raise self._failure
+            if not self.caller:
+                caller.uncancel()
+            self.timer.cancel()
+            self.caller = self.following = None
+            abandon(self.hedges)
+        if self.decider:
+            return self.decider.result()
+        assert self.failure
+        raise self.failure
 
-    def _schedule(self) -> None:
-        if self._timer:
-            self._timer.cancel()
-        due = self._hedging.due(self._progress)
-        self._timer = self._loop.call_at(due, self._start_next) if self._next else None
+    def _proceed(self, running: int, waits: int, *, failed: bool) -> None:
+        assert self.timer
+        self.timer.cancel()
+        loop = asyncio.get_running_loop()
+        self.progress = Progress(running, waits, loop.time(), failed)
+        if self.following:
+            self.timer = loop.call_at(self.hedging.due(self.progress), self._start_next)
 
     def _start_next(self) -> None:
-        assert self._next
-        running, waits, _, failed = self._progress
-        if not (running and self._budget) or self._budget.spend():
-            self._hedges.append(hedge := asyncio.ensure_future(self._next()))
+        assert self.following
+        running, waits = self.progress.running, self.progress.waits + (not self.progress.failed)
+        if not (running and self.budget) or self.budget.spend():
+            self.hedges.append(hedge := asyncio.ensure_future(self.following()))
             hedge.add_done_callback(self._ended)
-            self._next, running = next(self._attempts, None), running + 1
-        self._progress = Progress(running, waits + (not failed), self._loop.time(), failed=False)
-        self._schedule()
+            self.following, running = next(self.attempts, None), running + 1
+        self._proceed(running, waits, failed=False)
 
     def _ended(self, hedge: asyncio.Future[T]) -> None:
-        if self._interrupt:
+        if self.caller:
             if not hedge.cancelled() and isinstance(error := hedge.exception(), Unavailable):
                 self._failed(error)
             else:
                 self._decide(hedge)
 
     def _failed(self, error: Unavailable) -> None:
-        if not isinstance(self._failure, PeerBug):
-            self._failure = error
-        running, waits, *_ = self._progress
-        self._progress = Progress(running - 1, waits, self._loop.time(), failed=True)
-        self._schedule()
-        if not (self._progress.running or self._next):
+        if not isinstance(self.failure, PeerBug):
+            self.failure = error
+        self._proceed(self.progress.running - 1, self.progress.waits, failed=True)
+        if not (self.progress.running or self.following):
             self._decide(None)
 
     def _decide(self, decider: asyncio.Future[T] | None) -> None:
-        if self._interrupt:
-            self._interrupt.reschedule(self._loop.time())
-            self._decider, self._interrupt, self._next = decider, None, None
-            self._schedule()
+        if self.caller:
+            assert self.timer
+            self.timer.cancel()
+            self.caller.cancel()
+            self.decider, self.caller, self.following = decider, None, None

@@ -1,8 +1,10 @@
 """Makes calls to one process, over kept connections."""
 
 import asyncio
+import contextlib
 import itertools
 from collections.abc import Sequence
+from operator import attrgetter
 from typing import TypeVar
 
 import msgspec
@@ -15,6 +17,8 @@ from cubelake.transport.connection import CONNECT_WAIT, Connection, MessageKind,
 
 R = TypeVar("R")
 NOT_UNDERSTOOD = "ValidationError"  # begins the reply to a call that could not be decoded
+NO_LIMIT = contextlib.nullcontext()
+_CALLS = attrgetter("calls")
 
 
 class Asking(Connection):
@@ -78,10 +82,10 @@ class Peer:
     async def call(
         self, call: Call[R], body: Sequence[Buffer] = (), timeout: float | None = None
     ) -> Reply[R]:
-        line = min(self._lines, key=lambda line: line.calls)
+        line = min(self._lines, key=_CALLS)
         line.calls += 1
         try:
-            async with asyncio.timeout(timeout):
+            async with NO_LIMIT if timeout is None else asyncio.timeout(timeout):
                 outcome = await self._exchange(line, encode_call(call), body)
         except TimeoutError:
             raise Unavailable(f"{self.name} did not answer in {timeout:g} s") from None
@@ -124,7 +128,7 @@ class Peer:
                 line.connection.abort()
 
     async def _exchange(self, line: Line, head: bytes, body: Sequence[Buffer]) -> Outcome:
-        if sum(map(len, body)) >= LEAST_BYTES:
+        if body and sum(map(len, body)) >= LEAST_BYTES:
             return await self._bulk_channel.exchange(head, body)
         connection = line.connection
         if not (connection and connection.transport):

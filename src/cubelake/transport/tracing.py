@@ -13,6 +13,10 @@ from cubelake.transport.server import Handler
 log = logging.getLogger(__name__)
 
 
+def _log_call(extra: dict[str, Any]) -> None:
+    log.info("call", extra=extra)
+
+
 def traced(handler: Handler, id_of: Callable[[Any], str], slow: float = 0.0) -> Handler:
     """Logs, under the request's id, each call that fails or takes at least `slow` seconds."""
 
@@ -31,6 +35,7 @@ def traced(handler: Handler, id_of: Callable[[Any], str], slow: float = 0.0) -> 
         finally:
             seconds = runtime().monotonic() - began
             if seconds >= slow or "error" in facts:
-                log.info("call", extra={"facts": facts | {"seconds": round(seconds, 4)}})
+                extra = {"facts": facts | {"seconds": round(seconds, 4)}}
+                asyncio.get_running_loop().call_soon(_log_call, extra)  # after the reply
 
     return handle

@@ -13,6 +13,7 @@ from cubelake.gateway.reading.routing import route
 from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Register
+from cubelake.node.calls import Read
 from cubelake.transport import Credentials
 
 VOLUME = Settings().volume_bytes
@@ -66,4 +67,6 @@ class PaperSite(Register):
     def route(self, numbers, cost=A_POINT, tried=frozenset(), cells=b""):
         """Of all the steps in these volumes."""
         rows = [(n, 0, 0, VOLUME_STEPS, 1, at * VOLUME_STEPS) for at, n in enumerate(numbers)]
-        return route(self.view, self.nodes, np.array(rows), cost, tried, cells)
+        return route(
+            self.view.volumes, self.nodes, np.array(rows), Read("values", b"", cells), cost, tried
+        )

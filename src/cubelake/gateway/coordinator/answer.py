@@ -26,7 +26,7 @@ from cubelake.model.arrays import Buffer
 from cubelake.model.field import key_text
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import UNCOVERED
-from cubelake.protocol.answer import End, frame_head
+from cubelake.protocol.answer import End
 from cubelake.protocol.api import Cost, SiteCost
 from cubelake.protocol.delivery import Delivery, deliveries
 from cubelake.protocol.snapshot import NOT_HEARD
@@ -39,7 +39,7 @@ RESTARTS = 2  # of one site's result
 
 class Answer:
     """Call `open`, which raises if the request is refused. Then take it `whole`, or else
-    `wait_for_place` and `relay` it. Once it is open, always `close` it.
+    `wait_for_place` and `relay` it, and add its `end`. Once it is open, always `close` it.
     """
 
     def __init__(
@@ -95,14 +95,13 @@ class Answer:
         return list(deliveries(self._evidence().site_results, self._ruling.omitted))
 
     def whole(self) -> list[Buffer] | None:
-        """All its frames, if they came with the results."""
-        streams = self._streams_in_order().values()
+        """All its frames but the End, if they came with the results."""
+        frames, streams = [], self._streams_in_order().values()
         if any(stream.opened.batches for stream in streams):
             return None
-        return [
-            *(part for stream in streams for part in stream.first_frames()),
-            frame_head(self.end()),
-        ]
+        for stream in streams:
+            frames += stream.first_frames()
+        return frames
 
     async def wait_for_place(self) -> None:
         cells = [
@@ -121,7 +120,6 @@ class Answer:
             stream.announce(outlet)
         await self._relay_streams(outlet)
         await self._settle()
-        outlet.write([frame_head(self.end())])
 
     def end(self) -> End:
         streams, ruling = self._streams_in_order(), self._ruling

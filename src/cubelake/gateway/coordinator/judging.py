@@ -25,14 +25,13 @@ SERIES_JUDGED_ON_THE_LOOP = 500  # more could hold up other requests for over 10
 KEPT_BYTES = 16 << 20
 
 
-@dataclass(frozen=True, slots=True)
-class Evidence:
+class Evidence(msgspec.Struct, frozen=True):
     request: query.Request
     listing: bool  # only keys are wanted
     site_results: list[SiteResult]
     silent: list[str]  # sites
     gaps: dict[str, list[Gap]]  # by site
-    histories: dict[str, ResultHistory] = field(default_factory=dict)  # by site
+    histories: dict[str, ResultHistory] = {}  # by site
     projects: Projects = ()
 
 

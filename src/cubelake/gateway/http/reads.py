@@ -21,17 +21,19 @@ from cubelake.gateway.http.common import (
 )
 from cubelake.gateway.http.outlet import ResponseOutlet
 from cubelake.gateway.reading.calls import Want
-from cubelake.protocol.answer import CONTENT_TYPE, Failure, frame_head
+from cubelake.protocol.answer import CONTENT_TYPE, End, Failure, frame_head
 from cubelake.protocol.api import Query
 from cubelake.protocol.tiles import FIRST_TILES, NEWEST_TILES, TILES_HEADER
 from cubelake.query import parse_request
 from cubelake.security.tokens import Identity
+from cubelake.transport import LongLink
 
 routes = web.RouteTableDef()
 PARSE_INLINE_BYTES = 8192
 # A short range may be 100,000 values, and PROJ looks a reference system up on disk.
 SLOW_TO_PARSE = re.compile("by|interval|crs", re.IGNORECASE)
 LARGE_BODY_BYTES = 2 << 20  # larger ones take turns, which bounds the memory that they decode to
+FRAMES = {"Content-Type": CONTENT_TYPE}
 NO_TURN = contextlib.nullcontext()
 
 
@@ -98,30 +100,41 @@ def _newest_tiles(request: web.Request) -> int:
         return FIRST_TILES
 
 
+def _last_frame(end: End) -> bytes:
+    note(outcome="partial" if end.missing else "ok", read_bytes=end.read_bytes)
+    return frame_head(end)
+
+
+async def _relay(answer: Answer, outlet: ResponseOutlet) -> None:
+    try:
+        await answer.relay(outlet)
+        outlet.write([_last_frame(answer.end())])
+    except CubelakeError as error:
+        note_failure(error)
+        outlet.write([frame_head(Failure(error.to_problem()))])
+
+
 async def _answer(request: web.Request, want: Want) -> web.StreamResponse:
-    response = web.StreamResponse(headers={"Content-Type": CONTENT_TYPE})
+    response: web.StreamResponse | None = None
     try:
         async with asyncio.timeout(request.app[GATEWAY].settings.request_deadline):
-            with contextlib.closing(await _open_answer(request, want)) as answer:
-                if whole := answer.whole():
-                    response.content_length = sum(map(len, whole))
+            answer = await _open_answer(request, want)
+            try:
+                if (frames := answer.whole()) is not None:  # in one write with its headers
+                    body = b"".join([*frames, _last_frame(answer.end())])
+                    response = web.Response(body=body, headers=FRAMES)
+                    if link := LongLink.under(request.transport):
+                        link.before_sending(len(body))
+                    await response.prepare(request)
                 else:
                     await answer.wait_for_place()
-                await response.prepare(request)
-                outlet = ResponseOutlet(request, response)
-                try:
-                    if whole:
-                        outlet.write(whole)
-                    else:
-                        await answer.relay(outlet)
-                    end = answer.end()
-                    note(outcome="partial" if end.missing else "ok", read_bytes=end.read_bytes)
-                except CubelakeError as error:
-                    note_failure(error)
-                    outlet.write([frame_head(Failure(error.to_problem()))])
+                    await (response := web.StreamResponse(headers=FRAMES)).prepare(request)
+                    await _relay(answer, ResponseOutlet(request, response))
                 await response.write_eof()
+            finally:
+                answer.close()
     except TimeoutError:
-        if not response.prepared:
+        if response is None:
             raise Unavailable("the request passed its deadline") from None
         note(outcome="deadline")
         if request.transport:  # With no End frame, the client knows that it is cut short.

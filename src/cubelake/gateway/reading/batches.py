@@ -2,9 +2,10 @@
 
 import logging
 from collections.abc import Iterable
-from dataclasses import dataclass, field, replace
 
+import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake import geometry
 from cubelake.catalog.log.replica import Replica
@@ -43,8 +44,7 @@ A_HEADER = 3e-5
 A_SUMMED_VALUE = 6e-9  # on an outline or in a block, of sealed fields
 
 
-@dataclass(frozen=True, slots=True)
-class GridRead:
+class GridRead(msgspec.Struct, frozen=True):
     """What nodes are asked for one grid's rows, and about what each row takes."""
 
     call: Read  # without its slices
@@ -65,8 +65,7 @@ class GridRead:
         return replace(self, seconds=seconds, values=values)
 
 
-@dataclass(frozen=True, slots=True)
-class RowRange:
+class RowRange(msgspec.Struct, frozen=True):
     """Rows [start, stop) of one grid's matrix."""
 
     grid: str
@@ -74,19 +73,17 @@ class RowRange:
     stop: int
 
 
-@dataclass(frozen=True, slots=True)
-class Batches:
-    reads: dict[str, GridRead] = field(default_factory=dict)
-    row_ranges: list[list[RowRange]] = field(default_factory=list)  # of each batch
-    cost: SiteCost = field(default_factory=SiteCost)
-    gaps: list[Gap] = field(default_factory=list)  # the grids that the feature misses
+class Batches(msgspec.Struct, frozen=True):
+    reads: dict[str, GridRead] = {}
+    row_ranges: list[list[RowRange]] = []  # of each batch
+    cost: SiteCost = msgspec.field(default_factory=SiteCost)
+    gaps: list[Gap] = []  # the grids that the feature misses
 
 
-@dataclass(slots=True)
-class Batch:
-    frames: list[Buffer] = field(default_factory=list)
+class Batch(msgspec.Struct):
+    frames: list[Buffer] = []
     read_bytes: int = 0
-    gaps: list[Gap] = field(default_factory=list)
+    gaps: list[Gap] = []
 
     def note(self, fetched: Fetched, grid: str, call: OpenResult, site: str) -> None:
         """Its bytes, and its gaps if the caller can bear them."""
@@ -200,8 +197,14 @@ def _whole_fields(grid: GridSpec, site_result: SiteResult, request_id: str) -> G
     return GridRead(Read("messages", b"", request=request_id), size * A_MESSAGE_BYTE, size, 0)
 
 
+def _cells_in(ranges: Ints) -> int:
+    if len(ranges) == 1:
+        return ranges.item(1) - ranges.item(0)
+    return int((ranges[:, 1] - ranges[:, 0]).sum())
+
+
 def _values(ranges: Ints, request_id: str) -> GridRead:
-    cells = int((ranges[:, 1] - ranges[:, 0]).sum())
+    cells = _cells_in(ranges)
     size = min(8 * cells, 2 * cells + 16)  # as floats, or as packed integers and their scaling
     seconds = A_FIELD + A_RANGE * len(ranges) + A_CELL * cells
     return GridRead(Read("values", b"", ranges.tobytes(), request_id), seconds, size, cells)

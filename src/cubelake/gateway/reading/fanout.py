@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
@@ -28,10 +27,9 @@ LEAST_HEDGE_DELAY = 0.04
 SEALED_MESSAGE_COST = 10  # times that of a copy: it is gathered from every piece of its grid
 
 
-@dataclass(slots=True)
-class Fetched:
-    replies: list[Reply[Tiles]] = field(default_factory=list)
-    gaps: list[tuple[str, Ints]] = field(default_factory=list)  # why, and the slices
+class Fetched(msgspec.Struct):
+    replies: list[Reply[Tiles]] = []
+    gaps: list[tuple[str, Ints]] = []  # why, and the slices
 
     def __iadd__(self, other: "Fetched") -> "Fetched":
         self.replies += other.replies
@@ -83,7 +81,9 @@ class Fanout:
         except Unavailable:
             await self._nodes.look_for_restarts()
             await self._nodes.await_names()
-            slices, gaps = self._set_gaps_aside(self._in_stripes(slices), asked)
+            slices, gaps = self._set_gaps_aside(
+                into_stripes(self._catalog.view.volumes, slices), asked
+            )
             for reason, own in gaps:
                 fetched += await self._from_stripes(reason, own)
             groups = self._assign(slices, asked) if len(slices) else {}
@@ -94,27 +94,19 @@ class Fanout:
         return fetched
 
     def _assign(self, slices: Ints, asked: Asked) -> dict[NodeLink, Ints]:
-        call, pace = self._call, self._pace.ratio
         return route(
-            self._catalog.view,
+            self._catalog.view.volumes,
             self._nodes,
             slices,
+            self._call,
             self._cost,
             asked.tried,
-            call.ranges,
-            pace,
-            call.grid_cells,
-        )
-
-    def _in_stripes(self, slices: Ints, *, despite_copies: bool = False) -> Ints:
-        numbers, which = np.unique(slices[:, VOLUME], return_inverse=True)
-        return into_stripes(
-            self._catalog.view, slices, numbers.tolist(), which, despite_copies=despite_copies
+            self._pace.ratio,
         )
 
     async def _from_stripes(self, reason: str, slices: Ints) -> Fetched:
         """What no copy gives. A sealed volume has copies again once a lost field is restored."""
-        moved = self._in_stripes(slices, despite_copies=True)
+        moved = into_stripes(self._catalog.view.volumes, slices, despite_copies=True)
         is_sealed = moved[:, VOLUME] != slices[:, VOLUME]
         fetched = await self.read(moved[is_sealed]) if is_sealed.any() else Fetched()
         fetched.gaps = [(reason if why == LOST else why, own) for why, own in fetched.gaps]
@@ -144,10 +136,8 @@ class Fanout:
         return bool(volume and volume.stripe)
 
     async def _hedged(self, node: NodeLink, slices: Ints, asked: Asked) -> Fetched:
-        cost, asked = (
-            self._cost * int(slices[:, COUNT].sum()),
-            asked._replace(tried=asked.tried | {node}),
-        )
+        cost = self._cost * sum(slices[:, COUNT].tolist())
+        asked = Asked(asked.tried | {node}, asked.lacking)
         if self._call.want == "messages" and self._is_stripe(int(slices[0, VOLUME])):
             cost *= SEALED_MESSAGE_COST
         short: list[Fetched] = []

@@ -6,58 +6,83 @@ A sealed volume is read from its stripe, at the node whose shard has the cells.
 import bisect
 import heapq
 from collections import defaultdict
-from dataclasses import dataclass, field
+from collections.abc import Mapping
 
+import msgspec
 import numpy as np
 import xxhash
+from cachetools import LRUCache
 
-from cubelake.catalog.view import View
+from cubelake.catalog.state.tables import Volume
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import SLOW
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import COUNT, POSITION, SLOT_POSITIONS, VOLUME
+from cubelake.node.calls import Read
 from cubelake.sealed.head import WHOLE_GRID
 
 PORTION = 0.05  # seconds of work that a node gets before other copies share it
 CALL = 0.02  # as Fanout estimates. With this much in flight, a node is half as attractive.
 JITTER = 0.1  # parts equal copies, so that each serves, and caches, some of a series' cells
+SEALED_COST = 0.01  # of a sealed field's values, beside those of a copy
+KEPT_BYTES = 16 << 20
 
 
-@dataclass(slots=True, eq=False)
-class Bundle:
+class Bundle(msgspec.Struct, eq=False):
     """Volumes with the same holders, which go to one of them together."""
 
     cost: float = 0.0
-    places: list[int] = field(default_factory=list)  # among the read's volumes
+    places: list[int] = []  # among the read's volumes
     taken: bool = False
 
 
+class Located:
+    """Slices at their present addresses, and the volumes or stripes that those are in."""
+
+    def __init__(self, volumes: Mapping[int, Volume], slices: Ints) -> None:
+        self.slices = into_stripes(volumes, slices)
+        numbers, self.which = np.unique(self.slices[:, VOLUME], return_inverse=True)
+        self.numbers: list[int] = numbers.tolist()
+        self.fields: list[float] = np.bincount(self.which, slices[:, COUNT]).tolist()
+        self._consulted = [*self.numbers, *set(slices[:, VOLUME].tolist())]
+        self.volumes = list(map(volumes.get, self._consulted))
+
+    def is_current(self, volumes: Mapping[int, Volume]) -> bool:
+        return self.volumes == list(map(volumes.get, self._consulted))
+
+
+# One place after another is read from the same slices.
+_located = LRUCache[bytes, Located](KEPT_BYTES, lambda kept: 3 * kept.slices.nbytes + 1024)
+
+
+def locate(volumes: Mapping[int, Volume], slices: Ints) -> Located:
+    if slices.nbytes > KEPT_BYTES // 16:
+        return Located(volumes, slices)
+    located = _located.get(packed := slices.tobytes())
+    if not (located and located.is_current(volumes)):
+        located = _located[packed] = Located(volumes, slices)
+    return located
+
+
 def route(
-    view: View,
+    volumes: Mapping[int, Volume],
     nodes: Nodes,
     slices: Ints,
+    call: Read,
     cost: float,
     tried: frozenset[NodeLink],
-    cells: bytes,
     pace: float = 1.0,
-    grid_cells: int = 0,
 ) -> dict[NodeLink, Ints]:
     """The slices for each node, in their order.
 
     `cost` is the estimate for one field, and `pace` what reads really take beside theirs.
     """
-    portion = PORTION / min(pace, 1.0)
-    numbers, which = np.unique(slices[:, VOLUME], return_inverse=True)
-    if view.stripes_of:
-        slices = into_stripes(view, slices, numbers.tolist(), which)
-        numbers, which = np.unique(slices[:, VOLUME], return_inverse=True)
-    costs = np.bincount(which, slices[:, COUNT]) * cost
-    held = _bundles(
-        view, nodes, numbers.tolist(), costs.tolist(), tried, portion, _place_of(cells, grid_cells)
-    )
-    shares = _cover(held, xxhash.xxh32_intdigest(cells), portion)
+    portion, located = PORTION / min(pace, 1.0), locate(volumes, slices)
+    slices, which, numbers = located.slices, located.which, located.numbers
+    held = _bundles(nodes, located, call, cost, tried, portion)
+    shares = _cover(held, xxhash.xxh32_intdigest(call.ranges), portion)
     if len(shares) == 1:
         return dict.fromkeys(shares, slices)
     takers = np.empty(len(numbers), np.int16)
@@ -69,11 +94,12 @@ def route(
 
 
 def into_stripes(
-    view: View, slices: Ints, numbers: list[int], which: Ints, *, despite_copies: bool = False
+    volumes: Mapping[int, Volume], slices: Ints, *, despite_copies: bool = False
 ) -> Ints:
-    """The same fields, at their addresses in stripes. Piece i is of volume `numbers[which[i]]`."""
-    volumes, moves = view.volumes, list[int]()
-    for number in numbers:
+    """The same fields, at their addresses in stripes."""
+    numbers, which = np.unique(slices[:, VOLUME], return_inverse=True)
+    moves = list[int]()
+    for number in numbers.tolist():
         volume = volumes.get(number)
         if volume and volume.sealed_in and (despite_copies or not volume.disks):
             moves += volume.sealed_in, volume.slot * SLOT_POSITIONS
@@ -95,22 +121,24 @@ def _place_of(cells: bytes, grid_cells: int) -> int | None:
 
 
 def _bundles(
-    view: View,
     nodes: Nodes,
-    numbers: list[int],
-    costs: list[float],
+    located: Located,
+    call: Read,
+    field_cost: float,
     tried: frozenset[NodeLink],
     portion: float,
-    on_grid: int | None,
 ) -> dict[NodeLink, list[Bundle]]:
     """Those that each node could serve."""
-    volumes = view.volumes
+    on_grid = _place_of(call.ranges, call.grid_cells)
+    sealed_cost = field_cost * (SEALED_COST if call.ranges and not call.reduce else 1)
     filling: dict[tuple[tuple[str, ...], int | None], Bundle] = {}
     held: defaultdict[NodeLink, list[Bundle]] = defaultdict(list)
-    for place, (number, cost) in enumerate(zip(numbers, costs, strict=True)):
-        holders, shard = volume.disks if (volume := volumes.get(number)) else (), None
-        if volume and volume.stripe and volume.stripe.cuts and on_grid is not None:
-            shard = bisect.bisect_right(volume.stripe.cuts, on_grid)
+    for place, number in enumerate(located.numbers):
+        volume, shard = located.volumes[place], None
+        holders, stripe = (volume.disks, volume.stripe) if volume else ((), None)
+        cost = located.fields[place] * (sealed_cost if stripe else field_cost)
+        if stripe and stripe.cuts and on_grid is not None:
+            shard = bisect.bisect_right(stripe.cuts, on_grid)
         bundle = filling.get((holders, shard))
         if bundle is None or bundle.cost + cost > portion:
             bundle = filling[holders, shard] = Bundle()
@@ -146,14 +174,12 @@ def _cover(
     A node's bid only falls as others take bundles, so it is renewed when it reaches the top.
     """
     shares: defaultdict[NodeLink, list[int]] = defaultdict(list)
-    nodes, bids = list(held), []
-    loads = [CALL + node.reading for node in nodes]
-    jitters = [
-        1 + JITTER * xxhash.xxh32_intdigest(node.name.encode(), seed) / 2**32 for node in nodes
-    ]
-    # Squared, since a slow node holds up the whole answer, however many calls it saves.
-    dislikes = [jitter * node.slowness() ** 2 for node, jitter in zip(nodes, jitters, strict=True)]
+    nodes, loads, dislikes, bids = list(held), [], [], []
     for at, node in enumerate(nodes):
+        jitter = 1 + JITTER * xxhash.xxh32_intdigest(node.name.encode(), seed) / 2**32
+        loads.append(CALL + node.reading)
+        # Squared, since a slow node holds up the whole answer, however many calls it saves.
+        dislikes.append(jitter * node.slowness() ** 2)
         bids.append((-_offer(held[node], portion)[1] / (loads[at] * dislikes[at]), at))
     heapq.heapify(bids)
     while bids:

@@ -1,5 +1,8 @@
 """Any grid whose cells lie evenly along parallels, as a table with one entry a row."""
 
+import bisect
+import math
+from functools import cached_property
 from typing import Protocol
 
 import numpy as np
@@ -16,6 +19,7 @@ from cubelake.model.arrays import Flags, Floats, Ints, aranges
 from cubelake.model.regions import Segments, segments_of
 
 _BATCH = 1 << 16  # cells worked on at once, which keeps temporaries in the CPU's cache
+_CLEAR_LEAD = 1 + 1e-9  # which no rounding of a sine could undo
 _FIRST_REACH = 2  # rows searched on each side of a point, until that proves too few
 
 
@@ -165,7 +169,8 @@ class RowGrid(Grid):
         return merge(np.concatenate(starts), np.concatenate(stops))
 
     def nearest(self, latitude: Floats, longitude: Floats) -> tuple[FoundCells, Flags | None]:
-        row, column = self._search(latitude, longitude, _FIRST_REACH)
+        found = self._search_one(latitude.item(), longitude.item()) if len(latitude) == 1 else None
+        row, column = found or self._search(latitude, longitude, _FIRST_REACH)
         cells = self.cells(row, column)
         if self._extent is None:
             return cells, None
@@ -173,6 +178,31 @@ class RowGrid(Grid):
         margin = self._step[row] / 2 + TOLERANCE
         beside = (longitude - west + margin) % 360 > east - west + 2 * margin
         return cells, beside | (latitude < south - TOLERANCE) | (latitude > north + TOLERANCE)
+
+    @cached_property
+    def _rows(self) -> list[list[float]]:
+        columns = self._latitude, self._cosine, self._west, self._step, self._width
+        return np.column_stack(columns).tolist()
+
+    def _search_one(self, y: float, x: float) -> tuple[Ints, Ints] | None:
+        """As `_search`, at a fifth of the cost. None unless the nearest cell is clear."""
+        rows, cosine, half = self._rows, math.cos(math.radians(y)), math.pi / 360
+        above = bisect.bisect_left(rows, [y])
+        if not _FIRST_REACH <= above <= len(rows) - _FIRST_REACH:
+            return None
+        candidates, acrosses = [], []
+        for row in range(above - _FIRST_REACH, above + _FIRST_REACH):
+            latitude, narrowing, west, step, width = rows[row]
+            lead = 180 - width / 2
+            along = (x - west + lead) % 360 - lead
+            column = math.ceil(min(max(along, 0), width) / step - 0.5)
+            acrosses.append(math.sin((latitude - y) * half) ** 2)
+            beside = narrowing * cosine * math.sin((along - column * step) * half) ** 2
+            candidates.append((acrosses[-1] + beside, row, column))
+        (apart, row, column), second = sorted(candidates)[:2]
+        if apart * _CLEAR_LEAD >= min(second[0], acrosses[0], acrosses[-1]):
+            return None
+        return np.array([row]), np.array([column])
 
     def _search(self, latitude: Floats, longitude: Floats, reach: int) -> tuple[Ints, Ints]:
         """The best of each nearby row's nearest cell, looking further until none can be better."""
