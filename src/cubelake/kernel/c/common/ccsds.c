@@ -233,11 +233,11 @@ VECTORISED bool ccsds_decode_narrow(const CcsdsOptions *options, CcsdsState *sta
 }
 
 #ifdef X86_DISPATCH
-WIDE bool ccsds_take_samples(const CcsdsOptions *options, CcsdsState *state, const uint8_t *data,
+AVX2 bool ccsds_take_samples(const CcsdsOptions *options, CcsdsState *state, const uint8_t *data,
                              size_t length, uint32_t *out) {
     Stream stream = {data, state->bit, 8 * (uint64_t)length};
     CcsdsOptions known = *options;
-    known.block_size = WIDE_BLOCK, known.predicted = true;
+    known.block_size = USUAL_BLOCK, known.predicted = true;
     if (stream.bit > stream.limit || !decode_block(&stream, &known, state, true, out)) return false;
     state->bit = stream.bit;
     return true;

@@ -4,6 +4,7 @@
 #include "machine.h"
 
 #define CCSDS_LARGEST_BLOCK 256
+#define USUAL_BLOCK 32
 #define CCSDS_RUN_BITS 6 /* holds CcsdsState.zero_blocks */
 
 typedef struct {
@@ -35,3 +36,8 @@ bool ccsds_decode(const CcsdsOptions *options, CcsdsState *state, const uint8_t 
 /* The same without AVX-512. */
 bool ccsds_decode_narrow(const CcsdsOptions *options, CcsdsState *state, const uint8_t *data,
                          size_t length, size_t blocks, uint32_t *out);
+
+/* One predicted block of the usual size, with AVX2, whose prediction is not undone. A reference
+ * becomes the last value. */
+bool ccsds_take_samples(const CcsdsOptions *options, CcsdsState *state, const uint8_t *data,
+                        size_t length, uint32_t *out);

@@ -6,10 +6,8 @@
 #include "ccsds.h"
 
 #ifdef X86_DISPATCH
-#define WIDE_BLOCK 32
-
 INLINE bool suits_wide(const CcsdsOptions *options) {
-    return options->block_size == WIDE_BLOCK && options->predicted &&
+    return options->block_size == USUAL_BLOCK && options->predicted &&
            options->bits <= WIDEST_IN_LANE;
 }
 
@@ -81,17 +79,13 @@ WIDE INLINE bool find_split(const uint8_t *data, uint64_t bit, unsigned option_b
     uint64_t in_second = _pdep_u64((1ull << 31) >> split->in_first % 64, split->second);
     uint64_t last = in_first | in_second;
     split->lows = start + 1 + _tzcnt_u64(last) + (split->first_bits & -(split->in_first < 32));
-    split->stop = split->lows + WIDE_BLOCK * split->low_bits;
+    split->stop = split->lows + USUAL_BLOCK * split->low_bits;
     return last;
 }
 
 INLINE unsigned split_options(const CcsdsOptions *options) {
     return MIN((1u << options->option_bits) - 2, options->bits);
 }
-
-/* One block, of any kind, whose prediction is not undone. A reference becomes the last value. */
-bool ccsds_take_samples(const CcsdsOptions *options, CcsdsState *state, const uint8_t *data,
-                        size_t length, uint32_t *out);
 
 /* False, with nothing changed but `out`, for a block that is not a usual one. */
 WIDE INLINE bool take_wide_block(const CcsdsOptions *options, const uint8_t *data, uint64_t limit,
@@ -139,7 +133,7 @@ WIDE INLINE bool ccsds_decode_wide(const CcsdsOptions *options, CcsdsState *stat
     uint64_t bit = state->bit;
     unsigned block = state->block, zero_blocks = state->zero_blocks;
     if (bit > 8 * length) return false;
-    for (; blocks--; out += WIDE_BLOCK) {
+    for (; blocks--; out += USUAL_BLOCK) {
         if (zero_blocks) {
             _mm512_storeu_si512(out, last), _mm512_storeu_si512(out + 16, last);
             zero_blocks--;

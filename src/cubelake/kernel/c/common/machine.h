@@ -23,19 +23,18 @@
 #include <immintrin.h>
 #endif
 
-/* For a function that may be called only if has_wide(): AVX-512 as from Ice Lake and Zen 4 on. */
 #ifdef X86_DISPATCH
+extern bool found_avx2, found_wide;
+
+/* For a function that may be called only if has_avx2(): as from Haswell and Zen on. */
+#define AVX2 __attribute__((target("avx2,pclmul,bmi,bmi2,lzcnt,popcnt,sse4.2")))
+static inline bool has_avx2(void) { return found_avx2; }
+
+/* Only if has_wide(): AVX-512 as from Ice Lake and Zen 4 on. */
 #define WIDE \
     __attribute__((target("avx512f,avx512bw,avx512vl,avx512dq,avx512cd,avx512vbmi,avx512vbmi2," \
                           "gfni,vpclmulqdq,pclmul,bmi,bmi2,lzcnt,popcnt,sse4.2")))
-static inline bool has_wide(void) {
-#ifdef CUBELAKE_NO_AVX512
-    return false;
-#else
-    return __builtin_cpu_supports("avx512vbmi2") && __builtin_cpu_supports("gfni") &&
-           __builtin_cpu_supports("vpclmulqdq");
-#endif
-}
+static inline bool has_wide(void) { return found_wide; }
 #endif
 
 /* Compiles a function twice and lets the loader choose, which takes glibc. */

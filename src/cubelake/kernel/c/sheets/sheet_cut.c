@@ -3,18 +3,21 @@
 #include "common/ccsds_wide.h"
 #include "tiles/record_wide.h"
 
-#define WORTH_A_BATCH 8 /* rows */
+#define WORTH_A_BATCH 4 /* rows */
 
-static void add_integers(PieceCut *cut, size_t i) {
-    const Decoder *decoder = cut->decoder;
-    for (size_t n = 0; n < cut->count; n++) {
-        size_t cell = cut->places[n], to = n * CUT_ROWS + i;
-        if (!decoder->mask)
-            cut->integers[to] = decoder->integers[cell];
-        else if (mask_has(decoder->mask, cell))
-            cut->integers[to] = decoder->integers[count_present(decoder->mask, cell)];
-        else
-            cut->integers[to] = 0, cut->missing[to] = true;
+INLINE void add_integers(PieceCut *cut, size_t to, const uint32_t *integers, const uint8_t *mask) {
+    for (size_t n = 0, rank = 0, counted = 0; n < cut->count; n++) {
+        size_t first = cut->places[n];
+        rank = mask ? rank + count_present(mask + counted / 8, first - counted) : first;
+        CellSet present = mask ? mask[first / 8] << 8 | mask[first / 8 + 1] : UINT16_MAX;
+        for (CellSet left = cut->wanted[n]; left; to += CUT_ROWS) {
+            unsigned cell = take_cell(&left);
+            if (has_cell(present, cell))
+                cut->integers[to] = integers[rank + __builtin_popcount(present & first_cells(cell))];
+            else
+                cut->missing[to] = true;
+        }
+        counted = first;
     }
 }
 
@@ -24,9 +27,8 @@ INLINE uint8_t *add_record(const uint32_t *integers, CellSet present, CellSet wa
     uint32_t chosen[STRIP_CELLS + SLACK / 4];
     unsigned cells = 0, count = 0;
     CellSet kept = 0;
-    for (unsigned left = wanted; left; cells++) {
-        unsigned cell = __builtin_clz(left) - 16;
-        left ^= 0x8000 >> cell;
+    for (; wanted; cells++) {
+        unsigned cell = take_cell(&wanted);
         if (!has_cell(present, cell)) continue;
         chosen[count++] = integers[__builtin_popcount(present & first_cells(cell))];
         kept |= 0x8000 >> cells;
@@ -47,10 +49,19 @@ VECTORISED static void add_records(PieceCut *cut) {
 }
 
 #ifdef X86_DISPATCH
-INLINE bool is_usual(const Decoder *decoder) {
+INLINE bool is_usual(const Decoder *decoder, unsigned most_bits) {
     Coding coding = decoder->coding;
-    return coding.kind == KIND_CCSDS && coding.bits && coding.bits <= WIDEST_WIDE_RECORD &&
-           !coding.has_bitmap && suits_wide(&decoder->ccsds);
+    return coding.kind == KIND_CCSDS && coding.bits && coding.bits <= most_bits &&
+           suits_wide(&decoder->ccsds);
+}
+
+INLINE bool starts_batch(const PieceCut *cut, size_t i, Opening *opening) {
+    if (i + WORTH_A_BATCH > cut->row_count || !is_usual(cut->decoder, 16) || !has_avx2() ||
+        !open_record_of(cut->decoder, cut->records[cut->rows[i]], opening))
+        return false;
+    for (size_t next = i + 1; next < i + WORTH_A_BATCH; next++)
+        if (!are_alike(cut, i, next, *opening)) return false;
+    return true;
 }
 
 WIDE static bool take_wide_row(PieceCut *cut, size_t i) {
@@ -59,46 +70,38 @@ WIDE static bool take_wide_row(PieceCut *cut, size_t i) {
     Bytes record = cut->records[cut->rows[i]];
     CcsdsState state = take_state(record.at, 0, options.bits, cut->decoder->block);
     if (!ccsds_decode_wide(&options, &state, record.at, record.length,
-                           divide_up(cut->needed, WIDE_BLOCK), room))
+                           divide_up(cut->needed, USUAL_BLOCK), room))
         return false;
+    if (cut->integers) return add_integers(cut, i, room, NULL), true;
     for (size_t n = 0, count = cut->count; n < count; n++)
-        if (cut->integers)
-            cut->integers[n * CUT_ROWS + i] = room[cut->places[n]];
-        else
-            cut->ends[n] = write_wide_record(room + cut->places[n], cut->wanted[n], cut->ends[n]);
+        cut->ends[n] = write_wide_record(room + cut->places[n], cut->wanted[n], cut->ends[n]);
     return true;
-}
-
-/* How many rows from `i` on make a batch with the decoder's coding. */
-static size_t count_alike(const PieceCut *cut, size_t i) {
-    size_t count = 1, most = MIN(BATCH_ROWS, cut->row_count - i);
-    Coding coding = cut->decoder->coding;
-    while (count < most &&
-           !memcmp(&cut->table[cut->rows[i + count]].coding, &coding, sizeof coding))
-        count++;
-    return count;
 }
 #endif
 
-bool cut_piece(PieceCut *cut) {
-    for (size_t i = 0; i < cut->row_count;) {
-        if (!use_coding(cut->decoder, row_at(cut, i)->coding)) return false;
+VECTORISED bool cut_piece(PieceCut *cut) {
+    Decoder *decoder = cut->decoder;
+    for (size_t i = 0, taken; i < cut->row_count; i += taken) {
+        Bytes record = cut->records[cut->rows[i]];
+        if (!use_coding(decoder, row_at(cut, i)->coding)) return false;
+        taken = 1;
 #ifdef X86_DISPATCH
-        if (has_wide() && is_usual(cut->decoder)) {
-            size_t alike = cut->decoder->coding.bits <= 16 ? count_alike(cut, i) : 1;
-            if (alike < WORTH_A_BATCH) alike = 1;
-            if (!(alike > 1 ? cut_batch_of_rows(cut, i, alike) : take_wide_row(cut, i)))
-                return false;
-            i += alike;
+        Opening opening;
+        if (starts_batch(cut, i, &opening)) {
+            taken = (has_wide() ? cut_batch_avx512 : cut_batch_avx2)(cut, i, opening);
+            if (!taken) return false;
+            continue;
+        }
+        if (has_wide() && is_usual(decoder, WIDEST_WIDE_RECORD) && !decoder->coding.has_bitmap) {
+            if (!take_wide_row(cut, i)) return false;
             continue;
         }
 #endif
-        if (!decode_piece(cut->decoder, cut->records[cut->rows[i]], cut->needed)) return false;
+        if (!decode_piece(decoder, record, cut->needed)) return false;
         if (cut->integers)
-            add_integers(cut, i);
+            add_integers(cut, i, decoder->integers, decoder->mask);
         else
             add_records(cut);
-        i++;
     }
     return true;
 }

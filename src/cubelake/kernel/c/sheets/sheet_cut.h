@@ -1,8 +1,8 @@
 /* Taking the wanted cells of one piece from the records of many rows. */
 #pragma once
 
-#include "tiles/record.h"
 #include "sheet_record.h"
+#include "tiles/record.h"
 
 typedef struct {
     Decoder *decoder;
@@ -11,11 +11,11 @@ typedef struct {
     const uint16_t *rows;
     size_t row_count, row_step; /* a step of 0 gives every row the table's first coding */
     size_t needed;              /* of the piece's cells, from its first on */
-    size_t count;               /* of the cells, or the strips, that are wanted */
+    size_t count;               /* of the strips that are wanted */
     uint16_t places[MOST_PIECE_CELLS / STRIP_CELLS]; /* their first cells in the piece */
     CellSet wanted[MOST_PIECE_CELLS / STRIP_CELLS];
     uint8_t *ends[MOST_PIECE_CELLS / STRIP_CELLS];   /* of each strip's records so far */
-    uint32_t *integers; /* [cell][row], or NULL to make records */
+    uint32_t *integers; /* [wanted cell][row], or NULL to make records */
     bool *missing;      /* likewise */
 } PieceCut;
 
@@ -23,13 +23,29 @@ INLINE const SheetRow *row_at(const PieceCut *cut, size_t i) {
     return cut->table + cut->rows[i] * cut->row_step;
 }
 
-#define BATCH_ROWS 32
-#define CUT_ROWS (MOST_ROWS + BATCH_ROWS) /* for each cell of `integers` */
+/* Removes the first cell of a set, and returns it. */
+INLINE unsigned take_cell(CellSet *set) {
+    unsigned cell = __builtin_clz(*set) - 16;
+    return *set ^= 0x8000 >> cell, cell;
+}
+
+#define CUT_ROWS (MOST_ROWS + 32) /* for each cell of `integers`, with room for a last batch */
 
 /* False for a record that makes no sense. */
 bool cut_piece(PieceCut *cut);
 
+/* Whether row `other` can join a batch that starts with row `first`, whose record is open. */
+INLINE bool are_alike(const PieceCut *cut, size_t first, size_t other, Opening opening) {
+    return !memcmp(&row_at(cut, other)->coding, &cut->decoder->coding, sizeof(Coding)) &&
+           (!opening.bit ||
+            opens_alike(cut->records[cut->rows[first]], cut->records[cut->rows[other]], opening));
+}
+
 #ifdef X86_DISPATCH
-/* Up to BATCH_ROWS rows from `first` on: CCSDS that suits_wide(), of at most 16 bits, no bitmap. */
-bool cut_batch_of_rows(PieceCut *cut, size_t first, size_t count);
+#define MOST_LOW_BITS 13
+#define NO_END 255 /* for a unary code that ends too far on */
+
+/* Predicted CCSDS of at most 16 bits, in usual blocks. Returns the rows taken, or 0 as above. */
+size_t cut_batch_avx2(PieceCut *cut, size_t first, Opening opening);
+size_t cut_batch_avx512(PieceCut *cut, size_t first, Opening opening);
 #endif

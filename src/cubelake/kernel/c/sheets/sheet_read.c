@@ -11,6 +11,8 @@
 #define LONGEST_EXTENT (128 << 10) /* of several chunks; stays in the processor's cache */
 #define WORTH_A_TABLE (96 << 10)   /* bytes that looking up a few runs must save */
 #define HARMLESS_GAP (8 << 10)     /* which a cold disk reads faster than it skips */
+#define RUNS_AT_ONCE 4
+
 /* One read: whole chunks that adjoin, or some runs of one. */
 typedef struct {
     int64_t start, length;
@@ -298,35 +300,53 @@ static void plan(Reading *reading, Job *job, const Taker *taker) {
         require(reading, job, ((Extent *)reading->extents.at)[i]);
 }
 
-INLINE bool find_records(const uint8_t *at, const uint8_t *end, size_t rows, Bytes *records) {
-    for (size_t row = 0; row < rows; row++) {
-        size_t length = *at++;
-        if (__builtin_expect(length == LONG_RECORD, 0)) length = load_little(at, 4), at += 4;
-        if (at > end || length > (size_t)(end - at)) return false;
-        records[row] = (Bytes){at, length};
-        at += length;
-    }
-    return at == end;
+typedef struct {
+    const uint8_t *at, *end;
+    Bytes *records;
+} OpenRun;
+
+/* Each record starts where the last one ends, so runs that are equally long are walked in turn. */
+INLINE bool find_records(OpenRun *runs, size_t count, size_t rows) {
+    for (size_t row = 0; row < rows; row++)
+#pragma GCC unroll 4
+        for (OpenRun *run = runs; run < runs + count; run++) {
+            const uint8_t *at = run->at;
+            size_t length = *at++;
+            if (__builtin_expect(length == LONG_RECORD, 0)) length = load_little(at, 4), at += 4;
+            if ((ptrdiff_t)length > run->end - at) return false;
+            run->records[row] = (Bytes){at, length}, run->at = at + length;
+        }
+    for (size_t i = 0; i < count; i++)
+        if (runs[i].at != runs[i].end) return false;
+    return true;
 }
 
 /* Verifies the runs that are `needed`, and finds their records. */
 static bool open_chunk(const Job *job, size_t piece, Bytes chunk, const bool *needed,
                        Bytes *records) {
     const Sheet *sheet = job->sheet;
+    OpenRun runs[RUNS_AT_ONCE];
+    size_t open = 0, each = sheet->run_rows;
     for (size_t run = job->by_table ? job->first_run : 0; run < job->stop_run; run++) {
         RunHeader header;
         memcpy(&header, chunk.at, sizeof header);
-        size_t length = sizeof header + header.length, first = run * sheet->run_rows;
+        size_t length = sizeof header + header.length, rows = MIN(each, sheet->rows - run * each);
         if (length > chunk.length) return false;
-        if (needed[run] &&
-            (header.checksum !=
-                 sealed_run_checksum(job->held->seed, sheet, piece, run, chunk.at, header.length) ||
-             !find_records(chunk.at + sizeof header, chunk.at + length,
-                           MIN((size_t)sheet->run_rows, sheet->rows - first), records + first)))
-            return false;
+        if (needed[run]) {
+            if (header.checksum !=
+                sealed_run_checksum(job->held->seed, sheet, piece, run, chunk.at, header.length))
+                return false;
+            runs[open] = (OpenRun){chunk.at + sizeof header, chunk.at + length, records + run * each};
+            if (rows < each) {
+                if (!find_records(runs + open, 1, rows)) return false;
+            } else if (++open == RUNS_AT_ONCE) {
+                if (!find_records(runs, RUNS_AT_ONCE, each)) return false;
+                open = 0;
+            }
+        }
         chunk.at += length, chunk.length -= length;
     }
-    return true;
+    return find_records(runs, open, each);
 }
 
 static void list_rows(Reading *reading, const Job *job, bool *needed) {

@@ -42,15 +42,20 @@ INLINE size_t present_among(const Decoder *decoder, size_t cells) {
     return decoder->mask ? count_present(decoder->mask, cells) : cells;
 }
 
-/* `skipped` values of its first block belong to earlier pieces. */
-INLINE bool open_blocks(const Decoder *decoder, Bytes record, CcsdsState *state,
-                        unsigned *skipped) {
-    unsigned bit = 0, block = decoder->block;
-    *skipped = decoder->skipped;
+/* Of a record that is past its mask. */
+INLINE bool open_blocks(const Decoder *decoder, Bytes record, Opening *opening) {
+    *opening = (Opening){0, decoder->block, decoder->skipped};
     if (decoder->coding.has_bitmap)
-        *skipped = read_bits(record.at, 0, 8), block = read_bits(record.at, 8, 12), bit = 20;
-    *state = take_state(record.at, bit, decoder->ccsds.bits, block);
-    return *skipped < decoder->ccsds.block_size && block < decoder->ccsds.interval;
+        *opening = (Opening){20, read_bits(record.at, 8, 12), read_bits(record.at, 0, 8)};
+    return opening->skipped < decoder->ccsds.block_size && opening->block < decoder->ccsds.interval;
+}
+
+bool open_record_of(Decoder *decoder, Bytes record, Opening *opening) {
+    Bytes rest = record;
+    if (!take_mask(decoder, &rest) || !rest.length || !open_blocks(decoder, rest, opening))
+        return false;
+    opening->bit += 8 * (rest.at - record.at);
+    return opening->bit < 8 * record.length;
 }
 
 /* `wanted` of the record's `count` values. */
@@ -80,9 +85,10 @@ VECTORISED bool decode_piece(Decoder *decoder, Bytes record, size_t needed) {
     if (decoder->coding.kind != KIND_CCSDS)
         return take_groups(record, decoder->coding.bits, present_among(decoder, decoder->cells),
                            wanted, decoder->room);
-    CcsdsState state;
-    unsigned skipped, size = decoder->ccsds.block_size;
-    if (!open_blocks(decoder, record, &state, &skipped)) return false;
+    Opening opening;
+    if (!open_blocks(decoder, record, &opening)) return false;
+    CcsdsState state = take_state(record.at, opening.bit, decoder->ccsds.bits, opening.block);
+    unsigned skipped = opening.skipped, size = decoder->ccsds.block_size;
     decoder->integers += skipped;
     unsigned count = skipped + wanted + size - 1, blocks = size == 32 ? count / 32 : count / size;
     return ccsds_decode(&decoder->ccsds, &state, record.at, record.length, blocks, decoder->room);
@@ -104,11 +110,12 @@ VECTORISED bool restore_piece(Decoder *decoder, Bytes record, BitWriter *writer,
     }
     if (!take_mask(decoder, &record)) return false;
     if (!record.length) return true;
-    CcsdsState state;
-    unsigned skipped, last = record.at[record.length - 1];
-    if (!last || !open_blocks(decoder, record, &state, &skipped)) return false;
+    Opening opening;
+    unsigned last = record.at[record.length - 1];
+    if (!last || !open_blocks(decoder, record, &opening)) return false;
+    CcsdsState state = take_state(record.at, opening.bit, bits, opening.block);
     /* An earlier piece has given the block that this one starts within. */
-    if (skipped &&
+    if (opening.skipped &&
         !ccsds_decode(&decoder->ccsds, &state, record.at, record.length, 1, decoder->room))
         return false;
     uint64_t stop = 8 * record.length - 1 - __builtin_ctz(last);

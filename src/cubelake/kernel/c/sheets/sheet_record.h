@@ -31,6 +31,22 @@ bool decode_piece(Decoder *decoder, Bytes record, size_t needed);
 /* Sets the mask, and appends the bits that the message has for this piece, up to `limit`. */
 bool restore_piece(Decoder *decoder, Bytes record, BitWriter *writer, const uint8_t *limit);
 
+/* What a CCSDS record has before its state, which starts at `bit`. */
+typedef struct {
+    unsigned bit, block;
+    unsigned skipped; /* values of its first block that belong to earlier pieces */
+} Opening;
+
+/* Sets the mask. False if the record has no values, or makes no sense. */
+bool open_record_of(Decoder *decoder, Bytes record, Opening *opening);
+
+/* Whether the other lacks the same cells, so that their values line up. */
+INLINE bool opens_alike(Bytes opened, Bytes other, Opening opening) {
+    size_t bytes = opening.bit / 8;
+    return other.length > bytes && !memcmp(opened.at, other.at, bytes) &&
+           !((opened.at[bytes] ^ other.at[bytes]) >> (8 - opening.bit % 8));
+}
+
 /* The state that a CCSDS record opens with, from `bit` on. */
 INLINE CcsdsState take_state(const uint8_t *record, uint64_t bit, unsigned bits, unsigned block) {
     uint64_t word = bits_from(record, bit);

@@ -103,34 +103,26 @@ static void scale_column(const PieceCut *cut, const uint32_t *integers, const bo
     }
 }
 
-static bool add_floats(Tiling *tiling, PieceCut *cut, const WantedStrip *strips, size_t count) {
+static bool add_floats(Tiling *tiling, PieceCut *cut) {
     uint32_t integers[CUT_ROWS * FEWEST_STRIP_CELLS];
     bool missing[CUT_ROWS * FEWEST_STRIP_CELLS];
-    cut->integers = integers, cut->missing = missing, cut->count = 0;
-    for (const WantedStrip *strip = strips; strip < strips + count; strip++)
-        for (unsigned cell = 0; cell < STRIP_CELLS; cell++)
-            if (has_cell(strip->cells, cell))
-                cut->places[cut->count++] =
-                    strip->number * STRIP_CELLS + cell - cut->decoder->first_cell;
-    for (size_t n = 0; n < cut->count; n++) memset(missing + n * CUT_ROWS, 0, cut->row_count);
+    size_t cells = 0;
+    for (size_t n = 0; n < cut->count; n++) cells += __builtin_popcount(cut->wanted[n]);
+    cut->integers = integers, cut->missing = memset(missing, 0, cells * CUT_ROWS);
     if (!cut_piece(cut)) return false;
-
-    for (size_t n = 0; n < cut->count; n++)
+    for (size_t n = 0; n < cells; n++)
         scale_column(cut, integers + n * CUT_ROWS, missing + n * CUT_ROWS, tiling->cells,
                      tiling->part + tiling->column++ * sizeof(double));
     return true;
 }
 
 /* Each strip grows in a lane of its own, until the lanes are closed up in the tile. */
-static bool add_strips(Tiling *tiling, PieceCut *cut, const WantedStrip *strips, size_t count) {
-    size_t lane = cut->row_count * LARGEST_RECORD + SLACK;
+static bool add_strips(Tiling *tiling, PieceCut *cut) {
+    size_t count = cut->count, lane = cut->row_count * LARGEST_RECORD + SLACK;
     uint8_t *lanes = room_in(&tiling->lanes, count * lane);
     if (!lanes) return !(tiling->reading.out_of_memory = true);
-    cut->integers = NULL, cut->count = count;
-    for (size_t n = 0; n < count; n++) {
-        cut->ends[n] = lanes + n * lane, cut->wanted[n] = strips[n].cells;
-        cut->places[n] = strips[n].number * STRIP_CELLS - cut->decoder->first_cell;
-    }
+    cut->integers = NULL;
+    for (size_t n = 0; n < count; n++) cut->ends[n] = lanes + n * lane;
     if (!cut_piece(cut)) return false;
     for (size_t n = 0; n < count; n++) {
         uint32_t length = cut->ends[n] - (lanes + n * lane);
@@ -150,7 +142,11 @@ static bool take_piece(Reading *reading, const Job *job, size_t piece, const Byt
     cut.decoder = reading->decoder, cut.records = records, cut.table = table_of(reading, job);
     cut.rows = reading->rows, cut.row_count = job->row_count, cut.row_step = !reading->plane;
     cut.needed = stop_of(strips + count - 1) - cut.decoder->first_cell;
-    return (as_floats(tiling) ? add_floats : add_strips)(tiling, &cut, strips, count);
+    for (cut.count = 0; cut.count < count; cut.count++) {
+        cut.wanted[cut.count] = strips[cut.count].cells;
+        cut.places[cut.count] = strips[cut.count].number * STRIP_CELLS - cut.decoder->first_cell;
+    }
+    return (as_floats(tiling) ? add_floats : add_strips)(tiling, &cut);
 }
 
 static void close_job(Reading *reading, const Job *job, bool served) {

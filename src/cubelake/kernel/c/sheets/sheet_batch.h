@@ -1,0 +1,252 @@
+/* Cutting a batch of rows at once. Each row's CCSDS block is unpacked into samples, and those are
+ * transposed so that a vector has one cell of every row. Undoing the prediction, which is a chain
+ * along the cells, and making each row's record then take one instruction for all.
+ * The records passed their checksums and were decoded when sealed, so only bounds are checked.
+ *
+ * This is compiled once for each size of vector. The file that includes it gives ROWS, TARGET,
+ * Vector, V(instruction), IF_GREATER, CUT_BATCH, list_ends(), join_parts() and eights_of(). */
+
+#define KEPT_VALUES (2 * USUAL_BLOCK) /* A strip's values lie in at most two blocks. */
+
+typedef uint16_t Words __attribute__((vector_size(2 * ROWS))); /* one for each row */
+
+typedef struct {
+    uint16_t samples[ROWS][USUAL_BLOCK] __attribute__((aligned(64)));
+    uint16_t last[ROWS], zero_blocks[ROWS];
+    const uint8_t *data[ROWS];
+    uint32_t bit[ROWS], limit[ROWS];
+    uint32_t all, in_runs; /* a bit for each row, and for each that is owed zero blocks */
+    unsigned block;
+    CcsdsOptions options;
+} Batch;
+
+/* Takes rows for as long as they are alike, and returns how many. */
+TARGET INLINE size_t open_batch(const PieceCut *cut, size_t first, Opening opening, Batch *batch) {
+    const unsigned bits = batch->options.bits;
+    size_t count = 0, most = MIN(ROWS, cut->row_count - first);
+    uint32_t states[ROWS] = {0}, any_run = 0;
+    for (; count < most && are_alike(cut, first, first + count, opening); count++) {
+        Bytes record = cut->records[cut->rows[first + count]];
+        __builtin_prefetch(cut->table + cut->rows[first + count] + 2 * ROWS);
+        batch->data[count] = record.at, batch->limit[count] = 8 * record.length;
+        states[count] = read_bits(record.at, opening.bit, 32);
+    }
+    for (size_t row = 0; row < ROWS; row++) { /* as in take_state() */
+        uint32_t in_run = (int32_t)(states[row] << bits) >> 31;
+        batch->last[row] = states[row] >> (32 - bits);
+        batch->zero_blocks[row] = in_run & states[row] << (bits + 1) >> (32 - CCSDS_RUN_BITS);
+        batch->bit[row] = opening.bit + bits + 1 + (in_run & CCSDS_RUN_BITS);
+        any_run |= in_run;
+    }
+    batch->all = _bzhi_u32(-1, count), batch->in_runs = 0, batch->block = opening.block;
+    for (size_t row = 0; any_run && row < count; row++)
+        batch->in_runs |= (uint32_t)(batch->zero_blocks[row] > 0) << row;
+    for (size_t row = count; row < ROWS; row++) memset(batch->samples[row], 0, 2 * USUAL_BLOCK);
+    return count;
+}
+
+TARGET static bool take_unusual(Batch *batch, unsigned row) {
+    uint32_t samples[USUAL_BLOCK + SLACK / 4];
+    CcsdsState state = {batch->bit[row], batch->last[row], 0, batch->block};
+    if (!ccsds_take_samples(&batch->options, &state, batch->data[row], batch->limit[row] / 8,
+                            samples))
+        return false;
+    batch->bit[row] = state.bit, batch->last[row] = state.last_value;
+    batch->zero_blocks[row] = state.zero_blocks;
+    batch->in_runs |= (uint32_t)(state.zero_blocks > 0) << row;
+    for (size_t i = 0; i < USUAL_BLOCK; i++) batch->samples[row][i] = samples[i];
+    return true;
+}
+
+#define EACH_ROW(row, set) \
+    for (size_t left = set, row; row = _tzcnt_u64(left), left; left &= left - 1)
+
+/* Nearly every block is split: 32 high parts in unary, then 32 low parts of one width. Two short
+ * loops, since the processor overlaps their turns far better than those of a long one. */
+TARGET __attribute__((noinline)) static bool take_samples(Batch *batch) {
+    const unsigned option_bits = batch->options.option_bits;
+    const unsigned splits = batch->block ? split_options(&batch->options) : 0;
+    uint32_t coded = batch->all & ~batch->in_runs, unusual = 0;
+    /* From byte 32 on, the bit after each unary code. Before them is the first one's start. */
+    uint8_t all_ends[ROWS][128] __attribute__((aligned(64)));
+    EACH_ROW(row, batch->in_runs) {
+        memset(batch->samples[row], 0, 2 * USUAL_BLOCK);
+        batch->in_runs ^= (uint32_t)!--batch->zero_blocks[row] << row;
+    }
+    EACH_ROW(row, coded) {
+        unsigned start = batch->bit[row] + option_bits;
+        all_ends[row][31] = start % 8;
+        list_ends(batch->data[row] + start / 8, start % 8, all_ends[row] + 32);
+    }
+    EACH_ROW(row, coded) {
+        const uint8_t *ends = all_ends[row] + 32, *data = batch->data[row];
+        unsigned bit = batch->bit[row], width = (bits_from(data, bit) >> (64 - option_bits)) - 1;
+        unsigned end = ends[USUAL_BLOCK - 1], lows = ((bit + option_bits) & ~7u) + end;
+        unsigned stop = lows + USUAL_BLOCK * width;
+        if (__builtin_expect(width >= splits || end == NO_END || stop > batch->limit[row], 0)) {
+            unusual |= 1u << row;
+            continue;
+        }
+        batch->bit[row] = stop;
+        __m256i before = _mm256_loadu_si256((const __m256i *)(ends - 1));
+        join_parts(_mm256_add_epi8(*(const __m256i *)ends, ~before), data + lows / 8, lows % 8,
+                   width, batch->samples[row]);
+    }
+    EACH_ROW(row, unusual) if (!take_unusual(batch, row)) return false;
+    if (++batch->block == batch->options.interval) batch->block = 0;
+    return true;
+}
+
+#define UNPACK(bits, upper, a, b)                               \
+    (upper ? V(unpackhi_epi##bits)((Vector)(a), (Vector)(b)) \
+           : V(unpacklo_epi##bits)((Vector)(a), (Vector)(b)))
+
+/* Gives at least the first `count` values of the block. */
+TARGET INLINE void undo_prediction(Batch *batch, size_t count, Words *values) {
+    const uint16_t largest = (1 << batch->options.bits) - 1, half = 0x8000;
+    Words value; /* less a half, since only signed words can be compared in one step */
+    memcpy(&value, batch->last, sizeof value), value ^= half;
+    for (size_t first = 0; first < count; first += 8) {
+        Vector eight[8], next[8];
+#pragma GCC unroll 8
+        for (unsigned row = 0; row < 8; row++) eight[row] = eights_of(batch->samples[row] + first);
+#pragma GCC unroll 3
+        for (unsigned round = 0; round < 3; round++) { /* transposes each 128-bit lane */
+#pragma GCC unroll 8
+            for (unsigned i = 0; i < 8; i++)
+                next[i] = UNPACK(16, i % 2, eight[i / 2], eight[i / 2 + 4]);
+#pragma GCC unroll 8
+            for (unsigned i = 0; i < 8; i++) eight[i] = next[i];
+        }
+#pragma GCC unroll 8
+        for (unsigned cell = 0; cell < 8; cell++) {
+            /* A step that would have no room on one side counts from that end of the range. */
+            Words sample = (Words)eight[cell], step = sample >> 1 ^ -(sample & 1);
+            Words size = (Words)V(abs_epi16)((Vector)step), top = (Words){0} + (uint16_t)(largest ^ half);
+            Words next = IF_GREATER(size ^ half, value, sample ^ half, value + step);
+            value = IF_GREATER(value, size ^ top, sample ^ top, next);
+            values[first + cell] = value ^ half;
+        }
+    }
+    value ^= half, memcpy(batch->last, &value, sizeof value);
+}
+
+/* Each byte of `indexes` picks one of 16, which are given as two words. */
+TARGET INLINE Words look_up(uint64_t low, uint64_t high, Words indexes) {
+    Vector table = UNPACK(64, 0, (Vector){0} + (int64_t)low, (Vector){0} + (int64_t)high);
+    return (Words)V(shuffle_epi8)(table, (Vector)indexes);
+}
+
+TARGET INLINE Words bit_lengths(Words words) {
+    Words low = look_up(0x0303030302020100, 0x0404040404040404, words & 0xF0F);
+    Words high = look_up(0x0707070706060500, 0x0808080808080808, words >> 4 & 0xF0F);
+    Words bytes = (Words)V(max_epu8)((Vector)low, (Vector)high);
+    return IF_GREATER(bytes, (Words){0} + 255, (bytes >> 8) + 8, bytes);
+}
+
+/* Joins each row's offsets of 8 cells: by twos, fours and eights, with a gap either side until the
+ * last. `spare` is 16 less their width, and `lift` is 2 to that. Lanes are then rows 8 apart. */
+TARGET INLINE void pack_eight(const Words *values, Words base, Words spare, Words lift,
+                              Vector *packed) {
+    const Vector zero = {0};
+    const Vector swap = UNPACK(64, 0, zero + 0x0001020304050607, zero + 0x08090A0B0C0D0E0F);
+#pragma GCC unroll 2
+    for (unsigned four = 0; four < 2; four++) {
+        Vector gap = UNPACK(16, four, spare, zero), twos[4];
+#pragma GCC unroll 4
+        for (unsigned i = 0; i < 4; i++) {
+            twos[i] = UNPACK(16, four, (values[2 * i + 1] - base) * lift, values[2 * i] - base);
+            twos[i] = i % 2 ? V(sllv_epi32)(twos[i], gap) : V(srlv_epi32)(twos[i], gap);
+        }
+#pragma GCC unroll 2
+        for (unsigned two = 0; two < 2; two++, packed += 2) {
+            Vector wider = UNPACK(32, two, gap + gap, zero);
+            Vector first = V(sllv_epi64)(UNPACK(32, two, twos[1], twos[0]), wider);
+            Vector second = V(sllv_epi64)(UNPACK(32, two, twos[3], twos[2]), wider);
+            first |= V(srlv_epi64)(second, 64 - wider - wider);
+            second = V(sllv_epi64)(second, wider + wider);
+            packed[0] = V(shuffle_epi8)(UNPACK(64, 0, first, second), swap);
+            packed[1] = V(shuffle_epi8)(UNPACK(64, 1, first, second), swap);
+        }
+    }
+}
+
+/* A record for each of `count` rows. `values` has the present cells, then any of them again. */
+TARGET __attribute__((noinline)) static uint8_t *
+write_records(const Words *values, CellSet present, unsigned cells, size_t count, uint8_t *to) {
+    if (!present) return (uint8_t *)memset(to, ALL_MISSING, count) + count;
+    Vector least = (Vector)values[0], most = least, packed[2][8];
+#pragma GCC unroll 16
+    for (unsigned i = 1; i < STRIP_CELLS; i++)
+        least = V(min_epu16)(least, (Vector)values[i]), most = V(max_epu16)(most, (Vector)values[i]);
+    uint16_t kept = __builtin_popcount(present), masked = kept < cells;
+    Words width = bit_lengths((Words)most - (Words)least), rounded = (Words)least & 0xFF00;
+    /* The base's low byte can go if that widens no offset. */
+    Words fine = (Words)(bit_lengths((Words)most - rounded) != width) | (uint16_t)-masked;
+    Words base = rounded | (fine & (Words)least), spare = 16 - width;
+    Words lift = look_up(0x8040201008040201, 0, spare * 0x101 ^ 0x800);
+    pack_eight(values, base, spare, lift, packed[0]);
+    if (kept > 8) pack_eight(values + 8, base, spare, lift, packed[1]);
+
+    Words form = (fine & SHORT_BASE) | (uint16_t)(masked * MASKED);
+    Words stored = (fine & base) | (~fine & base >> 8);
+    Words start = 2 + form + (uint16_t)(masked * sizeof present);
+    struct {
+        uint16_t first[ROWS], base[ROWS], start[ROWS], second[ROWS], end[ROWS];
+    } own;
+    Words columns[] = {form << 6 | width, stored, start, start + width,
+                       start + ((width * kept + 7) >> 3)};
+    memcpy(&own, columns, sizeof own);
+    const uint64_t mask = (uint64_t)__builtin_bswap16(present) << 16;
+    for (size_t row = 0; row < count; to += own.end[row++]) {
+        const uint8_t *offsets = (const uint8_t *)(packed[0] + row % 8) + row / 8 * 16;
+        *to = own.first[row];
+        memcpy(to + 1, &(uint64_t){own.base[row] | mask << 16}, 8);
+        memcpy(to + own.start[row], offsets, 16);
+        if (kept > 8) memcpy(to + own.second[row], offsets + sizeof packed[0], 16);
+    }
+    return to;
+}
+
+TARGET size_t CUT_BATCH(PieceCut *cut, size_t first, Opening opening) {
+    const uint8_t *mask = cut->decoder->mask;
+    Words values[KEPT_VALUES], chosen[STRIP_CELLS];
+    Batch batch;
+    batch.options = cut->decoder->ccsds;
+    size_t count = open_batch(cut, first, opening, &batch), rank = opening.skipped;
+    size_t needed = rank + (mask ? count_present(mask, cut->needed) : cut->needed);
+    for (size_t n = 0, decoded = 0, cell = 0, column = first; n < cut->count; n++) {
+        size_t passed = cut->places[n] - cell;
+        rank += mask ? count_present(mask + cell / 8, passed) : passed, cell += passed;
+        CellSet present = mask ? mask[cell / 8] << 8 | mask[cell / 8 + 1] : UINT16_MAX;
+        for (; decoded < MIN(needed, rank + __builtin_popcount(present)); decoded += USUAL_BLOCK) {
+            if (!take_samples(&batch)) return 0;
+            undo_prediction(&batch, MIN(USUAL_BLOCK, needed - decoded),
+                            values + decoded % KEPT_VALUES);
+        }
+        const Words *own = values + rank % KEPT_VALUES;
+        CellSet wanted = cut->wanted[n], kept = UINT16_MAX;
+        unsigned cells = STRIP_CELLS, taken = 0;
+        if ((present & wanted) != UINT16_MAX || rank % STRIP_CELLS)
+            for (cells = kept = 0, own = chosen; wanted; cells++) {
+                unsigned at = take_cell(&wanted);
+                if (!has_cell(present, at)) continue;
+                size_t place = rank + __builtin_popcount(present & first_cells(at));
+                chosen[taken++] = values[place % KEPT_VALUES], kept |= 0x8000 >> cells;
+            }
+        if (!cut->integers) {
+            for (; taken % STRIP_CELLS; taken++) chosen[taken] = chosen[0];
+            cut->ends[n] = write_records(own, kept, cells, count, cut->ends[n]);
+            continue;
+        }
+        for (unsigned at = 0; at < cells; at++, column += CUT_ROWS) {
+            if (has_cell(kept, at)) {
+                Words one = *own++;
+                for (size_t row = 0; row < ROWS; row++) cut->integers[column + row] = one[row];
+            } else {
+                memset(cut->missing + column, true, count);
+            }
+        }
+    }
+    return count;
+}
