@@ -165,3 +165,13 @@ def test_any_input_gives_cells_or_a_typed_error(data):
     except BadRequest:
         return
     assert len(cells.index)
+
+
+@pytest.mark.parametrize("odd", [[3.0, 4.0], [3, 4], ["3", "4.0"], (3.0, 4.0, 250.0)])
+def test_a_long_ring_reads_the_same_however_one_vertex_is_written(odd):
+    ring = [[at / 7, at * at / 99] for at in range(40)]
+    feature, _ = parse_feature({"type": "Polygon", "coordinates": [[*ring, odd]]})
+    assert feature.coordinates[:, ::-1].tolist() == [*ring, [3, 4]]
+    for wrong in ([True, 4.0], [3.0], [3.0, float("nan")], "x" * 18, None):
+        with pytest.raises(BadRequest):
+            parse_feature({"type": "Polygon", "coordinates": [[*ring, odd, wrong]]})

@@ -21,10 +21,12 @@ def aranges(first: Ints | int, counts: Ints) -> Ints:
     return values
 
 
-def changes(column: Ints) -> Ints:
-    """Where each stretch of equal values begins."""
-    differs = np.ones(len(column), bool)
-    np.not_equal(column[1:], column[:-1], out=differs[1:])
+def changes(*columns: Ints) -> Ints:
+    """Where each stretch begins in which equally long columns keep their values."""
+    differs = np.zeros(len(columns[0]), bool)
+    differs[:1] = True
+    for column in columns:
+        differs[1:] |= column[1:] != column[:-1]
     return differs.nonzero()[0]
 
 

@@ -7,6 +7,8 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
 
@@ -87,12 +89,19 @@ def _read_file(name: str, columns: Sequence[str]) -> Any:
 
 def _document(text: str, source: str) -> dict[str, Any]:
     try:
-        document = json.loads(text)  # unlike msgspec, it takes the NaN that Python writes
+        document = _from_json(text)
     except (ValueError, RecursionError) as error:
         raise BadRequest(f"{source} is not GeoJSON: {error}") from error
     if not isinstance(document, dict):
         raise BadRequest(f"{source} is not GeoJSON: it must hold one object, with a `type`")
     return _in_degrees(document, source)
+
+
+def _from_json(text: str) -> Any:
+    try:
+        return msgspec.json.decode(text)
+    except msgspec.DecodeError:
+        return json.loads(text)  # It takes four times as long, and the NaN that Python writes.
 
 
 def _in_degrees(geojson: Any, source: str, system: Any = None) -> Any:

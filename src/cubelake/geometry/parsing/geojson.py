@@ -51,7 +51,7 @@ def read_geojson(raw: Any) -> Feature:
         return _polygons(shapes)
     positions = shapes if kinds == ["point"] else list(chain.from_iterable(shapes))
     check_limit(len(positions), MAX_POINTS, "points")
-    table = read_rows(_flattened(positions), LON_LAT, "the GeoJSON")
+    table = read_rows(positions, LON_LAT, "the GeoJSON", heights=True)
     if kinds == ["point"]:
         return Points("position", table.tobytes(), _names([own for _, _, own in found]))
     if min(map(len, shapes)) < 2:
@@ -95,8 +95,7 @@ def property_text(value: Any) -> str | None:
 
 
 def _polygons(shapes: list[Any]) -> Polygons:
-    parts = [[_flattened(ring) for ring in rings] for rings in shapes]
-    return read_polygons("polygon", parts, LON_LAT, "the GeoJSON")
+    return read_polygons("polygon", shapes, LON_LAT, "the GeoJSON", heights=True)
 
 
 def _names(properties: list[Mapping[Any, Any]]) -> list[str] | None:
@@ -109,15 +108,6 @@ def _names(properties: list[Mapping[Any, Any]]) -> list[str] | None:
         for own in properties
     ]
     return names if any(names) else None
-
-
-def _flattened(positions: Any) -> Any:
-    """Drops the heights that GeoJSON allows."""
-    if not is_list(positions) or not set(map(type, positions)) <= {list, tuple}:
-        return positions
-    if max(map(len, positions), default=0) <= 2:
-        return positions
-    return [position[:2] for position in positions]
 
 
 def _shapes(raw: Any, properties: Mapping, nesting: int) -> Iterator[tuple[str, Any, Any]]:

@@ -19,7 +19,7 @@ from cubelake.geometry.limits import MAX_CROSSINGS, check_limit
 from cubelake.geometry.regions.sampling import scatter
 from cubelake.geometry.regions.shapes import each_region, integers, part_regions
 from cubelake.geometry.selection import area_of
-from cubelake.model.arrays import Floats, Ints, aranges
+from cubelake.model.arrays import Floats, Ints, changes, lengths_from, ramps
 
 NOISE = 1e-9  # A share this close to 0 or 1 is left to the cell's centre.
 LONGEST_LEG = 0.05  # degrees. A leg is straight in degrees, and nearly so on the lattice
@@ -35,6 +35,13 @@ class Crossed(NamedTuple):
     shares: Floats
 
 
+class _Legs(NamedTuple):
+    """Their ends on one axis."""
+
+    start: Floats
+    stop: Floats
+
+
 def crossed_cells(grid: Grid, lattice: Lattice, feature: Polygons) -> Crossed:
     pieces, regions, sheets = _on_sheets(_valid_shapes(feature), lattice.sheets())
     leg = min(LONGEST_LEG, grid.spacing)
@@ -43,10 +50,10 @@ def crossed_cells(grid: Grid, lattice: Lattice, feature: Polygons) -> Crossed:
     points, ring = shapely.get_coordinates(shapely.segmentize(rings, leg), return_index=True)
     u, v = lattice.place(points[:, 1], points[:, 0], sheets[piece[ring]])
     at = np.flatnonzero(ring[1:] == ring[:-1])
-    leg_of, row, v, u = _cut(np.stack([v[at], v[at + 1]]), np.stack([u[at], u[at + 1]]))
-    part_of, column, u, v = _cut(np.stack([lattice.along(end, row) for end in u]), v)
+    leg_of, row, down, along = _cut(_Legs(v[at], v[at + 1]), _Legs(u[at], u[at + 1]))
+    part_of, column, along, down = _cut(_Legs(*(lattice.along(end, row) for end in along)), down)
     piece, row = piece[ring[at]][leg_of][part_of], row[part_of]
-    piece, row, column, shares = _shares(piece, row, column, u, v)
+    piece, row, column, shares = _shares(piece, row, column, along, down)
     latitude, longitude = lattice.centres(row, column, sheets[piece])
     kept = np.isfinite(latitude) & (shares > NOISE)
     if not kept.any():
@@ -87,9 +94,8 @@ def _valid_shapes(feature: Polygons) -> Any:
     """One for each region, with the same inside as the even-odd rule gives its parts."""
     lengths, parts = integers(feature.ring_lengths), integers(feature.ring_parts)
     ends = lengths.cumsum()  # Each ring is closed here, whether or not it was.
-    closed = np.insert(
-        feature.coordinates[:, ::-1], ends, feature.coordinates[ends - lengths, ::-1], 0
-    )
+    vertices = np.insert(np.arange(ends[-1]), ends, ends - lengths)
+    closed = feature.coordinates.take(vertices, axis=0)[:, ::-1]
     shapes = shapely.polygons(
         shapely.linearrings(closed, indices=owners(lengths + 1)), indices=parts
     )
@@ -115,7 +121,11 @@ def _on_sheets(shapes: Any, sheets: list[Box]) -> tuple[Any, Ints, Ints]:
         laps, owning = [], []
         for turn in 360 * np.arange(-4, 5):
             near = np.flatnonzero((bounds[:, 0] + turn < east) & (bounds[:, 2] + turn > west))
-            moved = shapely.transform(shapes[near], lambda points, by=turn: points + [by, 0])  # noqa: RUF005
+            if not len(near):
+                continue
+            moved = shapes[near]
+            if turn:
+                moved = shapely.transform(moved, lambda points, by=turn: points + [by, 0])  # noqa: RUF005
             low, high = bounds[near, :2] + [turn, 0], bounds[near, 2:] + [turn, 0]
             beyond = ((low < [west, south]) | (high > [east, north])).any(axis=1)
             moved[beyond] = shapely.intersection(
@@ -123,43 +133,53 @@ def _on_sheets(shapes: Any, sheets: list[Box]) -> tuple[Any, Ints, Ints]:
             )
             laps.append(moved)
             owning.append(near)
-        present, groups = np.unique(np.concatenate(owning), return_inverse=True)
-        if len(present):
+        if laps:
+            present, groups = np.unique(np.concatenate(owning), return_inverse=True)
             found.append((_united(np.concatenate(laps), groups), present, 0 * present + number))
     if not found:
         return shapes[:0], *np.zeros((2, 0), np.int64)
     pieces, regions, numbers = map(np.concatenate, zip(*found, strict=True))
-    for _ in range(2):  # A collection may hold multipolygons, and lines.
+    while (shapely.get_type_id(pieces) > _POLYGON).any():  # collections of any kind
         pieces, owner = shapely.get_parts(pieces, return_index=True)
         regions, numbers = regions[owner], numbers[owner]
     kept = (shapely.get_type_id(pieces) == _POLYGON) & ~shapely.is_empty(pieces)
     return pieces[kept], regions[kept], numbers[kept]
 
 
-def _cut(across: Floats, other: Floats) -> tuple[Ints, Ints, Floats, Floats]:
-    """Cuts legs, given as [end, leg] on two axes, wherever `across` is a whole number.
+def _cut(across: _Legs, other: _Legs) -> tuple[Ints, Ints, _Legs, _Legs]:
+    """Cuts legs, given on two axes, wherever `across` is a whole number.
 
     Returns each part's leg, its floor of `across`, and its ends on both axes.
     """
-    first = np.floor(across.min(axis=0)).astype(np.int64)
-    counts = np.floor(across.max(axis=0)).astype(np.int64) - first + 1
+    first = np.floor(np.minimum(*across)).astype(np.int64)
+    counts = np.floor(np.maximum(*across)).astype(np.int64) - first + 1
     check_limit(int(counts.sum()), 8 * MAX_CROSSINGS, "crossings of cells")
-    leg, floor = owners(counts), aranges(first, counts)
-    whole, other = across[:, leg], other[:, leg]
-    part, rise = whole.clip(floor, floor + 1), whole[1] - whole[0]
-    done = np.divide(part - whole[0], rise, np.zeros_like(part) + [[0], [1]], where=rise != 0)  # noqa: RUF005
-    return leg, floor, part, other[0] + done * (other[1] - other[0])
+    leg = owners(counts)
+    floor, cut = first[leg], np.flatnonzero(counts[leg] > 1)
+    floor[cut] += ramps(counts[counts > 1])
+    across, other = (_Legs(own.start[leg], own.stop[leg]) for own in (across, other))
+    start, rise = across.start[cut], across.stop[cut] - across.start[cut]
+    other_start, run = other.start[cut], other.stop[cut] - other.start[cut]
+    for end, other_end in zip(across, other, strict=True):
+        end[cut] = clipped = end[cut].clip(floor[cut], floor[cut] + 1)
+        other_end[cut] = other_start + (clipped - start) / rise * run
+    return leg, floor, across, other
 
 
 def _shares(
-    piece: Ints, row: Ints, column: Ints, u: Floats, v: Floats
+    piece: Ints, row: Ints, column: Ints, u: _Legs, v: _Legs
 ) -> tuple[Ints, Ints, Ints, Floats]:
-    order = np.lexsort((column, row, piece))
-    keys, climb = np.stack([piece, row, column])[:, order], (v[1] - v[0])[order]
-    own = climb * (column + 1 - u.mean(axis=0))[order]
-    changes = np.diff(keys, prepend=keys[:, :1] - 1) != 0
-    first = np.flatnonzero(changes.any(axis=0))
-    before = (climb.cumsum() - climb)[first]
-    row_start = np.maximum.accumulate(np.arange(len(first)) * changes[:2, first].any(axis=0))
-    shares = np.add.reduceat(own, first) + before - before[row_start] if len(first) else own
-    return keys[0, first], keys[1, first], keys[2, first], np.abs(shares)
+    climb = v.stop - v.start
+    own = climb * (column + 1 - (u.start + u.stop) / 2)
+    keys, (climb, own) = _by_cell([piece, row, column], [climb, own])  # Far less is left to sort.
+    order = np.lexsort(keys[::-1])
+    keys, (climb, own) = _by_cell([key[order] for key in keys], [climb[order], own[order]])
+    before, row_starts = climb.cumsum() - climb, changes(*keys[:2])
+    before -= before[row_starts].repeat(lengths_from(row_starts, len(before)))
+    return keys[0], keys[1], keys[2], np.abs(own + before)
+
+
+def _by_cell(keys: list[Ints], amounts: list[Floats]) -> tuple[list[Ints], list[Floats]]:
+    """Adds up the neighbours that have the same keys."""
+    first = changes(*keys)
+    return [key[first] for key in keys], [np.add.reduceat(own, first) for own in amounts]

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 
@@ -52,16 +53,15 @@ def select_regions(
         index = crossed.cells.index
         edge = segments_of(crossed.regions, index, index + 1, crossed.weights)
         segments = np.concatenate([_without(segments, edge, grid.size), edge])
-    segments = segments[segments["weight"] > 0]
+    segments = segments.compress(segments["weight"] > 0)
     if not len(segments):
         raise nothing_inside(grid, spec.name, feature)
-    segments = _joined(
-        segments[(segments["region"] * grid.size + segments["start"]).argsort(kind="stable")]
-    )
-    bounds = segments["region"].searchsorted(np.arange(1, region_count(feature)))
+    order = (segments["region"] * grid.size + segments["start"]).argsort(kind="stable")
+    segments = _joined(segments.take(order))
+    bounds = segments["region"].searchsorted(np.arange(region_count(feature) + 1)).tolist()
     # A weight has 24 bits, so these products are exact.
-    terms = np.split((segments["stop"] - segments["start"]) * segments["weight"], bounds)
-    areas = np.array([math.fsum(own.tolist()) for own in terms])
+    terms = ((segments["stop"] - segments["start"]) * segments["weight"]).tolist()
+    areas = np.array([math.fsum(terms[start:stop]) for start, stop in pairwise(bounds)])
     return Regions(segments, areas, shares_on_grid(grid, feature) * (areas > 0))
 
 
@@ -157,6 +157,6 @@ def _joined(segments: Segments) -> Segments:
     goes_on = segments["start"][1:] == segments["stop"][:-1]
     for name in ("region", "weight"):
         goes_on &= segments[name][1:] == segments[name][:-1]
-    joined = segments[np.append(True, ~goes_on)]
+    joined = segments.compress(np.append(True, ~goes_on))
     joined["stop"] = segments["stop"][np.append(~goes_on, True)]
     return joined

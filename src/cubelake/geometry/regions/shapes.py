@@ -45,12 +45,15 @@ def each_region(feature: Shape, which: Ints | None = None) -> Iterator[tuple[int
 
 def boxes(feature: Polygons) -> tuple[Floats, Floats]:
     """The least and the greatest [latitude, longitude] of each region."""
-    parts = integers(feature.ring_parts).repeat(integers(feature.ring_lengths))
-    regions = part_regions(feature)[parts]
+    lengths, regions = integers(feature.ring_lengths), part_regions(feature)
+    regions, rings = regions[integers(feature.ring_parts)], lengths.cumsum() - lengths
     order = regions.argsort(kind="stable")
     starts = regions[order].searchsorted(np.arange(region_count(feature)))
-    vertices = feature.coordinates[order]
-    return np.minimum.reduceat(vertices, starts), np.maximum.reduceat(vertices, starts)
+    low, high = (
+        best.reduceat(best.reduceat(feature.coordinates, rings)[order], starts)
+        for best in (np.minimum, np.maximum)
+    )
+    return low, high
 
 
 def integers(packed: bytes) -> Ints:
