@@ -3,6 +3,7 @@
 from cubelake.catalog import records
 from cubelake.catalog.rules import forgetting
 from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.gateway.other_sites.summaries import Heard, Summarize, Summary
@@ -43,7 +44,7 @@ def test_only_the_latest_spent_streams_are_kept(monkeypatch):
         assert list(kept.tables.streams) == ["live", "s8", "s9"]
         assert len(kept.numbers) == 3
         write(kept, "s0", 5, 99.0)
-        changes = View(kept).changes("s0", 0, 9)
+        changes = View(kept).changes("s0", Bookmark().unheard(View(kept).last_change("s0")))
         assert [(c.number, c.key.get("date")) for c in changes] == [(1, None), (2, "19700106")]
 
 

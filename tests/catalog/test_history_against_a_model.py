@@ -6,6 +6,7 @@ import pytest
 
 from cubelake.catalog import records
 from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.catalog.simulations.hiding import supersedes
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import ranges_of
@@ -121,7 +122,8 @@ def test_every_snapshot_and_the_log_follow_the_model(seed):
             for day in sorted({day for _, day in saved})
         ]
         assert [
-            (c.kind, c.moment[0] // DAY) for c in site.view.changes(NAME, heard, 99)
+            (c.kind, c.moment[0] // DAY)
+            for c in site.view.changes(NAME, Bookmark(heard).unheard(site.view.last_change(NAME)))
         ] == expected
         if seed % 2:
             site.state = State(0, site.state.index, site.state.pack())

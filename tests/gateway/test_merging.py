@@ -1,74 +1,299 @@
-"""One order of several sites' logs, when a run that moved is restarted."""
+"""One order of several sites' logs, for random histories, cuts, clocks and resumptions."""
 
 import itertools
+import random
+from dataclasses import dataclass
 
 import pytest
 
-from cubelake.gateway.following.calls import Entry, SiteSource
+from cubelake.catalog import records
+from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.stream import ranges_of
+from cubelake.catalog.view import View
+from cubelake.gateway.following.calls import Followed
 from cubelake.gateway.following.merging import Doubt, Log, merge
 from cubelake.gateway.following.position import Position
-from cubelake.model.moments import DAY, Moments
+from cubelake.gateway.following.sources import SourceReader
+from cubelake.gateway.simulations.calls import StepQuery
+from cubelake.gateway.simulations.selecting import select
+from cubelake.gateway.writing.fields import Terms, UploadedField
+from cubelake.gateway.writing.steps import appends_for, number_steps
+from cubelake.model.field import GridSpec, Variable
+from cubelake.model.moments import DAY, time_key
+from cubelake.query import parse_request
 
-RESTART = 10.0
-
-
-def change(kind, day, saved_at=None, **more):
-    return Entry(0, kind, {"day": day}, (day * DAY, 0), saved_at=saved_at, stream="run", **more)
-
-
-def superseded(day, known=RESTART):
-    return change("withdrawn", day, hidden=True, restart=known, superseded_by=RESTART)
-
-
-def heard(sites):
-    logs = []
-    for site, entries in sites:
-        for number, entry in enumerate(entries, 1):
-            entry.number = number
-        source = SiteSource("run", "run", 0, len(entries), entries)
-        source.variables = {"run": bytes(8)}
-        withdrawn = [entry.moment for entry in entries if entry.kind == "withdrawn"]
-        source.withdrawing = Moments.of(withdrawn).pack()
-        logs.append(Log(site, source, "", len(entries)))
-    events = filter(None, merge(logs, Position(), Doubt()))
-    return [(event.kind, event.key["day"], event.site) for event in events]
+NAME = "0001"
+VARIABLES = [
+    Variable({"expver": NAME, "number": member, "param": "167", "gridspec": "g"}, ("date",))
+    for member in "12"
+]
 
 
-@pytest.mark.parametrize(
-    "known", [RESTART, 2 * RESTART], ids=["heard at once", "after a later one"]
-)
-@pytest.mark.parametrize("hidden", [False, True], ids=["live", "hidden since"])
-def test_a_step_is_withdrawn_before_its_replacement_whatever_a_third_site_holds(known, hidden):
-    sites = {
-        "orca": [change("step", 5, 1.0, hidden=True), superseded(5, known)],
-        "lynx": [change("step", 5, 11.0, restart=RESTART, hidden=hidden)],
-        "kestrel": [change("step", 2, 12.0, restart=RESTART, behind=True)],
-    }
-    for order in itertools.permutations(sites.items()):
-        assert heard(order) == [
-            ("step", 5, "orca"),
-            ("withdrawn", 5, "orca"),
-            ("step", 5, "lynx"),
-            ("backfill", 2, "kestrel"),
+def date(day):
+    return time_key(("date",), day * DAY, 0)["date"]
+
+
+class Site:
+    """A real catalog, with no servers."""
+
+    def __init__(self, name, skew=0.0):
+        self.name, self.skew, self.state = name, skew, State()
+        self.view = View(self.state)
+        self.apply(records.Upgrade(2))
+        self.apply(records.Define(VARIABLES, [GridSpec("g", "healpix", 12)]))
+        self.volume = self.apply(records.Open(["n"], "g", 0))
+
+    def apply(self, record):
+        self.state.index += 1
+        return apply(self.state, record)
+
+    def save(self, day, now, *, restart=False, behind=False, members=(0, 1)):
+        now, restarts = now + self.skew, []
+        if restart:
+            issued = max([now, *(one.restart.issued + 0.001 for one in self.view.restarts)])
+            among = None if len(members) == 2 else tuple(str(n + 1) for n in members)
+            restarts = [records.Restart(NAME, None, among, (day * DAY, 0), self.name, issued)]
+        at = self.state.index
+        fields = [
+            UploadedField(n, NAME, (day * DAY, 0), (self.volume, n, at), 1, None) for n in members
         ]
+        steps = number_steps(self.view, fields, Terms(), {one.key for one in fields if restart})
+        appends, sizes = appends_for(steps, 1e9), {self.volume: len(fields)}
+        assert self.apply(
+            records.Commit(appends, [], sizes, None, [], restarts, None, now, None, behind)
+        )
+
+    def withdraw(self, days, now):
+        request = parse_request({"expver": NAME, "date": [*map(date, days)]})
+        selections = [
+            records.FieldSelection(one.stream.name, ranges_of(one.readable), one.variables)
+            for one in select(self.view, StepQuery(request=request))
+            if len(one.readable)
+        ]
+        if selections:
+            self.apply(records.Withdraw(selections, "wrong", now + self.skew))
+
+    def holds(self, day):
+        return self.view.locate(0, (day * DAY, 0))
+
+    def hear(self, other):
+        for one in other.view.restarts:
+            self.apply(one.restart)
+
+    def log(self, position, limit):
+        heard = position.bookmarks.get(self.name, {}).get(NAME, Bookmark())
+        source = SourceReader(self.view, Followed(NAME), in_full=True).read(NAME, heard, limit)
+        return Log(self.name, source, "", source.last)
 
 
-def test_a_backfill_saved_behind_a_cut_lets_no_later_step_ahead():
-    sites = {
-        "orca": [change("step", 5, 1.0), change("step", 6, 2.0)],
-        "lynx": [change("step", 4, 3.0, behind=True), change("step", 7, 4.0)],
-        "kestrel": [change("step", 3, 5.0)],
-    }
-    for order in itertools.permutations(sites.items()):
-        assert [day for kind, day, _ in heard(order) if kind == "step"] == [3, 5, 6, 7]
+class Subscriber:
+    """It keeps nothing between calls but the text of its position."""
+
+    def __init__(self):
+        self.position, self.events = Position().text(), []
+
+    def poll(self, sites, silent=(), limit=1000, most=1000):
+        """Returns whether it moved."""
+        position, before = Position.parse(self.position), self.position
+        holder = any(site.name in position.bookmarks for site in silent)
+        logs = [
+            s.log(position, limit) for s in sites if s not in silent and s.view.last_change(NAME)
+        ]
+        for event in filter(
+            None, merge(logs, position, Doubt(bool(silent), holder)) if logs else ()
+        ):
+            self.events.append(event)
+            if not (most := most - 1):
+                break
+        self.position = position.text()
+        return self.position != before
+
+    def catch_up(self, sites, limit=1000):
+        while self.poll(sites, limit=limit):
+            pass
+        return [(event.kind, event.key["date"], event.site) for event in self.events]
 
 
-def test_a_day_that_is_withdrawn_at_two_sites_in_turn_is_told_in_turn():
-    def gone(kind, day, saved_at):
-        return change(kind, day, saved_at, hidden=True)
+@dataclass
+class Writer:
+    """One job that moves, restarts, backfills and withdraws, whoever is cut off."""
 
-    orca = [gone("step", 4, 1.0), gone("step", 5, 2.0)]
-    orca += [gone("withdrawn", 4, 3.0), gone("withdrawn", 5, 3.0)]
-    lynx = [gone("step", 4, 4.0), gone("withdrawn", 4, 5.0)]
-    events = heard([("lynx", lynx), ("orca", orca)])
-    assert [site for _, _, site in events] == ["orca"] * 4 + ["lynx"] * 2
+    dice: random.Random
+    sites: list
+
+    def __post_init__(self):
+        self.live, self.holes, self.events = {}, {}, []
+        self.site, self.first, self.now, self.cut = self.sites[0], 100, 1000.0, set()
+
+    def reaches(self, site):
+        return [s for s in self.sites if s is site or not {s, site} & self.cut]
+
+    def change(self):
+        dice, self.now = self.dice, self.now + 1
+        if dice.random() < 0.2:
+            self.cut = set(dice.sample(self.sites, dice.choice([0, 1, 1, 3])))
+        if dice.random() < 0.4:
+            self.site = dice.choice(self.sites)
+        for other in self.reaches(self.site):
+            self.site.hear(other)
+        days, kind = sorted(self.live), dice.choice("sssrrwpf" if len(self.live) > 2 else "s")
+        if kind == "w":
+            day = dice.choice(days[1:])
+            self.live[day].withdraw([day], self.now)
+            self.holes[day] = self.forget(day)
+        elif kind == "p":
+            self.first -= 1
+            self.save("backfill", self.first, self.site)
+        elif kind == "f" and self.holes:
+            self.save("backfill", *self.holes.popitem())
+        elif kind == "r":
+            start = dice.choice(days[-5:])
+            for day in days[days.index(start) :]:
+                self.forget(day)
+            self.save("step", start, self.site, restart=True)
+        else:  # A job that may have missed a restart passes `supersede`.
+            known = {len(site.view.restarts) for site in self.sites}
+            issued = {one.restart.issued for site in self.sites for one in site.view.restarts}
+            day = max(days, default=self.first - 1) + 1
+            self.save("step", day, self.site, restart=known != {len(issued)})
+        self.holes = {day: site for day, site in self.holes.items() if day < max(self.live)}
+        for other in self.reaches(self.site):
+            other.hear(self.site)
+
+    def save(self, kind, day, site, restart=False):
+        ahead = (at for later, at in self.live.items() if later > day and at is not site)
+        behind = any(at in self.reaches(site) for at in ahead)
+        if kind == "backfill" and any(
+            one.restart.start <= (day * DAY, 0) and not site.view.knows_of(one.restart)
+            for other in self.sites
+            for one in other.view.restarts
+        ):
+            for other in self.sites:  # Or it would count as the old job's, and be superseded.
+                site.hear(other)
+        site.save(day, self.now, restart=restart, behind=behind)
+        self.live[day] = site
+        self.events.append((kind, date(day), site.name))
+
+    def forget(self, day):
+        site = self.live.pop(day)
+        self.events.append(("withdrawn", date(day), site.name))
+        return site
+
+
+def story(seed):
+    """The writer, and what was heard: live with all sites, live through cuts, and afterwards."""
+    dice = random.Random(seed)
+    sites = [Site(name) for name in ("kestrel", "orca", "lynx")]
+    writer, seeing, hindered, late = Writer(dice, sites), Subscriber(), Subscriber(), Subscriber()
+    for _ in range(dice.choice([8, 15, 30])):
+        writer.change()
+        limit, most = dice.choice([1, 2, 1000]), dice.choice([1, 3, 1000])
+        if dice.random() < 0.5:
+            seeing.poll(sites, (), limit, most)
+        else:
+            hindered.poll(sites, dice.sample(sites, dice.choice([0, 1, 1, 2])), limit, most)
+    for site, other in itertools.product(sites, sites):
+        site.hear(other)
+    limit = dice.choice([3, 1000])
+    return writer, [one.catch_up(sites, limit) for one in (seeing, hindered, late)]
+
+
+def picture(events):
+    """What a subscriber has in the end. Each day comes once before each withdrawal."""
+    standing = {}
+    for kind, day, site in events:
+        if kind == "withdrawn":
+            assert standing.pop(day) == site
+        else:
+            assert day not in standing
+            assert (kind == "step") == all(other < day for other in standing)
+            standing[day] = site
+    return standing
+
+
+def of_day(events, day):
+    return [(kind == "withdrawn", site) for kind, own, site in events if own == day]
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_every_subscriber_ends_with_the_run_and_one_that_sees_all_hears_it_in_order(seed):
+    writer, (seeing, hindered, late) = story(seed)
+    for events in seeing, hindered, late:
+        assert picture(events) == {date(day): site.name for day, site in writer.live.items()}
+    for day in writer.live:
+        made = [kind for kind, own, _ in writer.events if own == date(day)][-1]
+        for events in seeing, late:
+            told = [kind for kind, own, _ in events if own == date(day)][-1]
+            assert told in ("step", made)
+    for day in {day for _, day, _ in writer.events}:
+        assert of_day(late, day) == of_day(seeing, day) == of_day(writer.events, day)
+        made = iter(of_day(writer.events, day))
+        assert all(event in made for event in of_day(hindered, day))
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_rival_writers_mirrors_and_wrong_clocks_lose_no_step_that_can_be_read(seed):
+    dice, days, subscriber = random.Random(seed), range(1, 7), Subscriber()
+    sites = [Site(name, dice.uniform(-20, 20)) for name in ("kestrel", "orca", "lynx")]
+    for now in range(100, 140):
+        site, day, act = dice.choice(sites), dice.choice(days), dice.choice("ssswrhhpp")
+        if act == "r" or (act == "s" and not site.holds(day)):
+            site.save(day, now, restart=act == "r")
+        elif act == "w":
+            site.withdraw([day], now)
+        elif act == "h":
+            site.hear(dice.choice(sites))
+        elif act == "p":
+            silent = dice.sample(sites, dice.choice([0, 0, 1, 2]))
+            subscriber.poll(sites, silent, dice.choice([1, 1000]), dice.choice([1, 1000]))
+    for site, other in itertools.product(sites, sites):
+        site.hear(other)
+    held = {date(day) for day in days for site in sites if site.holds(day)}
+    for one in subscriber, Subscriber():
+        last = {day: kind for kind, day, _ in one.catch_up(sites, dice.choice([2, 1000]))}
+        assert {day for day in last if last[day] != "withdrawn"} == held
+
+
+def test_two_restarts_during_one_cut():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    for day in 1, 2, 3:
+        orca.save(day, day)
+    subscriber = Subscriber()
+    subscriber.catch_up(sites)
+    lynx.save(2, 10, restart=True)
+    lynx.save(3, 11)
+    orca.save(3, 12, restart=True)
+    assert len(subscriber.catch_up(sites)) == 3
+    orca.hear(lynx)
+    lynx.hear(orca)
+    assert subscriber.catch_up(sites, limit=1)[3:] == [
+        ("withdrawn", date(2), "orca"),
+        ("withdrawn", date(3), "orca"),
+        ("step", date(2), "lynx"),
+        ("step", date(3), "lynx"),
+        ("withdrawn", date(3), "lynx"),
+        ("step", date(3), "orca"),
+    ]
+
+
+def test_a_member_that_restarts_at_another_site_is_no_copy():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    orca.save(1, 1)
+    lynx.save(1, 2, restart=True, members=(0,))
+    orca.hear(lynx)
+    for limit in 1, 9:
+        events = Subscriber().catch_up(sites, limit)
+        assert [kind for kind, *_ in events] == ["step", "withdrawn", "backfill"]
+
+
+def test_a_second_site_does_not_begin_the_run_again_while_a_third_is_silent():
+    orca, lynx, subscriber = Site("orca"), Site("lynx"), Subscriber()
+    lynx.save(1, 1)
+    orca.save(2, 2)
+    subscriber.catch_up([orca, lynx])
+    lynx.save(4, 10)
+    position = Position.parse(subscriber.position)
+    logs = [site.log(position, 9) for site in (orca, lynx)]
+    assert not list(merge(logs, position, Doubt(silent=True, lacked_until=5.0)))

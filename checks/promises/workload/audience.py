@@ -18,10 +18,6 @@ from checks.promises.workload.fields import SHARED_KEYS
 from checks.promises.workload.readers import NO_KEY, box, key_of
 from checks.promises.workload.subscribers import QUIET
 
-# The lake can lose events if two sites restart a run without hearing of each other: see
-# journal/judging-simulations.md. Remove this once it cannot.
-FOLLOW_ROAMING_RUNS = False
-
 
 def fetch_and_repeat(clients: Clients, dice: random.Random, pace: float, board: Board) -> None:
     """Reads a run as it changes, and asks for earlier answers again by their snapshots."""
@@ -118,8 +114,6 @@ def _live(
     most: int | None = None,
 ) -> str | None:
     """Returns the position that it reached."""
-    if simulation.roams and not FOLLOW_ROAMING_RUNS:
-        return after
     entry = clients.pick_entry(dice)
     call = Follow(
         simulation=simulation.id, subscriber=subscriber, entry=entry, name=name, after=after

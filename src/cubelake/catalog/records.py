@@ -276,6 +276,8 @@ class MoveCursor(Record):
     name: str
     sequence: int
     subject: str = ""  # whose it is. Format 1 knows only cursors that everyone shares.
+    ahead: tuple[tuple[int, int], ...] = ()  # as in a Bookmark
+    events: int = 0  # heard of all logs, if that is not `sequence`
 
 
 class DropCursor(Record):

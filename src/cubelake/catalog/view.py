@@ -13,7 +13,8 @@ from cubelake.catalog.rules import filling, forgetting
 from cubelake.catalog.simulations import changes, cursors, hiding
 from cubelake.catalog.simulations import numbering as simulations
 from cubelake.catalog.simulations import projects as owning
-from cubelake.catalog.simulations.changes import Change
+from cubelake.catalog.simulations.bookmarks import Kept
+from cubelake.catalog.simulations.changes import Change, WholeLog
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.state.indexed import Saved, State, Streams
 from cubelake.catalog.state.stream import Stream
@@ -151,15 +152,20 @@ class View(StorageView):
         hidden = name in self._tables.simulations or name in self._tables.streams
         return 0 if hidden else forgetting.forgotten_steps(self._tables, name)
 
-    def changes(self, name: str, after: int, limit: int) -> list[Change]:
-        simulation = self.simulation(name) or SimulationRow(name, last=self.last_change(name))
-        return changes.read(self._tables, simulation, after, limit)
+    def changes(self, name: str, numbers: Ints) -> list[Change]:
+        return changes.read(self._tables, self._logged(name), numbers)
+
+    def last_withdrawal(self, name: str) -> int:
+        return changes.last_withdrawal(self._logged(name))
+
+    def whole_log(self, name: str) -> WholeLog:
+        return WholeLog(self._tables, self._logged(name))
+
+    def _logged(self, name: str) -> SimulationRow:
+        return self.simulation(name) or SimulationRow(name, last=self.last_change(name))
 
     def stamps(self, name: str) -> Stamps:
         return Stamps(simulation.stamps if (simulation := self.simulation(name)) else b"")
-
-    def standing(self, name: str, after: int) -> tuple[dict[str, Ints], Moments]:
-        return changes.standing(self._tables, self.simulation(name) or SimulationRow(name), after)
 
     def last_of_series(
         self, variables: Sequence[Variable], first: Moment, last: tuple[float, float]
@@ -285,7 +291,7 @@ class View(StorageView):
 
     # Cursors
 
-    def cursor(self, subject: str, stream: str, name: str) -> int:
+    def cursor(self, subject: str, stream: str, name: str) -> Kept:
         return cursors.position(self._tables, subject, stream, name)
 
     def streams_with_cursor(self, subject: str, name: str) -> list[str]:

@@ -62,7 +62,7 @@ class Gateway:
         self.routes = routes = Routes(gateways)
         locator = Locator(catalog, nodes, gateways)
         self.reader = reader = FieldReader(catalog, nodes, locator, self.metrics)
-        self.federation = summaries = Summaries(catalog, gateways, routes, settings)
+        self.federation = summaries = Summaries(catalog, nodes, gateways, routes, settings)
 
         # Requests and subscriptions.
         self.admission, self.judge = Admission(), Judge(threads, summaries)

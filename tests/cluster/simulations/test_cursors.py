@@ -38,7 +38,8 @@ def test_a_cursor_of_format_1_is_where_each_subject_starts():
         apply(state, record)
     apply(state, MoveCursor("run", "files", 6, "ana"))
     tables = State(packed=state.pack()).tables
-    assert [cursors.position(tables, who, "run", "files") for who in ("ana", "ben")] == [6, 4]
+    kept = [cursors.position(tables, who, "run", "files") for who in ("ana", "ben")]
+    assert [one.bookmark.after for one in kept] == [6, 4]
     assert list(tables.cursors) == ["run"]
 
 
@@ -48,3 +49,12 @@ def test_a_subject_at_the_limit_moves_its_cursors_and_adds_none():
     assert not apply(state, MoveCursor("run", "more", 1, "ana"))
     assert apply(state, MoveCursor("run", "7", 2, "ana"))
     assert apply(state, MoveCursor("run", "more", 1, "ben"))
+
+
+def test_a_cursor_keeps_the_withdrawals_that_were_told_ahead():
+    state = State()
+    apply(state, Upgrade(2))
+    for after, ahead, events in (3, ((7, 8),), 9), (2, (), 2), (4, ((6, 6),), 10):
+        apply(state, MoveCursor("run", "files", after, "ana", ahead, events))
+    kept = cursors.position(State(packed=state.pack()).tables, "ana", "run", "files")
+    assert kept == ((4, ((6, 8),)), 10)

@@ -1,5 +1,6 @@
 """Judges all that one subscriber heard, over its lives, against its simulation's changes."""
 
+import math
 from collections import defaultdict, deque
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -32,6 +33,7 @@ def _breaches(
 ) -> Iterator[tuple[str, float]]:
     due = _due(timeline)
     standing: dict[int, _Step] = {}  # by day
+    passed = 0  # the latest change that it heard near a fault
     for life in lives:
         if life.error == "conflict":
             yield "a subscriber is refused, though no step was lost", life.start
@@ -39,11 +41,13 @@ def _breaches(
             heard.append(event)
             if event.sequence != len(heard):
                 yield "a simulation's events are not counted from 1", event.at
-            if event.day not in standing and not history.is_undisturbed(life, AFTERSHOCK):
-                _pass_over_the_unheard(due[event.day], event)
+            disturbed = not history.is_undisturbed(life, AFTERSHOCK)
+            if event.day not in standing:
+                _pass_over(due[event.day], event, math.inf if disturbed else passed)
             if not due[event.day] or event.at < due[event.day][0][0].at:
                 yield "a change is announced again, or before it is made", event.at
             change, hides = due[event.day].popleft()
+            passed = max(passed, change.number * disturbed)
             ahead = [step for day, step in standing.items() if day >= event.day]
             if rule := _wrong(timeline, event, change, hides):
                 yield rule, event.at
@@ -59,6 +63,8 @@ def _breaches(
                 cut = not all(history.is_undisturbed(call, AFTERSHOCK) for call in calls)
                 standing.setdefault(event.day, _Step(change, cut))
         if life.final and not life.error:
+            for day in due.keys() - standing.keys():
+                _pass_over(due[day], None, passed)
             for change, hides in (left[0] for left in due.values() if left):
                 if timeline.acknowledged(change) < life.start:
                     what = "withdrawal" if hides else change.kind
@@ -76,11 +82,13 @@ def _due(timeline: Timeline) -> dict[int, deque[tuple[Change, bool]]]:
     return due
 
 
-def _pass_over_the_unheard(due: deque[tuple[Change, bool]], event: Told) -> None:
-    """A silent site's step that is already replaced is never told, and nor is its withdrawal."""
-    while due and due[0][0].site != event.site:
+def _pass_over(due: deque[tuple[Change, bool]], event: Told | None, passed: float) -> None:
+    """A silent site's step is not told once the subscriber has gone on past what hid it."""
+    while due and not (event and due[0][0].site == event.site):
         gone = [
-            place for place, (change, hides) in enumerate(due) if hides and change.at < event.at
+            place
+            for place, (change, hides) in enumerate(due)
+            if hides and change.number <= passed and not (event and event.at <= change.at)
         ]
         if not gone:
             return

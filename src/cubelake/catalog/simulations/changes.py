@@ -1,13 +1,14 @@
 """A simulation's log, as its subscribers hear it."""
 
+import functools
 from typing import Literal, NamedTuple
 
 import numpy as np
 
 from cubelake.catalog.simulations.numbering import LOG_ROW, ChangeKind, Logged, read_log
-from cubelake.catalog.state.stream import EXPIRED, Hiding, Stream
+from cubelake.catalog.state.stream import EXPIRED, Hiding, Stream, ranges_of
 from cubelake.catalog.state.tables import SimulationRow, Tables
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Flags, Ints
 from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import Moment, Moments, time_key
 
@@ -30,12 +31,6 @@ class Change(NamedTuple):
         """Those withdrawn, unless the whole step was."""
         return self.hiding.variables if self.hiding else None
 
-    def came_with(self, entry: int) -> bool:
-        """Whether that entry of the catalog, or a later one, made it."""
-        if self.hiding:
-            return self.hiding.entry >= entry
-        return self.stream is not None and self.sequence > self.stream.last_at(entry - 1)
-
 
 def step_key(stream: Stream, sequence: int) -> dict[str, str]:
     """A selector for the step's fields."""
@@ -43,14 +38,15 @@ def step_key(stream: Stream, sequence: int) -> dict[str, str]:
     return shared | time_key(stream.axes, *stream.moment(sequence))
 
 
-def read(tables: Tables, simulation: SimulationRow, after: int, limit: int) -> list[Change]:
-    last = min(simulation.last, after + limit)
-    logged, source = read_log(tables, simulation, after + 1, last), {"source": simulation.name}
+def read(tables: Tables, simulation: SimulationRow, numbers: Ints) -> list[Change]:
+    logged, source = dict[int, Logged](), {"source": simulation.name}
+    for first, last in ranges_of(np.sort(numbers)):
+        logged |= read_log(tables, simulation, first, last)
     return [
         _change(tables, number, logged[number])
         if number in logged
         else Change(number, "step", source, None, expired=True)
-        for number in range(after + 1, last + 1)
+        for number in numbers.tolist()
     ]
 
 
@@ -82,23 +78,51 @@ def _change(tables: Tables, number: int, logged: Logged) -> Change:
     )
 
 
-def standing(
-    tables: Tables, simulation: SimulationRow, after: int
-) -> tuple[dict[str, Ints], Moments]:
-    """By stream, the steps that the first changes leave. Also the moments withdrawn after those."""
-    parts: dict[str, list[Ints]] = {}
-    later: list[Moment] = []
-    for start, count, place, first, kind in np.frombuffer(simulation.log, LOG_ROW).tolist():
-        if not (stream := tables.streams.get(simulation.streams[place])):
-            continue
-        steps, heard = np.arange(first, first + count), max(after + 1 - start, 0)
-        if kind != ChangeKind.WITHDRAWAL:
-            parts.setdefault(stream.name, []).append(steps[:heard])
-            continue
-        later += stream.moments(steps[heard:]).pairs()
-        whole = np.setdiff1d(steps[:heard], stream.unhidden(None, steps[:heard]))
-        gone = stream.moments(whole).sortable()
-        for name, own in parts.items() if len(gone) else ():
-            kept = np.concatenate(own)
-            parts[name] = [kept[~np.isin(tables.streams[name].moments(kept).sortable(), gone)]]
-    return {name: np.concatenate(own) for name, own in parts.items()}, Moments.of(later)
+def last_withdrawal(simulation: SimulationRow) -> int:
+    rows = np.frombuffer(simulation.log, LOG_ROW)
+    rows = rows[rows["kind"] == ChangeKind.WITHDRAWAL]
+    return int((rows["number"] + rows["count"] - 1).max(initial=0))
+
+
+class WholeLog:
+    """Columns, by the number of a change. Number 0 and those of forgotten streams are blank."""
+
+    def __init__(self, tables: Tables, simulation: SimulationRow) -> None:
+        size = simulation.last + 1
+        self.streams = [tables.streams.get(name) for name in simulation.streams]
+        self.place, self.sequence = np.full(size, -1), np.zeros(size, np.int64)
+        self.moments = Moments(np.zeros(size, np.int64), np.zeros(size, np.int64))
+        self.withdraws, self.whole = np.zeros(size, bool), np.zeros(size, bool)
+        for start, count, place, first, kind in np.frombuffer(simulation.log, LOG_ROW).tolist():
+            if stream := self.streams[place]:
+                own, steps = slice(start, start + count), np.arange(first, first + count)
+                self.place[own], self.sequence[own] = place, steps
+                moments = stream.moments(steps)
+                self.moments.base[own], self.moments.lead[own] = moments.base, moments.lead
+                if kind == ChangeKind.WITHDRAWAL:
+                    self.withdraws[own] = True
+                    self.whole[own] = ~np.isin(steps, stream.unhidden(None, steps))
+        self.saves = (self.place >= 0) & ~self.withdraws
+
+    @functools.cached_property
+    def _by_step(self) -> Ints:
+        known = np.flatnonzero(self.place >= 0)
+        return known[np.lexsort((self.moments.lead[known], self.moments.base[known]))]
+
+    def previous(self) -> Ints:
+        """The change before each that is of the same moment, or 0."""
+        return self._paired(self._by_step[1:], self._by_step[:-1])
+
+    def next_among(self, chosen: Flags) -> Ints:
+        """The first chosen change after each that is of the same moment, or 0."""
+        if not chosen.any():
+            return np.zeros(len(chosen), np.int64)
+        order = self._by_step
+        places = np.flatnonzero(chosen[order])
+        later = places[np.searchsorted(places, np.arange(places[-1]), "right")]
+        return self._paired(order[: places[-1]], order[later])
+
+    def _paired(self, numbers: Ints, others: Ints) -> Ints:
+        paired, moments = np.zeros(len(self.place), np.int64), self.moments.sortable()
+        paired[numbers] = others * (moments[numbers] == moments[others])
+        return paired

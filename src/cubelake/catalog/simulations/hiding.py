@@ -17,7 +17,7 @@ from cubelake.catalog.simulations import stamps
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Hiding, Stream, ranges_of, sequences_in
 from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Restarted
-from cubelake.grib.naming.streams import simulation_name
+from cubelake.grib.naming.streams import run_name, simulation_name
 from cubelake.model.arrays import Ints
 from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
 from cubelake.model.moments import Moment, time_key
@@ -72,9 +72,10 @@ def apply_restart(state: State, restart: Restart) -> bool:
             among = [n for n in numbers if is_among(restart, state.tables.variables[n].variable)]
             selections.append(FieldSelection(stream.name, ranges_of(steps), frozenset(among)))
     reason = f"restarted at {restart.site} from {key_text(time_key(axes, *restart.start))}"
+    logged = _last_changes(state, restart)
     replaced = _hide(state, selections, "superseded", reason)
     restart = replace(restart, entry=restart.entry or state.index)
-    state.tables.restarts.append(restarted := Restarted(restart, state.index, replaced))
+    state.tables.restarts.append(restarted := Restarted(restart, state.index, replaced, logged))
     state.restarts_of[restart.name].append(restarted)
     return True
 
@@ -102,6 +103,17 @@ def cadences(variables: Iterable[int], streams: Iterable[Stream]) -> dict[int, b
             found |= {number: merged[found[number]] for number in alike}
     packed = {cadence: cadence.pack() for cadence in set(found.values())}
     return {number: packed[cadence] for number, cadence in found.items()}
+
+
+def _last_changes(state: State, restart: Restart) -> dict[str, int]:
+    """Not of an operational forecast's other runs, which are thousands."""
+    own = restart.name if restart.run is None else run_name(restart.name, restart.run)
+    names = (stream.source for stream in state.by_default_name.get(restart.name, ()))
+    return {
+        name: state.tables.simulations[name].last
+        for name in names
+        if name == own or restart.run is None or not name.startswith(restart.name + "_")
+    }
 
 
 def _hide(

@@ -1,5 +1,6 @@
 """When a simulation's first and latest changes were saved, to order them among other sites'."""
 
+import bisect
 import struct
 
 from msgspec.structs import replace
@@ -13,21 +14,20 @@ STAMPS_KEPT = 32
 
 class Stamps:
     def __init__(self, packed: bytes) -> None:
-        self._packed = packed
+        self._stamps = list(STAMP.iter_unpack(packed))
 
     @property
     def first(self) -> float:
         """0 if the simulation is older than its stamps."""
-        number, _, at, _ = STAMP.unpack_from(self._packed) if self._packed else (0, 0, 0.0, False)
-        return at if number == 1 else 0.0
+        return self.of(1)[0] or 0.0
 
-    def between(self, after: int, last: int) -> dict[int, tuple[float, bool]]:
-        """By number, for those that are known."""
-        return {
-            number: (at, behind)
-            for start, end, at, behind in STAMP.iter_unpack(self._packed)
-            for number in range(max(start, after + 1), min(end, last) + 1)
-        }
+    def of(self, number: int) -> tuple[float | None, bool]:
+        """When a change was saved, if that is known, and whether it was behind."""
+        if place := bisect.bisect_left(self._stamps, (number + 1,)):
+            _, last, at, behind = self._stamps[place - 1]
+            if number <= last:
+                return at, behind
+        return None, False
 
 
 def stamp(state: State, name: str, after: int, at: float, *, behind: bool = False) -> None:

@@ -3,6 +3,7 @@
 import msgspec
 import xxhash
 
+from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import Cursor, EventKind, Events
 from cubelake.query import Request
@@ -35,13 +36,15 @@ class Entry(msgspec.Struct, array_like=True):
     hidden: bool = False  # by now withdrawn or superseded
     reason: str | None = None
     selected: bool = True
-    restart: float = 0.0  # when the last restart before it was issued
+    attempt: float = 0.0  # when the restart that began it was issued. See attempts.py
+    opens: bool = False  # one of the withdrawals with which that attempt begins
     saved_at: float | None = None  # known for the latest ones
     behind: bool = False  # another site had later steps by then
     follows: bool = False  # the site has the step that is due just before it
     stream: str = ""
     partial: bool = False  # a withdrawal of only some variables
-    superseded_by: float = 0.0  # when the first restart that replaces a withdrawn step was issued
+    undone_by: int = 0  # in full: the withdrawal of a hidden step
+    undone_at: float | None = None
 
 
 class SiteSource(msgspec.Struct):
@@ -49,16 +52,18 @@ class SiteSource(msgspec.Struct):
 
     name: str
     simulation: str  # sources with the same one are merged
-    after: int  # the number that `entries` start after
+    heard: Bookmark
     last: int
-    entries: list[Entry] = []
+    entries: list[Entry] = []  # the first of the rest, in the order of their attempts
     default_names: list[str] = []
     sealed: bool = False
     restarts: dict[str, list[float]] = {}  # by default name: when those applied here were issued
     began: float | None = None
     # Only if asked for in full. Moments are packed.
-    standing: dict[str, bytes] = {}  # by stream: moments up to `after` and not withdrawn by then
-    withdrawing: bytes = b""  # the moments of withdrawals after it
+    standing: dict[str, bytes] = {}  # by stream: moments heard, and not heard to be withdrawn
+    withdrawing: bytes = b""  # the moments of unheard withdrawals
+    attempt: float = 0.0  # of the last step that was heard
+    withdrew_at: float = 0.0  # the time of the last withdrawal that was heard, if known
     variables: dict[str, bytes] = {}  # by stream: a hash of each
 
 
@@ -67,13 +72,14 @@ class Looked(msgspec.Struct):
     mark: str
     index: int  # of the catalog
     alternatives: dict[str, list[str]] = {}  # to a selector that matches nothing
+    sequence: int = 0  # that the named cursor has reached, by this site's part of it
 
 
 class Look(Call[Looked]):
     followed: Followed
     projects: Projects
-    numbers: dict[str, int]  # by source: the last change that was heard
-    mark: str  # that came with those numbers
+    bookmarks: dict[str, Bookmark]  # by source
+    mark: str  # that came with those
     limit: int  # of all entries
     in_full: bool = False
     cursor: tuple[str, str] | None = None  # a subject and a name, to start from as well
@@ -103,6 +109,8 @@ class SaveCursor(Call[Cursor]):
     cursor: Cursor
     subject: str = ""
     projects: Projects = ()
+    ahead: tuple[tuple[int, int], ...] = ()  # as in MoveCursor
+    events: int = 0
 
 
 class ForgetCursor(Call[None]):

@@ -7,6 +7,8 @@ from collections import defaultdict
 from typing import TypeVar
 
 from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.catalog.state.stream import Ranges
 from cubelake.catalog.summaries.listing import sealed_notice
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, CubelakeError, NotFound, Unavailable
@@ -21,7 +23,7 @@ from cubelake.gateway.following.calls import (
     SaveCursor,
 )
 from cubelake.gateway.following.logs import EVENTS_A_CALL, past_the_head
-from cubelake.gateway.following.merging import Doubt, Log, count_copies, merge
+from cubelake.gateway.following.merging import Doubt, Log, merge
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summaries import Summaries
@@ -78,15 +80,15 @@ class Follower:
             simulations = await self._look(position, cursor, most)
             logs = [log for own in simulations for log in own]
             if cursor and len(position.marks) > met:  # A site has given its part of the cursor.
-                if position.numbers and not met:
+                if position.bookmarks and not met:
                     self._insist_on_all(logs)
-                heard = sum(n for numbers in position.numbers.values() for n in numbers.values())
-                position.sequence = heard - sum(map(count_copies, simulations))
+                reached = (looked.sequence for looked in self._looks.values())
+                position.sequence = max([position.sequence, *reached])
                 kept = kept if met else position.text()
             start = position.sequence
             events, moved = self._tell(simulations, position, most)
-            unread = [log for log in logs if log.read < log.source.last]
-            if not events and (moved or any(log.settled <= log.read for log in unread)):
+            unread = [log for log in logs if not log.is_heard]
+            if not events and (moved or not all(log.is_settled for log in unread)):
                 continue
             left = (
                 began + (min(wait, SILENT_WAIT) if self._awaited else wait) - runtime().monotonic()
@@ -102,7 +104,7 @@ class Follower:
                     continue
                 self._refuse_if_held(unread)
             notice = None if logs else self._notice()
-            alone = self._followed.name and sum(map(len, position.numbers.values())) <= 1
+            alone = self._followed.name and sum(map(len, position.bookmarks.values())) <= 1
             return Events(start, events, position.text(), notice, bool(alone), kept)
 
     async def save_cursor(self, name: str, to: int | Position, since: Position | None) -> int:
@@ -116,14 +118,14 @@ class Follower:
             raise BadRequest(f"there is no step {to}: {error}") from None
         if to == 0 and not await self._look(Position(), None, 1):
             raise NotFound(self._notice())
-        name, before = self._followed.cursor_name(name), since.numbers if since else {}
+        name, before = self._followed.cursor_name(name), since.bookmarks if since else {}
         moves = [
-            Cursor(self._routes.check_site(site), source, name, number)
-            for site, numbers in position.numbers.items()
-            for source, number in numbers.items()
-            if number > before.get(site, {}).get(source, 0)
+            self._save(Cursor(site, source, name, heard.after), heard.ahead, position.sequence)
+            for site in [*map(self._routes.check_site, position.bookmarks)]
+            for source, heard in position.bookmarks[site].items()
+            if heard != before.get(site, {}).get(source)
         ]
-        reached = await all_of([self._save(move) for move in moves]) if moves else []
+        reached = await all_of(moves) if moves else []
         return max([position.sequence, *reached])
 
     async def forget_cursor(self, name: str) -> None:
@@ -139,8 +141,8 @@ class Follower:
 
         await all_of([forget(site) for site in self._names if not self._is_older(site)])
 
-    async def _save(self, cursor: Cursor) -> int:
-        call = SaveCursor(cursor, self._reader.subject, self._reader.sees)
+    async def _save(self, cursor: Cursor, ahead: Ranges = (), events: int = 0) -> int:
+        call = SaveCursor(cursor, self._reader.subject, self._reader.sees, ahead, events)
         return (await self._routes.ask(cursor.site, call, 1.0)).sequence
 
     async def _find(self, sequence: int) -> Position:
@@ -150,13 +152,13 @@ class Follower:
             simulations = await self._look(position, None, 1 if not self._looks else EVENTS_A_CALL)
             logs = [log for own in simulations for log in own]
             self._insist_on_all(logs)
-            if all(log.read >= log.source.last for log in logs):
+            if all(log.is_heard for log in logs):
                 raise self._beyond(sequence, position.sequence)
             if len(logs) == 1:
                 (log,) = logs
                 if sequence > log.source.last:
                     raise self._beyond(sequence, log.source.last)
-                return Position(sequence, {log.site: {log.source.name: sequence}})
+                return Position(sequence, {log.site: {log.source.name: Bookmark(sequence)}})
             if len(simulations) > 1:
                 raise BadRequest(
                     f"{self._described()} has several simulations, so a sequence does not say what"
@@ -167,7 +169,7 @@ class Follower:
             for _ in merge(logs, position, Doubt()):
                 if position.sequence == sequence:
                     break
-            if all(log.read == log.source.after for log in logs):
+            if all(log.heard == log.source.heard for log in logs):
                 raise Unavailable(UNHEARD_RESTART)
         return position
 
@@ -176,8 +178,8 @@ class Follower:
         named = (self._reader.subject, self._followed.cursor_name(cursor)) if cursor else None
 
         async def look(site: str) -> Looked | None:
-            numbers, mark = position.numbers.get(site, {}), position.marks.get(site)
-            call = Look(self._followed, self._reader.sees, numbers, mark or "", most, self._in_full)
+            heard, mark = position.bookmarks.get(site, {}), position.marks.get(site)
+            call = Look(self._followed, self._reader.sees, heard, mark or "", most, self._in_full)
             call.cursor = named if mark is None else None
             return await self._ask(site, call, 0.0)
 
@@ -191,7 +193,7 @@ class Follower:
         await self._weigh_silence(position)
         simulations = self._group(position)
         several = [own for own in simulations if len(own) > 1 or self._awaited]
-        wanted = any(log.entries or named for own in several for log in own)
+        wanted = any(log.entries for own in several for log in own)
         if self._followed.request:  # A backfill may be the latest step that the selector has.
             entries = (e for own in simulations for log in own for e in log.entries)
             wanted = wanted or any(e.kind == "backfill" and e.selected for e in entries)
@@ -199,12 +201,12 @@ class Follower:
             self._in_full = True
             return await self._look(position, cursor, most)
         for site, looked in self._looks.items():
-            numbers = position.numbers.pop(site, {})
-            if len(numbers) > len(looked.sources) + GONE_KEPT:
-                numbers = {}
-            if numbers := numbers | {s.name: s.after for s in looked.sources if s.after}:
-                position.numbers[site] = numbers
-            position.marks.setdefault(site, looked.mark if numbers else "")
+            marked = position.bookmarks.pop(site, {})
+            if len(marked) > len(looked.sources) + GONE_KEPT:
+                marked = {}
+            if marked := marked | {s.name: s.heard for s in looked.sources if s.heard.furthest}:
+                position.bookmarks[site] = marked
+            position.marks.setdefault(site, looked.mark if marked else "")
         return simulations
 
     def _group(self, position: Position) -> list[list[Log]]:
@@ -216,7 +218,7 @@ class Follower:
                 # A namesake with other keys is no part of the run that was asked for.
                 looked.sources = [s for s in looked.sources if defaults & set(s.default_names)]
             for source in looked.sources:
-                settled = self._settled.get((site, source.name), source.after)
+                settled = self._settled.get((site, source.name), 0)
                 settled = source.last if len(self._names) == 1 else settled
                 simulations[source.simulation].append(Log(site, source, looked.mark, settled))
         return sorted(simulations.values(), key=lambda own: min(k.source.began or 0 for k in own))
@@ -226,7 +228,7 @@ class Follower:
         holders = [
             site
             for site in silent
-            if site == self._home or site in position.numbers or await self._may_hold(site)
+            if site == self._home or site in position.bookmarks or await self._may_hold(site)
         ]
         unknown = [] if self._home else [site for site in silent if not self._is_older(site)]
         self._awaited = sorted({*holders, *unknown})
@@ -311,7 +313,7 @@ class Follower:
 
     def _insist_on_all(self, logs: list[Log]) -> None:
         """Events cannot be counted while a silent site may have had some of them."""
-        if self._awaited and not (logs and all(self._doubt.began_here(k.source) for k in logs)):
+        if self._awaited and not (logs and all(self._doubt.spares(k.source.began) for k in logs)):
             raise self._unavailable()
 
     def _refuse_if_ended(self, logs: list[Log], unread: list[Log]) -> None:

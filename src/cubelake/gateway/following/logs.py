@@ -8,6 +8,7 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import DropCursor, MoveCursor
 from cubelake.catalog.simulations import cursors
+from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.catalog.summaries.listing import sealed_notice
 from cubelake.catalog.view import View
 from cubelake.config import Settings
@@ -62,27 +63,32 @@ class Logs:
     async def _look(self, call: Look, body: memoryview) -> Looked:
         view = (await self._catalog.current()).narrowed(call.projects)
         names = names_of(view, call.followed)
-        for name, number in call.numbers.items():
-            if number > (last := view.last_change(name)) and (last or name == call.followed.name):
-                raise past_the_head(number, f"{name!r} at {self._site_name}", last)
+        for name, heard in call.bookmarks.items():
+            last = view.last_change(name)
+            if heard.furthest > last and (last or name == call.followed.name):
+                raise past_the_head(heard.furthest, f"{name!r} at {self._site_name}", last)
         if call.mark and not view.has_passed(Mark.parse(call.mark)):
             raise Conflict(
                 f"{self._site_name} was restored from an older copy since this position was given,"
                 " so it may now name other steps: subscribe again from an earlier one"
             )
-        afters = {name: call.numbers.get(name, 0) for name in names}
+        bookmarks, sequence = {name: call.bookmarks.get(name, Bookmark()) for name in names}, 0
         if call.cursor:
             subject, cursor = call.cursor
-            afters = {n: max(at, view.cursor(subject, n, cursor)) for n, at in afters.items()}
+            for name in names:
+                kept = view.cursor(subject, name, cursor)
+                bookmarks[name] = bookmarks[name].union(kept.bookmark)
+                sequence = max(sequence, kept.sequence)
         reader = SourceReader(view, call.followed, in_full=call.in_full)
-        unread = sum(at < view.last_change(name) for name, at in afters.items())
+        unread = sum(heard.after < view.last_change(name) for name, heard in bookmarks.items())
         limit = max(1, min(call.limit, EVENTS_A_CALL) // max(unread, 1))
         changed = [stream.changed for name in names for stream in reader.streams(name)]
         return Looked(
-            [reader.read(name, after, limit) for name, after in afters.items()],
+            [reader.read(name, heard, limit) for name, heard in bookmarks.items()],
             str(view.mark(max(changed))) if changed and self._catalog.format >= 2 else "",
             view.index,
             view.alternatives(call.followed.request) if call.followed.request and not names else {},
+            sequence,
         )
 
     async def _await_change(self, call: AwaitChange, body: memoryview) -> None:
@@ -121,15 +127,17 @@ class Logs:
         name, after = call.stream, call.after
         view = (await self._catalog.sync()).narrowed(())
         if call.cursor is not None and view.last_change(name):
-            after = max(after, view.cursor(call.subject, name, call.cursor))
+            after = max(after, view.cursor(call.subject, name, call.cursor).bookmark.after)
         if view.is_sealed(name) and after >= view.last_change(name):
             raise Conflict(sealed_notice(name, view.last_change(name)))
         if after > view.last_change(name):
             raise past_the_head(after, f"{name!r} at {self._site_name}", view.last_change(name))
         await self._wait_until(lambda now: now.narrowed(()).last_change(name) > after, call.wait)
+        view = self._catalog.view.narrowed(())
+        numbers = Bookmark(after).unheard(min(view.last_change(name), after + EVENTS_A_CALL))
         events = [
             Event(c.number, c.key, name, self._site_name, c.expired or c.hidden, c.kind, c.reason)
-            for c in self._catalog.view.narrowed(()).changes(name, after, EVENTS_A_CALL)
+            for c in view.changes(name, numbers)
         ]
         return Events(after, events)
 
@@ -138,16 +146,16 @@ class Logs:
         view = (await catalog.sync()).narrowed(call.projects)
         if not (last := view.last_change(cursor.stream)):
             raise NotFound(f"{self._site_name} has no stream named {cursor.stream[:300]!r}")
-        if not 0 <= cursor.sequence <= last:
+        if not 0 <= cursor.sequence <= Bookmark(cursor.sequence, call.ahead).furthest <= last:
             raise BadRequest(f"the stream {cursor.stream!r} has no step {cursor.sequence}")
-        subject = call.subject if catalog.format >= 2 else ""
-        move = MoveCursor(cursor.stream, cursor.name, cursor.sequence, subject)
+        later = (call.subject, call.ahead, call.events) if catalog.format >= 2 else ()
+        move = MoveCursor(cursor.stream, cursor.name, cursor.sequence, *later)
         if not (view.has_room_for(move) and await catalog.propose(move)):
             raise TooLarge(
                 f"a site keeps {cursors.MOST_CURSORS:,} cursors for each subject:"
                 " use an earlier name again, or delete one with DELETE /v1/cursors"
             )
-        cursor.sequence = catalog.view.cursor(subject, move.stream, move.name)
+        cursor.sequence = catalog.view.cursor(move.subject, move.stream, move.name).sequence
         return cursor
 
     async def _forget_cursor(self, call: ForgetCursor, body: memoryview) -> None:

@@ -1,9 +1,15 @@
-"""Makes one order of the logs that several sites keep of a simulation. No I/O."""
+"""Makes one order of the logs that several sites keep of a simulation. No I/O.
+
+The invariant: a subscriber has been told of a step, and not of its withdrawal, just when the
+changes that its position has heard leave that step standing in some log. That holds in whatever
+order the logs are read, so a wrong clock or a silent site can cost only order. A step that can be
+read is left untold only as the copy of one that stands, and that no log is about to withdraw.
+"""
 
 import functools
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -24,70 +30,124 @@ class Doubt:
     holder: bool = False  # and it is known to hold what is followed
     lacked_until: float = 0.0  # when they were all last heard to hold none of it
 
-    def began_here(self, source: SiteSource) -> bool:
-        return not self.holder and source.began is not None and source.began < self.lacked_until
+    def spares(self, saved_at: float | None) -> bool:
+        """Whether they can have nothing from before then."""
+        return not self.holder and saved_at is not None and saved_at < self.lacked_until
 
 
-@dataclass(eq=False)
 class Log:
-    """The unread part of one source."""
+    """The unheard part of one source."""
 
-    site: str
-    source: SiteSource
-    mark: str
-    settled: int  # Changes up to this one were there before the other sites were last asked.
-    entries: deque[Entry] = field(init=False)
-    withdrawing: Counter[Moment | None] = field(init=False)
-    read: int = field(init=False)
+    def __init__(self, site: str, source: SiteSource, mark: str, settled: int) -> None:
+        self.site, self.source, self.mark = site, source, mark
+        self.settled = settled  # Changes up to it were there before the other sites were asked.
+        self.entries, self.heard = deque(source.entries), source.heard
+        self.attempt, self.withdrew_at = source.attempt, source.withdrew_at
+        self.withdrawing = Counter[Moment | None](Moments.unpack(source.withdrawing).pairs())
 
-    def __post_init__(self) -> None:
-        self.entries, self.read = deque(self.source.entries), self.source.after
-        self.withdrawing = Counter(Moments.unpack(self.source.withdrawing).pairs())
+    @property
+    def is_heard(self) -> bool:
+        return self.heard.after >= self.source.last
+
+    @property
+    def is_settled(self) -> bool:
+        return bool(self.entries) and self.entries[0].number <= self.settled
 
     @functools.cached_property
     def variables(self) -> dict[str, Variables]:
         hashes = self.source.variables.items()
         return {name: frozenset(np.frombuffer(own, "<u8").tolist()) for name, own in hashes}
 
+    def hear(self, entry: Entry, *, with_withdrawal: bool) -> None:
+        self.heard = self.heard.adding(entry.number)
+        if entry.kind == "withdrawn":
+            self.withdrawing[entry.moment] -= 1
+            self.withdrew_at = entry.saved_at or 0.0
+        else:
+            self.attempt = entry.attempt
+        if with_withdrawal and entry.undone_by and not self.heard.has(entry.undone_by):
+            self.heard = self.heard.adding(entry.undone_by)
+            self.withdrawing[entry.moment] -= 1
+        while self.entries and self.heard.has(self.entries[0].number):
+            self.entries.popleft()
+
 
 class Told:
     """The steps that the subscriber has, and from which logs. Those must be read in full."""
 
     def __init__(self, logs: list[Log]) -> None:
+        self._logs = logs
         self._steps: defaultdict[Moment, dict[Log, Variables]] = defaultdict(dict)
         ahead = [entry.moment for log in logs for entry in log.entries if entry.moment]
         for log in logs if ahead else ():
             for stream, packed in log.source.standing.items():
                 moments = Moments.unpack(packed)
                 touched = np.isin(moments.sortable(), Moments.of(ahead).sortable())
-                # Of the others, only the last two can become the head and its spacing.
-                touched[np.flatnonzero(~touched)[-2:]] = True
+                # Of the others, only the last can become the head.
+                if len(others := np.flatnonzero(~touched)):
+                    touched[others[moments[others].sortable().argmax()]] = True
                 for moment in moments[touched].pairs():
                     self._add(log, stream, moment)
         self.head = max(self._steps, default=None)
 
+    def has(self, log: Log, moment: Moment) -> bool:
+        return log in self._steps.get(moment, ())
+
+    def is_in_the_way(self, log: Log) -> bool:
+        """Whether the log's next step replaces one that another has still to withdraw."""
+        entry = log.entries[0]
+        holders = self._steps.get(entry.moment, ()) if entry.moment and not entry.hidden else ()
+        return any(other is not log and other.withdrawing[entry.moment] > 0 for other in holders)
+
     def take(self, log: Log, entry: Entry, moment: Moment) -> EventKind | None:
-        """The kind of event, or None for a copy of what the subscriber has from another log."""
-        holders = self._steps[moment]
-        others = frozenset().union(*(own for other, own in holders.items() if other is not log))
-        is_copy = bool(others) and log.variables.get(entry.stream, frozenset()) <= others
+        """The kind of event, or None if the subscriber has no use for one."""
+        others = {k: own for k, own in self._steps.get(moment, {}).items() if k is not log}
         if entry.kind == "withdrawn":
-            if not entry.partial:
-                holders.pop(log, None)
-            if not holders:
-                del self._steps[moment]
-                self.head = max(self._steps, default=None) if moment == self.head else self.head
-            return None if is_copy and not entry.partial else "withdrawn"
+            return self._withdraw(log, entry, moment, others)
+        if entry.hidden and self._is_outdated(log, entry, others):
+            return None
         self._add(log, entry.stream, moment)
         if self.head is None or moment > self.head:
             self.head = moment
             return "step"
-        return None if is_copy else "backfill"
+        staying = {k: own for k, own in others.items() if k.withdrawing[moment] < 1}
+        return None if _covers(staying, log.variables[entry.stream]) else "backfill"
+
+    def _withdraw(
+        self, log: Log, entry: Entry, moment: Moment, others: dict[Log, Variables]
+    ) -> EventKind | None:
+        if not self.has(log, moment):
+            return None
+        if entry.partial:
+            self._steps[moment][log] = frozenset()
+            return "withdrawn"
+        own = self._steps[moment].pop(log)
+        if not others:
+            del self._steps[moment]
+            self.head = max(self._steps, default=None) if moment == self.head else self.head
+        return None if _covers(others, own) else "withdrawn"
+
+    def _is_outdated(self, log: Log, entry: Entry, others: dict[Log, Variables]) -> bool:
+        """A hidden step is, if another log has taken its place or gone on past its withdrawal."""
+        if not entry.undone_by or (entry.moment and self.has(log, entry.moment)):
+            return False
+        if any(own & log.variables[entry.stream] for own in others.values()):
+            return True
+        return entry.undone_at is not None and any(
+            entry.attempt <= other.attempt
+            and entry.undone_at <= max(other.attempt, other.withdrew_at)
+            for other in self._logs
+            if other is not log
+        )
 
     def _add(self, log: Log, stream: str, moment: Moment) -> None:
         holders = self._steps[moment]
         own = log.variables.get(stream, frozenset())
         holders[log] = holders[log] | own if log in holders else own
+
+
+def _covers(holders: dict[Log, Variables], variables: Variables) -> bool:
+    return bool(holders) and variables <= frozenset().union(*holders.values())
 
 
 def merge(logs: list[Log], position: Position, doubt: Doubt) -> Iterator[Event | None]:
@@ -97,76 +157,70 @@ def merge(logs: list[Log], position: Position, doubt: Doubt) -> Iterator[Event |
     """
     simulation = logs[0].source.simulation
     told = Told(logs) if any(log.source.variables for log in logs) else None
-    while all(log.entries or log.read >= log.source.last for log in logs):
+    unshared = _first_unshared_restart(logs)
+    while all(log.entries or log.is_heard for log in logs):
         if not (unread := [log for log in logs if log.entries]):
             return
-        log = _next_of(unread)
+        log = _next_of(unread, told)
         entry, head = log.entries[0], position.heads.get(simulation)
-        if entry.selected and not _is_due(log, logs, head, doubt):
+        if unshared <= max(entry.attempt, *(one.attempt for one in logs)):
+            return  # Some site has withdrawals to come.
+        if entry.selected and not _is_due(log, len(logs) == 1, head, doubt):
             return
-        log.read = log.entries.popleft().number
-        if entry.kind == "withdrawn":
-            log.withdrawing[entry.moment] -= 1
-        position.numbers.setdefault(log.site, {})[log.source.name] = entry.number
-        position.marks[log.site] = log.mark
         kind: EventKind | None = entry.kind
+        left_out = False
         if entry.selected and entry.moment:
             if told:
                 kind = told.take(log, entry, entry.moment)
+                left_out = not told.has(log, entry.moment)
             elif kind == "step" and head and entry.moment <= head.moment:
                 kind = "backfill"
             if kind == "step":
                 position.set_head(simulation, _moved(head, entry, entry.moment))
             elif kind == "withdrawn" and not entry.partial and head:
                 last = told.head if told else head.moment if entry.moment < head.moment else None
-                position.set_head(
-                    simulation, last and LatestStep(last, head.spacing, entry.restart)
-                )
+                position.set_head(simulation, last and head._replace(moment=last))
+        log.hear(entry, with_withdrawal=left_out)
+        position.bookmarks.setdefault(log.site, {})[log.source.name] = log.heard
+        position.marks[log.site] = log.mark
         position.sequence += kind is not None
         yield _event(log, entry, kind, position.sequence) if kind and entry.selected else None
 
 
-def count_copies(logs: list[Log]) -> int:
-    """How many of the changes before these logs' entries were not told, being copies."""
-    earlier: list[tuple[Variables, np.ndarray]] = []
-    copies = 0
-    for log in sorted(logs, key=lambda log: -sum(map(len, log.variables.values()))):
-        own = [
-            (log.variables.get(stream, frozenset()), Moments.unpack(packed).sortable())
-            for stream, packed in log.source.standing.items()
-        ]
-        for variables, moments in own:
-            if covering := [theirs for others, theirs in earlier if variables <= others]:
-                copies += int(np.isin(moments, np.concatenate(covering)).sum())
-        earlier += own
-    return copies
+def _first_unshared_restart(logs: list[Log]) -> float:
+    """That one site has applied and another has not."""
+    known: defaultdict[str, list[set[float]]] = defaultdict(list)
+    for log in logs if len(logs) > 1 else ():
+        for name, issued in log.source.restarts.items():
+            known[name].append(set(issued))
+    unshared = (set.union(*own) - set.intersection(*own) for own in known.values())
+    return min((min(own) for own in unshared if own), default=np.inf)
 
 
-def _next_of(unread: list[Log]) -> Log:
+def _next_of(unread: list[Log], told: Told | None) -> Log:
     """Each rule narrows the choice for the next, since together they are no order."""
     if len(unread) == 1:
         return unread[0]
-    for log in unread:
+    earliest = min(_turn(log.entries[0]) for log in unread)
+    free = [log for log in unread if _turn(log.entries[0]) == earliest]
+    for log in free:
         if not (log.entries[0].selected and log.entries[0].moment):
             return log
-    free = [
-        log
-        for log in unread
-        if not any(_replaces(log.entries[0], other) for other in unread if other is not log)
-    ] or unread
-    earliest = min(_era(log.entries[0]) for log in free)
-    free = [log for log in free if _era(log.entries[0]) == earliest]
+    free = [log for log in free if not (told and told.is_in_the_way(log))] or free
     if all(log.entries[0].saved_at for log in free):
         oldest = min(free, key=lambda log: log.entries[0].saved_at or 0.0)
         if not _is_plain_step(oldest.entries[0]):
             return oldest
         free = [log for log in free if _is_plain_step(log.entries[0])]
-    return min(free, key=lambda log: (log.entries[0].kind == "step", log.entries[0].moment))
+    return min(free, key=lambda log: _without_clocks(log.entries[0]))
 
 
-def _era(entry: Entry) -> tuple[float, bool]:
-    """A restart's withdrawals come after all that was before it, and before its own steps."""
-    return entry.superseded_by or entry.restart, not entry.superseded_by
+def _without_clocks(entry: Entry) -> tuple[bool, Moment | None, bool]:
+    return entry.kind == "step", entry.moment, not entry.hidden
+
+
+def _turn(entry: Entry) -> tuple[float, bool]:
+    return entry.attempt, not entry.opens
 
 
 def _is_plain_step(entry: Entry) -> bool:
@@ -174,44 +228,21 @@ def _is_plain_step(entry: Entry) -> bool:
     return entry.kind == "step" and not (entry.behind or entry.hidden)
 
 
-def _replaces(entry: Entry, log: Log) -> bool:
-    """Whether it is the step that comes in place of one which that log has still to withdraw."""
-    if entry.kind == "withdrawn" or log.withdrawing[entry.moment] < 1:
-        return False
-    return not entry.hidden or any(
-        other.moment == entry.moment and 0 < other.superseded_by <= entry.restart
-        for other in log.entries
-    )
-
-
-def _is_due(log: Log, logs: list[Log], head: LatestStep | None, doubt: Doubt) -> bool:
+def _is_due(log: Log, alone: bool, head: LatestStep | None, doubt: Doubt) -> bool:
     """Whether no change that belongs before it can still be unseen."""
-    entry = log.entries[0]
-    if entry.restart and any(_lacks(other.source, log.source, entry.restart) for other in logs):
-        return False  # That site has withdrawals to come.
-    settled = entry.number <= log.settled
-    if settled and not doubt.silent:
+    entry, settled = log.entries[0], log.is_settled
+    if settled and (not doubt.silent or doubt.spares(entry.saved_at)):
         return True
+    if doubt.holder and not (head and head.attempt == entry.attempt):
+        return False
     is_step = entry.kind == "step" and entry.moment is not None
-    if is_step and entry.moment and head and head.spacing and head.restart == entry.restart:
+    if is_step and entry.moment and head and head.spacing:
         gap = _gap(head.moment, entry.moment)
         if gap > (0, 0) and all(a <= UNEVEN * b for a, b in zip(gap, head.spacing, strict=True)):
-            return settled or len(logs) == 1
+            return settled or alone
     if doubt.holder:
         return False
-    if entry.follows and len(logs) == 1:
-        return True
-    opening = entry.number <= 2 and doubt.began_here(log.source)
-    return settled and (not is_step or opening)
-
-
-def _lacks(source: SiteSource, other: SiteSource, until: float) -> bool:
-    """Any of the other's restarts up to then. A site may issue one before it hears of the last."""
-    return source is not other and any(
-        issued <= until
-        for name in source.restarts.keys() & other.restarts.keys()
-        for issued in set(other.restarts[name]).difference(source.restarts[name])
-    )
+    return (settled or alone) if entry.follows else settled and not is_step
 
 
 def _gap(earlier: Moment, later: Moment) -> Moment:
@@ -222,7 +253,7 @@ def _moved(head: LatestStep | None, entry: Entry, moment: Moment) -> LatestStep:
     spacing = head and _gap(head.moment, moment)
     if head and head.spacing and spacing and not entry.follows:
         spacing = min(spacing, head.spacing)
-    return LatestStep(moment, spacing, entry.restart)
+    return LatestStep(moment, spacing, entry.attempt)
 
 
 def _event(log: Log, entry: Entry, kind: EventKind, sequence: int) -> Event:

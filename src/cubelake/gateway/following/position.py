@@ -3,14 +3,14 @@
 import base64
 import binascii
 import zlib
-from typing import Annotated, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
+from cubelake.catalog.simulations.bookmarks import Bookmark, Count
 from cubelake.errors import BadRequest
 from cubelake.model.moments import Moment
 
-Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
 HEADS_KEPT = 16  # Without its head, a simulation only waits longer for a silent site.
 PLAIN, COMPRESSED = "p", "z"
 MOST_PLAIN_BYTES, MOST_BYTES = 300, 8 << 20
@@ -21,12 +21,12 @@ class LatestStep(NamedTuple):
 
     moment: Moment
     spacing: Moment | None  # of its steps
-    restart: float
+    attempt: float
 
 
 class Position(msgspec.Struct, array_like=True):
     sequence: Count = 0
-    numbers: dict[str, dict[str, Count]] = {}  # by site and source: the last change heard
+    bookmarks: dict[str, dict[str, Bookmark]] = {}  # by site and source
     marks: dict[str, str] = {}  # by site, once it has answered. It shows a restore
     heads: dict[str, LatestStep] = {}  # by simulation, the latest last
 

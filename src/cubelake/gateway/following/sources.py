@@ -1,31 +1,27 @@
 """What this site has of a name or a selector, read from its logs of changes. No I/O."""
 
-import itertools
 import weakref
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import xxhash
 
 from cubelake.catalog.records import OPEN
-from cubelake.catalog.simulations.changes import Change
+from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.catalog.simulations.changes import Change, WholeLog
+from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.state.roster import Roster
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
+from cubelake.gateway.following.attempts import Applied, Attempts
 from cubelake.gateway.following.calls import Entry, Followed, SiteSource
+from cubelake.model.arrays import Ints
 from cubelake.model.moments import DAY, TIME_AXES, Moment
 from cubelake.query import Timing
 
 SPACING_CHECKED = 16  # entries of a source, unless in full: it only spares a round trip
 MONTHS = [(days * DAY, 0) for days in (28, 29, 30, 31)]
 _hashes: weakref.WeakKeyDictionary[Roster, bytes] = weakref.WeakKeyDictionary()
-
-
-class _Restart(NamedTuple):
-    issued: float
-    entry: int
-    start: Moment
 
 
 def names_of(view: View, followed: Followed) -> list[str]:
@@ -48,36 +44,38 @@ class SourceReader:
         simulation = self._view.simulation(name)
         return self._view.streams_in(simulation) if simulation else []
 
-    def read(self, name: str, after: int, limit: int) -> SiteSource:
+    def read(self, name: str, heard: Bookmark, limit: int) -> SiteSource:
         view, streams = self._view, self.streams(name)
         defaults = sorted({default for stream in streams for default in stream.default_names})
         project = (view.owner_by_name(name) or OPEN).project
-        restarts = sorted(
-            _Restart(one.restart.issued, one.entry, one.restart.start)
-            for default in defaults
-            for one in view.restarts_of(default, project)
-            if any(_reaches(stream, one.restart.run) for stream in streams)
-        )
+        restarts = {default: view.restarts_of(default, project) for default in defaults}
         is_run = any(name.startswith(default + "_") for default in defaults)
         simulation = "+".join(defaults) if self._request and defaults and not is_run else name
+        stamps = view.stamps(name)
         source = SiteSource(
             name,
             f"{simulation} of {project}" if project else simulation,
-            after,
+            heard,
             view.last_change(name),
             default_names=defaults,
             sealed=view.is_sealed(name),
-            restarts={
-                default: [one.restart.issued for one in view.restarts_of(default, project)]
-                for default in defaults
-            },
+            restarts={key: [one.restart.issued for one in own] for key, own in restarts.items()},
+            began=stamps.first,
         )
-        stamps = view.stamps(name)
-        source.began = stamps.first
-        changes = view.changes(name, after, limit) if after < source.last else []
+        applied = [
+            Applied(one.restart.issued, one.restart.start, one.logged.get(name, 0))
+            for own in restarts.values()
+            for one in own
+            if any(_reaches(stream, one.restart.run) for stream in streams)
+        ]
+        may_be_late = applied and view.last_withdrawal(name) > heard.after
+        log = view.whole_log(name) if self._in_full or may_be_late else None
+        attempts = Attempts(applied, log)
+        unheard = heard.unheard(source.last if log else min(source.last, heard.furthest + limit))
+        numbers = attempts.in_order(unheard)[:limit]
+        changes = view.changes(name, numbers) if len(numbers) else []
         chosen = self._selected_among(changes)
-        times = stamps.between(after, after + len(changes))
-        for place, change in enumerate(changes):
+        for place, (change, turn) in enumerate(zip(changes, attempts.of(numbers), strict=True)):
             entry = Entry(
                 change.number,
                 change.kind,
@@ -86,29 +84,32 @@ class SourceReader:
                 change.expired,
                 change.hidden,
                 change.reason,
-                selected=change.number in chosen,
-                restart=max((r.issued for r in restarts if change.came_with(r.entry)), default=0.0),
+                change.number in chosen,
+                *turn,
+                *stamps.of(change.number),
                 stream=change.stream.name if change.stream else "",
                 partial=change.variables is not None,
-                superseded_by=_first_to_supersede(change, restarts),
             )
-            entry.saved_at, entry.behind = times.get(change.number, (None, False))
             if change.kind == "step" and (self._in_full or place < SPACING_CHECKED):
                 entry.follows = _follows(change, streams, is_run)
             source.entries.append(entry)
-        for later, entry in itertools.pairwise(reversed(source.entries)):
-            if later.superseded_by:  # It cannot be told before the withdrawals ahead of it.
-                entry.superseded_by = min(entry.superseded_by, later.superseded_by)
-        if self._in_full:
-            self._add_past(source, streams)
+        if log and self._in_full:
+            self._add_past(source, log, unheard)
+            _add_times(source, log, attempts, stamps)
         return source
 
-    def _add_past(self, source: SiteSource, streams: list[Stream]) -> None:
-        standing, withdrawing = self._view.standing(source.name, source.after)
-        source.withdrawing = withdrawing.pack()
-        for stream in streams:
-            source.variables[stream.name] = self._variable_hashes(stream)
-            if len(steps := standing.get(stream.name, np.zeros(0, np.int64))):
+    def _add_past(self, source: SiteSource, log: WholeLog, unheard: Ints) -> None:
+        """A step that has lost some variables stands with none, so nothing passes for its copy."""
+        heard = np.ones(source.last + 1, bool)
+        heard[unheard] = False
+        source.withdrawing = log.moments[log.withdraws & ~heard].pack()
+        standing = heard & log.saves & (log.next_among(heard & log.whole) == 0)
+        intact = log.next_among(heard & log.withdraws) == 0
+        source.standing[""] = log.moments[standing & ~intact].pack()
+        for place, stream in enumerate(log.streams):
+            if stream:
+                source.variables[stream.name] = self._variable_hashes(stream)
+                steps = log.sequence[standing & intact & (log.place == place)]
                 steps = self._selected_steps(stream, steps, None)
                 source.standing[stream.name] = stream.moments(steps).pack()
 
@@ -160,14 +161,17 @@ class SourceReader:
         return np.unique(np.concatenate(found))
 
 
-def _first_to_supersede(change: Change, restarts: list[_Restart]) -> float:
-    """A site that was cut off may hide a step by a later restart than the one that replaced it."""
-    if not (change.hiding and change.hiding.kind == "superseded" and change.moment):
-        return 0.0
-    saved = change._replace(hiding=None)
-    since = max((one.issued for one in restarts if saved.came_with(one.entry)), default=0.0)
-    later = (one.issued for one in restarts if one.issued > since and one.start <= change.moment)
-    return min(later, default=0.0)
+def _add_times(source: SiteSource, log: WholeLog, attempts: Attempts, stamps: Stamps) -> None:
+    heard = slice(source.heard.after + 1)
+    for turn in attempts.of(np.flatnonzero(log.saves[heard])[-1:]):
+        source.attempt = turn.attempt
+    for number in np.flatnonzero(log.withdraws[heard])[-1:].tolist():
+        source.withdrew_at = stamps.of(number)[0] or 0.0
+    if hidden := [one for one in source.entries if one.hidden and one.kind != "withdrawn"]:
+        numbers = log.next_among(log.whole)[[entry.number for entry in hidden]]
+        for entry, number, turn in zip(hidden, numbers.tolist(), attempts.of(numbers), strict=True):
+            entry.undone_by = number
+            entry.undone_at = turn.attempt if turn.opens else stamps.of(number)[0]
 
 
 def _place_in(stream: Stream, change: Change) -> int | None:

@@ -33,9 +33,9 @@ from cubelake.gateway.other_sites.routes import Routes
 from cubelake.grib.naming.streams import is_operational_forecast
 from cubelake.host.process import Pacer, until_tick
 from cubelake.membership.gateways import Gateways
+from cubelake.membership.nodes import Nodes
 from cubelake.protocol.api import Listing, Sighting, SiteListing, StreamListing
 from cubelake.query import Request, VariableIndex
-from cubelake.runtime import runtime
 from cubelake.security.tokens import Projects, is_member
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
@@ -151,10 +151,10 @@ class Heard:
 
 class Summaries:
     def __init__(
-        self, catalog: Replica, gateways: Gateways, routes: Routes, settings: Settings
+        self, catalog: Replica, nodes: Nodes, gateways: Gateways, routes: Routes, settings: Settings
     ) -> None:
-        self._catalog, self._gateways, self._routes = catalog, gateways, routes
-        self._settings = settings
+        self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
+        self._routes, self._settings = routes, settings
         self._heard: dict[str, Heard] = {}
         # Of this site, worked out once for all who ask.
         self._described: View | None = None
@@ -171,10 +171,10 @@ class Summaries:
         """Heartbeats say how far each site's catalog has come."""
         heard = self._heard.get(name)
         applied = [link.presence.applied for link in self._gateways.partners(name) if link.presence]
-        if name == self._routes.here:
+        if name == self._routes.here and self._catalog.ready:  # Until then its view is empty.
             applied.append((self._catalog.view.generation, self._catalog.view.index))
         if heard and set(applied) == {(heard.generation, heard.index)}:
-            heard.when = runtime().wall_time()
+            heard.when = self._nodes.now()
         else:
             await self._refresh(name)
 
@@ -219,7 +219,8 @@ class Summaries:
     def last_heard(self, name: str) -> float:
         """A time by which all that the site had saved is in its summary."""
         heard = self._heard.get(name)
-        return heard.when - 2 * self._settings.heartbeat if heard and heard.when else 0.0
+        whole = heard and not heard.unfinished and heard.when
+        return whole - 2 * self._settings.heartbeat if whole else 0.0
 
     def live_streams(self, name: str) -> list[StreamSummary]:
         """As last heard."""
@@ -250,7 +251,7 @@ class Summaries:
                 summary = await self._routes.ask(name, call, expected=3.0)
                 heard.take(call, summary)
                 more = summary.more
-            heard.when = runtime().wall_time()
+            heard.when = self._nodes.now()
         return not more
 
     async def _summarize(self, call: Summarize, body: memoryview) -> Summary:

@@ -1,0 +1,49 @@
+"""Which changes of one log a subscriber has heard."""
+
+from typing import Annotated, NamedTuple
+
+import msgspec
+import numpy as np
+
+from cubelake.model.arrays import Ints
+
+Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
+
+
+class Bookmark(NamedTuple):
+    """A site that hears of a restart late logs its withdrawals late. They are told ahead."""
+
+    after: Count = 0  # all up to this number
+    ahead: tuple[tuple[Count, Count], ...] = ()  # and these later ones, first and last
+
+    @property
+    def furthest(self) -> int:
+        return self.ahead[-1][1] if self.ahead else self.after
+
+    def has(self, number: int) -> bool:
+        return number <= self.after or any(first <= number <= last for first, last in self.ahead)
+
+    def unheard(self, last: int) -> Ints:
+        numbers = np.arange(min(self.after, last) + 1, last + 1)
+        for first, end in self.ahead:
+            numbers = numbers[(numbers < first) | (numbers > end)]
+        return numbers
+
+    def adding(self, number: int) -> "Bookmark":
+        return self.union(Bookmark(0, ((number, number),)))
+
+    def union(self, other: "Bookmark") -> "Bookmark":
+        ranges = [(0, max(self.after, other.after))]
+        for first, last in sorted(self.ahead + other.ahead):
+            if first <= ranges[-1][1] + 1:
+                ranges[-1] = ranges[-1][0], max(last, ranges[-1][1])
+            else:
+                ranges.append((first, last))
+        return Bookmark(ranges[0][1], tuple(ranges[1:]))
+
+
+class Kept(NamedTuple):
+    """The part of a named cursor that is in one log."""
+
+    bookmark: Bookmark
+    sequence: int  # of the event that last moved it, which counts other logs' events too
