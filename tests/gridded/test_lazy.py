@@ -73,7 +73,8 @@ def test_every_kind_of_grid_reads_whole_by_point_and_within_a_feature(lake, name
     for more in (BOX, BOX | {"grid": "1/1"}):
         eager = lake.extract(request(name) | more).to_xarray()["2t"]
         xr.testing.assert_equal(
-            lake.open_dataset(request(name) | more)["2t"].variable, eager.variable
+            lake.open_dataset(request(name) | more)["2t"].variable.to_base_variable(),
+            eager.variable,
         )
         corner = dict.fromkeys(eager.dims[1:], slice(1, 3))
         part = lake.open_dataset(request(name) | more)["2t"].isel(corner)
@@ -108,18 +109,43 @@ def test_dask_computes_a_pickled_view(lake, scheduler):
     assert got.values.tolist() == paris(lake).reshape(2, 365).max(axis=1).tolist()
 
 
-def test_a_point_of_a_chunked_view_reads_only_that_point(lake, answers):
+def test_a_point_of_a_chunked_view_is_one_request(lake, answers):
     view = lake.open_dataset(ICON, chunks={"time": 365})
-    assert np.array_equal(view["2t"].sel(**PARIS), paris(lake)) and answers == [365, 365]
-    answers.clear()
-    assert view["2t"].sel(**PARIS).sel(time="1990").max().compute() and answers == [365]
+    point = view["2t"].sel(**PARIS)
+    assert point.chunks == ((365, 365),)
+    for read in (
+        point.values,
+        point.compute(),
+        view.sel(time=slice("1990", None)).sel(**PARIS)["2t"],
+    ):
+        assert np.array_equal(read, paris(lake))
+    assert point.sel(time="1990").max().compute() and answers == [730, 730, 730, 365]
 
 
-def test_listed_cells_of_a_chunked_view_read_only_their_tiles(lake, answers):
-    view = lake.open_dataset(request("healpix"), chunks={"time": 1})["2t"]
-    stations = view.sel(latitude=[48.86, 48], longitude=[2.35, 9], method="nearest")
-    expected = [grib.decode(field("healpix", step=step))[stations.cell_index] for step in (0, 6)]
-    assert np.array_equal(stations, expected) and answers == [1024, 1024]
+@pytest.mark.parametrize("most", [1 << 22, 100])
+def test_selections_of_a_chunked_view_read_only_their_values(lake, answers, monkeypatch, most):
+    monkeypatch.setattr("cubelake.client.lazy.chunked.ONE_REQUEST", most)
+    view = lake.open_dataset(ICON, chunks={"time": 365})["2t"].reset_coords(drop=True)
+    by_dask = view.copy(data=view.data + 0).persist()
+    pairs = {"time": xr.DataArray([3, 700], dims="at"), "cell": xr.DataArray([9, 2], dims="at")}
+    for taken in (
+        {"cell": [700, 3, 90]},
+        {"cell": xr.DataArray([5, 600], dims="city"), "time": slice(300, 500)},
+        {"cell": slice(20, 5, -4), "time": slice(None, None, 3)},
+        pairs,
+    ):
+        answers.clear()
+        got, expected = view.isel(taken), by_dask.isel(taken)
+        assert got.chunks == expected.chunks
+        xr.testing.assert_identical(got.compute(), expected.compute())
+        assert sum(answers) == (4 if taken is pairs else got.size)
+        assert len(answers) == 1 or got.size > most
+
+
+def test_a_chunked_view_that_was_assigned_to_keeps_the_change(lake):
+    view = lake.open_dataset(ICON, chunks={"time": 365})["2t"]
+    view[5] = 0
+    assert np.array_equal(view.sel(**PARIS), np.where(np.arange(730) == 5, 0, paris(lake)))
 
 
 def test_xclim_takes_it_as_it_is(lake):
@@ -161,7 +187,9 @@ def test_runs_months_and_joined_experiments_read_as_they_extract(lake):
         [eager] = lake.extract(selector | {"area": "global"}).to_xarray().values()
         [view] = lake.open_dataset(selector).values()
         for part in ({}, {eager.dims[0]: -1}, dict.fromkeys(eager.dims, slice(1, None))):
-            xr.testing.assert_equal(view.isel(part).variable, eager.isel(part).variable)
+            xr.testing.assert_equal(
+                view.isel(part).variable.to_base_variable(), eager.isel(part).variable
+            )
 
 
 def test_a_view_stays_on_its_snapshot(lake):

@@ -12,6 +12,7 @@ from cubelake.client.export.cube import Cube, KeyAxis
 from cubelake.client.export.dataset import cube_of, labelled, slot
 from cubelake.client.export.places import Places, places_of
 from cubelake.client.inputs.requests import encode_query
+from cubelake.client.lazy.chunked import Selectable
 from cubelake.client.lazy.fields import Fields, LazySeries, LazySource, Reader, Timeline
 from cubelake.client.lazy.ground import FeatureAxes, HorizontalAxes, Whole
 from cubelake.client.lazy.index import CellIndex
@@ -91,6 +92,12 @@ class LazyView:
             return LazilyIndexedArray(Fields(self._source, ground, tracks, keys, cube.time.shape))
 
         dataset = labelled(result, cube, places, fill)
+        lazy = {
+            name: Selectable(own.dims, own._data, own.attrs, own.encoding)
+            for name, own in dataset.variables.items()
+            if isinstance(own._data, LazilyIndexedArray)
+        }
+        dataset.update(lazy)
         for variable in dataset.variables.values():
             variable.encoding["preferred_chunks"] = _tiles(places)
         return _indexed(dataset, places, ground)

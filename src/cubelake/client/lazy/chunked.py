@@ -1,0 +1,83 @@
+"""Makes a selection from a chunked view a request for just those values.
+
+Dask alone asks for each chunk apart, and takes listed cells out of whole chunks.
+"""
+
+from functools import partial
+from itertools import product
+from operator import getitem
+from typing import Any, NamedTuple, Self
+
+import xarray as xr
+from numpy.typing import NDArray
+from xarray.core.indexing import ExplicitlyIndexed
+
+ONE_REQUEST = 1 << 22  # values. A selection of no more is read at once, whatever its chunks
+
+
+class _Origin(NamedTuple):
+    """Kept on a Dask array that is nothing but these values of the view."""
+
+    name: str  # the array's, which an assignment to it changes
+    values: Any
+
+
+class Selectable(xr.Variable):
+    """Its chunks are always those that Dask would give. Only what fills them differs."""
+
+    __slots__ = ()
+
+    def chunk(self, *arguments: Any, **options: Any) -> Self:
+        lazy = self._data if isinstance(self._data, ExplicitlyIndexed) else self._origin()
+        return super().chunk(*arguments, **options)._made_of(lazy)
+
+    def __getitem__(self, key: Any) -> Self:
+        if (lazy := self._origin()) is None:
+            return super().__getitem__(key)
+        selected: Any = xr.Variable(self.dims, lazy)[key]
+        if not selected.ndim:  # as xarray opens a scalar: lazy, without chunks
+            return type(self)((), selected._data, self.attrs, self.encoding)
+        by_dask: Any = super().__getitem__(key)
+        if by_dask.data.name == self.data.name or not selected.size:
+            return by_dask._made_of(selected._data)
+        name = f"cubelake-{by_dask.data.name}"
+        if selected.size > ONE_REQUEST:
+            by_dask.data = selected.chunk(by_dask.chunks, name=name).data
+        else:
+            by_dask.data = _read_once(selected, by_dask.chunks, name)
+        return by_dask._made_of(selected._data)
+
+    @property
+    def values(self) -> NDArray:
+        """A small selection is read sooner than Dask can hand round its chunks."""
+        if self.size <= ONE_REQUEST and (lazy := self._origin()) is not None:
+            return xr.Variable(self.dims, lazy).values
+        return super().values
+
+    @values.setter
+    def values(self, values: Any) -> None:
+        self.data = values
+
+    def _origin(self) -> Any:
+        origin = getattr(self._data, "cubelake_origin", None)
+        return origin.values if origin and origin.name == self.data.name else None
+
+    def _made_of(self, lazy: Any) -> Self:
+        if lazy is not None and hasattr(self._data, "dask"):
+            self.data.cubelake_origin = _Origin(self.data.name, lazy)
+        return self
+
+
+def _read_once(selected: xr.Variable, chunks: Any, name: str) -> Any:
+    """As `rechunk` of one chunk would be, in half the tasks."""
+    from dask.array.core import Array, slices_from_chunks
+
+    places = product(*(range(len(along)) for along in chunks))
+    parts = zip(places, slices_from_chunks(chunks), strict=True)
+    graph: dict = {(name, *place): (getitem, f"read-{name}", part) for place, part in parts}
+    graph[f"read-{name}"] = (partial(_read, selected),)
+    return Array(graph, name, chunks, selected.dtype)
+
+
+def _read(selected: xr.Variable) -> NDArray:
+    return selected.values
