@@ -87,7 +87,7 @@ class Settings(Section):
     abandon_after: float = 3600.0  # a step still lacking parts is given up, an idle volume closed
     repair_after: float = 30.0  # a node that is down for this long has its copies made anew
     repair_rate: float = 300e6  # bytes a second that a node copies or rebuilds for repair
-    scrub_rate: float = 20e6  # bytes a second that a node rereads
+    scrub_rate: float = 5e6  # bytes a second that a node rereads, at least
     scrub_pause: float = 60.0  # between passes over a node's disk
     keep_aside: Annotated[float, msgspec.Meta(ge=0)] = 3 * 86400.0  # what goes but for expiry
     cleanup_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.25  # of a disk in a day, at most
