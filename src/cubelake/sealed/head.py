@@ -21,6 +21,7 @@ __all__ = ["zstd"]
 
 MAGIC = b"sealed\0\x01"  # the last byte is the version
 WHOLE_GRID = 1 << 30  # places on a grid are shares of this
+LANDMARK_GAP = 16
 NOTE = np.dtype([("first_field", "<i8"), ("length", "<i8"), ("checksum", "<u8")])
 _TABLES = (STRETCH, SHEET, ROW, np.dtype("<u4"), NOTE, NOTE)
 
@@ -89,3 +90,15 @@ def lay_out(head: Head) -> Body:
     notes = np.concatenate([[sizes.sum()], head.digest_notes["length"], head.frame_notes["length"]])
     chunk_starts = before[:-1] + (starts - before[firsts]).repeat(counts)
     return Body(chunk_starts, places, starts + chunk_bytes, table_bytes, notes.cumsum())
+
+
+def landmarks(head: Head, body: Body) -> Ints:
+    """For the kernel: where every 16th chunk of each band starts, after each sheet's place here.
+
+    All the chunks' starts would triple the memory that an open head takes.
+    """
+    pieces = pieces_in(head.sheets)
+    in_band = ramps(pieces) % head.sheets["band_pieces"].repeat(pieces)
+    marked = np.flatnonzero(in_band % LANDMARK_GAP == 0)
+    firsts = len(pieces) + marked.searchsorted(head.sheets["first_chunk"])
+    return np.concatenate([firsts, body.chunk_starts[marked]])

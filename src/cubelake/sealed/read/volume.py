@@ -7,7 +7,7 @@ import numpy as np
 
 from cubelake.kernel import sheets
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.sealed.head import WHOLE_GRID, Head, lay_out
+from cubelake.sealed.head import WHOLE_GRID, Head, landmarks, lay_out
 
 
 class Sealed:
@@ -18,12 +18,13 @@ class Sealed:
     ) -> None:
         self.head = own = Head.decode(head)
         body = lay_out(own)
+        starts = landmarks(own, body)
         self.fd, self.start, self.stop, self.offset = fd, start, stop, offset
         self.note_starts = body.note_starts
         self.fields = len(own.rows)
         self.length = int(body.note_starts[-1])
-        self.memory = sum(table.nbytes for table in (*own[1:], body.chunk_starts))
-        tables = own.stretches, own.sheets, own.rows, body.chunk_starts, own.chunk_lengths
+        self.memory = sum(table.nbytes for table in (*own[1:], starts))
+        tables = own.stretches, own.sheets, own.rows, starts, own.chunk_lengths
         self.handle = sheets.open_volume(fd, own.seed, (start, stop, offset), tables)
 
     def slices(self, number: int) -> Ints:

@@ -13,6 +13,8 @@
 #define HARMLESS_GAP (8 << 10)     /* which a cold disk reads faster than it skips */
 #define RUNS_AT_ONCE 4
 
+#define LANDMARK_GAP 16
+
 /* One read: whole chunks that adjoin, or some runs of one. */
 typedef struct {
     int64_t start, length;
@@ -212,8 +214,13 @@ static bool load(Reading *reading, Job *job, Extent extent, size_t number, void 
 }
 
 static Extent chunk_of(const Job *job, size_t piece) {
-    size_t chunk = job->sheet->first_chunk + piece;
-    return (Extent){job->held->chunk_starts[chunk], job->held->chunk_lengths[chunk], piece, 1};
+    const int64_t *starts = job->held->chunk_starts;
+    const uint32_t *length = job->held->chunk_lengths + job->sheet->first_chunk + piece;
+    uint32_t band = job->sheet->band_pieces, place = (uint32_t)piece % band;
+    size_t mark = (uint32_t)piece / band * divide_up(band, LANDMARK_GAP) + place / LANDMARK_GAP;
+    int64_t start = starts[starts[job->sheet - job->held->sheets] + mark];
+    for (const uint32_t *at = length - place % LANDMARK_GAP; at < length; at++) start += *at;
+    return (Extent){start, *length, piece, 1};
 }
 
 /* Where a run starts in each chunk of a piece's band. Empty for the first run, and past the last.

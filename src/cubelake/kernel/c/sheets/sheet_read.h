@@ -16,7 +16,7 @@ typedef struct {
     size_t stretch_count;
     const Sheet *sheets;
     const SheetRow *rows;
-    const int64_t *chunk_starts;
+    const int64_t *chunk_starts; /* of only some: see landmarks() in sealed/head.py */
     const uint32_t *chunk_lengths;
 } SealedVolume;
 
