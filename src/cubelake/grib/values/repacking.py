@@ -1,13 +1,14 @@
-"""Recovers the integers behind a compressed field, and lays them out as simple packing does."""
+"""Recovers the integers behind a compressed field, and codes them as CCSDS packing does."""
 
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
-from cubelake.grib.codes import decode
+from cubelake.grib.codes import decode, library, new_message
 from cubelake.grib.messages.sections import only_field, unsigned
-from cubelake.grib.values.packing import read_scaling
-from cubelake.model.arrays import Buffer, Floats
+from cubelake.grib.values.packing import read_packing, read_scaling
+from cubelake.model.arrays import Buffer, Floats, Ints
 from cubelake.model.field import Packing
 
 _SCALED_INTEGERS = (2, 3, 40, 41, 50001, 50002)  # complex, JPEG 2000, PNG and second order
@@ -15,7 +16,7 @@ _GRIB1_SPECTRAL = 0x80
 
 
 class Repacked(NamedTuple):
-    data: bytes  # not a message: a zero, any bitmap, then the integers
+    data: bytes  # not a message: a zero, any bitmap, then the coded integers
     packing: Packing
     values: Floats  # as ecCodes decodes the original
 
@@ -28,28 +29,43 @@ def repack(message: Buffer) -> Repacked | None:
     if field.edition == 2 and unsigned(field.representation[9:11]) not in _SCALED_INTEGERS:
         return None
     values, scaling = decode(message), read_scaling(field)
-    reference, binary_scale, decimal_scale = scaling
     present = ~np.isnan(values)
     known = values[present]
-    if (known == reference).all():  # A constant field ignores its scales.
-        integers, bits = b"", 0
-    else:
-        with np.errstate(all="ignore"):
-            unscaled = known * np.float64(10) ** decimal_scale - reference
-            codes = np.rint(np.ldexp(unscaled, -binary_scale))
-        if not 0 <= codes.min() <= codes.max() < 2**32:
+    coded, packing = b"", Packing("simple", 0)
+    if (known != scaling[0]).any():  # A constant field ignores its scales.
+        integers = _integers_of(known, scaling)
+        if integers.min() < 0 or not 0 < integers.max() < 2**32:
             return None
-        bits = 16 if codes.max() < 2**16 else 32
-        integers = codes.astype(f">u{bits // 8}").tobytes()
+        coded, packing = _code(integers)
     bitmap = b"" if present.all() else np.packbits(present).tobytes()
-    packing = Packing(
-        "simple",
-        len(values),
-        len(known),
-        bits,
-        *scaling,
+    packing = replace(
+        packing,
+        cells=len(values),
+        count=len(known),
+        reference=scaling[0],
+        binary_scale=scaling[1],
+        decimal_scale=scaling[2],
         data_offset=1 + len(bitmap),
-        data_length=len(integers),
+        data_length=len(coded),
         bitmap_offset=1 if bitmap else -1,  # The kernel takes 0 for none.
     )
-    return Repacked(b"\0" + bitmap + integers, packing, values)
+    return Repacked(b"\0" + bitmap + coded, packing, values)
+
+
+def _integers_of(values: Floats, scaling: tuple[float, int, int]) -> Ints:
+    reference, binary_scale, decimal_scale = scaling
+    with np.errstate(all="ignore"):
+        unscaled = values * np.float64(10) ** decimal_scale - reference
+        return np.rint(np.ldexp(unscaled, -binary_scale)).astype(np.int64)
+
+
+def _code(integers: Ints) -> tuple[bytes, Packing]:
+    """By ecCodes. A zero at the end, which no reader gets to, keeps it from shifting them."""
+    with new_message() as handle:
+        handle.set("packingType", "grid_ccsds")
+        handle.set("bitsPerValue", int(integers.max()).bit_length())
+        handle.set("Ni", len(integers) + 1)
+        handle.set("Nj", 1)
+        library().codes_set_values(handle.raw, np.append(integers, 0.0))
+        field = only_field(library().codes_get_message(handle.raw))
+    return bytes(field.data[5:]), read_packing(field, len(integers) + 1)

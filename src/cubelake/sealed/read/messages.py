@@ -1,21 +1,25 @@
 """Giving sealed fields back as the messages that they were."""
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
+from itertools import groupby, islice
 from typing import NamedTuple
 
 import numpy as np
 import xxhash
 
+from cubelake import kernel
 from cubelake.host import buffers
 from cubelake.kernel import sheets
 from cubelake.kernel.sheets import ABSENT, DESTINATION, FATE, FIRST_FIELD, SLACK
 from cubelake.model.arrays import Buffer, Ints, ramps
-from cubelake.model.slices import COUNT, ROW, STRIDE, expand, gather, slices_at, spans_of
+from cubelake.model.slices import COUNT, ROW, STRIDE, expand, gather, rows_of, slices_at, spans_of
 from cubelake.sealed.notes import DIGEST_BYTES, Frame, Note, decode_frames, notes_of, read_notes
 from cubelake.sealed.read.fetching import Part, Served, Task, until_served
 from cubelake.sealed.read.volume import Sealed
 
 NOTE_BYTES = 16 << 20  # read at a time
+FILL_CELLS = 1 << 23  # decoded at a time
 ALL_CELLS = (0, 1 << 32)
 
 Volumes = Mapping[int, Sealed]
@@ -63,6 +67,7 @@ def headers(volumes: Volumes, slices: Ints) -> Task[Served]:
         for field, _, frame in (yield from _read_notes(volumes, fields, served)):
             message = np.zeros(frame.outline.length, np.uint8).data  # Untouched pages cost nothing.
             frame.put_in(message)
+            message[:1] = b"G"  # It may be hollow.
             found[field.row] = header_of(message)
     return _with(served, found)
 
@@ -75,9 +80,13 @@ def each_message(
         noted = yield from _read_notes(volumes, fields, served)
         rooms = [buffers.take(frame.outline.length + SLACK) for _, _, frame in noted]
         yield from _restore(volumes, noted, rooms, served)
-        damaged = []
-        for (field, digest, frame), room in zip(noted, rooms, strict=True):
+        for (_, _, frame), room in zip(noted, rooms, strict=True):
             frame.put_in(room)
+        pairs = zip(noted, rooms, strict=True)
+        if hollow := {one.field: room[:-SLACK] for one, room in pairs if room[:1] != b"G"}:
+            yield from _fill(volumes, hollow, served)
+        damaged = []
+        for (field, digest, _), room in zip(noted, rooms, strict=True):
             if xxhash.xxh3_128_digest(room[:-SLACK]) == digest:
                 take(field.row, room[:-SLACK])
             else:
@@ -104,6 +113,27 @@ def _restore(
             own,
         )
         served.read_bytes += own.read_bytes
+
+
+def _fill(volumes: Volumes, hollow: Mapping[_Field, memoryview], served: Served) -> Task[None]:
+    """Puts back the values that these were kept without. What fails is left to the digests."""
+    from cubelake.grib.values import hollowing
+
+    grids = {field: hollowing.cells_of(message) for field, message in hollow.items()}
+    for cells, alike in groupby(grids, grids.__getitem__):
+        while fields := list(islice(alike, max(1, FILL_CELLS // cells))):
+            own, cut = (
+                Served(),
+                partial(sheets.cut_tile, volumes, ranges=np.array([[0, cells]]), plane=0),
+            )
+            yield from until_served(cut, slices_at([field[:3] for field in fields]), own)
+            served.read_bytes += own.read_bytes
+            for part in own.parts:
+                rows = rows_of(part.spans).tolist()
+                values = np.empty((len(rows), cells))
+                kernel.decode_tile(part.buffers[0], values, [0, len(rows)])
+                for row, own_values in zip(rows, values, strict=True):
+                    hollowing.fill(hollow[fields[row]], own_values)
 
 
 def _locate(volumes: Volumes, slices: Ints, served: Served) -> list[_Field]:

@@ -19,7 +19,7 @@ from cubelake.sealed.read.fetching import FAILURES, START, Served, run
 from cubelake.sealed.read.volume import Sealed
 from cubelake.sealed.write.checking import SheetCheck, check_tables
 from cubelake.sealed.write.planning import plan
-from cubelake.sealed.write.restating import restate
+from cubelake.sealed.write.restating import Stored, restate
 from cubelake.sealed.write.scratch import Scattered, Scratch
 from cubelake.sealed.write.sheets import SheetWriter, Written, write_sheet
 
@@ -82,13 +82,12 @@ def build(
     if (status == kernel.DAMAGED).any():
         raise Unsealable(np.flatnonzero(status == kernel.DAMAGED))
     opaque = status == kernel.OPAQUE
-    sources, source_digests = restate(fields, digests, addresses[:, 0], opaque, scratch)
+    restated = restate(Stored(fields, digests), addresses[:, 0], opaque, scratch)
     if opaque.any():
-        headers = sheets.read_headers(sources)[0]
+        headers = sheets.read_headers(restated[0].fields)[0]
     order, stretches, shapes = plan(addresses, headers)
-    originals = _Messages(_some(fields, order), digests[order])
-    coded = _Messages(_some(sources, order), source_digests[order])
-    builder = _Builder(scratch, originals, coded, headers[order], opaque[order])
+    coded, kept = (_Messages(_some(own.fields, order), own.digests[order]) for own in restated)
+    builder = _Builder(scratch, digests[order], kept, coded, headers[order], opaque[order])
     try:
         return builder.run(stretches, shapes)
     except Unsealable as error:
@@ -119,19 +118,20 @@ class _Messages:
 
 
 class _Builder:
-    """`coded` are what the sheets take: the originals, or for opaque ones their restatements."""
+    """Sheets take `coded`, and frames come from `kept`. They differ only for opaque fields."""
 
     def __init__(
         self,
         scratch: Scratch,
-        originals: _Messages,
+        digests: Ints,
+        kept: _Messages,
         coded: _Messages,
         headers: Records,
         opaque: Ints,
     ) -> None:
-        self._scratch, self._originals, self._coded = scratch, originals, coded
+        self._scratch, self._digests, self._kept, self._coded = scratch, digests, kept, coded
         self._headers, self._opaque = headers, opaque
-        self._seed = xxhash.xxh32_intdigest(originals.digests.tobytes())
+        self._seed = xxhash.xxh32_intdigest(digests.tobytes())
         self._rows = np.zeros(len(headers), ROW)
         for name in set(ROW.names or ()) & set(headers.dtype.names or ()):
             self._rows[name] = headers[name]
@@ -182,13 +182,13 @@ class _Builder:
 
     def _digest_notes(self) -> Iterator[tuple[int, bytes]]:
         for first in range(0, len(self._rows), DIGESTS_A_NOTE):
-            yield first, self._originals.digests[first : first + DIGESTS_A_NOTE].tobytes()
+            yield first, self._digests[first : first + DIGESTS_A_NOTE].tobytes()
 
     def _frame_notes(self) -> Iterator[tuple[int, bytes]]:
         frames, size = [], 0
-        for row, length in enumerate(self._originals.fields.message_lengths.tolist()):
+        for row, length in enumerate(self._kept.fields.message_lengths.tolist()):
             outline = MessageOutline(length) if self._opaque[row] else self._outline(row)
-            frames.append(self._originals.frame(row, outline))
+            frames.append(self._kept.frame(row, outline))
             size += len(frames[-1].data)
             if (
                 len(frames) == FRAMES_A_NOTE
@@ -221,7 +221,7 @@ class _Builder:
             for note in notes.notes_of({0: volume}, 0, frames=True):
                 for row, frame in enumerate(notes.decode_frames(read(note)), note.first_field):
                     if self._opaque[row]:
-                        self._originals.verify([row], [xxhash.xxh3_128_digest(frame.data)])
+                        self._kept.verify([row], [xxhash.xxh3_128_digest(frame.data)])
                     yield None if self._opaque[row] else frame
 
         for note in notes.notes_of({0: volume}, 0, frames=False):

@@ -1,8 +1,10 @@
 """Lets a sheet take the values of fields that only ecCodes decodes, such as JPEG 2000.
 
-Each is restated in simple packing, and joins only if the kernel then gives ecCodes' values bit for
-bit. Its message is kept whole as well.
+Each is restated in CCSDS packing, and joins only if the kernel then gives ecCodes' values bit for
+bit. Its message is kept as well: without those values if it is in complex packing, or else whole.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 import xxhash
@@ -11,48 +13,68 @@ from cubelake import kernel
 from cubelake.errors import BadGrib
 from cubelake.kernel import StoredFields
 from cubelake.kernel.sheets import read_ranges
-from cubelake.model.arrays import Flags, Floats, Ints
+from cubelake.model.arrays import Buffer, Flags, Floats, Ints
 from cubelake.sealed.write.scratch import Scratch
 
 FEWEST_STEPS = 16  # of a column. A read of fewer decodes them whole.
 TRIES = 3  # if the first so many of a column all fail, it is left alone
 
 
+class Stored(NamedTuple):
+    """Where messages lie, and their digests."""
+
+    fields: StoredFields
+    digests: Ints
+
+
 def restate(
-    fields: StoredFields, digests: Ints, columns: Ints, opaque: Flags, scratch: Scratch
-) -> tuple[StoredFields, Ints]:
-    """Where the kernel can read each field, and the digest of what lies there."""
-    places, digests = np.array(fields, np.int64).T, digests.copy()
+    originals: Stored, columns: Ints, opaque: Flags, scratch: Scratch
+) -> tuple[Stored, Stored]:
+    """What the kernel reads of each field, and what is kept of each message."""
+    table = np.column_stack([*originals.fields, originals.digests])
+    coded, kept = table.copy(), table.copy()
     numbers, counts = np.unique(columns[opaque], return_counts=True)
     for column in numbers[counts >= FEWEST_STEPS]:
         joined = False
         for tried, at in enumerate(np.flatnonzero(opaque & (columns == column)), 1):
             scratch.go_on()
-            message = read_ranges(int(places[at, 0]), places[at, 1:3])
-            is_intact = xxhash.xxh3_128_digest(message) == digests[at].tobytes()
+            message = read_ranges(int(table[at, 0]), table[at, 1:3])
+            is_intact = xxhash.xxh3_128_digest(message) == originals.digests[at].tobytes()
             if found := is_intact and _restate(message, scratch):
-                places[at], digests[at], joined = found[0], np.frombuffer(found[1], np.int64), True
+                coded[at], kept[at], joined = found[0], found[1] or kept[at], True
             elif not joined and tried >= TRIES:
                 break
-    return StoredFields.of(*places.T), digests
+    return _stored(coded), _stored(kept)
 
 
-def _restate(message: memoryview, scratch: Scratch) -> tuple[tuple[int, ...], bytes] | None:
-    """A row of StoredFields, and a digest."""
-    from cubelake.grib.values.repacking import repack  # ecCodes is slow to load.
+def _stored(table: Ints) -> Stored:
+    return Stored(StoredFields.of(*table[:, :-2].T), table[:, -2:].copy())
+
+
+def _restate(message: memoryview, scratch: Scratch) -> tuple[list[int], list[int] | None] | None:
+    """The values, and the message if it can be kept without them."""
+    from cubelake.grib.values import hollowing, repacking  # ecCodes is slow to load.
 
     try:
-        if (repacked := repack(message)) is None:
+        if (repacked := repacking.repack(message)) is None:
             return None
-        data = repacked.data
-        index = kernel.build_index(data, repacked.packing)
+        coded = _save(scratch, repacked.data, kernel.build_index(repacked.data, repacked.packing))
     except BadGrib:
         return None
-    place = scratch.fd, scratch.append(data + index), len(data), len(index), kernel.seal(index)
-    return (place, xxhash.xxh3_128_digest(data)) if _gives(place, repacked.values) else None
+    if not _gives(coded[:-2], repacked.values):
+        return None
+    hollow = hollowing.hollowed(message, repacked.values)
+    return coded, _save(scratch, hollow) if hollow else None
 
 
-def _gives(place: tuple[int, ...], values: Floats) -> bool:
+def _save(scratch: Scratch, data: Buffer, index: bytes = b"") -> list[int]:
+    """A row of StoredFields, and then the digest."""
+    start, seal = scratch.append(b"".join([data, index])), kernel.seal(index) if index else 0
+    digest = np.frombuffer(xxhash.xxh3_128_digest(data), np.int64).tolist()
+    return [scratch.fd, start, len(data), len(index), seal, *digest]
+
+
+def _gives(place: list[int], values: Floats) -> bool:
     found = kernel.extract(*StoredFields.of(*np.array([place]).T), np.array([[0, len(values)]]))
     if found.status[0] != kernel.OK:
         return False

@@ -1,5 +1,6 @@
 /* The Python binding of the sealed form. */
 #include "binding.h"
+#include "fields/groups.h"
 #include "sheets/sheet_takers.h"
 #include "sheets/sheet_write.h"
 
@@ -271,7 +272,22 @@ static PyObject *py_read_ranges(PyObject *module, PyObject *args) {
     return PyBool_FromLong(read);
 }
 
+static PyObject *py_toggle_groups(PyObject *module, PyObject *args) {
+    Py_buffer bits, values, groups;
+    GroupCoding coding;
+    if (!PyArg_ParseTuple(args, "w*y*y*dddLi", &bits, &values, &groups, &coding.reference,
+                          &coding.decimal, &coding.binary, &coding.least, &coding.order))
+        return NULL;
+    bool clear;
+    Py_BEGIN_ALLOW_THREADS
+    clear = toggle_groups(bits.buf, values.buf, groups.buf, groups.len / sizeof(Group), coding);
+    Py_END_ALLOW_THREADS
+    RELEASE(&bits, &values, &groups);
+    return PyBool_FromLong(clear);
+}
+
 PyMethodDef sheet_methods[] = {
+    {"toggle_groups", py_toggle_groups, METH_VARARGS, NULL},
     {"read_headers", py_read_headers, METH_VARARGS, NULL},
     {"new_workspace", py_new_workspace, METH_NOARGS, NULL},
     {"write_fields", py_write_fields, METH_VARARGS, NULL},
