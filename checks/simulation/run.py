@@ -35,6 +35,7 @@ from checks.simulation.machine.scheduler import Process, Thread, world
 from checks.simulation.rig import SimulatedRig
 from checks.simulation.servers import Logs
 from cubelake.local import LocalCluster
+from cubelake.protocol import deposits
 
 SLOWNESS = 4.0  # of the workload, beside the promise check's
 ANALYSTS = 2
@@ -58,6 +59,8 @@ def simulate(seed: int, seconds: float, kinds: Sequence[str], folder: Path) -> O
     """Once in a process. Leaves the record, the disks and the logs in `folder`."""
     world.dice.seed(seed)
     random.seed(seed)
+    if seed % 2:  # The workload's fields are small. These runs send them as large ones go.
+        deposits.SMALLEST = 1
     tempfile.tempdir = str(folder)
     logs, began = Logs(), world.now
     logging.basicConfig(level=logging.INFO, handlers=[logs], force=True)

@@ -74,7 +74,16 @@ class Gateway:
         self.comparer = comparer = Comparer(catalog, gateways, routes, reader, settings)
         self.amender = Amender(catalog, nodes, routes)
         self.ingest = Ingest(
-            catalog, nodes, gateways, locator, reader, settings, uploading, comparer, summaries
+            catalog,
+            nodes,
+            gateways,
+            locator,
+            reader,
+            settings,
+            uploading,
+            self.background,
+            comparer,
+            summaries,
         )
         self._reconciler = Reconciler(catalog, gateways, routes, reader, comparer)
 

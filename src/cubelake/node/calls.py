@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 import xxhash
 
+from cubelake.node.table import Summary
 from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.protocol.job import Job
 from cubelake.transport import Call
@@ -124,6 +125,48 @@ class SourceNode(msgspec.Struct, array_like=True):
     name: str
     host: str
     port: int
+
+
+class ExpectDeposit(Call[bytes]):
+    """Once it has room in memory, replies with a ticket by which a writer may send one field."""
+
+    size: int
+
+
+class ReadDepositHeader(Call[bytes]):
+    """Replies with the message, less its values."""
+
+    ticket: bytes
+
+
+class IndexDeposit(Call[Summary]):
+    ticket: bytes
+    cells: int  # of its grid
+
+
+class CopyDeposit(Call[None]):
+    """Fetch it, with its index, and hold it under the same ticket."""
+
+    ticket: bytes
+    source: SourceNode
+
+
+class FetchDeposit(Call[int]):
+    """The body is the message and its index. Replies with the message's length."""
+
+    ticket: bytes
+
+
+class AppendDeposit(Call[None]):
+    """Save and sync it, and then drop it from memory."""
+
+    ticket: bytes
+    volume: int
+    entries: bytes  # one row
+
+
+class DropDeposit(Call[None]):
+    ticket: bytes
 
 
 class Holders(msgspec.Struct, array_like=True):

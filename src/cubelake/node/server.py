@@ -13,8 +13,10 @@ from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import Unavailable
 from cubelake.flow.rate import Rate
 from cubelake.host.process import Background, halt, log_as, until_stopped
+from cubelake.model.arrays import Buffer
 from cubelake.model.slices import COUNT, VOLUME, table_of
 from cubelake.node import calls
+from cubelake.node.copies.deposits import Deposits
 from cubelake.node.copies.repairing import CopyRepairer, restore, serve_fetch
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
 from cubelake.node.reads.reading import Reading
@@ -43,7 +45,14 @@ SCRUB_WITHIN = 21 * 86400.0  # A node with more than `scrub_rate` reads in this 
 # The disk's deadlines, in units of `silence`. One sync may rightly take many seconds.
 READ_SILENCES, SYNC_SILENCES = 2, 4
 # What one node may ask of another. None of it changes or removes what a disk holds.
-FOR_NODES = (calls.Fetch, calls.FetchHead, calls.ReadShards, calls.PutShard, calls.FinishShard)
+FOR_NODES = (
+    calls.FetchDeposit,
+    calls.Fetch,
+    calls.FetchHead,
+    calls.ReadShards,
+    calls.PutShard,
+    calls.FinishShard,
+)
 
 
 def threaded(work: Callable[[Any, memoryview], Any], pool: Executor | None) -> Handler:
@@ -81,6 +90,7 @@ class Node:
         self.addressee = calls.addressee(section.name, self.label.serial)
         self.shards = ShardStore(self.disk)
         self._peers = Peers(self.credentials, self.addressee, self._read_shards)
+        self.deposits = Deposits(self._peers, threads)
         self._builder = Builder(self.disk, self._peers, config.settings)
         self._shard_repairer = ShardRepairer(self.disk, self.shards, self._peers, config.settings)
         self._drafts_seen: set[tuple[Path, int]] = set()
@@ -99,6 +109,8 @@ class Node:
             calls.Pulse: self._pulse,
             calls.Read: traced(self._read, lambda call: call.request, SLOW_READ),
             calls.AppendFields: threaded(self._append, self._writers),
+            calls.AppendDeposit: self._append_deposit,
+            **self.deposits.handlers(),
             calls.Restore: threaded(lambda call, body: restore(disk, call, body), self._writers),
             calls.Fetch: self._fetch,
             calls.BuildStripe: lambda call, _: self._builder.build(call),
@@ -255,10 +267,17 @@ class Node:
             self._log_writer, self.journal.set_fence, number, entry
         )
 
-    def _append(self, call: calls.AppendFields, body: memoryview) -> None:
+    def _append(
+        self, call: calls.AppendFields | calls.AppendDeposit, body: memoryview, index: Buffer = b""
+    ) -> None:
         if call.volume in self.disk.finished:
             raise Unavailable("the volume was closed")
-        self.disk.append(call.volume, table_of(call.entries, ENTRY_WIDTH), body)
+        self.disk.append(call.volume, table_of(call.entries, ENTRY_WIDTH), body, index)
+
+    async def _append_deposit(self, call: calls.AppendDeposit, body: memoryview) -> None:
+        with self.deposits.last_use(call.ticket) as field:
+            await asyncio.wrap_future(self._writers.submit(self._append, call, *field))
+        self.disk.counters["deposited_fields"] += 1
 
     async def _fill(self, call: calls.Fill, body: memoryview) -> int:
         await self._keep(call.volume, call.index)
@@ -310,7 +329,14 @@ async def serve(config_path: Path, name: str) -> None:
     address = tls.listen_address(config, section)
     node = Node(config, section)
     asyncio.get_running_loop().set_default_executor(node.other_work)
-    server = Server(name, node.credentials, node.handlers(), node.addressee, for_nodes=FOR_NODES)
+    server = Server(
+        name,
+        node.credentials,
+        node.handlers(),
+        node.addressee,
+        for_nodes=FOR_NODES,
+        admit_guest=node.deposits.admit,
+    )
     await server.start(address, section.port)
     node.background.spawn(node.look_after_disk())
     gc.freeze()

@@ -5,11 +5,14 @@ address replaces an earlier one, and a row of length 0 erases it.
 """
 
 import struct
+from typing import NamedTuple
 
 import numpy as np
 import xxhash
 
+from cubelake import grib, kernel
 from cubelake.model.arrays import Buffer, Ints
+from cubelake.model.field import Packing
 from cubelake.model.slices import COLUMN, COUNT, POSITION, STRIDE
 
 # An entry. DIGEST takes two columns. A row on disk is an entry and its checksum.
@@ -28,9 +31,31 @@ def checks(message_digest: bytes, index: Buffer) -> tuple[int, ...]:
     return struct.unpack("<3q", xxhash.xxh3_64_digest(index) + message_digest)
 
 
+class Summary(NamedTuple):
+    """What a gateway needs of a field in order to place it."""
+
+    digest: bytes
+    columns: list[int]  # of its entry, from LENGTH on
+
+    @property
+    def size(self) -> int:
+        return self.columns[0]
+
+
+def index_field(message: Buffer, packing: Packing) -> tuple[bytes, Summary]:
+    """Raises BadGrib unless its values can be read."""
+    if packing.kind == "other":
+        grib.validate(message)
+    index, own = kernel.build_index(message, packing), digest(message)
+    return index, Summary(own, [len(message), len(index), kernel.seal(index), *checks(own, index)])
+
+
 def is_intact(entry: Ints, record: memoryview) -> bool:
     """Whether these bytes are the entry's message followed by its index."""
-    message, index = record[: entry[LENGTH]], record[entry[LENGTH] :]
+    return matches(entry, record[: entry[LENGTH]], record[entry[LENGTH] :])
+
+
+def matches(entry: Ints, message: Buffer, index: Buffer) -> bool:
     return checks(digest(message), index) == tuple(entry[INDEX_CHECK:].tolist())
 
 

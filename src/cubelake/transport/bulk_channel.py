@@ -1,4 +1,4 @@
-"""Calls with large bodies, each sent by a thread over a blocking socket.
+"""Calls with large bodies or replies, each made by a thread over a blocking socket.
 
 The event loop would spend all its time encrypting them. A thread does that without the GIL.
 """
@@ -10,10 +10,12 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from cubelake.model.arrays import Buffer
+from cubelake.protocol import messages
+from cubelake.protocol.messages import MessageKind
 from cubelake.runtime import runtime
 from cubelake.transport.call import Credentials
 from cubelake.transport.congestion import stop_pacing
-from cubelake.transport.connection import CONNECT_WAIT, PREFIX, MessageKind, Outcome
+from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome
 
 LEAST_BYTES = 1 << 20
 CARRIERS = 4  # to one peer, which thus holds at most so many of this process's bodies
@@ -35,7 +37,7 @@ class Carrier:
         self._destination = destination
         self._aborted = False
         self._handle: socket.socket | None = None  # the same connection, below its TLS
-        self._socket: socket.socket | None = None
+        self._socket: messages.Blocking | None = None
 
     def is_open(self) -> bool:
         """An idle connection is readable only once the peer has closed it."""
@@ -44,11 +46,9 @@ class Carrier:
 
     def carry(self, head: bytes, body: Sequence[Buffer]) -> Outcome:
         try:
-            if self._socket is None:
-                self._connect()
-            self._send(MessageKind.CALL, head, body)
-            kind, _, head_bytes, body_bytes = PREFIX.unpack(self._receive(PREFIX.size))
-            return kind, self._receive(head_bytes), self._receive(body_bytes)
+            sock = self._socket = self._socket or self._connect()
+            messages.send(sock, MessageKind.CALL, head, body)
+            return messages.receive(sock, Connection.size_limit)
         except OSError:
             return None
 
@@ -60,45 +60,23 @@ class Carrier:
                 self._handle.shutdown(socket.SHUT_RDWR)
 
     def __del__(self) -> None:
-        """Only now is no thread using the descriptors."""
-        for each in (self._socket, self._handle):
-            if each:
-                each.close()
+        """Only now is no thread using the descriptor."""
+        if self._handle:
+            self._handle.close()
 
-    def _connect(self) -> None:
+    def _connect(self) -> messages.Blocking:
         to = self._destination
-        self._handle = runtime().connect((to.host, to.port), CONNECT_WAIT)
+        self._handle = handle = runtime().connect((to.host, to.port), CONNECT_WAIT)
         if self._aborted:
             raise ConnectionAbortedError
         if not to.distant:
-            stop_pacing(self._handle)
-        self._socket = self._handle.dup()
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        if context := to.credentials.client_tls:
-            self._socket = context.wrap_socket(self._socket, server_hostname=to.certified_as)
-        self._socket.settimeout(None)
-        self._send(MessageKind.GREETING, to.credentials.greeting(to.name), ())
-
-    def _send(self, kind: MessageKind, head: bytes, body: Sequence[Buffer]) -> None:
-        assert self._socket
-        self._cork(True)
-        for part in (PREFIX.pack(kind, 0, len(head), sum(map(len, body))) + head, *body):
-            self._socket.sendall(part)
-        self._cork(False)
-
-    def _cork(self, corked: bool) -> None:
-        """TLS writes 16 kB at a time, and each would be a packet of its own."""
-        if self._socket and hasattr(socket, "TCP_CORK"):
-            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, corked)
-
-    def _receive(self, size: int) -> memoryview:
-        assert self._socket
-        whole = rest = memoryview(bytearray(size))
-        while rest:
-            if not (count := self._socket.recv_into(rest)):
-                raise ConnectionResetError
-            rest = rest[count:]
-        return whole
+            stop_pacing(handle)
+        handle.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        handle.settimeout(None)
+        tls = to.credentials.bulk_tls
+        sock: messages.Blocking = tls.connect(handle, to.certified_as) if tls else handle
+        messages.send(sock, MessageKind.GREETING, to.credentials.greeting(to.name))
+        return sock
 
 
 class BulkChannel:

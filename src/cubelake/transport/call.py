@@ -13,6 +13,7 @@ from cubelake.errors import Unavailable
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
 from cubelake.security import tls
+from cubelake.security.bulk_tls import BulkTls
 from cubelake.security.keys import Keys, derive, load_keys, process_key, storage_key
 
 R = TypeVar("R")
@@ -68,6 +69,7 @@ class Credentials:
     server_tls: SSLContext | None = None
     storage_site: str | None = None  # of a node
     keys: Keys = field(default_factory=dict)
+    bulk_tls: BulkTls | None = None
 
     def __repr__(self) -> str:
         return "Credentials(...)"
@@ -81,6 +83,7 @@ class Credentials:
             tls.server_context(config, name, mutual=role != "node"),
             site if role == "node" else None,
             keys,
+            BulkTls(tls.TlsFiles.of(config.tls.folder, name)) if config.tls else None,
         )
 
     def greeting(self, addressee: str) -> bytes:

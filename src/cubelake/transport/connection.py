@@ -3,17 +3,15 @@
 import asyncio
 import contextlib
 import socket
-import struct
 from collections import deque
 from collections.abc import Sequence
-from enum import IntEnum
 from typing import cast
 
 from cubelake.host import buffers
 from cubelake.model.arrays import Buffer
+from cubelake.protocol.messages import PREFIX, MessageKind
 from cubelake.transport.congestion import leaves_machine
 
-PREFIX = struct.Struct("<BIIQ")  # kind, call id, bytes of head, bytes of body
 Outcome = tuple[int, memoryview, memoryview] | None  # kind, head and body; None if it was lost
 CONNECT_WAIT = 3.0
 NO_CALL = 0xFFFFFFFF
@@ -21,16 +19,6 @@ TRAILER_DELAY = 0.015  # so that it leaves in a packet of its own
 STAGING_BYTES = 1 << 16
 WRITE_BUFFER_BYTES = 4 << 20
 SLICE_BYTES = 512 << 10  # of a large message, sent or received in one turn of the event loop
-
-
-class MessageKind(IntEnum):
-    GREETING = 0
-    CALL = 1
-    REPLY = 2
-    PROBLEM = 3
-    CANCEL = 4
-    FILLER = 5  # asks for, or is, bytes that only open the connection's window
-    TRAILER = 6
 
 
 class Connection(asyncio.BufferedProtocol):

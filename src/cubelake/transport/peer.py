@@ -11,9 +11,10 @@ import msgspec
 
 from cubelake.errors import CubelakeError, PeerBug, Problem, Unavailable
 from cubelake.model.arrays import Buffer
+from cubelake.protocol.messages import MessageKind
 from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Destination
 from cubelake.transport.call import Call, Credentials, Reply, encode_call, reply_decoder
-from cubelake.transport.connection import CONNECT_WAIT, Connection, MessageKind, Outcome
+from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome
 
 R = TypeVar("R")
 NOT_UNDERSTOOD = "ValidationError"  # begins the reply to a call that could not be decoded
@@ -80,13 +81,18 @@ class Peer:
         return (await self.call(call, timeout=timeout)).value
 
     async def call(
-        self, call: Call[R], body: Sequence[Buffer] = (), timeout: float | None = None
+        self,
+        call: Call[R],
+        body: Sequence[Buffer] = (),
+        timeout: float | None = None,
+        *,
+        large_reply: bool = False,
     ) -> Reply[R]:
         line = min(self._lines, key=_CALLS)
         line.calls += 1
         try:
             async with NO_LIMIT if timeout is None else asyncio.timeout(timeout):
-                outcome = await self._exchange(line, encode_call(call), body)
+                outcome = await self._exchange(line, encode_call(call), body, large_reply)
         except TimeoutError:
             raise Unavailable(f"{self.name} did not answer in {timeout:g} s") from None
         finally:
@@ -127,8 +133,10 @@ class Peer:
             if line.connection:
                 line.connection.abort()
 
-    async def _exchange(self, line: Line, head: bytes, body: Sequence[Buffer]) -> Outcome:
-        if body and sum(map(len, body)) >= LEAST_BYTES:
+    async def _exchange(
+        self, line: Line, head: bytes, body: Sequence[Buffer], large_reply: bool
+    ) -> Outcome:
+        if large_reply or (body and sum(map(len, body)) >= LEAST_BYTES):
             return await self._bulk_channel.exchange(head, body)
         connection = line.connection
         if not (connection and connection.transport):

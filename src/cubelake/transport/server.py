@@ -1,34 +1,24 @@
 """Answers calls. A call ends when its caller cancels it or goes away."""
 
 import asyncio
-import functools
-import hmac
-import logging
-import operator
-from collections.abc import Awaitable, Callable, Collection, Mapping
-from typing import Any, NamedTuple
+from collections.abc import Callable, Collection, Mapping
 
 import msgspec
 
-from cubelake.errors import CubelakeError, Forbidden, PeerBug, Problem, Unavailable
-from cubelake.transport.call import Credentials, Reply, without_format
+from cubelake.protocol.messages import MessageKind
+from cubelake.transport.admission import (
+    GREETING_BYTES,
+    GREETING_WAIT,
+    Admission,
+    Dispatcher,
+    Handler,
+)
+from cubelake.transport.bulk_server import Sorter
+from cubelake.transport.call import Credentials
 from cubelake.transport.congestion import FILLER_BYTES, LongLink
-from cubelake.transport.connection import Connection, MessageKind
+from cubelake.transport.connection import Connection
 
-log = logging.getLogger(__name__)
-
-# Takes the call and its body. Gives the reply's value, or a Reply with a body.
-Handler = Callable[[Any, memoryview], Awaitable[Any]]
 Handlers = dict[type, Handler]  # by the type of call
-GREETING_BYTES = 64
-GREETING_WAIT = 30.0
-
-
-class Admission(NamedTuple):
-    """What a greeting opens."""
-
-    handlers: Mapping[type, Handler]
-    size_limit: int = Connection.size_limit  # of a message
 
 
 class Server:
@@ -39,61 +29,39 @@ class Server:
         handlers: Mapping[type, Handler],
         *aliases: str,
         for_nodes: Collection[type] = (),
+        admit_guest: Callable[[bytes], Admission | None] = lambda greeting: None,
     ):
         """`for_nodes` are the calls that the site's storage nodes may make."""
-        self.name = name
-        self._admissions = {
+        admissions = {
             greeting: Admission(handlers)
             for addressee in (name, *aliases)
             for greeting in credentials.full_greetings(addressee)
         }
         for greeting in filter(None, map(credentials.storage_greeting, aliases)):
-            self._admissions[greeting] = Admission({kind: handlers[kind] for kind in for_nodes})
-        any_call = functools.reduce(operator.or_, handlers)
-        self._decode: Callable[[memoryview], object] = msgspec.msgpack.Decoder(any_call).decode
+            admissions[greeting] = Admission({kind: handlers[kind] for kind in for_nodes})
+        self.dispatcher = Dispatcher(name, handlers, admissions, admit_guest)
         self.connections: set[Connection] = set()
-        self._tls = credentials.server_tls
+        self._credentials = credentials
         self._listener: asyncio.Server | None = None
+        self._sorter: Sorter | None = None
 
     async def start(self, host: str, port: int, *, distant: bool = False) -> None:
         """`distant`: callers come over long links."""
-        self._listener = await asyncio.get_running_loop().create_server(
-            lambda: Answering(self, distant), host, port, ssl=self._tls, backlog=1024
-        )
+        protocol: Callable[[], asyncio.BaseProtocol] = lambda: Answering(self, distant)  # noqa: E731
+        tls = self._credentials.server_tls
+        if tls and self._credentials.storage_site:
+            self._sorter = Sorter(self.dispatcher, self._credentials, protocol)
+            protocol, tls = self._sorter.protocol, None
+        loop = asyncio.get_running_loop()
+        self._listener = await loop.create_server(protocol, host, port, ssl=tls, backlog=1024)
 
     def close(self) -> None:
         if self._listener:
             self._listener.close()
+        if self._sorter:
+            self._sorter.close()
         for connection in list(self.connections):
             connection.abort()
-
-    def admit(self, kind: int, greeting: memoryview) -> Admission | None:
-        for known, admission in self._admissions.items():
-            if kind == MessageKind.GREETING and hmac.compare_digest(bytes(greeting), known):
-                return admission
-        log.warning("refused a peer with another secret, version, address list or disk in mind")
-        return None
-
-    async def answer(
-        self, admission: Admission, head: memoryview, body: memoryview
-    ) -> tuple[MessageKind, Reply[Any]]:
-        call = None
-        try:
-            call = self._decode(without_format(head))
-            if not (handler := admission.handlers.get(type(call))):
-                raise Forbidden(f"this caller may not ask {self.name} for {type(call).__name__}")
-            result = await handler(call, body)
-            return MessageKind.REPLY, result if isinstance(result, Reply) else Reply(result)
-        except CubelakeError as error:
-            return MessageKind.PROBLEM, Reply(error.to_problem())
-        except Exception as error:
-            log.exception("a call failed")
-            message = f"{type(error).__name__}: {error}".encode(errors="backslashreplace").decode()
-            if call is None or isinstance(error, OSError):  # another release's call, or a disk
-                return MessageKind.PROBLEM, Reply(Problem(Unavailable.code, message))
-            return MessageKind.PROBLEM, Reply(
-                Problem(PeerBug.code, f"a bug in {self.name}: {message}")
-            )
 
 
 class Answering(Connection):
@@ -134,16 +102,18 @@ class Answering(Connection):
             self.send(MessageKind.FILLER, 0, b"", [bytes(FILLER_BYTES)])
 
     def _admit(self, kind: int, greeting: memoryview) -> None:
-        self._admission = self._server.admit(kind, greeting)
+        self._admission = self._server.dispatcher.admit(kind, greeting)
         if self._admission:
             self.size_limit = self._admission.size_limit
             self._eviction.cancel()
+            if lasts := self._admission.lasts:
+                self._eviction = asyncio.get_running_loop().call_later(lasts, self.abort)
         else:
             self.abort()
 
     async def _answer(self, call_id: int, head: memoryview, body: memoryview) -> None:
         assert self._admission
-        kind, reply = await self._server.answer(self._admission, head, body)
+        kind, reply = await self._server.dispatcher.answer(self._admission, head, body)
         await self.drain()
         if self._long_link and self.transport:
             self._long_link.before_sending(sum(map(len, reply.buffers)))

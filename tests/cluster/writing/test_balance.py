@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from cubelake.client.write import step as client_step
 from cubelake.client.write.affinity import LONGEST_STAY, Affinity
+from cubelake.client.write.upload import Upload
 from cubelake.gateway.writing import balance
 from cubelake.gateway.writing.fields import Terms
 from cubelake.runtime import Runtime
@@ -93,15 +93,15 @@ def test_the_client_takes_the_advice_and_its_steps_stay_one_stream(
     make_cluster, monkeypatch, stream
 ):
     lake, run, used = make_cluster(gateways=2).connect(), Simulation(), []
-    finish = client_step._finish
+    finish = Upload.finish
 
-    def advising(exchange):
+    def advising(upload, exchange):
         used.append(exchange._endpoint.url)
-        receipt = finish(exchange)
+        receipt = finish(upload, exchange)
         (receipt.lighter_gateway,) = set(lake.sites["kestrel"]) - {used[-1]}
         return receipt
 
-    monkeypatch.setattr(client_step, "_finish", advising)
+    monkeypatch.setattr(Upload, "finish", advising)
     for day in range(7):
         with lake.step(stream=stream) as step:
             step.put(run.field(day))

@@ -8,6 +8,7 @@ import random
 import ssl
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -19,10 +20,12 @@ from cubelake.client.net.connection import Endpoint, Timeouts
 from cubelake.client.net.exchange import Exchange
 from cubelake.errors import BadRequest, CubelakeError, Unavailable
 from cubelake.protocol.api import IDEMPOTENCY_KEY, Sites
+from cubelake.protocol.messages import BULK_PROTOCOL
 
 T = TypeVar("T")
 RECHECK_EVERY = 1.0  # seconds between health checks of a gateway that failed
 LONGEST_PAUSE = 1.0  # between rounds of tries
+LONGEST_REST = 600.0
 RELAYED_ROUTES = ("/v1/events", "/v1/cursors", "/v1/expiry", "/v1/withdrawals", "/v1/publications")
 
 
@@ -73,6 +76,24 @@ class Suspects:
             self._due[endpoint] = time.monotonic() + RECHECK_EVERY
 
 
+class Rest:
+    """A time for which something that has failed is not tried. It grows with each failure."""
+
+    def __init__(self) -> None:
+        self._seconds = self._until = 0.0
+
+    def begin(self) -> None:
+        if self.is_over():
+            self._seconds = min(4 * self._seconds, LONGEST_REST) or 1.0
+            self._until = time.monotonic() + self._seconds
+
+    def is_over(self) -> bool:
+        return time.monotonic() >= self._until
+
+    def forget(self) -> None:
+        self._seconds = 0.0
+
+
 class Recipe(NamedTuple):
     """All that another process needs to make the same calls."""
 
@@ -89,6 +110,8 @@ class Endpoints:
         self._ca = ca
         self._authorization = {"Authorization": f"Bearer {token}"}
         self._tls = functools.cache(lambda: _trusting(ca))
+        self.node_tls = functools.cache(lambda: _offering_bulk(_trusting(ca)))
+        self.rests_from_nodes = defaultdict[str, Rest](Rest)  # by site
         self._timeouts = timeouts
         self._endpoints: dict[str, Endpoint] = {}
         self._suspects = Suspects(timeouts.connect)
@@ -137,8 +160,15 @@ class Endpoints:
                 return name
         raise BadRequest(f"no site is named {site!r}; there are {', '.join(self.sites)}")
 
-    def open(self, endpoint: Endpoint, method: str, path: str, body: bytes) -> Exchange:
-        headers = self._authorization | {"Content-Type": "application/json"}
+    def open(
+        self,
+        endpoint: Endpoint,
+        method: str,
+        path: str,
+        body: bytes,
+        kind: str = "application/json",
+    ) -> Exchange:
+        headers = self._authorization | {"Content-Type": kind}
         return Exchange(endpoint, method, path, headers, body)
 
     def upload(self, endpoint: Endpoint, path: str, key: str) -> Exchange:
@@ -234,6 +264,11 @@ class Endpoints:
 
     def _endpoint(self, url: str) -> Endpoint:
         return self._endpoints.setdefault(url, Endpoint(url, self._tls, self._timeouts))
+
+
+def _offering_bulk(context: ssl.SSLContext) -> ssl.SSLContext:
+    context.set_alpn_protocols([BULK_PROTOCOL])
+    return context
 
 
 def _trusting(ca: Path | str | None) -> ssl.SSLContext:

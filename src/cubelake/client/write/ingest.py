@@ -1,7 +1,6 @@
 """Sorts GRIB into whole steps, and sends them in batches."""
 
 import threading
-import uuid
 import zlib
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -11,8 +10,9 @@ from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.gateways import Endpoints
 from cubelake.client.progress import Progress
 from cubelake.client.write.sources import flatten
-from cubelake.client.write.spool import Kept, Spool, chunks, size_of
+from cubelake.client.write.spool import Kept, Spool, size_of
 from cubelake.client.write.survey import survey
+from cubelake.client.write.upload import Upload
 from cubelake.errors import BadGrib
 from cubelake.protocol.api import Receipt
 
@@ -40,7 +40,7 @@ def ingest(
             steps.setdefault((base, lead), []).append(field)
         if not streams:
             raise BadGrib("nothing to ingest: no file or message was given")
-        return _Upload(gateways, site, target, streams, progress).run()
+        return _Sending(gateways, site, target, streams, progress).run()
     finally:
         spool.close()
 
@@ -60,7 +60,7 @@ def batches(steps: Steps) -> Iterator[list[Kept]]:
     yield batch
 
 
-class _Upload:
+class _Sending:
     """A stream's batches go one after another; streams go side by side."""
 
     def __init__(
@@ -108,14 +108,12 @@ class _Upload:
         return receipts
 
     def _send_batch(self, batch: list[Kept], affinity: int) -> Receipt:
-        key = uuid.uuid4().hex
+        upload = Upload(self._gateways, self._site, self._target)
 
         def attempt(endpoint: Endpoint) -> Receipt:
-            with self._gateways.upload(endpoint, self._target, key) as exchange:
-                for chunk in chunks(batch):
-                    exchange.send_chunk(chunk)
-                exchange.end_chunks()
-                return exchange.read_json(Receipt)
+            with upload.begin(endpoint) as exchange:
+                upload.send(endpoint, exchange, batch)
+                return upload.finish(exchange)
 
         return self._gateways.call(attempt, site=self._site, affinity=affinity)
 

@@ -90,6 +90,15 @@ def chunks(messages: Iterable[Kept]) -> Iterator[Buffer]:
         yield from _read(run)
 
 
+def whole(message: Kept) -> Buffer:
+    if not isinstance(message, FileRange):
+        return message
+    room, filled = buffers.take(message.length), 0
+    for chunk in _read(message):
+        room[filled : filled + len(chunk)], filled = chunk, filled + len(chunk)
+    return room
+
+
 def _read_at(file: IO[bytes], offset: int, size: int) -> bytes:
     file.seek(offset)
     return file.read(size)

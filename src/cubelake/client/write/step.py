@@ -1,14 +1,14 @@
 """One step of a running simulation, streamed as it is written."""
 
 import threading
-import uuid
 from types import TracebackType
 
 from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.exchange import Exchange
 from cubelake.client.net.gateways import Endpoints
 from cubelake.client.write.affinity import Affinity
-from cubelake.client.write.spool import Kept, Spool, chunks
+from cubelake.client.write.spool import Kept, Spool
+from cubelake.client.write.upload import Upload
 from cubelake.errors import BadGrib, BadRequest, CubelakeError, Unavailable
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.api import Receipt
@@ -19,7 +19,6 @@ class Step:
 
     def __init__(self, gateways: Endpoints, site: str, target: str, affinity: Affinity) -> None:
         self._gateways, self._site, self._target, self._affinity = gateways, site, target, affinity
-        self._key = ""
         self._spool = Spool()
         self._kept: list[Kept] = []
         self._call: tuple[Endpoint, Exchange] | None = None
@@ -29,7 +28,7 @@ class Step:
         self.receipt: Receipt | None = None  # set by the commit
 
     def __enter__(self) -> "Step":
-        self._open, self._key = True, uuid.uuid4().hex
+        self._open, self._upload = True, Upload(self._gateways, self._site, self._target)
         return self
 
     def put(self, message: Buffer) -> None:
@@ -63,7 +62,7 @@ class Step:
         self._kept.append(self._spool.keep(message))
         if self._call:
             try:
-                return self._call[1].send_chunk(message)
+                return self._upload.send(*self._call, [message])
             except Unavailable:
                 self._hang_up(failed=True)
         self._gateways.call(self._send_all, site=self._site, affinity=self._affinity.turn)
@@ -73,21 +72,20 @@ class Step:
             raise CubelakeError("the step was not committed: a put() failed") from self._failure
         if self._call:
             try:
-                return _finish(self._call[1])
+                return self._upload.finish(self._call[1])
             except Unavailable:
                 self._hang_up(failed=True)
         return self._gateways.call(
-            lambda endpoint: _finish(self._send_all(endpoint)),
+            lambda endpoint: self._upload.finish(self._send_all(endpoint)),
             site=self._site,
             affinity=self._affinity.turn,
         )
 
     def _send_all(self, endpoint: Endpoint) -> Exchange:
         self._hang_up()
-        exchange = self._gateways.upload(endpoint, self._target, self._key)
+        exchange = self._upload.begin(endpoint)
         self._call = endpoint, exchange
-        for chunk in chunks(self._kept):
-            exchange.send_chunk(chunk)
+        self._upload.send(endpoint, exchange, self._kept)
         return exchange
 
     def _hang_up(self, failed: bool = False) -> None:
@@ -96,11 +94,6 @@ class Step:
             exchange.close()
             if failed:
                 self._gateways.suspect(endpoint)
-
-
-def _finish(exchange: Exchange) -> Receipt:
-    exchange.end_chunks()
-    return exchange.read_json(Receipt)
 
 
 def _as_bytes(message: Buffer) -> memoryview | bytes:

@@ -14,9 +14,10 @@ from cubelake.gateway.http.operations import (
     TokenOrder,
 )
 from cubelake.gateway.http.simulations import SimulationsQuery
-from cubelake.gateway.http.writes import AtSite, IngestQuery
+from cubelake.gateway.http.writes import AtSite, IngestQuery, PermitQuery
 from cubelake.protocol import api
 from cubelake.protocol.answer import CONTENT_TYPE
+from cubelake.protocol.deposits import Permit
 from cubelake.protocol.simulations import Simulations
 from cubelake.protocol.status import ProjectUse, SealProgress, SiteStatus
 
@@ -114,6 +115,8 @@ OPERATIONS = [
               "Get this description", dict[str, Any]),
     Operation("ingest", "POST", "/v1/ingest", "write",
               "Save GRIB at this site", api.Receipt, GRIB, IngestQuery),
+    Operation("permitDeposit", "POST", "/v1/ingest/permits", "write",
+              "Get leave to send one large field straight to a node", Permit, GRIB, PermitQuery),
     Operation("extend", "POST", "/v1/expiry", "write",
               "Lengthen the expiry of a simulation's steps", api.Extended, api.Extension, AtSite),
     Operation("withdraw", "POST", "/v1/withdrawals", "write",

@@ -11,14 +11,24 @@ from aiohttp import web
 
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.gateway.assembly import Gateway
-from cubelake.gateway.http.common import GATEWAY, authorize, note, read_body, read_query, reply
+from cubelake.gateway.http.common import (
+    GATEWAY,
+    authorize,
+    note,
+    read_body,
+    read_bytes,
+    read_query,
+    reply,
+)
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.writing.fields import Terms
 from cubelake.protocol.api import IDEMPOTENCY_KEY, Extension, Publication, Withdrawal
+from cubelake.protocol.deposits import LARGEST
 from cubelake.query import parse_request
 from cubelake.security import tokens
 
 routes = web.RouteTableDef()
+MOST_HEADER_BYTES = 4 << 20
 
 
 class AtSite(msgspec.Struct, forbid_unknown_fields=True):
@@ -43,28 +53,28 @@ class IngestQuery(AtSite):
     project: str | None = None
 
 
+class PermitQuery(IngestQuery):
+    bytes: int = 0
+
+
 @routes.post("/v1/ingest")
 async def ingest(request: web.Request) -> web.Response:
     writer = authorize(request, "write")
     gateway, query = request.app[GATEWAY], read_query(request, IngestQuery)
-    query.check(gateway)
-    if malformed := [pair for pair in query.set if "=" not in pair]:
-        raise BadRequest(f"`set` takes KEY=VALUE, not {malformed[0]!r}")
-    overrides = dict(pair.split("=", 1) for pair in query.set)
-    terms = Terms(
-        query.expires,
-        query.stream,
-        overrides,
-        query.mode == "step",
-        query.part,
-        query.of,
-        query.supersede,
-        query.project,
-        writer.sees,
-        _upload(writer, request.headers.get(IDEMPOTENCY_KEY)),
-    )
+    terms = _terms(request, query, writer)
     chunks = _chunks(request, gateway.settings.abandon_after)
     return reply(await gateway.ingest.save(chunks, terms, query.schedule))
+
+
+@routes.post("/v1/ingest/permits")
+async def permit_deposit(request: web.Request) -> web.Response:
+    """The body is the field's message without its values."""
+    writer, query = authorize(request, "write"), read_query(request, PermitQuery)
+    terms = _terms(request, query, writer)
+    if not 0 < query.bytes <= LARGEST:
+        raise BadRequest(f"`bytes` is the field's size, from 1 to {LARGEST:,}")
+    header = bytes(await read_bytes(request, MOST_HEADER_BYTES))
+    return reply(await request.app[GATEWAY].ingest.permit(header, query.bytes, terms))
 
 
 @routes.post("/v1/expiry")
@@ -110,6 +120,25 @@ async def publish(request: web.Request) -> web.Response:
 
 def _upload(writer: tokens.Identity, key: str | None) -> int:
     return xxhash.xxh3_64_intdigest(ascii((writer.subject, key)).encode()) if key else 0
+
+
+def _terms(request: web.Request, query: IngestQuery, writer: tokens.Identity) -> Terms:
+    query.check(request.app[GATEWAY])
+    if malformed := [pair for pair in query.set if "=" not in pair]:
+        raise BadRequest(f"`set` takes KEY=VALUE, not {malformed[0]!r}")
+    overrides = dict(pair.split("=", 1) for pair in query.set)
+    return Terms(
+        query.expires,
+        query.stream,
+        overrides,
+        query.mode == "step",
+        query.part,
+        query.of,
+        query.supersede,
+        query.project,
+        writer.sees,
+        _upload(writer, request.headers.get(IDEMPOTENCY_KEY)),
+    )
 
 
 def _selected(selector: dict[str, Any] | str, writer: tokens.Identity) -> StepQuery:

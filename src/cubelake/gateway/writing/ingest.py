@@ -10,6 +10,7 @@ from cubelake.gateway.locator import Locator
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.reader import FieldReader
 from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.writing import deposits
 from cubelake.gateway.writing.balance import Intake
 from cubelake.gateway.writing.commit import Committer
 from cubelake.gateway.writing.declaring import declare
@@ -18,9 +19,12 @@ from cubelake.gateway.writing.owners import find_owners
 from cubelake.gateway.writing.parts import Parts
 from cubelake.gateway.writing.upload import Upload
 from cubelake.gateway.writing.volumes import Volumes
+from cubelake.host.process import Background
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
+from cubelake.model.arrays import Buffer
 from cubelake.protocol.api import Receipt
+from cubelake.protocol.deposits import Permit
 from cubelake.query import parse_expiry
 from cubelake.query.parse.schedules import read_schedule
 from cubelake.runtime import runtime
@@ -46,6 +50,7 @@ class Ingest:
         reader: FieldReader,
         settings: Settings,
         upload_threads: Threads,
+        background: Background,
         comparer: Comparer,
         federation: Summaries,
     ) -> None:
@@ -55,6 +60,7 @@ class Ingest:
         self.intake = Intake()
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._reader, self._settings, self._upload_threads = reader, settings, upload_threads
+        self._background = background
         self._uploads: set[Upload] = set()
 
     def lag(self) -> float:
@@ -77,6 +83,7 @@ class Ingest:
             self._reader,
             self._settings,
             self._upload_threads,
+            self._background,
             self.volumes,
             terms,
             self._uploads,
@@ -117,6 +124,14 @@ class Ingest:
         finally:
             self._uploads.remove(upload)
             upload.finish(committed=receipt is not None)
+
+    async def permit(self, header: Buffer, size: int, terms: Terms) -> Permit:
+        """The header only says which node is best. What is saved is named again, from its bytes."""
+        await self._catalog.require_format(2, "Sending a field straight to a node")
+        named = await deposits.name_field(self._upload_threads, header, terms.overrides)
+        source = (terms.stream or named.stream, terms.part)
+        nodes = self.volumes.likely_nodes(source, named.variable.identity, size)
+        return await deposits.permit(runtime().random.choice(nodes), size)
 
     async def _counted(self, chunks: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
         async for chunk in chunks:

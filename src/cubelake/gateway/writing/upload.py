@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from cubelake import grib, kernel
+from cubelake import grib
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Define
 from cubelake.config import Settings
@@ -15,16 +15,18 @@ from cubelake.errors import StorageFull, TooLarge, Unavailable
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.reader import FieldReader
+from cubelake.gateway.writing.deposits import Deposited, is_stand_in
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.gateway.writing.placement import choose_nodes
 from cubelake.gateway.writing.volumes import OpenVolume, Volumes
+from cubelake.host.process import Background
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Buffer
 from cubelake.model.field import FieldHeader, Identity
 from cubelake.model.slices import Address
 from cubelake.node import table
-from cubelake.node.calls import AppendFields
+from cubelake.node.calls import AppendDeposit, AppendFields
 from cubelake.runtime import runtime
 
 BATCH_BYTES = 2 << 20
@@ -40,11 +42,11 @@ APPEND_WAIT = 20.0  # plus a second for each 5 MB
 @dataclass(slots=True)
 class Prepared:
     header: FieldHeader
-    message: Buffer
-    index: bytes
-    digest: bytes
+    summary: table.Summary
+    record: list[Buffer]  # the message and its index, unless a node has them
 
 
+Append = AppendFields | AppendDeposit
 Preparing = asyncio.Future[list[Prepared]]
 
 
@@ -58,14 +60,16 @@ class Received:
 
 
 def prepare_one(message: Buffer, header: FieldHeader) -> Prepared:
-    if header.packing.kind == "other":
-        grib.validate(message)
-    index = kernel.build_index(message, header.packing)
-    return Prepared(header, message, index, table.digest(message))
+    index, summary = table.index_field(message, header.packing)
+    return Prepared(header, summary, [message, index])
 
 
 def prepare(messages: list[Buffer], overrides: dict[str, str]) -> list[Prepared]:
     return [prepare_one(message, grib.describe(message, overrides)) for message in messages]
+
+
+def _time_limit(size: int) -> float:
+    return APPEND_WAIT + size / 5e6
 
 
 class Upload:
@@ -78,13 +82,18 @@ class Upload:
         reader: FieldReader,
         settings: Settings,
         upload_threads: Threads,
+        background: Background,
         volumes: Volumes,
         terms: Terms,
         uploads: Collection["Upload"],
     ) -> None:
         self.began = runtime().monotonic()
         self._catalog, self._nodes, self._reader = catalog, nodes, reader
-        self._settings, self._upload_threads = settings, upload_threads
+        self._settings, self._upload_threads, self._background = (
+            settings,
+            upload_threads,
+            background,
+        )
         self._volumes = volumes
         self._terms = terms
         self._uploads = uploads  # all that run at this gateway
@@ -93,6 +102,7 @@ class Upload:
         self._prepared: list[Prepared] = []
         self._unprepared: list[Buffer] = []
         self._preparing: list[Preparing] = []
+        self._deposits: list[Deposited] = []
         self._batch_bytes = 0
         self._batches: deque[tuple[asyncio.Task[None], int]] = deque()
         self._last_placed: asyncio.Event | None = None
@@ -111,6 +121,8 @@ class Upload:
     def finish(self, *, committed: bool) -> None:
         """Closing a volume is what frees fields that no commit named."""
         abandon([*self._preparing, *(task for task, _ in self._batches)])
+        for deposit in self._deposits:
+            deposit.release()
         for volume in self._used:
             volume.uploads -= 1
             volume.used = runtime().monotonic()
@@ -121,6 +133,11 @@ class Upload:
 
     async def _take(self, messages: list[Buffer]) -> None:
         for message in messages:
+            if is_stand_in(message):
+                await self._take_deposit(
+                    Deposited(self._nodes, self._upload_threads, self._background, message)
+                )
+                continue
             self._batch_bytes += len(message)
             if not self._prepare_at_once(message):
                 self._unprepared.append(message)
@@ -129,6 +146,19 @@ class Upload:
                 await self._await_room()
             elif not self._last_placed and sum(map(len, self._unprepared)) >= GROUP_BYTES:
                 self._start_preparing()
+
+    async def _take_deposit(self, deposit: Deposited) -> None:
+        """It is a batch of its own."""
+
+        async def examine() -> list[Prepared]:
+            return [Prepared(*await deposit.examine(self._terms.overrides), [])]
+
+        if self._batch_bytes:
+            self._start_batch()
+        self._deposits.append(deposit)
+        self._preparing.append(asyncio.create_task(examine()))
+        self._start_batch(deposit)
+        await self._await_room()
 
     def _prepare_at_once(self, message: Buffer) -> bool:
         """For a small step, the hand-over to a thread and back takes longer than the work."""
@@ -160,10 +190,10 @@ class Upload:
                 self._upload_threads.run(prepare, messages, self._terms.overrides)
             )
 
-    def _start_batch(self) -> None:
+    def _start_batch(self, deposit: Deposited | None = None) -> None:
         self._start_preparing()
         turn, self._last_placed = self._last_placed, asyncio.Event()
-        saving = self._save(self._prepared, self._preparing, turn, self._last_placed)
+        saving = self._save(self._prepared, self._preparing, turn, self._last_placed, deposit)
         self._batches.append((asyncio.create_task(saving), self._batch_bytes))
         self._prepared, self._preparing, self._batch_bytes = [], [], 0
 
@@ -173,6 +203,7 @@ class Upload:
         groups: list[Preparing],
         turn: asyncio.Event | None,
         placed: asyncio.Event,
+        deposit: Deposited | None,
     ) -> None:
         prepared += [one for part in await asyncio.gather(*groups) for one in part]
         saved = await self._are_saved(prepared)
@@ -182,7 +213,7 @@ class Upload:
         entries: defaultdict[OpenVolume, list[tuple[int, ...]]] = defaultdict(list)
         bodies: defaultdict[OpenVolume, list[Buffer]] = defaultdict(list)
         for one, is_saved in zip(prepared, saved, strict=True):
-            header, size, address = one.header, len(one.message), None
+            header, size, address = one.header, one.summary.size, None
             variable = header.variable.identity
             if not is_saved:
                 source = (self._terms.stream or header.stream, self._terms.part)
@@ -190,23 +221,21 @@ class Upload:
                 volume.uploads += volume not in self._used
                 self._used.add(volume)
                 address = volume.allot(variable, size)
-                seal, checks = kernel.seal(one.index), table.checks(one.digest, one.index)
-                entries[volume].append((*address[1:], 0, size, len(one.index), seal, *checks))
-                bodies[volume] += [one.message, one.index]
-            self._received.append(Received(header, variable, size, one.digest, address))
+                entries[volume].append((*address[1:], 0, *one.summary.columns))
+                bodies[volume] += one.record
+            self._received.append(Received(header, variable, size, one.summary.digest, address))
         if len(self._received) > MOST_FIELDS:
             raise TooLarge(
                 f"one upload may hold {MOST_FIELDS:,} fields: send fewer steps at a time"
             )
         placed.set()
-        calls = {
-            v: AppendFields(v.number, np.array(rows, "<i8").tobytes())
-            for v, rows in entries.items()
-        }
-        for volume, parts in bodies.items():
-            if len(parts) > MANY_PARTS:
-                bodies[volume] = [b"".join(parts)]
-        await all_of([self._append_copies(v, calls[v], bodies[v]) for v in calls])
+        rows = {volume: np.array(own, "<i8").tobytes() for volume, own in entries.items()}
+        if deposit:
+            for volume, row in rows.items():
+                await self._append_deposit(volume, row, deposit, prepared[0].summary.size)
+            deposit.release()
+        else:
+            await all_of([self._append_fields(v, rows[v], bodies[v]) for v in rows])
 
     async def _are_saved(self, prepared: list[Prepared]) -> list[bool]:
         """A key counts only if a node has just read a sound copy. A restart needs every field."""
@@ -221,16 +250,29 @@ class Upload:
             saved[at] = digest is not None
         return saved
 
+    async def _append_fields(self, volume: OpenVolume, rows: bytes, body: list[Buffer]) -> None:
+        body = [b"".join(body)] if len(body) > MANY_PARTS else body
+        call = AppendFields(volume.number, rows)
+        await self._append_copies(volume, call, body, sum(map(len, body)))
+
+    async def _append_deposit(
+        self, volume: OpenVolume, row: bytes, deposit: Deposited, size: int
+    ) -> None:
+        await deposit.copy_to(volume.nodes, _time_limit(size))
+        await self._append_copies(
+            volume, AppendDeposit(deposit.ticket, volume.number, row), [], size
+        )
+        deposit.holders = [node for node in deposit.holders if node not in volume.nodes]
+
     async def _append_copies(
-        self, volume: OpenVolume, call: AppendFields, body: list[Buffer]
+        self, volume: OpenVolume, call: Append, body: list[Buffer], size: int
     ) -> None:
         finishes: list[float] = []
-        await all_of([n.race(self._append(n, call, body), finishes) for n in volume.nodes])
+        await all_of([n.race(self._append(n, call, body, size), finishes) for n in volume.nodes])
 
-    async def _append(self, node: NodeLink, call: AppendFields, body: list[Buffer]) -> None:
-        size = sum(map(len, body))
+    async def _append(self, node: NodeLink, call: Append, body: list[Buffer], size: int) -> None:
         try:
-            await node.writes.call(call, body, APPEND_WAIT + size / 5e6)
+            await node.writes.call(call, body, _time_limit(size))
         except StorageFull as error:
             if node.vitals:
                 node.vitals.free = 0

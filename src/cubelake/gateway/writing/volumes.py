@@ -146,6 +146,16 @@ class Volumes:
                 writing.volumes[lane], volume.pace = volume, pace
         return volume
 
+    def likely_nodes(self, source: Source, variable: Identity, size: int) -> list[NodeLink]:
+        """Those that a field would go to, as far as can be told without opening a volume."""
+        writing = self._sources.get(source)
+        lane = writing and writing.lanes.of.get(variable)
+        volume = writing.volumes.get(lane) if writing and lane else None
+        nodes = [node for node in (volume.nodes if volume else []) if node.writable]
+        return nodes or list(
+            choose_nodes(self._catalog.view, self._nodes, self._settings, size).values()
+        )
+
     async def review(self) -> None:
         """From now on, retire volumes whose nodes are not ones that a new volume would get."""
         await self._nodes.recheck()

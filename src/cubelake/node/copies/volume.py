@@ -10,7 +10,7 @@ import numpy as np
 
 from cubelake.errors import Unavailable
 from cubelake.host import buffers
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Buffer, Ints
 from cubelake.node import table
 from cubelake.node.copies.uncached import DirectWriter, are_large, whole_pages
 from cubelake.node.storage.files import PAGE, punch_hole, read_into, sync_folder, write_at
@@ -76,18 +76,19 @@ class VolumeCopy:
     def stored_bytes(self) -> int:
         return os.fstat(self.fd).st_blocks * 512
 
-    def append(self, entries: Ints, records: memoryview) -> None:
-        """Returns once the fields are synced."""
+    def append(self, entries: Ints, records: memoryview, index: Buffer = b"") -> None:
+        """Returns once the fields are synced. A lone field's index may be given apart."""
         sizes = table.sizes(entries)
         starts = np.cumsum(sizes) - sizes
         for entry, start, size in zip(entries, starts, sizes, strict=True):
-            if not table.is_intact(entry, records[start : start + size]):
+            record, cut = records[start : start + size], entry[LENGTH]
+            if not table.matches(entry, record[:cut], index or record[cut:]):
                 raise Unavailable("a field was damaged on its way to the node")
         large = are_large(entries[:, LENGTH])
         rounded = whole_pages if large else int  # A direct write shares no page with another.
         with self._lock:
             offset = rounded(self._data_end)
-            self._data_end = self._being_written[offset] = rounded(offset + len(records))
+            self._data_end = self._being_written[offset] = rounded(offset + int(sizes.sum()))
         try:
             placed = entries.copy()
             placed[:, OFFSET] = offset + starts
@@ -95,8 +96,10 @@ class VolumeCopy:
                 if large:
                     with DirectWriter(self.fd, offset) as writer:
                         writer.write(records)
+                        writer.write(index)
                 else:
                     write_at(self.fd, records, offset)
+                    write_at(self.fd, index, offset + len(records))
             self._save_rows(placed)
             if not self._name_is_synced:
                 sync_folder(self._folder)

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from cubelake.errors import BadRequest, StorageFull, Unavailable
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Buffer, Ints
 from cubelake.node.calls import digest_volumes
 from cubelake.node.copies.volume import VolumeCopy, address_keys, volume_files
 from cubelake.node.shards.file import Shard
@@ -164,8 +164,8 @@ class Disk:
         closed = [number for number in numbers if number not in self._recent]
         announce([volume_files(self.folder, number)[1] for number in closed])
 
-    def append(self, number: int, entries: Ints, records: memoryview) -> None:
-        if len(records) > self.spare():
+    def append(self, number: int, entries: Ints, records: memoryview, index: Buffer = b"") -> None:
+        if (size := len(records) + len(index)) > self.spare():
             raise StorageFull("the node's disk is full")
         with writing():
             with self._lock:
@@ -173,9 +173,9 @@ class Disk:
                 if number not in self._sizes:
                     self._sizes[number] = 0
                     self.holdings ^= digest_volumes([number])
-            volume.append(entries, records)
+            volume.append(entries, records, index)
         self.recount(volume)
-        self.counters["written_bytes"] += len(records)
+        self.counters["written_bytes"] += size
 
     def recount(self, volume: VolumeCopy) -> None:
         with self._lock:

@@ -160,7 +160,27 @@ static PyObject *py_series_tile(PyObject *module, PyObject *args) {
     return tile;
 }
 
+// Calls read(state, room, size), such as OpenSSL's SSL_read, until the buffer is full or it fails.
+static PyObject *py_fill_from(PyObject *module, PyObject *args) {
+    unsigned long long function, state;
+    Py_buffer room;
+    if (!PyArg_ParseTuple(args, "KKw*", &function, &state, &room)) return NULL;
+    int (*read)(void *, void *, int) = (void *)(uintptr_t)function;
+    Py_ssize_t filled = 0;
+    Py_BEGIN_ALLOW_THREADS
+    while (filled < room.len) {
+        int count = read((void *)(uintptr_t)state, (char *)room.buf + filled,
+                         Py_MIN(room.len - filled, INT_MAX));
+        if (count <= 0) break;
+        filled += count;
+    }
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&room);
+    return PyLong_FromSsize_t(filled);
+}
+
 static PyMethodDef methods[] = {
+    {"fill_from", py_fill_from, METH_VARARGS, NULL},
     {"series_tile", py_series_tile, METH_VARARGS, NULL},
     {"build_index", py_build_index, METH_VARARGS, NULL},
     {"seal", py_seal, METH_VARARGS, NULL},

@@ -1,0 +1,97 @@
+"""One upload through all its attempts. Large fields go straight to nodes that can be reached."""
+
+import contextlib
+import socket
+import uuid
+from collections.abc import Iterable
+from itertools import groupby
+
+import msgspec
+
+from cubelake.client.net.connection import Endpoint, proxy_for
+from cubelake.client.net.exchange import Exchange
+from cubelake.client.net.gateways import Endpoints
+from cubelake.client.write.spool import Kept, chunks, size_of, whole
+from cubelake.errors import BadGrib, CubelakeError
+from cubelake.model.arrays import Buffer
+from cubelake.protocol import deposits, messages
+from cubelake.protocol.api import Receipt
+from cubelake.protocol.messages import MessageKind
+
+CONNECT_WAIT = 1.0  # A firewall may drop the attempt without a word.
+SLICE_BYTES, SLICE_WAIT = 4 << 20, 5.0
+REPLY_BYTES = 1 << 16
+
+
+class Upload:
+    def __init__(self, gateways: Endpoints, site: str, target: str) -> None:
+        self._gateways, self._target, self._key = gateways, target, uuid.uuid4().hex
+        self._rest = gateways.rests_from_nodes[site]
+        self._deposited, self._may_deposit = False, True
+
+    def begin(self, endpoint: Endpoint) -> Exchange:
+        """Once an attempt with deposits has failed, everything goes through the gateway."""
+        if self._deposited:
+            self._deposited = self._may_deposit = False
+            self._rest.begin()
+        return self._gateways.upload(endpoint, self._target, self._key)
+
+    def send(self, endpoint: Endpoint, exchange: Exchange, parts: Iterable[Kept]) -> None:
+        for is_large, own in groupby(parts, _is_large):
+            for chunk in (self._place(endpoint, part) for part in own) if is_large else chunks(own):
+                exchange.send_chunk(chunk)
+
+    def finish(self, exchange: Exchange) -> Receipt:
+        exchange.end_chunks()
+        receipt = exchange.read_json(Receipt)
+        if self._deposited:
+            self._rest.forget()
+        return receipt
+
+    def _place(self, endpoint: Endpoint, part: Kept) -> Buffer:
+        """What the gateway gets: a stand-in, or else the part. It then says if that is bad."""
+        from cubelake.grib.messages.skimming import header_of
+
+        message = whole(part)
+        if self._may_deposit and self._rest.is_over():
+            try:
+                permit = self._ask_permit(endpoint, header_of(message), len(message))
+                self._deposit(permit, message, endpoint.url.startswith("https"))
+            except BadGrib:  # or several fields
+                pass
+            except (CubelakeError, OSError):
+                self._rest.begin()
+            else:
+                self._deposited = True
+                return permit.stand_in
+        return message
+
+    def _ask_permit(self, endpoint: Endpoint, header: bytes, size: int) -> deposits.Permit:
+        path, _, query = self._target.partition("?")
+        target = f"{path}/permits?{query}&bytes={size}"
+        with self._gateways.open(
+            endpoint, "POST", target, header, "application/octet-stream"
+        ) as exchange:
+            return exchange.read_json(deposits.Permit)
+
+    def _deposit(self, permit: deposits.Permit, message: Buffer, secure: bool) -> None:
+        if secure and proxy_for(permit.host):
+            raise ConnectionRefusedError("a proxy stands before the node")
+        with contextlib.ExitStack() as stack:
+            sock = socket.create_connection((permit.host, permit.port), CONNECT_WAIT)
+            stack.callback(sock.close)
+            sock.settimeout(SLICE_WAIT)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if secure:
+                sock = self._gateways.node_tls().wrap_socket(sock, server_hostname=permit.host)
+                stack.callback(sock.close)
+            view = memoryview(message)
+            body = [view[at : at + SLICE_BYTES] for at in range(0, len(view), SLICE_BYTES)]
+            messages.send(sock, MessageKind.GREETING, permit.ticket)
+            messages.send(sock, MessageKind.CALL, msgspec.msgpack.encode(deposits.Deposit()), body)
+            if messages.receive(sock, REPLY_BYTES).kind != MessageKind.REPLY:
+                raise ConnectionRefusedError("the node did not take the field")
+
+
+def _is_large(part: Kept) -> bool:
+    return deposits.SMALLEST <= size_of(part) <= deposits.LARGEST

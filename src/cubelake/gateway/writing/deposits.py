@@ -1,0 +1,91 @@
+"""Fields that a writer has left on a node. The gateway places them, and sees no values."""
+
+import contextlib
+
+from cubelake import grib
+from cubelake.errors import Unavailable
+from cubelake.flow.tasks import all_of
+from cubelake.flow.threads import Threads
+from cubelake.grib.messages.sections import END, join_grib2
+from cubelake.host.process import Background
+from cubelake.membership.node_link import NodeLink
+from cubelake.membership.nodes import Nodes
+from cubelake.model.arrays import Buffer
+from cubelake.model.field import FieldHeader
+from cubelake.node import calls, table
+from cubelake.protocol.deposits import Permit
+
+ROOM_WAIT = 10.0
+INDEX_WAIT = 330.0  # ecCodes may have to decode it.
+TICKET_BYTES = 16
+# A stand-in is a GRIB2 message, so that an upload stays a stream of them. These are its sections
+# 1 to 6, as short as can be. Its data are the ticket and the node's name.
+_SECTIONS = (
+    b"".join(
+        (5 + len(content)).to_bytes(4, "big") + bytes([number]) + content
+        for number, content in [
+            (1, b"cubelake deposit"),
+            (3, bytes(9)),
+            (4, bytes(6)),
+            (5, bytes(6)),
+        ]
+    )
+    + b"\0\0\0\x06\x06\xff"
+)
+_DATA_AT = 16 + len(_SECTIONS) + 5
+
+
+async def permit(node: NodeLink, size: int) -> Permit:
+    ticket = await node.writes.ask(calls.ExpectDeposit(size), ROOM_WAIT)
+    data = ticket + node.name.encode()
+    section = (5 + len(data)).to_bytes(4, "big") + b"\x07" + data
+    stand_in = join_grib2(b"GRIB\0\0\0\x02", _SECTIONS, section)
+    return Permit(node.section.host, node.section.port, ticket, stand_in)
+
+
+def is_stand_in(message: Buffer) -> bool:
+    return message[16 : 16 + len(_SECTIONS)] == _SECTIONS
+
+
+class Deposited:
+    def __init__(
+        self, nodes: Nodes, upload_threads: Threads, background: Background, stand_in: Buffer
+    ) -> None:
+        data = bytes(stand_in[_DATA_AT : -len(END)])
+        self.ticket, name = data[:TICKET_BYTES], data[TICKET_BYTES:]
+        self.holders = [node for node in nodes.up() if node.name.encode() == name]
+        if not self.holders:
+            raise Unavailable("the node that took a field is down; send the step again")
+        self._upload_threads, self._background = upload_threads, background
+        self._first = self.holders[0]
+
+    async def examine(self, overrides: dict[str, str]) -> tuple[FieldHeader, table.Summary]:
+        """From the bytes that the node has, whatever the writer said of them before."""
+        node = self._first.writes
+        start = await node.ask(calls.ReadDepositHeader(self.ticket), ROOM_WAIT)
+        header = await name_field(self._upload_threads, start, overrides)
+        return header, await node.ask(calls.IndexDeposit(self.ticket, header.grid.size), INDEX_WAIT)
+
+    async def copy_to(self, nodes: list[NodeLink], timeout: float) -> None:
+        """A failure blames nobody, as either end may be at fault. The next attempt will tell."""
+        others, finishes = [node for node in nodes if node is not self._first], list[float]()
+        self.holders += others
+        call = calls.CopyDeposit(self.ticket, self._first.source)
+        await all_of([node.race(node.writes.ask(call, timeout), finishes) for node in others])
+
+    def release(self) -> None:
+        """A node that is not told drops it after a minute or so."""
+        for node in self.holders:
+            self._background.spawn(self._drop(node))
+        self.holders = []
+
+    async def _drop(self, node: NodeLink) -> None:
+        with contextlib.suppress(Unavailable):
+            await node.writes.ask(calls.DropDeposit(self.ticket), ROOM_WAIT)
+
+
+async def name_field(
+    upload_threads: Threads, header: Buffer, overrides: dict[str, str]
+) -> FieldHeader:
+    """Of a message without its values, so the packing that it gives means nothing."""
+    return await upload_threads.run(grib.describe, header, overrides)

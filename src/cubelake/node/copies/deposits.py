@@ -1,0 +1,133 @@
+"""Large fields that writers have sent straight to this node, in memory until a gateway places them.
+
+Nothing here is promised to anyone. A deposit that is lost makes its writer send the step again.
+"""
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+from cubelake.errors import BadRequest, Unavailable
+from cubelake.grib.messages.sections import only_field
+from cubelake.grib.messages.skimming import header_of
+from cubelake.grib.values.packing import read_packing
+from cubelake.model.arrays import Buffer
+from cubelake.node import calls, table
+from cubelake.node.shards.gathering import Peers
+from cubelake.protocol.deposits import Deposit
+from cubelake.runtime import runtime
+from cubelake.transport import Reply
+from cubelake.transport.admission import GREETING_BYTES, Admission, Handler
+
+T = TypeVar("T")
+MOST_BYTES = 1 << 30  # beyond which permits wait
+CONNECT_WITHIN = 5.0
+KEPT_FOR, LEAST_RATE = 60.0, 5e6  # seconds since its last use, and bytes a second on top
+
+
+@dataclass
+class Held:
+    size: int
+    expiry: asyncio.TimerHandle
+    awaits_writer: bool = True
+    message: memoryview | None = None
+    index: Buffer = b""
+
+
+class Deposits:
+    def __init__(self, peers: Peers, threads: int) -> None:
+        self._peers = peers
+        self._threads = runtime().thread_pool(threads, "index")
+        self._held: dict[bytes, Held] = {}  # by ticket
+        self._freed, self._queue = asyncio.Event(), asyncio.Lock()
+
+    def handlers(self) -> dict[type, Handler]:
+        return {
+            calls.ExpectDeposit: self._expect,
+            Deposit: self._take,
+            calls.ReadDepositHeader: self._read_header,
+            calls.IndexDeposit: self._index,
+            calls.FetchDeposit: self._serve,
+            calls.CopyDeposit: self._copy,
+            calls.DropDeposit: self._forget,
+        }
+
+    def admit(self, ticket: bytes) -> Admission | None:
+        if not ((held := self._held.get(ticket)) and held.awaits_writer):
+            return None
+        held.awaits_writer = False
+        taking: dict[type, Handler] = {Deposit: functools.partial(self._take, ticket=ticket)}
+        return Admission(taking, held.size + GREETING_BYTES, self._prolong(ticket, held))
+
+    @contextlib.contextmanager
+    def last_use(self, ticket: bytes) -> Iterator[tuple[memoryview, Buffer]]:
+        """The message and its index."""
+        held, message = self._use(ticket)
+        try:
+            yield message, held.index
+        finally:
+            self._drop(ticket)
+
+    async def _expect(self, call: calls.ExpectDeposit, _: memoryview) -> bytes:
+        async with self._queue:
+            while sum(held.size for held in self._held.values()) + call.size > MOST_BYTES:
+                self._freed.clear()
+                await self._freed.wait()
+        ticket = runtime().random.randbytes(16)
+        self._held[ticket] = Held(call.size, self._drop_after(CONNECT_WITHIN, ticket))
+        return ticket
+
+    async def _take(self, call: Deposit, message: memoryview, ticket: bytes = b"") -> None:
+        held = self._held.get(ticket)
+        if not held or held.message is not None or len(message) != held.size:
+            raise BadRequest("the permit is used up, or is for a field of another size")
+        held.message = message
+        self._prolong(ticket, held)
+
+    async def _read_header(self, call: calls.ReadDepositHeader, _: memoryview) -> bytes:
+        return header_of(self._use(call.ticket)[1])
+
+    async def _index(self, call: calls.IndexDeposit, _: memoryview) -> table.Summary:
+        held, message = self._use(call.ticket)
+        packing = await self._run(read_packing, only_field(message), call.cells)
+        held.index, summary = await self._run(table.index_field, message, packing)
+        return summary
+
+    async def _serve(self, call: calls.FetchDeposit, _: memoryview) -> Reply[int]:
+        held, message = self._use(call.ticket)
+        return Reply(held.size, [message, held.index])
+
+    async def _copy(self, call: calls.CopyDeposit, _: memoryview) -> None:
+        """It waits for no room: two nodes might each be full of what the other must copy."""
+        peer = self._peers.to(call.source, bulk=True)
+        reply = await peer.call(calls.FetchDeposit(call.ticket), large_reply=True)
+        size, expiry = reply.value, self._drop_after(KEPT_FOR, call.ticket)
+        self._held[call.ticket] = Held(size, expiry, False, reply.body[:size], reply.body[size:])
+
+    async def _forget(self, call: calls.DropDeposit, _: memoryview) -> None:
+        self._drop(call.ticket)
+
+    def _use(self, ticket: bytes) -> tuple[Held, memoryview]:
+        if not (held := self._held.get(ticket)) or held.message is None:
+            raise Unavailable("the node no longer holds a field that was sent to it")
+        self._prolong(ticket, held)
+        return held, held.message
+
+    def _prolong(self, ticket: bytes, held: Held) -> float:
+        held.expiry.cancel()
+        held.expiry = self._drop_after(seconds := KEPT_FOR + held.size / LEAST_RATE, ticket)
+        return seconds
+
+    def _drop_after(self, seconds: float, ticket: bytes) -> asyncio.TimerHandle:
+        return asyncio.get_running_loop().call_later(seconds, self._drop, ticket)
+
+    def _drop(self, ticket: bytes) -> None:
+        if held := self._held.pop(ticket, None):
+            held.expiry.cancel()
+            self._freed.set()
+
+    async def _run(self, work: Callable[..., T], *arguments: Any) -> T:
+        return await asyncio.wrap_future(self._threads.submit(work, *arguments))

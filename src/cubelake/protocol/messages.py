@@ -1,0 +1,69 @@
+"""The messages that calls between processes are made of, and how a thread exchanges them."""
+
+import socket
+import struct
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import Any, NamedTuple, Protocol
+
+from cubelake.host import buffers
+from cubelake.model.arrays import Buffer
+
+PREFIX = struct.Struct("<BIIQ")  # kind, call id, bytes of head, bytes of body
+# Offered in a TLS handshake (ALPN) by a caller that makes one call at a time, and large ones.
+BULK_PROTOCOL = "cubelake-bulk"
+
+
+class MessageKind(IntEnum):
+    GREETING = 0
+    CALL = 1
+    REPLY = 2
+    PROBLEM = 3
+    CANCEL = 4
+    FILLER = 5  # asks for, or is, bytes that only open the connection's window
+    TRAILER = 6
+
+
+class Message(NamedTuple):
+    kind: int
+    head: memoryview
+    body: memoryview
+
+
+class Blocking(Protocol):
+    """A socket, or a TLS connection that acts as one."""
+
+    def sendall(self, data: Any, /) -> None: ...
+    def recv_into(self, buffer: Any, /) -> int: ...
+    def setsockopt(self, level: int, option: int, value: int, /) -> None: ...
+
+
+def send(sock: Blocking, kind: MessageKind, head: bytes, body: Sequence[Buffer] = ()) -> None:
+    _cork(sock, True)
+    for part in (PREFIX.pack(kind, 0, len(head), sum(map(len, body))) + head, *body):
+        sock.sendall(part)
+    _cork(sock, False)
+
+
+def receive(sock: Blocking, size_limit: int) -> Message:
+    """A large body starts a page of memory. Raises OSError."""
+    kind, _, head, body = PREFIX.unpack(_fill(sock, memoryview(bytearray(PREFIX.size))))
+    if head + body > size_limit:
+        raise ConnectionAbortedError("the message is too large")
+    whole = _fill(sock, buffers.take(head + body, page_at=head))
+    return Message(kind, whole[:head], whole[head:])
+
+
+def _fill(sock: Blocking, whole: memoryview) -> memoryview:
+    rest = whole
+    while rest:
+        if not (count := sock.recv_into(rest)):
+            raise ConnectionResetError
+        rest = rest[count:]
+    return whole
+
+
+def _cork(sock: Blocking, corked: bool) -> None:
+    """TLS writes 16 kB at a time, and each would be a packet of its own."""
+    if hasattr(socket, "TCP_CORK"):
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, corked)

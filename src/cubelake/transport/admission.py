@@ -1,0 +1,73 @@
+"""Which calls a caller's greeting opens, and the answer to each."""
+
+import functools
+import hmac
+import logging
+import operator
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from typing import Any, NamedTuple
+
+import msgspec
+
+from cubelake.errors import CubelakeError, Forbidden, PeerBug, Problem, Unavailable
+from cubelake.protocol.messages import MessageKind
+from cubelake.transport.call import Reply, without_format
+from cubelake.transport.connection import Connection
+
+log = logging.getLogger(__name__)
+
+# Takes the call and its body. Gives the reply's value, or a Reply with a body.
+Handler = Callable[[Any, memoryview], Awaitable[Any]]
+GREETING_BYTES = 64
+GREETING_WAIT = 30.0
+
+
+class Admission(NamedTuple):
+    """What a greeting opens."""
+
+    handlers: Mapping[type, Handler]
+    size_limit: int = Connection.size_limit  # of a message
+    lasts: float | None = None  # seconds, after which the connection is dropped
+
+
+class Dispatcher:
+    def __init__(
+        self,
+        name: str,
+        calls: Iterable[type],
+        admissions: Mapping[bytes, Admission],
+        admit_guest: Callable[[bytes], Admission | None],
+    ) -> None:
+        self.name, self._admissions, self._admit_guest = name, admissions, admit_guest
+        any_call = functools.reduce(operator.or_, calls)
+        self._decode: Callable[[memoryview], object] = msgspec.msgpack.Decoder(any_call).decode
+
+    def admit(self, kind: int, greeting: memoryview) -> Admission | None:
+        for known, admission in self._admissions.items():
+            if kind == MessageKind.GREETING and hmac.compare_digest(bytes(greeting), known):
+                return admission
+        if kind == MessageKind.GREETING and (guest := self._admit_guest(bytes(greeting))):
+            return guest
+        log.warning("refused a peer with another secret, version, address list or disk in mind")
+        return None
+
+    async def answer(
+        self, admission: Admission, head: memoryview, body: memoryview
+    ) -> tuple[MessageKind, Reply[Any]]:
+        call = None
+        try:
+            call = self._decode(without_format(head))
+            if not (handler := admission.handlers.get(type(call))):
+                raise Forbidden(f"this caller may not ask {self.name} for {type(call).__name__}")
+            result = await handler(call, body)
+            return MessageKind.REPLY, result if isinstance(result, Reply) else Reply(result)
+        except CubelakeError as error:
+            return MessageKind.PROBLEM, Reply(error.to_problem())
+        except Exception as error:
+            log.exception("a call failed")
+            message = f"{type(error).__name__}: {error}".encode(errors="backslashreplace").decode()
+            if call is None or isinstance(error, OSError):  # another release's call, or a disk
+                return MessageKind.PROBLEM, Reply(Problem(Unavailable.code, message))
+            return MessageKind.PROBLEM, Reply(
+                Problem(PeerBug.code, f"a bug in {self.name}: {message}")
+            )
