@@ -69,7 +69,7 @@ static bool unscale(const double *values, size_t count, int decimal_scale, doubl
     return true;
 }
 
-static uint8_t *add_block(const double *values, size_t count, uint8_t *to) {
+VECTORISED static uint8_t *add_block(const double *values, size_t count, uint8_t *to) {
     static const int8_t decimal_scales[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, -1, -2, -3};
     double unscaled[BLOCK_ROWS];
     BlockHeader header = fit(values, count);
@@ -84,6 +84,12 @@ static uint8_t *add_block(const double *values, size_t count, uint8_t *to) {
     if (width == PLAIN) return append(append(to, &header, 1), values, count * sizeof *values);
     BitWriter writer = {append(to, &header, sizeof header), 0, 0};
     double inverse = ldexp(1, -header.binary_scale);
+    if (width < 32 && !(header.width & HAS_MISSING)) {
+        uint32_t offsets[BLOCK_ROWS + SLACK / 4];
+        for (size_t i = 0; i < count; i++)
+            offsets[i] = (int32_t)((values[i] - header.reference) * inverse);
+        return pack_bits(offsets, count, 0, width, writer.at);
+    }
     for (size_t i = 0; width && i < count; i++)
         write_bits(&writer,
                    isnan(values[i]) ? (1ll << width) - 1
@@ -106,15 +112,17 @@ size_t write_series(const uint8_t *floats, uint8_t *tile) {
     for (size_t cell = 0; cell < header.cells; cell++)
         for (size_t first = 0; first < header.rows; first += BLOCK_ROWS) {
             size_t count = MIN(BLOCK_ROWS, header.rows - first);
-            for (size_t i = 0; i < count; i++)
-                memcpy(values + i, floats + sizeof header + ((first + i) * header.cells + cell) * 8,
-                       8);
+            const uint8_t *from = floats + sizeof header + (first * header.cells + cell) * 8;
+            if (header.cells == 1)
+                memcpy(values, from, 8 * count);
+            else
+                for (size_t i = 0; i < count; i++) memcpy(values + i, from + i * header.cells * 8, 8);
             to = add_block(values, count, to);
         }
     return (uint8_t *)memset(to, 0, PADDING) + PADDING - tile;
 }
 
-static bool take_block(Input *input, size_t count, double *values) {
+VECTORISED static bool take_block(Input *input, size_t count, double *values) {
     BlockHeader header;
     if (input->at < input->end && *input->at == PLAIN)
         return input->at++, take(input, values, count * sizeof *values);
@@ -123,6 +131,12 @@ static bool take_block(Input *input, size_t count, double *values) {
     const uint8_t *offsets = skip(input, divide_up(count * width, 8));
     if (width > WIDEST_OFFSET || !offsets) return false;
     Factors factors = factors_in(header);
+    if (header.width <= WIDEST_IN_LANE && input->end - input->at >= SLACK) {
+        uint32_t integers[BLOCK_ROWS + SLACK / 4];
+        unpack_bits(offsets, 0, width, count, integers);
+        for (size_t i = 0; i < count; i++) values[i] = SCALED(&factors, (double)(int32_t)integers[i]);
+        return true;
+    }
     int64_t absent = header.width & HAS_MISSING ? (1ll << width) - 1 : -1;
     for (size_t i = 0; i < count; i++) {
         int64_t offset = bits_from(offsets, i * width) >> 1 >> (63 - width);
