@@ -62,14 +62,15 @@ class Site:
 
     def plan(self, request):
         plan = Planner(View(self.state), "site", parse_request(request), 10**6).plan()
-        addresses = expand(plan.slices["g"]).T.tolist() if plan.slices else []
-        assert [row for *_, row in addresses] == list(range(len(addresses)))
+        fields = expand(plan.slices.get("g", np.zeros((0, 6), int)))
+        addresses = fields.addresses()
+        assert fields.row.tolist() == list(range(len(fields)))
         live, expired = {}, set()
         for series in plan.site_result.series:
             variable = VARIABLES.index(series.variable)
             delivered = Moments.unpack(plan.site_result.timelines[series.timeline]).base.tolist()
             for row, base in enumerate(delivered, series.row):
-                live[variable, base] = tuple(addresses[row][:3])
+                live[variable, base] = addresses[row]
             gone = Moments.unpack(plan.site_result.timelines[series.expired]).base.tolist()
             expired |= {(variable, base) for base in gone}
         return live, expired
@@ -113,7 +114,7 @@ def test_plans_follow_the_model(seed):
         assert [when for when, _ in state.live_streams.above(0)] == [min(map(expiry.get, live))]
         assert state.holdings("n") == digest_volumes(state.tables.volumes)
         for number in list(site.state.tables.volumes):
-            kept = {tuple(row[:3]) for row in expand(site.state.contents(number)[0]).T.tolist()}
+            kept = set(expand(site.state.contents(number)[0]).addresses())
             assert kept == {address for address in live.values() if address[0] == number}
             assert site.apply(records.Drop(number)) == (not kept and number != site.volume)
         assert checkpoints.pack(snapshot) == packed

@@ -61,9 +61,9 @@ class Site:
     def read(self, as_of=None):
         view = self.view.narrowed(as_of=as_of)
         plan = Planner(view, "site", parse_request({"expver": NAME}), 10**6).plan()
-        addresses = expand(plan.slices["g"]).T.tolist() if plan.slices else []
+        addresses = expand(plan.slices["g"]).addresses() if plan.slices else []
         found = [
-            ((VARIABLES.index(series.variable), base // DAY), tuple(addresses[row][:3]))
+            ((VARIABLES.index(series.variable), base // DAY), addresses[row])
             for series in plan.site_result.series
             for timeline in [Moments.unpack(plan.site_result.timelines[series.timeline])]
             for row, base in enumerate(timeline.base.tolist(), series.row)

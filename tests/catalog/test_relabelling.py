@@ -64,7 +64,7 @@ def test_every_field_is_found_at_its_address_under_its_new_variable(seed):
         saved = {(n, s): held.locate(n, moment(s)) for n in ALL for s in range(1, STEPS + 1)}
         assert {key: own.address for key, own in saved.items() if own and own.address} == live
         assert held.searchable.match(parse_request({})) == sorted({n for n, _ in addresses})
-        kept = [place for v in (2, 3) for place in expand(held.contents(v)[0])[:3].T.tolist()]
-        assert sorted(map(tuple, kept)) == sorted(live.values())
+        kept = [place for v in (2, 3) for place in expand(held.contents(v)[0]).addresses()]
+        assert sorted(kept) == sorted(live.values())
         rules.apply(held, r.Expire(STEPS))
         assert held.tables.streams["s"].live_fields == 0 and not held.tables.unread

@@ -1,8 +1,10 @@
+from dataclasses import astuple
+
 import numpy as np
 import pytest
 
 from cubelake.model.moments import Moments
-from cubelake.model.slices import cut, expand, gather, rows_of, spans_of
+from cubelake.model.slices import FieldList, cut, expand, gather, rows_of, spans_of
 
 
 def uneven(dice, count):
@@ -21,14 +23,12 @@ def test_packing_loses_nothing(seed):
         moments.lead.tolist(),
     )
     assert rows_of(spans_of(moments.base)).tolist() == moments.base.tolist()
-    fields = np.stack([moments.base // 30, moments.base // 9, moments.base % 17, np.arange(count)])
-    assert expand(gather(fields)).tolist() == fields.tolist()
+    fields = FieldList(moments.base // 30, moments.base // 9, moments.base % 17, np.arange(count))
+    np.testing.assert_array_equal(astuple(expand(gather(fields))), astuple(fields))
     if count:
         start, last = np.sort(dice.integers(0, count, 2)).tolist()
-        assert (
-            expand(cut(gather(fields), start, last + 1)).tolist()
-            == fields[:, start : last + 1].tolist()
-        )
+        part = expand(cut(gather(fields), start, last + 1))
+        np.testing.assert_array_equal(astuple(part), astuple(fields[start : last + 1]))
 
 
 def test_a_regular_series_is_one_row():

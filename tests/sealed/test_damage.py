@@ -75,10 +75,10 @@ def test_damaged_shards(tmp_path, fields, spare):
         else:
             found = site.values(addresses, ranges)
             assert site.wrong_values(addresses, ranges, found) == []
-            assert sorted([*found, *expand(site.served.damaged)[3]]) == list(range(len(addresses)))
+            assert sorted([*found, *expand(site.served.damaged).row]) == list(range(len(addresses)))
             found = site.messages(addresses)
             assert all(fields[addresses[row]].message == own for row, own in found.items())
-            assert sorted([*found, *expand(site.served.damaged)[3]]) == list(range(len(addresses)))
+            assert sorted([*found, *expand(site.served.damaged).row]) == list(range(len(addresses)))
         noticed += any(wants[:, 3].any() for wants in site.asked)
     assert noticed > 20
 

@@ -128,10 +128,10 @@ def test_what_is_not_there_is_handed_back(tmp_path):
     site, asked = Site(tmp_path, fields), [(0, at) for at in range(15)] + [(1, 0)]
     for found in (lambda: site.values(asked, [0, 1]), lambda: site.messages(asked)):
         assert sorted(found()) == [at for _, at in fields]
-        assert sorted(expand(site.served.absent)[3]) == [4, 5, 12, 13, 14, 15]
+        assert sorted(expand(site.served.absent).row) == [4, 5, 12, 13, 14, 15]
     site.volumes = {}
     assert not site.values(asked, [0, 1])
-    assert len(expand(site.served.absent)[3]) == len(asked)
+    assert len(expand(site.served.absent).row) == len(asked)
 
 
 def test_cells_beyond_the_grid_are_refused(tmp_path):

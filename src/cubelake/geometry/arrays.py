@@ -1,19 +1,20 @@
-"""Operations on runs of cells."""
+"""Operations on ranges of cells."""
 
 from collections.abc import Iterator
 
 import numpy as np
 
 from cubelake.model.arrays import Ints
+from cubelake.model.ranges import START, STOP
 
 
 def owners(counts: Ints) -> Ints:
-    """For each value of `aranges`, the run that it belongs to."""
+    """For each value of `aranges`, the range that it belongs to."""
     return np.arange(len(counts)).repeat(counts)
 
 
 def merge(starts: Ints, stops: Ints) -> tuple[Ints, Ints]:
-    """The union of [start, stop) runs, ascending and disjoint. Sorts its arguments."""
+    """The union of [start, stop) ranges, ascending and disjoint. Sorts its arguments."""
     starts.sort()
     stops.sort()
     opens = np.ones(len(starts) + 1, dtype=bool)
@@ -28,8 +29,8 @@ def to_ranges(index: Ints) -> Ints:
     opens = np.ones(len(index) + 1, dtype=bool)
     opens[1:-1] = index[1:] - index[:-1] > 1
     ranges = np.empty((np.count_nonzero(opens) - 1, 2), dtype=np.int64)
-    ranges[:, 0] = index[opens[:-1]]
-    ranges[:, 1] = index[opens[1:]] + 1
+    ranges[:, START] = index[opens[:-1]]
+    ranges[:, STOP] = index[opens[1:]] + 1
     return ranges
 
 

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from cubelake.kernel import _native
+from cubelake.model.ranges import START, STOP, count_cells
 
 OK = 0
 DAMAGED = 1  # unreadable, or not the bytes that were indexed: ask another copy
@@ -47,8 +48,8 @@ def extract(
     """Cut `ranges`, ascending disjoint [start, stop) pairs of cells, from every field."""
     fields = StoredFields.of(fds, offsets, message_lengths, index_lengths, seals)
     pairs = checked_ranges(ranges)
-    cells = int((pairs[:, 1] - pairs[:, 0]).sum())
-    status = np.empty(fields[0].size, np.uint8)
+    cells = count_cells(pairs)
+    status = np.empty(fields.fds.size, np.uint8)
     tile, read_bytes = _native.extract(*fields, status, pairs, cells)
     return Extracted(tile, status, read_bytes)
 
@@ -58,4 +59,4 @@ def checked_ranges(ranges: ArrayLike) -> NDArray[np.int64]:
     edges = pairs.ravel()
     if edges.size and (edges[0] < 0 or edges[-1] >= 2**32 or (edges[1:] < edges[:-1]).any()):
         raise ValueError("ranges must be ascending, disjoint and within a field")
-    return np.ascontiguousarray(pairs[pairs[:, 0] < pairs[:, 1]])
+    return np.ascontiguousarray(pairs[pairs[:, START] < pairs[:, STOP]])

@@ -169,7 +169,8 @@ def read_ranges(fd: int, ranges: Ints) -> memoryview:
     ranges = _packed(ranges).reshape(-1, 2)
     if ranges.min(initial=0) < 0 or ranges.max(initial=0) >> 44:
         raise ValueError("an offset or a length is out of range")
-    out = buffers.take(int(ranges[:, 1].sum()))
+    _, lengths = ranges.T
+    out = buffers.take(int(lengths.sum()))
     if not _native.read_ranges(fd, ranges, out):
         raise OSError("the file is cut short or cannot be read")
     return out

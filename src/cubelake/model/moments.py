@@ -18,7 +18,7 @@ Moment = tuple[int, int]  # base and lead
 TIME_AXES = ("date", "time", "step", "year", "month")
 DAY = 86400
 EPOCH = datetime(1970, 1, 1)
-ROW = struct.Struct("<5q")  # of a packed timeline
+ROW = struct.Struct("<5q")  # of a packed timeline: count, base, its stride, lead, its stride
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -60,8 +60,9 @@ class Moments:
             count, first, gap, first_lead, lead_gap = ROW.unpack(packed)
             return cls(_ramp(count, first, gap), _ramp(count, first_lead, lead_gap))
         rows = np.frombuffer(packed, "<i8").reshape(-1, 5)
-        ramp = ramps(rows[:, 0])
-        _, base, base_stride, lead, lead_stride = np.repeat(rows.T, rows[:, 0], axis=1)
+        counts, *_ = rows.T
+        _, base, base_stride, lead, lead_stride = rows.T.repeat(counts, axis=1)
+        ramp = ramps(counts)
         return cls(base + ramp * base_stride, lead + ramp * lead_stride)
 
 

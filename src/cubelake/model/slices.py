@@ -5,10 +5,12 @@ A field's address is (volume, column, position). A slice is an int64 row that na
 an answer that they fill.
 """
 
+from dataclasses import dataclass
+
 import numpy as np
 import numpy.ma  # np.unique loads it on first use, which would stall a request for 0.1 s
 
-from cubelake.model.arrays import Buffer, Ints, aranges, ramps, stride_starts
+from cubelake.model.arrays import Buffer, Flags, Ints, aranges, ramps, stride_starts
 
 VOLUME, COLUMN, POSITION, COUNT, STRIDE, ROW = range(6)
 Address = tuple[int, int, int]
@@ -19,18 +21,45 @@ def table_of(packed: Buffer, width: int = 6) -> Ints:
     return np.frombuffer(packed, "<i8").reshape(-1, width)
 
 
-def expand(slices: Ints) -> Ints:
-    """(volume, column, position, row), each with a value for every field."""
-    fields = np.repeat(slices.T[[VOLUME, COLUMN, POSITION, ROW]], slices[:, COUNT], axis=1)
-    ramp = ramps(slices[:, COUNT])
-    fields[2] += ramp * np.repeat(slices[:, STRIDE], slices[:, COUNT])
-    fields[3] += ramp
-    return fields
+@dataclass(slots=True)
+class FieldList:
+    """Slices spelled out: each field's address, and the row of the answer that it fills."""
+
+    volume: Ints
+    column: Ints
+    position: Ints
+    row: Ints
+
+    def __len__(self) -> int:
+        return len(self.row)
+
+    def __getitem__(self, which: Ints | Flags | slice) -> "FieldList":
+        return FieldList(
+            self.volume[which], self.column[which], self.position[which], self.row[which]
+        )
+
+    def address_keys(self) -> Ints:
+        """One number for each column and position."""
+        return self.column << 32 | self.position
+
+    def addresses(self) -> list[Address]:
+        return [
+            *zip(self.volume.tolist(), self.column.tolist(), self.position.tolist(), strict=True)
+        ]
 
 
-def gather(fields: Ints) -> Ints:
+def expand(slices: Ints) -> FieldList:
+    counts = slices[:, COUNT]
+    volume, column, position, row = slices.T[[VOLUME, COLUMN, POSITION, ROW]].repeat(counts, axis=1)
+    ramp = ramps(counts)
+    position += ramp * slices[:, STRIDE].repeat(counts)
+    row += ramp
+    return FieldList(volume, column, position, row)
+
+
+def gather(fields: FieldList) -> Ints:
     """The reverse of `expand`."""
-    volume, column, position, row = fields
+    volume, column, position, row = fields.volume, fields.column, fields.position, fields.row
     joined = (np.diff(volume) == 0) & (np.diff(column) == 0) & (np.diff(row) == 1)
     breaks = np.flatnonzero(~joined | (np.diff(position) <= 0)) + 1
     starts = np.union1d(stride_starts(position), breaks)
@@ -42,8 +71,8 @@ def gather(fields: Ints) -> Ints:
 
 def slices_at(addresses: list[Address]) -> Ints:
     """Slices that put each address at the row of its place in the list."""
-    table = np.array(addresses, np.int64).reshape(-1, 3)
-    return gather(np.vstack([table.T, np.arange(len(table))]))
+    volume, column, position = np.array(addresses, np.int64).reshape(-1, 3).T
+    return gather(FieldList(volume, column, position, np.arange(len(addresses))))
 
 
 def cut(slices: Ints, start: int, stop: int) -> Ints:
@@ -64,7 +93,7 @@ def picked(slices: Ints, rows: Ints) -> Ints:
         return cut(slices, int(rows[0]), int(rows[-1]) + 1)
     held = slices[slices[:, ROW].searchsorted(rows, "right") - 1].T
     positions = held[POSITION] + (rows - held[ROW]) * held[STRIDE]
-    return gather(np.stack([held[VOLUME], held[COLUMN], positions, rows]))
+    return gather(FieldList(held[VOLUME], held[COLUMN], positions, rows))
 
 
 def spans_of(rows: Ints) -> bytes:

@@ -40,7 +40,8 @@ def test_values_are_exact_and_what_is_absent_or_damaged_is_handed_back(tmp_path,
     for tile, body in zip(reply.value.tiles, reply.buffers, strict=True):
         kernel.decode_tile(body, values, table_of(tile.spans, 2))
     assert values.tobytes() == expected.tobytes()
-    assert expand(table_of(reply.value.lacking))[[0, 3]].tolist() == [[absent, damaged], lacking]
+    handed_back = expand(table_of(reply.value.lacking))
+    assert (handed_back.volume.tolist(), handed_back.row.tolist()) == ([absent, damaged], lacking)
     assert list(disk.damage) == [damaged]
 
 

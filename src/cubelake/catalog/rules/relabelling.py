@@ -6,7 +6,7 @@ import numpy as np
 
 from cubelake.catalog.records import Relabelling
 from cubelake.catalog.state.extents import AT, EXTENT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
-from cubelake.catalog.state.roster import Roster
+from cubelake.catalog.state.roster import TRACK, VARIABLE, Roster
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Ints, ramps, stride_starts
 from cubelake.model.slices import table_of
@@ -66,9 +66,9 @@ def _reseat(stream: Stream, held: dict[int, Fields]) -> None:
                 tracks.append(track)
             added.append((variable, numbers[track], column))
     seats = np.concatenate([seats, np.array(added, np.int64).reshape(-1, 3).T], axis=1)
-    used, seats[1] = np.unique(seats[1], return_inverse=True)
+    used, seats[TRACK] = np.unique(seats[TRACK], return_inverse=True)
     stream.tracks = tuple(tracks[number] for number in used.tolist())
-    stream.roster = Roster.of(seats[:, np.argsort(seats[0])].astype("<i4").tobytes())
+    stream.roster = Roster.of(seats[:, np.argsort(seats[VARIABLE])].astype("<i4").tobytes())
 
 
 def _track(fields: Fields, column: int) -> bytes:

@@ -16,10 +16,10 @@ from cubelake.catalog.state.ranking import Ranking
 from cubelake.catalog.state.roster import Roster
 from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.state.tables import Restarted, SimulationRow, Tables, Volume, Writer
-from cubelake.model.arrays import Ints, ramps
+from cubelake.model.arrays import Ints, aranges
 from cubelake.model.field import Identity, Variable
 from cubelake.model.moments import Moment
-from cubelake.model.slices import Address, gather, table_of
+from cubelake.model.slices import Address, FieldList, gather, table_of
 from cubelake.node.calls import Vitals, digest_volumes
 from cubelake.query import VariableIndex
 
@@ -258,8 +258,10 @@ class State:
             own = extents[:, IN_VOLUME] == number
             extents = np.repeat(extents[own], stream.roster.sizes[tracks[own]], axis=0)
             extents[:, IN_COLUMN] += stream.roster.columns_on(tracks[own])
-            places = np.repeat(extents.T[[IN_COLUMN, AT]], extents[:, LENGTH], axis=1)
-            places[1] += ramps(extents[:, LENGTH])
+            lengths = extents[:, LENGTH]
+            places = np.stack(
+                [extents[:, IN_COLUMN].repeat(lengths), aranges(extents[:, AT], lengths)]
+            )
             live = stream.are_live(sequences_of(extents))
             kept.append(places[:, live])
             expired.append(places[:, ~live])
@@ -337,5 +339,5 @@ def _slices(volume: int, places: list[Ints]) -> Ints:
     if not len(columns):
         return table_of(b"")
     return gather(
-        np.stack([np.full(len(columns), volume), columns, positions, np.arange(len(columns))])
+        FieldList(np.full(len(columns), volume), columns, positions, np.arange(len(columns)))
     )

@@ -3,13 +3,19 @@
 import bisect
 import weakref
 from functools import cached_property
-from typing import ClassVar
+from typing import ClassVar, NamedTuple
 
 import numpy as np
 
 from cubelake.model.arrays import Ints, aranges
 
+VARIABLE, TRACK, COLUMN = range(3)  # the rows of a roster's table
 NO_TRACK = -1
+
+
+class Seat(NamedTuple):
+    track: int
+    column: int
 
 
 class Roster:
@@ -33,12 +39,11 @@ class Roster:
     def of(cls, packed: bytes = b"") -> "Roster":
         return cls._existing.get(packed) or cls._existing.setdefault(packed, cls(packed))
 
-    def seat(self, variable: int) -> tuple[int, int] | None:
-        """The track and the column."""
+    def seat(self, variable: int) -> Seat | None:
         variables, tracks, columns = self._rows
         at = bisect.bisect_left(variables, variable)
         found = at < len(variables) and variables[at] == variable
-        return (tracks[at], columns[at]) if found else None
+        return Seat(tracks[at], columns[at]) if found else None
 
     def seating(self, variables: Ints, columns: Ints) -> tuple[Ints, Ints]:
         """A copy of the table with the strangers among these added, and where each of these is."""
@@ -48,7 +53,7 @@ class Roster:
             return table.copy(), at
         added = np.stack([variables, np.full(len(variables), NO_TRACK), columns])[:, ~known]
         table = np.insert(table, at[~known], added, axis=1)
-        return table, np.searchsorted(table[0], variables)
+        return table, np.searchsorted(table[VARIABLE], variables)
 
     def columns_on(self, tracks: Ints) -> Ints:
         """Those of each track's variables, end to end."""

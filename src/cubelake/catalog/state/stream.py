@@ -24,7 +24,7 @@ from cubelake.catalog.state.extents import (
     sequences_of,
     without_volume,
 )
-from cubelake.catalog.state.roster import NO_TRACK, Roster
+from cubelake.catalog.state.roster import NO_TRACK, TRACK, Roster
 from cubelake.model.arrays import Ints, ramps
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.slices import Address, table_of
@@ -50,6 +50,14 @@ def ranges_of(sequences: Ints) -> Ranges:
 def sequences_in(ranges: Ranges) -> Ints:
     first, last = np.array(ranges, np.int64).reshape(-1, 2).T
     return np.repeat(first, last + 1 - first) + ramps(last + 1 - first)
+
+
+def timeline_rows(counts: Ints, stretches: NDArray[np.void], skipped: Ints | int = 0) -> Ints:
+    """So many steps of each stretch, after those skipped, as `Moments.pack` would give them."""
+    base_stride, lead_stride = stretches["base_stride"], stretches["lead_stride"]
+    base = stretches["base"] + skipped * base_stride
+    lead = stretches["lead"] + skipped * lead_stride
+    return np.stack([counts, base, base_stride, lead, lead_stride], axis=1)
 
 
 class Hiding(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
@@ -133,7 +141,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         """Those of the ascending sequences that have the variable."""
         if not (len(among) and (seat := self.roster.seat(variable))):
             return among[:0]
-        extents = table_of(around(self.tracks[seat[0]], int(among[0]), int(among[-1])))
+        extents = table_of(around(self.tracks[seat.track], int(among[0]), int(among[-1])))
         return among[np.isin(among, sequences_of(extents))]
 
     def unhidden(self, variable: int | None, sequences: Ints) -> Ints:
@@ -152,13 +160,13 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         groups: defaultdict[tuple[int, ...], list[int]] = defaultdict(list)
         for variable in variables:
             if seat := self.roster.seat(variable):
-                groups[seat[0], *(one.covers(variable) for one in self.hidings)].append(variable)
+                groups[seat.track, *(one.covers(variable) for one in self.hidings)].append(variable)
         return list(groups.values())
 
     def moment(self, sequence: int) -> Moment:
-        count = len(self.stretches) // STRETCH.size
-        at = bisect.bisect_right(range(count), sequence, key=lambda i: self._stretch(i)[0]) - 1
-        first, base, lead, base_stride, lead_stride = self._stretch(at)
+        firsts = memoryview(self.stretches).cast("q")[:: STRETCH.size // 8]
+        at = (bisect.bisect_right(firsts, sequence) - 1) * STRETCH.size
+        first, base, lead, base_stride, lead_stride = STRETCH.unpack_from(self.stretches, at)
         return base + (sequence - first) * base_stride, lead + (sequence - first) * lead_stride
 
     def moments(self, sequences: Ints) -> Moments:
@@ -187,13 +195,13 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
 
     def address(self, variable: int, sequence: int) -> Address | None:
         seat = self.roster.seat(variable)
-        found = begun_by(self.tracks[seat[0]], sequence) if seat else 0
+        found = begun_by(self.tracks[seat.track], sequence) if seat else 0
         if not (seat and found):
             return None
-        extent = EXTENT.unpack_from(self.tracks[seat[0]], (found - 1) * EXTENT.size)
+        extent = EXTENT.unpack_from(self.tracks[seat.track], (found - 1) * EXTENT.size)
         first, length, spacing, volume, column, at = extent
         steps, rest = divmod(sequence - first, spacing)
-        return None if rest or steps >= length else (volume, column + seat[1], at + steps)
+        return None if rest or steps >= length else (volume, column + seat.column, at + steps)
 
     def extents_around(self, first: int, last: int) -> tuple[Ints, Ints]:
         """All the extents that hold any of these steps, and perhaps more; and the track of each."""
@@ -255,7 +263,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
             else:
                 members = []
             if members:
-                seating[1, members] = track = len(tracks) - 1
+                seating[TRACK, members] = track = len(tracks) - 1
             for extent in EXTENT.iter_unpack(added):
                 tracks[track] = add_extent(tracks[track], extent)
         if len(tracks) > len(self.tracks):
@@ -306,6 +314,3 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         passed = int(np.searchsorted(firsts, self.first_kept, "right"))
         self.savings = self.savings[max(passed - 1, 0) * SAVING.itemsize :]
         self.next_expiry = float(expiries[live].min(initial=math.inf))
-
-    def _stretch(self, number: int) -> tuple[int, ...]:
-        return STRETCH.unpack_from(self.stretches, number * STRETCH.size)

@@ -17,6 +17,7 @@ from cubelake.model.arrays import Ints
 from cubelake.model.slices import rows_of
 from cubelake.protocol.answer import End, Messages, SiteResult
 
+OFFSET, LENGTH = range(2)  # of each message in the spool
 COPY_BYTES = 4 << 20
 
 
@@ -58,8 +59,12 @@ def download_bytes(source: ByteSource, progress: Progress | None) -> GribBytes:
     spool = io.BytesIO()
     places, end = _spool(source, spool, progress)
     arrived = spool.getbuffer()
-    grib = GribBytes(b"".join(arrived[start:stop] for start, stop in _runs(places)))
-    grib.lengths, grib.missing, grib.snapshot = places[:, 1].tolist(), end.missing, end.snapshot
+    grib = GribBytes(b"".join(arrived[start:stop] for start, stop in _joined(places)))
+    grib.lengths, grib.missing, grib.snapshot = (
+        places[:, LENGTH].tolist(),
+        end.missing,
+        end.snapshot,
+    )
     return grib
 
 
@@ -70,17 +75,17 @@ def download_file(
     arrivals = draft.with_name(draft.name + ".unsorted")
     with arrivals.open("w+b") as spool:
         places, end = _spool(source, spool, progress)
-        runs = _runs(places)
-        is_in_order = runs == [[0, spool.tell()]]
+        ranges = _joined(places)
+        is_in_order = ranges == [[0, spool.tell()]]
         if not is_in_order:
             with draft.open("wb") as ordered:
-                for start, stop in runs:
+                for start, stop in ranges:
                     spool.seek(start)
                     for at in range(start, stop, COPY_BYTES):
                         ordered.write(spool.read(min(COPY_BYTES, stop - at)))
     if is_in_order:
         arrivals.replace(draft)  # Windows renames no file that is open.
-    return Download(path, len(places), int(places[:, 1].sum()), end.missing, end.snapshot)
+    return Download(path, len(places), int(places[:, LENGTH].sum()), end.missing, end.snapshot)
 
 
 def _spool(source: ByteSource, spool: BinaryIO, progress: Progress | None) -> tuple[Ints, End]:
@@ -107,9 +112,9 @@ def _spool(source: ByteSource, spool: BinaryIO, progress: Progress | None) -> tu
     return np.concatenate([np.empty((0, 2), np.int64), *ordered]), ledger.end
 
 
-def _runs(places: Ints) -> list[list[int]]:
+def _joined(places: Ints) -> list[list[int]]:
     """[start, stop) of the spool, joined where messages already follow each other."""
-    starts, stops = places[:, 0], places.sum(axis=1)
+    starts, stops = places[:, OFFSET], places.sum(axis=1)
     begins = np.ones(len(places), bool)
     begins[1:] = starts[1:] != stops[:-1]
     return np.stack([starts[begins], stops[np.roll(begins, -1)]], axis=1).tolist()

@@ -242,7 +242,7 @@ async def _find_unrecorded(findings: Findings) -> None:
             places = dict(zip(_places(entries), entries[:, LENGTH].tolist(), strict=True))
             if number in tables.volumes:
                 committed = expand(np.concatenate(state.contents(number, staged=False)))
-                for column, position in committed[1:3].T.tolist():
+                for _, column, position in committed.addresses():
                     places.pop((column, position), None)
             if places:
                 findings.unrecorded.setdefault(number, {})[node] = places

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from cubelake.catalog.state.extents import LENGTH, around, sequences_of
-from cubelake.catalog.state.stream import STRETCH, Stream, sequences_in
+from cubelake.catalog.state.stream import STRETCH, STRETCH_ROW, Stream, sequences_in, timeline_rows
 from cubelake.model.moments import ROW
 from cubelake.model.slices import table_of
 from cubelake.protocol.answer import Context
@@ -70,21 +70,14 @@ class Contexts:
 def _track(stream: Stream, variable: int) -> int:
     seat = stream.roster.seat(variable)
     assert seat
-    return seat[0]
+    return seat.track
 
 
 def _steps(stream: Stream, start: int, stop: int) -> bytes | None:
     """The stream's own, packed straight from its stretches."""
-    first, base, lead, base_stride, lead_stride = table_of(stream.stretches, 5).T
+    stretches = np.frombuffer(stream.stretches, STRETCH_ROW)
+    first = stretches["first"]
     begin = np.maximum(first, start)
     count = np.minimum(np.append(first[1:], stream.last + 1), stop) - begin
-    skipped = begin - first
-    rows = [
-        count,
-        base + skipped * base_stride,
-        base_stride,
-        lead + skipped * lead_stride,
-        lead_stride,
-    ]
-    table = np.stack(rows, axis=1)[count > 0]
-    return table.astype("<i8").tobytes() if len(table) <= MOST_ROWS else None
+    rows = timeline_rows(count, stretches, begin - first)[count > 0]
+    return rows.tobytes() if len(rows) <= MOST_ROWS else None

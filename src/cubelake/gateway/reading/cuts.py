@@ -10,11 +10,11 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING, around
-from cubelake.catalog.state.stream import EXPIRED, STRETCH, Stream
+from cubelake.catalog.state.stream import EXPIRED, STRETCH, STRETCH_ROW, Stream, timeline_rows
 from cubelake.errors import TooLarge
 from cubelake.model.arrays import Ints, ramps
 from cubelake.model.moments import Moments
-from cubelake.model.slices import POSITION, ROW, VOLUME, gather, table_of
+from cubelake.model.slices import POSITION, ROW, VOLUME, FieldList, gather, table_of
 from cubelake.query import Request, Timing
 
 MANY_STREAMS, SHORT_STREAM = 4, 512
@@ -71,9 +71,9 @@ class Cutter:
         short = [s for s in streams if s.last <= SHORT_STREAM and s.first_kept == 1]
         if not (short := [s for s in short if len(s.stretches) == STRETCH.size]):
             return
-        stretches = table_of(b"".join(stream.stretches for stream in short), 5)
+        stretches = np.frombuffer(b"".join(stream.stretches for stream in short), STRETCH_ROW)
         counts = np.array([stream.last for stream in short])
-        timelines = np.column_stack([counts, stretches[:, [1, 3, 2, 4]]])
+        timelines = timeline_rows(counts, stretches)
         taken = np.frombuffer(b"".join(stream.expiries for stream in short), "<f8") != EXPIRED
         if (asked := self._request.mask(timing, Moments.unpack(timelines.tobytes()))) is not None:
             taken &= asked
@@ -124,7 +124,7 @@ class Cutter:
         slices = table_of(clipped.slices)
         held = slices[slices[:, ROW].searchsorted(taken, "right") - 1]
         extent, offset = held[:, VOLUME], held[:, POSITION] + taken - held[:, ROW]
-        slices = gather(np.stack([extent, extent, offset, np.arange(len(taken))]))
+        slices = gather(FieldList(extent, extent, offset, np.arange(len(taken))))
         return Cut(slices.tobytes(), len(taken), *timelines)
 
     def _choose(self, stream: Stream, clipped: Clipped, timing: Timing) -> Choice:

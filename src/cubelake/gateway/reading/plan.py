@@ -125,7 +125,7 @@ class Planner:
         for stream in streams:
             seat = stream.roster.seat(number)
             assert seat
-            extents, cut = self._cutter.cut(stream, seat[0], timing)
+            extents, cut = self._cutter.cut(stream, seat.track, timing)
             if cut.rows or cut.expired:
                 row = site_result.rows.get(grid, 0)
                 site_result.rows[grid] = row + cut.rows
@@ -138,7 +138,7 @@ class Planner:
                 site_result.series.append(series)
                 self._fields += cut.rows
                 if cut.rows:
-                    self._takers[grid].append((cut.slices, extents, seat[1], row))
+                    self._takers[grid].append((cut.slices, extents, seat.column, row))
                     self._plan.undated = variable.key.get(UNDATED_KEY, self._plan.undated)
             yield
         check_size(self._fields, self._most_fields)

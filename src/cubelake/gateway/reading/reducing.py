@@ -22,8 +22,8 @@ from cubelake.gateway.reading.plan import Plan
 from cubelake.gateway.reading.reader import FieldReader
 from cubelake.geometry.regions.selection import in_columns, only_within
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.model.regions import ranges_between
-from cubelake.model.slices import picked, rows_of, table_of
+from cubelake.model.ranges import as_ranges, ranges_between
+from cubelake.model.slices import picked, rows_of
 from cubelake.node.calls import Read
 from cubelake.protocol.answer import Partials, frame_head
 from cubelake.protocol.job import PartialHead
@@ -99,7 +99,7 @@ class Reducer:
         plan, flows = plan_from(brief.basis), {}
         for number, flow in enumerate(plan.distributed):
             if read := self._reads.get(flow.grid):
-                ranges, program = table_of(read.call.ranges, 2), flow.program
+                ranges, program = as_ranges(read.call.ranges), flow.program
                 if read.regions:
                     segments = read.regions.segments
                     if flow.grid in brief.masks:

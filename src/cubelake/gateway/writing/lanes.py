@@ -24,7 +24,7 @@ def past_of(view: View, name: str, variable: Identity) -> LastSaved:
         return LastSaved()
     for stream in (view.stream(name), view.streams_of(number)[-1]):
         if stream and stream.expiries and (seat := stream.roster.seat(number)):
-            last_extent = EXTENT.unpack(stream.tracks[seat[0]][-EXTENT.size :])
+            last_extent = EXTENT.unpack(stream.tracks[seat.track][-EXTENT.size :])
             return LastSaved(last_extent[IN_VOLUME], stream.live_bytes / len(stream.expiry_array()))
     return LastSaved()
 

@@ -11,7 +11,16 @@ from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.rate import Rate
 from cubelake.model.arrays import Ints
-from cubelake.model.slices import COUNT, POSITION, VOLUME, expand, gather, slices_at, table_of
+from cubelake.model.slices import (
+    COUNT,
+    POSITION,
+    VOLUME,
+    FieldList,
+    expand,
+    gather,
+    slices_at,
+    table_of,
+)
 from cubelake.node import table
 from cubelake.node.calls import Fetch, Fill, Origin, Restore, Verify
 from cubelake.node.copies.volume import VolumeCopy, address_keys
@@ -77,15 +86,15 @@ def restore(disk: Disk, call: Restore, records: memoryview) -> None:
 async def fetch_fields(
     peer: Peer,
     origin: Origin,
-    wanted: Ints,
+    wanted: FieldList,
     keep: Callable[[Ints, memoryview], Awaitable[None]],
     turn: asyncio.Lock | None = None,
-) -> Ints:
+) -> FieldList:
     """Hands `keep` the entries and records of each batch. Returns what is still wanted."""
     passed = 0
     with contextlib.suppress(Unavailable):
-        while passed < wanted.shape[1]:
-            asked = gather(wanted[:, passed : passed + FETCH_FIELDS])
+        while passed < len(wanted):
+            asked = gather(wanted[passed : passed + FETCH_FIELDS])
             asked[:, VOLUME], asked[:, POSITION] = origin.volume, asked[:, POSITION] + origin.shift
             async with turn or contextlib.nullcontext():
                 reply = await peer.call(Fetch(asked.tobytes(), origin.holders), timeout=FETCH_WAIT)
@@ -95,7 +104,7 @@ async def fetch_fields(
                     continue
                 entries[:, table.AT_POSITION] -= origin.shift
                 await keep(entries, reply.body)
-            wanted = wanted[:, ~np.isin(wanted[1] << 32 | wanted[2], address_keys(entries))]
+            wanted = wanted[~np.isin(wanted.address_keys(), address_keys(entries))]
     return wanted
 
 
@@ -119,15 +128,15 @@ class CopyRepairer:
         reported = set(self._disk.damage.get(call.volume, ()))
         wanted = await asyncio.to_thread(self._lacking, call, reported)
         for origin in [*(Origin(source, call.volume) for source in call.sources), *call.sealed]:
-            if wanted.shape[1]:
+            if len(wanted):
                 wanted = await self._fetch_from(origin, call.volume, wanted)
         damage = self._disk.damage.get(call.volume, set())
-        damage -= reported.difference((wanted[1] << 32 | wanted[2]).tolist())  # mended
-        if not (wanted.shape[1] or damage):
+        damage -= reported.difference((wanted.address_keys()).tolist())  # repaired
+        if not (len(wanted) or damage):
             self._disk.damage.pop(call.volume, None)
             if call.closed and self._disk.holds(call.volume):
                 self._disk.whole.add(call.volume)
-        return wanted.shape[1]
+        return len(wanted)
 
     async def verify(self, call: Verify) -> int:
         """The table is read again too, since a restart would know only what that file says."""
@@ -160,17 +169,17 @@ class CopyRepairer:
             await asyncio.to_thread(read_verified, self._disk, volume, batch)
             self._disk.counters["scrubbed_bytes"] += size
 
-    def _lacking(self, call: Fill, damaged: set[int]) -> Ints:
+    def _lacking(self, call: Fill, damaged: set[int]) -> FieldList:
         slices = table_of(call.slices)
         fields = expand(slices)
         if volume := self._disk.volume(call.volume):
             entries = volume.look_up(slices)
             bad = (entries[:, LENGTH] == 0) | np.isin(address_keys(entries), list(damaged))
-            fields = fields[:, bad]
+            fields = fields[bad]
         # Position by position, as they were first written, so that expiry frees whole pages.
-        return fields[:, np.lexsort((fields[1], fields[2]))]
+        return fields[np.lexsort((fields.column, fields.position))]
 
-    async def _fetch_from(self, origin: Origin, volume: int, wanted: Ints) -> Ints:
+    async def _fetch_from(self, origin: Origin, volume: int, wanted: FieldList) -> FieldList:
         async def keep(entries: Ints, records: memoryview) -> None:
             await self._append(volume, entries, records)
             self._disk.counters["repaired_bytes"] += len(records)

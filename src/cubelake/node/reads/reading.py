@@ -8,8 +8,9 @@ import numpy as np
 
 from cubelake import kernel
 from cubelake.errors import BadGrib
-from cubelake.model.arrays import Buffer, Flags, Ints, aranges
-from cubelake.model.slices import COUNT, VOLUME, expand, gather, spans_of, table_of
+from cubelake.model.arrays import Buffer, Flags, Ints
+from cubelake.model.ranges import as_ranges, cells_in
+from cubelake.model.slices import COUNT, VOLUME, FieldList, expand, gather, spans_of, table_of
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.copies.volume import VolumeCopy
 from cubelake.node.shards.file import Shard
@@ -25,23 +26,18 @@ SKIMMED_FROM = 1 << 18  # bytes of a message
 
 @dataclass(slots=True)
 class Located:
-    """`fields` as from slices.expand, and a table entry for each."""
+    """Fields, and a table entry for each."""
 
     volumes: dict[int, VolumeCopy]  # in ascending order
-    fields: Ints
+    fields: FieldList
     entries: Ints
 
-    @property
-    def rows(self) -> Ints:
-        """Of the answer."""
-        return self.fields[3]
-
     def where(self, which: Flags) -> "Located":
-        return Located(self.volumes, self.fields[:, which], self.entries[which])
+        return Located(self.volumes, self.fields[which], self.entries[which])
 
     def stored(self) -> kernel.StoredFields:
         fds = np.array([volume.fd for volume in self.volumes.values()])
-        fds = fds[np.searchsorted(list(self.volumes), self.fields[0])]
+        fds = fds[np.searchsorted(list(self.volumes), self.fields.volume)]
         return kernel.StoredFields.of(fds, *self.entries.T[[OFFSET, LENGTH, INDEX_LENGTH, SEAL]])
 
 
@@ -102,7 +98,7 @@ class Reading:
             found = Located(volumes, fields, np.concatenate(entries))
             held = found.entries[:, LENGTH] > 0
             if not held.all():
-                self._lacking.append(gather(fields[:, ~held]))
+                self._lacking.append(gather(fields[~held]))
                 found = found.where(held)
             if len(found.entries):
                 yield found
@@ -115,7 +111,7 @@ class Reading:
             raise
 
     def _values(self, found: Located) -> None:
-        entries, ranges = found.entries, table_of(self._call.ranges, 2)
+        entries, ranges = found.entries, as_ranges(self._call.ranges)
         try:
             result = kernel.extract(*found.stored(), ranges)
         except ValueError:  # Indexed by a release that took its grid for a smaller one.
@@ -124,7 +120,7 @@ class Reading:
         self._answer.read_bytes += result.read_bytes
         done = result.status == kernel.OK
         if done.any():
-            self._add(found.rows[done], [result.tile])
+            self._add(found.fields.row[done], [result.tile])
         if not done.all():
             self._damaged(found.where(result.status == kernel.DAMAGED))
             self._decode_whole(found.where(result.status == kernel.OPAQUE), ranges)
@@ -134,7 +130,7 @@ class Reading:
             return
         from cubelake.grib import decode  # ecCodes is slow to load, and most nodes never need it.
 
-        cells = aranges(ranges[:, 0], ranges[:, 1] - ranges[:, 0])
+        cells = cells_in(ranges)
         cut = {row: decode(message)[cells] for row, message in self._whole(found)}
         if cut:
             self._add(np.array(list(cut)), [kernel.float_tile(np.array(list(cut.values())))])
@@ -151,10 +147,12 @@ class Reading:
         headers: dict[int, bytes] = {}
         large = (found.entries[:, LENGTH] > SKIMMED_FROM) & (not self._call.verify)
         for at in np.flatnonzero(large):
-            fd, entry = found.volumes[found.fields[0, at]].fd, found.entries[at]
+            fd, entry = found.volumes[found.fields.volume[at]].fd, found.entries[at]
             with contextlib.suppress(BadGrib, OSError):  # Reading it whole will tell why.
-                headers[int(found.rows[at])] = skim(fd, int(entry[OFFSET]), int(entry[LENGTH]))
-        for row, message in self._whole(found.where(~np.isin(found.rows, list(headers)))):
+                headers[int(found.fields.row[at])] = skim(
+                    fd, int(entry[OFFSET]), int(entry[LENGTH])
+                )
+        for row, message in self._whole(found.where(~np.isin(found.fields.row, list(headers)))):
             headers[row] = header_of(message)
         if headers:
             lengths = np.array([len(header) for header in headers.values()], np.int64)
@@ -162,24 +160,24 @@ class Reading:
 
     def _digests(self, found: Located) -> None:
         if self._call.verify:
-            found = found.where(np.isin(found.rows, [row for row, _ in self._whole(found)]))
+            found = found.where(np.isin(found.fields.row, [row for row, _ in self._whole(found)]))
         if len(found.entries):
-            self._add(found.rows, [found.entries[:, DIGEST:].tobytes()])
+            self._add(found.fields.row, [found.entries[:, DIGEST:].tobytes()])
 
     def _whole(self, found: Located) -> Iterator[tuple[int, memoryview]]:
         damaged = np.zeros(len(found.entries), bool)
         for at, entry in enumerate(found.entries):
-            record = found.volumes[found.fields[0, at]].read_record(entry)
+            record = found.volumes[found.fields.volume[at]].read_record(entry)
             damaged[at] = record is None
             if record is not None:
                 self._answer.read_bytes += len(record)
-                yield int(found.rows[at]), record[: entry[LENGTH]]
+                yield int(found.fields.row[at]), record[: entry[LENGTH]]
         self._damaged(found.where(damaged))
 
     def _damaged(self, found: Located) -> None:
         if len(found.entries):
-            for number in set(found.fields[0].tolist()):
-                entries = found.entries[found.fields[0] == number]
+            for number in set(found.fields.volume.tolist()):
+                entries = found.entries[found.fields.volume == number]
                 self._disk.report_damage(found.volumes[number], entries)
             self._lacking.append(gather(found.fields))
 

@@ -10,10 +10,10 @@ import numpy as np
 from cubelake import kernel
 from cubelake.host import buffers
 from cubelake.model.arrays import Ints, aranges
-from cubelake.model.regions import in_cells, ranges_between
+from cubelake.model.ranges import as_ranges, count_cells, ranges_between
+from cubelake.model.regions import in_cells
 from cubelake.model.slices import (
     COUNT,
-    POSITION,
     ROW,
     VOLUME,
     expand,
@@ -45,7 +45,7 @@ class Reducing:
         assert call.reduce
         self._disk, self._call, self._job = disk, call, call.reduce
         self._rows, self._inputs = wire.rows_and_inputs(call.reduce)
-        self._ranges = table_of(call.ranges, 2)
+        self._ranges = as_ranges(call.ranges)
         self._answer = Tiles([])
         self._unsummed = self._rows[:0]
 
@@ -74,7 +74,7 @@ class Reducing:
 
     def _feed_blocks(self, cascade: Cascade, slices: Ints, rows: Ints) -> Steps[Ints]:
         assert cascade.ground
-        ground, first, cells = cascade.ground, self._job.first_column, _count(self._ranges)
+        ground, first, cells = cascade.ground, self._job.first_column, count_cells(self._ranges)
         split = split_segments(
             in_cells(within(ground.segments, first, first + cells), self._ranges, first)
         )
@@ -104,8 +104,8 @@ class Reducing:
         """`inside` stands for all the cells that are not on an edge."""
         assert cascade.ground
         inputs, which = self._inputs_of(rows)
-        regions, edge_cells = len(cascade.ground.areas), _count(split.edge_ranges)
-        if len(rows) and (others := _count(self._ranges) - edge_cells):
+        regions, edge_cells = len(cascade.ground.areas), count_cells(split.edge_ranges)
+        if len(rows) and (others := count_cells(self._ranges) - edge_cells):
             nothing = dict.fromkeys(["weighted", "weight"], np.zeros((1, len(rows), 1, regions)))
             states = {name: own[:, which] for name, own in (inside or nothing).items()}
             cascade.add(Partial(0, (0, regions), inputs, np.full(len(inputs), others), states))
@@ -116,7 +116,7 @@ class Reducing:
     def _feed(
         self, cascade: Cascade, slices: Ints, rows: Ints, ranges: Ints, first: int
     ) -> Steps[Ints]:
-        cells, lacking = _count(ranges), [rows[:0]]
+        cells, lacking = count_cells(ranges), [rows[:0]]
         most = max(1, CHUNK_VALUES // len(cascade.ground.areas)) if cascade.ground else len(rows)
         # Sealed fields are read in runs of steps, so they are cut by cells before rows. Others
         # are not, since some packings can only be decoded whole.
@@ -130,7 +130,7 @@ class Reducing:
                 reply = yield from Reading(self._disk, call).steps()
                 self._answer.read_bytes += reply.value.read_bytes
                 if reply.value.lacking:
-                    lacking.append(expand(table_of(reply.value.lacking))[3])
+                    lacking.append(expand(table_of(reply.value.lacking)).row)
                 for tile, body in zip(reply.value.tiles, reply.buffers, strict=True):
                     own = rows_of(tile.spans)
                     values = buffer[: len(own) * (stop - start)].reshape(len(own), -1)
@@ -151,18 +151,14 @@ class Reducing:
         return self._inputs[aranges(first, uses)], np.arange(len(rows)).repeat(uses)
 
 
-def _count(ranges: Ints) -> int:
-    return int(np.diff(ranges).sum())
-
-
 def _chunks(slices: Ints, rows: Ints, most: int) -> Iterator[Ints]:
     """The slices of at most so many rows at a time, cut between runs of steps."""
     if len(rows) <= most:
         yield from [picked(slices, rows)] if len(rows) else []
         return
     fields = expand(picked(slices, rows))
-    run = fields[POSITION] // RUN_STEPS
-    edges = np.flatnonzero(np.diff(run) | np.diff(fields[:2]).any(axis=0)) + 1
+    run = fields.position // RUN_STEPS
+    edges = np.flatnonzero(np.diff(run) | np.diff(fields.volume) | np.diff(fields.column)) + 1
     edges, start = np.concatenate([[0], edges, [len(rows)]]), 0
     while start < len(rows):
         stop = edges[edges.searchsorted(start + most, "right") - 1]

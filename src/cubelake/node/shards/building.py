@@ -17,7 +17,7 @@ from cubelake.config import Settings
 from cubelake.errors import Conflict, StorageFull, Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.model.slices import SLOT_POSITIONS, expand, table_of
+from cubelake.model.slices import SLOT_POSITIONS, FieldList, expand, table_of
 from cubelake.node import table
 from cubelake.node.calls import (
     BuildStripe,
@@ -33,7 +33,7 @@ from cubelake.node.shards import file
 from cubelake.node.shards.gathering import Peers, code_of
 from cubelake.node.storage.disk import Disk, writing
 from cubelake.node.storage.files import write_at
-from cubelake.node.table import AT_POSITION, DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL
+from cubelake.node.table import AT_COLUMN, AT_POSITION, DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL
 from cubelake.runtime import runtime
 from cubelake.transport import Call
 
@@ -129,13 +129,13 @@ class _Job:
             await self._run(self._keep, slot, entries, records)
 
         for origin in member.origins:
-            if wanted.shape[1]:
+            if len(wanted):
                 peer = self._peers.to(origin.source, bulk=True)
                 wanted = await fetch_fields(peer, origin, wanted, keep)
-        if wanted.shape[1]:
-            raise Unavailable(f"no node gives {wanted.shape[1]} fields of volume {member.volume}")
+        if len(wanted):
+            raise Unavailable(f"no node gives {len(wanted)} fields of volume {member.volume}")
 
-    def _take_own(self, slot: int, member: StripeMember) -> Ints:
+    def _take_own(self, slot: int, member: StripeMember) -> FieldList:
         slices = table_of(member.slices)
         volume = self._disk.volume(member.volume)
         if volume is None:
@@ -144,7 +144,7 @@ class _Job:
         sound = (entries[:, LENGTH] > 0) & ~np.isin(address_keys(entries), list(damaged))
         self._own.append((volume, entries[sound]))
         self._add(slot, entries[sound], volume.fd)
-        return expand(slices)[:, ~sound]
+        return expand(slices)[~sound]
 
     def _keep(self, slot: int, entries: Ints, records: memoryview) -> None:
         with writing():
@@ -168,7 +168,11 @@ class _Job:
         try:
             with writing():
                 return sealed.build(
-                    stored, entries[:, :2], entries[:, DIGEST:], scratch, go_on=self._go_on
+                    stored,
+                    entries[:, [AT_COLUMN, AT_POSITION]],
+                    entries[:, DIGEST:],
+                    scratch,
+                    go_on=self._go_on,
                 )
         except sealed.Unsealable as error:
             if not self._finds_damage():

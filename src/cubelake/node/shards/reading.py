@@ -11,7 +11,8 @@ from cubelake import kernel, sealed
 from cubelake.errors import BadGrib
 from cubelake.model.arrays import Buffer, Ints, aranges
 from cubelake.model.field import Packing
-from cubelake.model.slices import ROW, expand, picked, rows_of, table_of
+from cubelake.model.ranges import as_ranges
+from cubelake.model.slices import ROW, expand, picked, rows_of
 from cubelake.node import table
 from cubelake.node.calls import Read
 from cubelake.node.shards.file import Shard
@@ -49,7 +50,7 @@ def _step(steps: Steps[T], got: Buffer | None) -> Wanted | T:
 def read_sealed(shards: Mapping[int, Shard], slices: Ints, call: Read) -> Steps[sealed.Served]:
     forms = {stripe: shard.sealed for stripe, shard in shards.items()}
     if call.want == "values":
-        ranges = table_of(call.ranges, 2)
+        ranges = as_ranges(call.ranges)
         try:
             return (yield from fetching(sealed.values(forms, slices, ranges), shards))
         except ValueError:  # Indexed by a release that took its grid for a smaller one.
@@ -78,8 +79,8 @@ def fetching(task: sealed.Task[sealed.Served], shards: Mapping[int, Shard]) -> S
 def fetch_sealed(shard: Shard, slices: Ints) -> Steps[Reply[bytes]]:
     """The first few sound fields, as a volume would give them: each with its byte index."""
     info, slices = shard.info, slices[slices[:, ROW].argsort()]
-    _, columns, positions, rows = expand(slices)
-    addresses = np.stack([columns, positions], axis=1)
+    fields = expand(slices)
+    addresses, rows = np.column_stack([fields.column, fields.position]), fields.row
     most = max(1, FETCH_BYTES * info.fields // max(1, info.bytes))
     entries: list[tuple[int, ...]] = []
     records: list[Buffer] = []

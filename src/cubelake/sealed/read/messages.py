@@ -13,7 +13,17 @@ from cubelake.host import buffers
 from cubelake.kernel import sheets
 from cubelake.kernel.sheets import ABSENT, DESTINATION, FATE, FIRST_FIELD, SLACK
 from cubelake.model.arrays import Buffer, Ints, ramps
-from cubelake.model.slices import COUNT, ROW, STRIDE, expand, gather, rows_of, slices_at, spans_of
+from cubelake.model.slices import (
+    COUNT,
+    STRIDE,
+    VOLUME,
+    FieldList,
+    expand,
+    gather,
+    rows_of,
+    slices_at,
+    spans_of,
+)
 from cubelake.sealed.notes import DIGEST_BYTES, Frame, Note, decode_frames, notes_of, read_notes
 from cubelake.sealed.read.fetching import Part, Served, Task, until_served
 from cubelake.sealed.read.volume import Sealed
@@ -140,11 +150,14 @@ def _locate(volumes: Volumes, slices: Ints, served: Served) -> list[_Field]:
     parts = sheets.locate(volumes, slices)
     served.lack(absent=parts[parts[:, FATE] == ABSENT])
     parts, fields = parts[parts[:, FATE] != ABSENT], list[_Field]()
-    for volume in np.unique(parts[:, 0]).tolist():
-        own, head = parts[parts[:, 0] == volume], volumes[volume].head
+    for volume in np.unique(parts[:, VOLUME]).tolist():
+        own, head = parts[parts[:, VOLUME] == volume], volumes[volume].head
         first, stride = own[:, [FIRST_FIELD, STRIDE]].repeat(own[:, COUNT], axis=0).T
         numbers = first + stride * ramps(own[:, COUNT])
-        columns = [*expand(own[:, : ROW + 1]).tolist(), numbers.tolist()]
+        each = expand(own)
+        columns = [
+            one.tolist() for one in (each.volume, each.column, each.position, each.row, numbers)
+        ]
         for frames, table in enumerate([head.digest_notes, head.frame_notes]):
             notes = notes_of(volumes, volume, bool(frames))
             places = table["first_field"].searchsorted(numbers, "right") - 1
@@ -187,7 +200,8 @@ def _digest_of(field: _Field, notes: Mapping[Note, memoryview]) -> memoryview:
 
 def _give_up(served: Served, fields: Sequence[_Field]) -> None:
     if fields:
-        served.lack(damaged=gather(np.array([field[:4] for field in fields]).T))
+        places = [(one.volume, one.column, one.position, one.row) for one in fields]
+        served.lack(damaged=gather(FieldList(*np.array(places).T)))
 
 
 def _with(served: Served, found: Mapping[int, Buffer]) -> Served:

@@ -6,7 +6,8 @@ import numpy as np
 
 from cubelake import kernel
 from cubelake.kernel import sheets
-from cubelake.model.arrays import Ints, aranges
+from cubelake.model.arrays import Ints
+from cubelake.model.ranges import cells_in
 from cubelake.model.slices import spans_of
 from cubelake.sealed.read.fetching import Part, Served, Task, until_served
 from cubelake.sealed.read.messages import each_message
@@ -24,7 +25,7 @@ def values(
     if len(only_whole):
         from cubelake.grib import decode  # ecCodes is slow to load, and most nodes never need it.
 
-        cells, cut = aranges(ranges[:, 0], ranges[:, 1] - ranges[:, 0]), {}
+        cells, cut = cells_in(ranges), {}
 
         def take(row: int, message: memoryview) -> None:
             if len(whole := decode(message)) <= cells.max(initial=-1):

@@ -10,6 +10,7 @@ from cubelake.host import buffers
 from cubelake.kernel import sheets
 from cubelake.kernel.sheets import DESTINATION, SLACK, Records
 from cubelake.model.arrays import Buffer, Ints
+from cubelake.model.slices import ROW
 from cubelake.sealed.errors import BadScratch
 from cubelake.sealed.head import Body
 from cubelake.sealed.notes import Frame
@@ -29,7 +30,7 @@ class SheetCheck:
         self._planes = volume.head.sheets[sheet + 1 :][: volume.head.sheets["planes"][sheet]]
         own = volume.head.stretches["sheet"] == sheet
         self._slices = volume.slices(0)[own]
-        self._slices[:, -1] = volume.head.stretches["row"][own]
+        self._slices[:, ROW] = volume.head.stretches["row"][own]
 
     def digests(self, frames: Sequence[Frame], written: Written) -> list[bytes]:
         """Of the messages that these frames and the sheet's records make."""
@@ -91,6 +92,7 @@ def check_tables(scattered: Scattered, body: Body, digests: Sequence[bytes]) -> 
     tables = np.column_stack([body.table_starts, body.table_lengths])
     for first in range(0, len(tables), TABLES_AT_ONCE):
         some, expected = tables[first:][:TABLES_AT_ONCE], digests[first : first + TABLES_AT_ONCE]
-        data, edges = scattered.read(some), pairwise([0, *some[:, 1].cumsum().tolist()])
+        _, lengths = some.T
+        data, edges = scattered.read(some), pairwise([0, *lengths.cumsum().tolist()])
         if [xxhash.xxh3_64_digest(data[start:stop]) for start, stop in edges] != expected:
             raise BadScratch

@@ -43,8 +43,9 @@ class SheetPlan(NamedTuple):
 
 def plan(addresses: Ints, headers: Records) -> SheetPlan:
     cells = np.where(headers["kind"] == OPAQUE, 0, headers["cells"]).astype(np.int64)
-    order = np.lexsort([addresses[:, 1], addresses[:, 0], cells])
-    cells, headers, (column, position) = cells[order], headers[order], addresses[order].T
+    column, position = addresses.T
+    order = np.lexsort([position, column, cells])
+    cells, headers, column, position = cells[order], headers[order], column[order], position[order]
     shapes = [
         shape
         for start, stop in pairwise([*_sheet_starts(cells, column), len(order)])

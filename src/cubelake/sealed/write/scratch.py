@@ -62,7 +62,8 @@ class Scratch:
 def _read_directly(fd: int, ranges: Ints) -> memoryview:
     if len(ranges) == 1:
         return read_pages(fd, *ranges[0].tolist())
-    out, done = buffers.take(int(ranges[:, 1].sum())), 0
+    _, lengths = ranges.T
+    out, done = buffers.take(int(lengths.sum())), 0
     for offset, length in ranges.tolist():
         out[done : done + length], done = read_pages(fd, offset, length), done + length
     return out
@@ -91,7 +92,8 @@ class Scattered:
 
     def read(self, ranges: Ints) -> memoryview:
         """Rows of start and length, end to end."""
-        start, stop = ranges[:, 0], ranges[:, 0] + ranges[:, 1]
+        start, length = ranges.T
+        stop = start + length
         first = self._edges.searchsorted(start, "right") - 1
         counts = (self._edges.searchsorted(stop) - first) * (stop > start)
         part = aranges(first, counts)

@@ -48,10 +48,11 @@ async def unrecorded_in(view: View, stripe: FoundStripe) -> Ints:
     """The column and position in the stripe of each field that the catalog does not name."""
     node = next(iter(stripe.nodes.values()))
     head = await node.bulk.call(FetchHead(stripe.info.stripe), timeout=CALL_WAIT)
-    places = expand(sealed.Sealed(head.body).slices(0))[1:3]
+    held = expand(sealed.Sealed(head.body).slices(0))
     named = [np.zeros(0, np.int64)]
     for slot, number in enumerate(stripe.info.volumes):
         if number in view.volumes:
-            _, columns, positions, _ = expand(np.concatenate(view.contents(number)))
-            named.append(columns << 32 | positions + slot * SLOT_POSITIONS)
-    return places[:, ~np.isin(places[0] << 32 | places[1], np.concatenate(named))].T
+            own = expand(np.concatenate(view.contents(number)))
+            named.append(own.address_keys() + slot * SLOT_POSITIONS)
+    unnamed = held[~np.isin(held.address_keys(), np.concatenate(named))]
+    return np.column_stack([unnamed.column, unnamed.position])

@@ -1,0 +1,33 @@
+"""The cells that a read takes from a grid: ascending, disjoint rows of [start, stop)."""
+
+import numpy as np
+
+from cubelake.model.arrays import Buffer, Ints, aranges
+
+START, STOP = range(2)
+
+
+def as_ranges(packed: Buffer) -> Ints:
+    return np.frombuffer(packed, "<i8").reshape(-1, 2)
+
+
+def sizes_of(ranges: Ints) -> Ints:
+    return ranges[:, STOP] - ranges[:, START]
+
+
+def count_cells(ranges: Ints) -> int:
+    return int(sizes_of(ranges).sum())
+
+
+def cells_in(ranges: Ints) -> Ints:
+    return aranges(ranges[:, START], sizes_of(ranges))
+
+
+def ranges_between(ranges: Ints, start: int, stop: int) -> Ints:
+    """Those that hold their cells from the `start`th up to the `stop`th."""
+    ends = sizes_of(ranges).cumsum()
+    first, last = ends.searchsorted([start + 1, stop])
+    part = ranges[first : last + 1].copy()
+    part[0, START] = ranges[first, STOP] - (ends[first] - start)
+    part[-1, STOP] -= ends[last] - stop
+    return part
