@@ -13,7 +13,7 @@ from cubelake.catalog import records
 from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.state.indexed import State
 from cubelake.config import Settings
-from cubelake.gateway.writing.lanes import MOST_LANES
+from cubelake.gateway.writing.placing.lanes import MOST_LANES
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moments, time_key
 from cubelake.protocol.formats import NEWEST_FORMAT

@@ -7,8 +7,8 @@ from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.gateway.other_sites.summaries import Heard, Summarize, Summary
+from cubelake.gateway.writing.committing.steps import appends_for
 from cubelake.gateway.writing.fields import UploadedField
-from cubelake.gateway.writing.steps import appends_for
 from cubelake.model.field import Variable
 from cubelake.protocol.api import StreamListing
 

@@ -12,11 +12,11 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import ranges_of
 from cubelake.catalog.summaries.listing import list_streams
 from cubelake.catalog.view import View
-from cubelake.gateway.reading.plan import Planner
+from cubelake.gateway.reading.planning.plan import Planner
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.simulations.selecting import select
+from cubelake.gateway.writing.committing.steps import appends_for, number_steps
 from cubelake.gateway.writing.fields import Terms, UploadedField
-from cubelake.gateway.writing.steps import appends_for, number_steps
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moments, time_key
 from cubelake.model.slices import expand

@@ -18,8 +18,8 @@ from cubelake.gateway.following.position import Position
 from cubelake.gateway.following.sources import SourceReader
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.simulations.selecting import select
+from cubelake.gateway.writing.committing.steps import appends_for, number_steps
 from cubelake.gateway.writing.fields import Terms, UploadedField
-from cubelake.gateway.writing.steps import appends_for, number_steps
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import DAY, time_key
 from cubelake.query import parse_request

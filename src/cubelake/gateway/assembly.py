@@ -17,19 +17,19 @@ from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.operations.status import Reporter
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summaries import Summaries
-from cubelake.gateway.reading.reader import FieldReader
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.gateway.simulations.amending import Amender
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.simulations.reconciling import Reconciler
 from cubelake.gateway.storage import open_storage
-from cubelake.gateway.upkeep.enrolment import enrol_disks
-from cubelake.gateway.upkeep.forgetting import forget_spent_streams
+from cubelake.gateway.upkeep.catalog.enrolment import enrol_disks
+from cubelake.gateway.upkeep.catalog.forgetting import forget_spent_streams
+from cubelake.gateway.upkeep.catalog.rereading import reread_stored_fields
+from cubelake.gateway.upkeep.catalog.upgrade import upgrade_when_ready
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.upkeep.readers import RunningRequests
-from cubelake.gateway.upkeep.rereading import reread_stored_fields
 from cubelake.gateway.upkeep.sealing.orders import SealNow
-from cubelake.gateway.upkeep.upgrade import upgrade_when_ready
 from cubelake.gateway.writing.ingest import Ingest
 from cubelake.host.process import Background, until_tick
 from cubelake.membership.gateways import Gateways, Greet, Presence, Recollect

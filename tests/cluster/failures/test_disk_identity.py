@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 import cubelake
-from cubelake.gateway.writing.commit import Terms
+from cubelake.gateway.writing.committing.commit import Terms
 from cubelake.gateway.writing.upload import Upload
 from tests.cluster.failures.test_unlucky_timing import body, gateway_here, until
 from tests.lake import Simulation, eventually, is_mended, volume_files

@@ -11,8 +11,8 @@ import cubelake
 from cubelake.catalog import records
 from cubelake.catalog.entries import encode_entry
 from cubelake.catalog.stores import open_store
+from cubelake.gateway.writing.committing.steps import appends_for
 from cubelake.gateway.writing.fields import UploadedField
-from cubelake.gateway.writing.steps import appends_for
 from tests.cluster.failures.test_recovery import FOUR, ONE, RUN, THREE, TWO, forget_catalog
 from tests.lake import PARAMS, Simulation, eventually, is_mended, volume_files
 

@@ -3,7 +3,7 @@ from collections import Counter
 
 import pytest
 
-from cubelake.gateway.writing.lanes import MOST_LANES, Lanes, LastSaved
+from cubelake.gateway.writing.placing.lanes import MOST_LANES, Lanes, LastSaved
 
 LANE = 64
 

@@ -12,7 +12,7 @@ from cubelake.flow.threads import Threads
 from cubelake.gateway.coordinator.histories import doubts
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.calls import ResultHistory
-from cubelake.gateway.reading.plans import selection_key
+from cubelake.gateway.reading.planning.plans import selection_key
 from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import Sighting

@@ -19,7 +19,7 @@ from cubelake.gateway.coordinator.judging import Evidence, Ruling
 from cubelake.gateway.coordinator.site_stream import Outlet
 from cubelake.gateway.reading.calls import Brief, Guess
 from cubelake.gateway.reading.masks import Collector, pack_ranges
-from cubelake.gateway.reading.plans import selection_key
+from cubelake.gateway.reading.planning.plans import selection_key
 from cubelake.geometry import is_points
 from cubelake.model.reduction import Mask
 from cubelake.protocol.answer import Basis, frame_head

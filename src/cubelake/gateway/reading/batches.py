@@ -14,10 +14,10 @@ from cubelake.config import Settings
 from cubelake.errors import NodesSilent, TooLarge, Unavailable
 from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.calls import OpenResult, ShortBatch
-from cubelake.gateway.reading.fanout import Fetched
+from cubelake.gateway.reading.fetching.fanout import Fetched
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.gridfiles import GridFiles
-from cubelake.gateway.reading.plan import Plan
-from cubelake.gateway.reading.reader import FieldReader
+from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.interpolation import check_regriddable, select_to_interpolate
 from cubelake.geometry.regions.selection import Regions, in_columns, select_regions

@@ -9,8 +9,8 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.config import Settings
 from cubelake.errors import BadRequest
 from cubelake.flow.threads import Threads
-from cubelake.gateway.reading.plan import Plan, Planner
-from cubelake.gateway.reading.reader import FieldReader
+from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.reading.planning.plan import Plan, Planner
 from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.limits import MAX_PLACED_CELLS
 from cubelake.grib.grids import gridfields

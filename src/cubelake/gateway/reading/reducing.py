@@ -16,10 +16,10 @@ from cubelake.flow.tasks import all_of
 from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.batches import Batch, Batches, GridRead, check_work
 from cubelake.gateway.reading.calls import Brief, OpenResult
-from cubelake.gateway.reading.fanout import Fetched
+from cubelake.gateway.reading.fetching.fanout import Fetched
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.masks import unpack_ranges
-from cubelake.gateway.reading.plan import Plan
-from cubelake.gateway.reading.reader import FieldReader
+from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.geometry.regions.selection import in_columns, only_within
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.ranges import as_ranges, ranges_between

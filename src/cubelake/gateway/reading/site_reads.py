@@ -26,10 +26,10 @@ from cubelake.gateway.reading.calls import (
     ReduceBatch,
     ShortBatch,
 )
-from cubelake.gateway.reading.history import history_of
-from cubelake.gateway.reading.plan import Plan
-from cubelake.gateway.reading.plans import Plans
-from cubelake.gateway.reading.reader import FieldReader
+from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.reading.planning.history import history_of
+from cubelake.gateway.reading.planning.plan import Plan
+from cubelake.gateway.reading.planning.plans import Plans
 from cubelake.gateway.reading.reducing import Reducer, reducing_turns
 from cubelake.host.process import request_id
 from cubelake.kernel import compact_tile

@@ -17,7 +17,7 @@ from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
 from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.reading.reader import FieldReader
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import (
     Compare,
     Compared,

@@ -12,7 +12,7 @@ from cubelake.catalog.records import NoteRivals
 from cubelake.catalog.state.stream import Stream
 from cubelake.errors import Unavailable
 from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.reading.reader import FieldReader
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import ListRestarts, Run, Span, Tell
 from cubelake.gateway.simulations.comparing import Comparer, Key
 from cubelake.membership.gateways import Gateways

@@ -14,7 +14,7 @@ from cubelake.catalog.view import View
 from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Locator
-from cubelake.gateway.reading.reader import FieldReader
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.reclaim import Reclaimer

@@ -12,7 +12,7 @@ from cubelake.catalog.records import Place
 from cubelake.config import SiteConfig
 from cubelake.errors import CubelakeError
 from cubelake.gateway.locator import Locator
-from cubelake.gateway.reading.reader import FieldReader
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.losses import LossRecord
 from cubelake.gateway.upkeep.reclaim import Reclaimer

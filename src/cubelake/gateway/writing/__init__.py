@@ -1,1 +1,1 @@
-"""A step's path: ingest > upload (onto volumes) > parts > commit."""
+"""A step's path: `ingest` takes an `upload` or `deposits`, through `placing` to `committing`."""

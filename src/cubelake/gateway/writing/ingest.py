@@ -8,17 +8,17 @@ from cubelake.errors import BadRequest, Forbidden
 from cubelake.flow.threads import Threads
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.other_sites.summaries import Summaries
-from cubelake.gateway.reading.reader import FieldReader
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.writing import deposits
 from cubelake.gateway.writing.balance import Intake
-from cubelake.gateway.writing.commit import Committer
-from cubelake.gateway.writing.declaring import declare
+from cubelake.gateway.writing.committing.commit import Committer
+from cubelake.gateway.writing.committing.declaring import declare
+from cubelake.gateway.writing.committing.owners import find_owners
+from cubelake.gateway.writing.committing.parts import Parts
 from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
-from cubelake.gateway.writing.owners import find_owners
-from cubelake.gateway.writing.parts import Parts
+from cubelake.gateway.writing.placing.volumes import Volumes
 from cubelake.gateway.writing.upload import Upload
-from cubelake.gateway.writing.volumes import Volumes
 from cubelake.host.process import Background
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes

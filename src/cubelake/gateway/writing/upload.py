@@ -14,11 +14,11 @@ from cubelake.config import Settings
 from cubelake.errors import StorageFull, TooLarge, Unavailable
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.flow.threads import Threads
-from cubelake.gateway.reading.reader import FieldReader
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.writing.deposits import Deposited, is_stand_in
 from cubelake.gateway.writing.fields import Terms, UploadedField
-from cubelake.gateway.writing.placement import choose_nodes
-from cubelake.gateway.writing.volumes import OpenVolume, Volumes
+from cubelake.gateway.writing.placing.placement import choose_nodes
+from cubelake.gateway.writing.placing.volumes import OpenVolume, Volumes
 from cubelake.host.process import Background
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes

@@ -11,7 +11,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
 from cubelake.errors import CubelakeError
 from cubelake.gateway.locator import Locator
-from cubelake.gateway.reading.reader import FieldReader
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.upkeep.losses import LossRecord
 from cubelake.gateway.upkeep.sealing.inspection import inspect
 from cubelake.gateway.upkeep.strays import Strays

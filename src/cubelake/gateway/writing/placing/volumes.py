@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Close, Open
 from cubelake.config import Settings
-from cubelake.gateway.writing.lanes import Lane, Lanes, past_of
-from cubelake.gateway.writing.placement import choose_nodes
+from cubelake.gateway.writing.placing.lanes import Lane, Lanes, past_of
+from cubelake.gateway.writing.placing.placement import choose_nodes
 from cubelake.layout.placement import Predecessor
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink

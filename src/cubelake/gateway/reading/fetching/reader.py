@@ -3,7 +3,7 @@
 from cubelake.catalog.log.replica import Replica
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
-from cubelake.gateway.reading.fanout import Fanout, Fetched
+from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import COUNT, Address, cut, rows_of, slices_at

@@ -9,7 +9,7 @@ from cubelake.catalog.records import Place
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Locator
-from cubelake.gateway.writing.placement import choose_nodes
+from cubelake.gateway.writing.placing.placement import choose_nodes
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.slices import Address, slices_at, table_of

@@ -13,7 +13,7 @@ from cubelake.flow.hedging import Hedging, first_of
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
-from cubelake.gateway.reading.routing import into_stripes, route
+from cubelake.gateway.reading.fetching.routing import into_stripes, route
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints

@@ -14,9 +14,9 @@ from cubelake.catalog.state.indexed import Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known
 from cubelake.catalog.view import Match, View, is_asked
-from cubelake.gateway.reading.contexts import Contexts
-from cubelake.gateway.reading.cuts import Cutter, check_size
-from cubelake.gateway.reading.history import Historian, PlannedHistory
+from cubelake.gateway.reading.planning.contexts import Contexts
+from cubelake.gateway.reading.planning.cuts import Cutter, check_size
+from cubelake.gateway.reading.planning.history import Historian, PlannedHistory
 from cubelake.host.process import Pacer
 from cubelake.model.arrays import Ints
 from cubelake.model.dating import dating_of

@@ -9,9 +9,23 @@ from cubelake.catalog.simulations.hiding import supersedes
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.locator import Locator
-from cubelake.gateway.reading.reader import FieldReader
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.comparing import Comparer, Elsewhere, Key, restarts_of
+from cubelake.gateway.writing.committing.owners import Owners
+from cubelake.gateway.writing.committing.restarts import (
+    check_continues,
+    restart_for,
+    superseded_copies,
+)
+from cubelake.gateway.writing.committing.restoring import restore
+from cubelake.gateway.writing.committing.steps import (
+    Step,
+    appends_for,
+    lengthenings,
+    number_steps,
+    receipts,
+)
 from cubelake.gateway.writing.fields import (
     WAY_ON,
     Sorting,
@@ -22,10 +36,6 @@ from cubelake.gateway.writing.fields import (
     key_of,
     sort_out,
 )
-from cubelake.gateway.writing.owners import Owners
-from cubelake.gateway.writing.restarts import check_continues, restart_for, superseded_copies
-from cubelake.gateway.writing.restoring import restore
-from cubelake.gateway.writing.steps import Step, appends_for, lengthenings, number_steps, receipts
 from cubelake.membership.nodes import Nodes
 from cubelake.protocol.api import Receipt
 

@@ -10,11 +10,11 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import STAGED_FIELD, Abandon, StagePart
 from cubelake.catalog.state.tables import Staged
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.reading.reader import FieldReader
-from cubelake.gateway.writing.commit import ATTEMPTS, Committer
+from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.writing.committing.commit import ATTEMPTS, Committer
+from cubelake.gateway.writing.committing.owners import Owners
+from cubelake.gateway.writing.committing.steps import is_there
 from cubelake.gateway.writing.fields import Terms, UploadedField, sort_out
-from cubelake.gateway.writing.owners import Owners
-from cubelake.gateway.writing.steps import is_there
 from cubelake.membership.nodes import Nodes
 from cubelake.model.moments import time_key
 from cubelake.node.table import digest

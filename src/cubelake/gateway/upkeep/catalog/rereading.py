@@ -17,7 +17,7 @@ from cubelake.catalog.rules.relabelling import Fields, fields_of
 from cubelake.catalog.state.stream import Stream
 from cubelake.errors import BadGrib
 from cubelake.flow.threads import Threads
-from cubelake.gateway.reading.reader import FieldReader
+from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.grib.naming.revision import revised
 from cubelake.membership.gateways import Gateways
 from cubelake.model.field import GridSpec, Variable

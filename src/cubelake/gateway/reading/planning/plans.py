@@ -8,8 +8,8 @@ from cachetools import LRUCache
 
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest
-from cubelake.gateway.reading.plan import Plan, Planner
-from cubelake.gateway.reading.undated import refuse_passing_over
+from cubelake.gateway.reading.planning.plan import Plan, Planner
+from cubelake.gateway.reading.planning.undated import refuse_passing_over
 from cubelake.query import Request
 
 KEPT_BYTES = 32 << 20

@@ -1,0 +1,1 @@
+"""From a request and one state of the catalog to the slices to be read. No I/O."""

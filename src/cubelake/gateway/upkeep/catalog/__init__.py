@@ -1,0 +1,1 @@
+"""Upkeep of the catalog itself: its disks, its format, its labels and its size."""

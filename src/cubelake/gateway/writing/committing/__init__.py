@@ -1,0 +1,1 @@
+"""From fields that are synced on nodes to steps that readers see."""

@@ -1,0 +1,1 @@
+"""Which volume, on which nodes, takes each field of an upload."""
