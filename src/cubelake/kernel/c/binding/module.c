@@ -179,7 +179,32 @@ static PyObject *py_fill_from(PyObject *module, PyObject *args) {
     return PyLong_FromSsize_t(filled);
 }
 
+/* Of a tuple of pairs: a tile, and its spans. Gives the joined tile's length and spans. */
+static PyObject *py_join_tiles(PyObject *module, PyObject *args) {
+    PyObject *pairs, *outcome = NULL;
+    Py_buffer joined;
+    if (!PyArg_ParseTuple(args, "O!w*", &PyTuple_Type, &pairs, &joined)) return NULL;
+    size_t count = PyTuple_GET_SIZE(pairs), held = 0, length;
+    Py_buffer *buffers = PyMem_New(Py_buffer, 2 * count);
+    PlacedTile *tiles = PyMem_New(PlacedTile, count);
+    if (!buffers || !tiles) PyErr_NoMemory();
+    for (Py_buffer *own = buffers; !PyErr_Occurred() && held < count; own += 2)
+        if (PyArg_ParseTuple(PyTuple_GET_ITEM(pairs, held), "y*y*", own, own + 1))
+            tiles[held++] = (PlacedTile){own->buf, own->len, own[1].buf, own[1].len / sizeof(Span)};
+    if (!PyErr_Occurred()) {
+        Growing spans = {0};
+        length = join_tiles(tiles, count, &spans, joined.buf);
+        outcome = Py_BuildValue("ny#", length, spans.at ? spans.at : "", spans.length);
+        free(spans.at);
+    }
+    while (held--) RELEASE(buffers + 2 * held, buffers + 2 * held + 1);
+    PyBuffer_Release(&joined);
+    PyMem_Free(buffers), PyMem_Free(tiles);
+    return outcome;
+}
+
 static PyMethodDef methods[] = {
+    {"join_tiles", py_join_tiles, METH_VARARGS, NULL},
     {"fill_from", py_fill_from, METH_VARARGS, NULL},
     {"series_tile", py_series_tile, METH_VARARGS, NULL},
     {"build_index", py_build_index, METH_VARARGS, NULL},

@@ -5,6 +5,10 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/uio.h>
+#ifdef __linux__
+#include <linux/magic.h>
+#include <sys/vfs.h>
+#endif
 
 #include "fields/pieces.h"
 
@@ -142,6 +146,15 @@ static bool read_cached(int fd, int64_t offset, size_t length, void *to) {
 #endif
 }
 
+bool is_in_memory(int fd) {
+#ifdef __linux__
+    struct statfs system;
+    return !fstatfs(fd, &system) && system.f_type == TMPFS_MAGIC;
+#else
+    return false;
+#endif
+}
+
 bool read_ranges(int fd, const int64_t *ranges, size_t count, uint8_t *out) {
     for (; count > 1 && read_cached(fd, ranges[0], ranges[1], out); ranges += 2, count--)
         out += ranges[1];
@@ -205,8 +218,9 @@ static bool load(Reading *reading, Job *job, Extent extent, size_t number, void 
     int64_t offset = offset_of(job->held, extent);
     reading->read_bytes += extent.length;
     if (patch) return memcpy(to, (const void *)(intptr_t)patch->detail, extent.length);
-    if (number != SIZE_MAX && !reading->announced) {
+    if (number != SIZE_MAX && !reading->announced && !job->held->in_memory) {
         if (read_cached(job->held->fd, offset, extent.length, to)) return true;
+        if (reading->at_once) return !(job->waiting = reading->gave_up = true);
         announce_rest(reading, job, number);
     }
     if (read_fully(job->held->fd, offset, extent.length, to)) return true;
@@ -294,11 +308,19 @@ static void plan(Reading *reading, Job *job, const Taker *taker) {
     reading->pieces.length = 0;
     for (size_t piece = 0, hint = 0;
          (piece = taker->next_piece(reading, job->sheet, piece, &hint)) != SIZE_MAX; piece++) {
+        Extent chunk = chunk_of(job, piece);
+        uint64_t skipped = reading->skipped_shards;
+        if (skipped && skipped >> MIN(63, chunk.start / job->held->shard_length) & 1) continue;
         add(reading, &reading->pieces, &piece, sizeof piece);
-        bytes += chunk_of(job, piece).length;
+        bytes += chunk.length;
     }
     size_t count = COUNT_OF(reading->pieces, size_t);
     job->by_table = 2 * spanned <= runs && bytes / runs * (runs - spanned) > WORTH_A_TABLE;
+    if (reading->at_once) {
+        reading->gave_up |= job->by_table || bytes >= reading->at_once;
+        if (reading->gave_up) return;
+        reading->at_once -= bytes;
+    }
     job->first_extent = COUNT_OF(reading->extents, Extent);
     (job->by_table ? plan_runs : plan_chunks)(reading, job, reading->pieces.at, count);
     job->stop_extent = COUNT_OF(reading->extents, Extent);
@@ -373,7 +395,7 @@ static void execute(Reading *reading, Job *job, const Taker *taker) {
     Bytes records[MOST_ROWS];
     list_rows(reading, job, needed);
     taker->open(reading, job);
-    for (size_t i = job->first_extent; i < job->stop_extent; i++) {
+    for (size_t i = job->first_extent; i < job->stop_extent && !reading->gave_up; i++) {
         Extent extent = ((Extent *)reading->extents.at)[i];
         uint8_t *bytes = room_in(&reading->bytes, extent.length);
         if (!bytes) {
@@ -403,9 +425,11 @@ void run_jobs(Reading *reading, const Taker *taker) {
     Job *jobs = reading->jobs.at;
     size_t count = COUNT_OF(reading->jobs, Job);
     reading->out_of_memory |= !(reading->decoder = malloc(sizeof(Decoder)));
-    for (size_t i = 0; i < count && !reading->out_of_memory; i++)
+    for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++) {
         if (!jobs[i].waiting) plan(reading, jobs + i, taker);
-    for (size_t i = 0; i < count && !reading->out_of_memory; i++)
+        reading->gave_up |= reading->at_once && jobs[i].waiting;
+    }
+    for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++)
         if (!jobs[i].waiting) execute(reading, jobs + i, taker);
 }
 

@@ -18,6 +18,8 @@ typedef struct {
     const SheetRow *rows;
     const int64_t *chunk_starts; /* of only some: see landmarks() in sealed/head.py */
     const uint32_t *chunk_lengths;
+    int64_t shard_length;
+    bool in_memory; /* its file system has no disk */
 } SealedVolume;
 
 typedef enum { SERVED, ABSENT, WAITING, ONLY_WHOLE } Fate;
@@ -60,18 +62,22 @@ typedef struct {
     void (*close)(Reading *reading, const Job *job, bool served);
 } Taker;
 
-/* Starts zeroed but for the first three, and ends with reading_free(). */
+/* Starts zeroed but for the first five, and ends with reading_free(). */
 struct Reading {
     const Fetched *patches; /* ascending */
     size_t patch_count;
     int64_t plane;
+    uint64_t skipped_shards; /* a bit for each whose chunks another node cuts */
+    uint64_t at_once;        /* If set: the most bytes. It gives up rather than wait for a disk. */
 
     Growing parts, jobs, wanted, extents, pieces, bytes;
     uint64_t read_bytes;
-    bool announced, out_of_memory;
+    bool announced, gave_up, out_of_memory;
     uint16_t rows[MOST_ROWS]; /* of the sheet, for each of the job's fields */
     Decoder *decoder;
 };
+
+bool is_in_memory(int fd);
 
 /* Adds the parts of a row of pieces. `held` is NULL for a volume that is not here. */
 void add_parts(Reading *reading, const int64_t *piece, const SealedVolume *held);

@@ -1,6 +1,7 @@
 /* Tiles: rows of values as they travel. docs/kernel.md describes the format. */
 #pragma once
 
+#include "common/growing.h"
 #include "common/scaling.h"
 
 typedef enum { TILE_FLOAT = 1, TILE_PACKED = 2, TILE_STRIPS = 3, TILE_SERIES = 4 } Encoding;
@@ -73,6 +74,16 @@ typedef enum {
     SHAPE_DISAGREES,
     TILE_DAMAGED,
 } DecodeResult;
+
+typedef struct {
+    const uint8_t *bytes;
+    size_t length;
+    const Span *spans;
+    size_t span_count;
+} PlacedTile;
+
+/* `joined` has room for all the tiles. Returns its length, or 0 unless they make a whole. */
+size_t join_tiles(const PlacedTile *tiles, size_t count, Growing *spans, uint8_t *joined);
 
 void strips_init(void);
 

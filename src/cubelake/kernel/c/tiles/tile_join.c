@@ -1,0 +1,107 @@
+/* Joining tiles of strips that have the same rows, and each only some of the strips. */
+#include "tile_input.h"
+
+typedef struct {
+    int64_t first_row; /* of the answer */
+    uint32_t rows;
+    const uint8_t *start, *strips;
+    const Span *span;
+    int64_t done; /* rows of that span that earlier parts have */
+} TilePart;
+
+static int compare_parts(const void *a, const void *b) {
+    const TilePart *one = a, *other = b;
+    return (one->first_row > other->first_row) - (one->first_row < other->first_row);
+}
+
+static uint32_t length_of(const TilePart *part, size_t strip) {
+    return load_little(part->start + (1 + strip) * sizeof(uint32_t), sizeof(uint32_t));
+}
+
+/* The part's next consecutive rows. */
+static Span take_span(TilePart *part) {
+    while (part->done == part->span->count) part->span++, part->done = 0;
+    Span span = {part->span->first + part->done, MIN(part->rows, part->span->count - part->done)};
+    part->rows -= span.count, part->done += span.count;
+    return span;
+}
+
+static bool list_parts(const PlacedTile *tile, size_t head, size_t strips, Growing *parts) {
+    Input input = {tile->bytes + head, tile->bytes + tile->length - STRIPS_PADDING};
+    TilePart part = {.span = tile->spans};
+    int64_t left = 0;
+    for (size_t i = 0; i < tile->span_count; i++) left += tile->spans[i].count;
+    while (left) {
+        RowHeader header;
+        Scaling scaling;
+        part.start = input.at;
+        if (!take(&input, &part.rows, sizeof part.rows) || !part.rows || part.rows > left ||
+            !skip(&input, strips * sizeof(uint32_t)))
+            return false;
+        for (size_t i = 0; i < part.rows; i++)
+            if (!take_scaling(&input, &header, &scaling)) return false;
+        part.strips = input.at, left -= part.rows;
+        for (size_t i = 0; i < strips; i++)
+            if (!skip(&input, length_of(&part, i))) return false;
+        part.first_row = take_span(&(TilePart){0, 1, .span = part.span, part.done}).first;
+        if (!push(parts, &part, sizeof part)) return false;
+        while (part.rows) take_span(&part);
+    }
+    return input.at == input.end;
+}
+
+/* NULL unless the parts have the same rows, and exactly one of them has each strip. */
+static uint8_t *join_parts(TilePart *parts, size_t count, size_t strips, Growing *spans,
+                           uint8_t *to) {
+    uint8_t *lengths = to + sizeof(uint32_t);
+    to = append(to, parts->start, parts->strips - parts->start);
+    for (size_t strip = 0; strip < strips; strip++) {
+        size_t having = 0;
+        for (TilePart *part = parts; part < parts + count; part++) {
+            uint32_t length = length_of(part, strip);
+            if (!length) continue;
+            memcpy(lengths + strip * sizeof length, &length, sizeof length);
+            to = append(to, part->strips, length), part->strips += length, having++;
+        }
+        if (having != 1) return NULL;
+    }
+    for (size_t i = 1; i < count; i++)
+        if (parts[i].rows != parts->rows) return NULL;
+    while (parts->rows) {
+        Span span = take_span(parts), *next = room_in(spans, sizeof span);
+        for (size_t i = 1; i < count; i++) {
+            Span other = take_span(parts + i);
+            if (other.first != span.first || other.count != span.count) return NULL;
+        }
+        if (!next) return NULL;
+        if (spans->length && next[-1].first + next[-1].count == span.first)
+            next[-1].count += span.count;
+        else
+            *next = span, spans->length += sizeof span;
+    }
+    return to;
+}
+
+size_t join_tiles(const PlacedTile *tiles, size_t count, Growing *spans, uint8_t *joined) {
+    const size_t fixed = sizeof(TileHeader) + sizeof(uint32_t);
+    if (!count || tiles->length < fixed) return 0;
+    size_t strips = load_little(tiles->bytes + sizeof(TileHeader), 4), head = fixed + strips;
+    Growing list = {0};
+    bool valid = true;
+    for (const PlacedTile *tile = tiles; valid && tile < tiles + count; tile++)
+        valid = tile->length >= head + STRIPS_PADDING && *tile->bytes == TILE_STRIPS &&
+                list_parts(tile, head, strips, &list);
+    TilePart *parts = list.at, *end = parts + COUNT_OF(list, TilePart);
+    if (parts) qsort(parts, end - parts, sizeof *parts, compare_parts);
+    uint8_t *to = valid ? append(joined, tiles->bytes, head) : NULL;
+    uint32_t rows = 0;
+    for (TilePart *first = parts, *stop; to && first < end; first = stop) {
+        for (stop = first; stop < end && stop->first_row == first->first_row;) stop++;
+        rows += first->rows;
+        to = join_parts(first, stop - first, strips, spans, to);
+    }
+    free(list.at);
+    if (!to) return 0;
+    memcpy(joined + offsetof(TileHeader, rows), &rows, sizeof rows);
+    return (uint8_t *)memset(to, 0, STRIPS_PADDING) + STRIPS_PADDING - joined;
+}
