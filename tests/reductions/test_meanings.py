@@ -69,6 +69,8 @@ def test_totals_that_reset_within_each_run(lake):
     request = load(lake, "gfs", [total(run, *span) for run in range(0, 120, 12) for span in spans])
     assert by_day(lake, request | {"date": DAYS}) == {2: 48, 3: 72, 4: 96}
     assert by_day(lake, request | {"date": DAYS}, "daily-max") == {2: 6, 3: 9, 4: 12}
+    local = {"time": "sum", "period": "day", "utc_offset": 3}
+    assert by_day(lake, request | {"date": "20200102/20200104"}, local) == {2: 45, 4: 93}
 
 
 def test_a_run_with_both_kinds_of_total(lake):
@@ -87,7 +89,13 @@ def test_the_dates_asked_are_the_days_where_runs_would_cut_them(lake):
     request = load(lake, "era5", fields)
     assert by_day(lake, request | {"date": DAYS}) == {2: 48, 3: 72, 4: 96}
     assert by_day(lake, request | {"date": 20200103, "time": "6/18"}) == {3: 72}
+    assert by_day(lake, request | {"date": "20200102/20200104"}) == {2: 48, 4: 96}
+    assert by_day(lake, request | {"date": "20200102/to/20200104/by/2"}, "overall-sum") == {2: 144}
+    assert (
+        by_day(lake, request | {"date": "20191230/to/20200104", "month": 1}, partial=True)[4] == 96
+    )
     del request["date"]
+    assert by_day(lake, request | {"valid": "20200102/20200104"}) == {2: 48, 4: 96}
     assert by_day(lake, request | {"valid": DAYS}) == {2: 48, 3: 72, 4: 96}
     local = {"time": "sum", "period": "day", "utc_offset": 2}
     assert by_day(lake, request | {"date": DAYS}, local) == {2: 46, 3: 70, 4: 94}

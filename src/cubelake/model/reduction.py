@@ -42,7 +42,7 @@ Branch = tuple[tuple[Stage, str], ...]  # one statistic of each stage
 class Reduction(msgspec.Struct, frozen=True):
     stages: tuple[Stage, ...]
     dates_given: bool = False  # so a gap is either the request's choice, or a missing key
-    span: tuple[int, int] | None = None  # what begins outside [start, stop) is left out
+    spans: tuple[tuple[int, int], ...] = ()  # if any, what begins in no [start, stop) is left out
 
     @property
     def area(self) -> Stage | None:

@@ -49,12 +49,14 @@ def test_a_range_does_not_pass_over_undated_fields_in_silence(make_cluster):
         {"valid": "2021-02-27/to/2021-03-02"},
         {"year": "2021", "month": "2"},
         {"date": february, "reduce": "monthly-mean"},
+        {"date": list(range(20210201, 20210229)), "reduce": "monthly-mean"},
     ):
         with pytest.raises(BadRequest, match=r"undated=20210229.*list the dates"):
             cut(**asked)
     assert len(cut(date="20210227/20210228/20210301/20210302")) == 4
     assert len(cut(date=february)) == 28
-    assert len(cut(date=list(range(20210201, 20210229)), reduce="monthly-mean")) == 1
+    assert len(cut(date=list(range(20210201, 20210229)), reduce="overall-mean")) == 1
+    assert len(cut(date=february, reduce="daily-mean")) == 28
     assert len(cut(date="20210301/to/20210302", reduce="daily-mean")) == 2
     assert len(cut("0002", date=across)) == 4
     assert len(cut("0002", date=february, reduce="monthly-mean")) == 1

@@ -171,8 +171,8 @@ class _Planner:
         stage, alike = self._reduction.first_period, (track.times, track.meaning.statistic)
         assert stage
         if alike not in self._successive:
-            unit, span = periods.unit_of(stage), self._reduction.span
-            self._successive[alike] = successive(track, unit, stage.utc_offset, span)
+            unit, spans = periods.unit_of(stage), self._reduction.spans
+            self._successive[alike] = successive(track, unit, stage.utc_offset, spans)
         return _made(track, self._successive[alike])
 
     def _over_period(self, track: InputSeries, at: int) -> Made:

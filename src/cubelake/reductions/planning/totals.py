@@ -23,14 +23,14 @@ def in_key_order(times: Times) -> Grouping:
 
 
 def successive(
-    track: InputSeries, unit: str | None, utc_offset: int, span: tuple[int, int] | None
+    track: InputSeries, unit: str | None, utc_offset: int, spans: tuple[tuple[int, int], ...]
 ) -> Grouping:
-    """`unit` is that of the first stage's periods. What begins outside `span` is left out."""
+    """`unit` is that of the first stage's periods. What begins outside `spans` is left out."""
     times, statistic = track.times, track.meaning.statistic
     rows = np.arange(len(times))
     apart = (times.begin[1:] >= times.end[:-1]) & (times.end[1:] > times.end[:-1])
     alike = times.are_instants if statistic == "instant" else (times.end > times.begin).all()
-    if alike and apart.all() and not span:  # as nearly always
+    if alike and apart.all() and not spans:  # as nearly always
         return Grouping(times, rows, np.ones_like(rows), {})
     if times.are_instants and statistic != "instant":
         rows = rows[:0]  # Step 0 of a total covers no time.
@@ -46,8 +46,8 @@ def successive(
         kept = ~_only_subtracted(own, begin, continues, unit, utc_offset)
     elif continues.any():  # The longest of such extremes holds the others.
         kept, continues = ~np.roll(continues, -1), np.zeros_like(continues)
-    if span:
-        kept &= (span[0] <= begin) & (begin < span[1])
+    if spans:
+        kept &= np.ravel(spans).searchsorted(begin, "right") % 2 == 1
     at = np.flatnonzero(kept)
     at = at[_order(-own.begin[at], own.end[at], begin[at])]
     # A run may give one stretch twice: from its own total, and from those since the start.

@@ -19,7 +19,7 @@ _FROM_TIMES = frozenset(SOFT_KEYS) - {"gridspec", "components"}  # which undated
 def refuse_passing_over(view: View, request: Request) -> None:
     if request.feature is None or not (stored := view.values_of(UNDATED_KEY)):
         return
-    if request.reduce and request.reduce.span:
+    if request.reduce and request.reduce.spans:
         return  # It restates by valid time a request that was checked.
     days = {day for day in {value[:8] for value in stored} if _crosses(request, day)}
     if not (crossed := tuple(value for value in stored if value[:8] in days)):
@@ -32,7 +32,7 @@ def refuse_passing_over(view: View, request: Request) -> None:
                 f"these dates pass over fields such as undated={known.variable.key[UNDATED_KEY]},"
                 " whose date or step cannot be put on the calendar, so the answer would lack them."
                 " They can only be downloaded, with `date=all,undated=all`. To leave them out,"
-                " list the dates one by one in `date`"
+                " list the dates one by one in `date`, and reduce by no period but `day` or `all`"
             )
 
 
@@ -44,7 +44,9 @@ def _crosses(request: Request, stated: str) -> bool:
     last = monthrange(year, month)[1]
     before = date(year, month, min(max(day, 1), last)).toordinal() - EPOCH_DAY
     # A statistic that reaches the month's last day would call the month whole.
-    after = before + (day > last and not request.reduce)
+    stages = request.reduce.stages if request.reduce else ()
+    in_periods = any(stage.period not in (None, "day", "all") for stage in stages)
+    after = before + (day > last and not in_periods)
     for name, axis in request.axes.items():
         if name in ("year", "month") and not axis.contains(day_column(name, np.array([before])))[0]:
             return False
@@ -53,6 +55,8 @@ def _crosses(request: Request, stated: str) -> bool:
         limits.append(
             [*dates.spans, *((low, high) for low, high, _ in dates.progressions if low < high)]
         )
+        if in_periods and dates.contains(np.array([before]))[0]:
+            limits[0].append((before, after))
     if request.valid:
         limits.append([(a // DAY, b // DAY) for a, b in request.valid.spans if a < b])
     return all(any(a <= before and after <= b for a, b in ranges) for ranges in limits)
