@@ -135,7 +135,9 @@ def test_a_spell_of_fewer_fields_is_a_gap():
         gone = set(every("2000-02-01", days * 4, hours=6)) - set(every("2000-02-01", days))
         return Lake().add(variable(), sorted(set(hourly) - gone))
 
-    assert missing(thinned(10), f"date=20000202/to/20000208, {HOURS}")
+    for days in 10, 14, 31:
+        assert missing(thinned(days), f"date=20000202/to/20000208, {HOURS}")
+    assert not missing(thinned(40), f"date=20000202/to/20000208, {HOURS}")
     assert missing(thinned(29), f"date=20000101/to/20000330, {HOURS}")
 
 

@@ -17,7 +17,8 @@ from cubelake.query.completeness.cadence import (
 from cubelake.query.completeness.history import History
 from cubelake.query.selection import distinct
 
-LATER_REPEATS, LATER_SPAN = 8, 14 * DAY  # both, for a cadence that follows a finer
+# Both, for a cadence that follows a finer. Files hold up to a month, and one may have been lost.
+LATER_REPEATS, LATER_SPAN = 8, LONGEST_MONTH + DAY
 
 
 def in_a_pause(history: History, times: Ints) -> Flags:
