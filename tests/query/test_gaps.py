@@ -39,7 +39,9 @@ def test_what_one_site_cannot_read_is_also_unreachable_at_a_silent_one():
     site_result.rows, site_result.cadences = {"g": 2}, [Cadence.of(Moments.unpack(days)).pack()]
     gaps = {"orca": [Gap("g", np.array([1, 1]).tobytes(), "unreachable")]}
     request = parse_request({"param": "167", "date": "19700101/19700102"})
-    ruling = rule(Evidence(request, False, [site_result], ["lynx"], gaps), {"lynx": []})
+    ruling = rule(
+        Evidence(request, False, [site_result], ["lynx"], gaps), {"lynx": []}, {"lynx": 0.0}
+    )
     assert [(one.site, one.key["date"]) for one in ruling.missing] == [
         ("orca", "19700102"),
         ("lynx", "19700102"),

@@ -41,6 +41,10 @@ def request_text(_: click.Context, __: click.Parameter, given: str | None) -> st
         if given is not None and "=" not in given and "{" not in given:
             raise click.BadParameter(f"{given!r} is neither a file nor a request like param=2t")
         return given
+    return read_request(given)
+
+
+def read_request(given: str) -> str:
     content = sys.stdin.buffer.read() if given == "-" else Path(given).read_bytes()
     try:
         return content.decode("utf-8-sig")

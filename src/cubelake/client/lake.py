@@ -284,7 +284,9 @@ class Lake:
             site, "files", stream, expires, overrides, supersede, project, part, of, schedule
         )
         with reporting(progress, "ingesting") as report:
-            return ingest(self._gateways, site, path, paths_or_bytes, stream, overrides, report)
+            return ingest(
+                self._gateways, site, path, paths_or_bytes, stream, overrides, supersede, report
+            )
 
     @naming_extras()
     def add_grid(
@@ -337,14 +339,14 @@ class Lake:
         `first` and `last` are sequences at one site, both included.
         """
         site = site and self._gateways.site_named(site)
-        steps = stream if isinstance(stream, str) else jsonable(stream)
+        steps = self._as_name(stream) or jsonable(stream)
         extension = Extension(steps, _expiry_text(expires), first, last)
         path = target("/v1/expiry", site=site)
         return self._gateways.json(Extended, "POST", path, extension, site or self.site)
 
     def withdraw(self, selector: Mapping[str, Any] | str, reason: str) -> Withdrawn:
-        """Take steps out of answers, at every site. Earlier snapshots still read them."""
-        withdrawal = Withdrawal(jsonable(selector), reason)
+        """Take steps, or all of a named simulation, out of answers. Snapshots still read them."""
+        withdrawal = Withdrawal(self._as_name(selector) or jsonable(selector), reason)
         return self._gateways.json(Withdrawn, "POST", "/v1/withdrawals", withdrawal, self.site)
 
     def publish(self, simulation: str | Mapping[str, Any]) -> Published:

@@ -78,7 +78,7 @@ class Extended(msgspec.Struct):
 class Withdrawal(msgspec.Struct, forbid_unknown_fields=True):
     """Take the fields that a selector names out of answers, at every site."""
 
-    selector: dict[str, Any] | str
+    selector: dict[str, Any] | str  # or a simulation's name
     reason: str
 
 

@@ -102,11 +102,12 @@ def probes(collection, job):
         ),
         ("DELETE", "/v1/cursors"): queries("/v1/cursors", [{"stream": NAME, "name": "c"}]),
         ("POST", "/v1/ingest"): bodies("/v1/ingest", [OPEN.steps([0])]),
+        ("POST", "/v1/ingest/permits"): bodies("/v1/ingest/permits?bytes=999", [OPEN.field(0)]),
         ("POST", "/v1/expiry"): bodies(
             "/v1/expiry", [{"stream": one, "expires": "99d"} for one in (NAME, *selectors[:3])]
         ),
         ("POST", "/v1/withdrawals"): bodies(
-            "/v1/withdrawals", [{"selector": one, "reason": "x"} for one in selectors[:3]]
+            "/v1/withdrawals", [{"selector": one, "reason": "x"} for one in (NAME, *selectors[:3])]
         ),
         ("POST", "/v1/publications"): bodies(
             "/v1/publications", [{"simulation": one} for one in (NAME, *selectors)]

@@ -1,6 +1,7 @@
 """A simulation is one thing, whatever streams and sites hold it, through restarts and mistakes."""
 
 import json
+import os
 import time
 import urllib.request
 
@@ -148,6 +149,8 @@ def test_a_withdrawal_reaches_every_site_and_deletes_nothing(
         request, snapshot = json.loads(saved.attrs["request"]), saved.attrs["snapshot"]
     run.check(lake.extract(request, as_of=snapshot), range(5))
     assert lake.ingest(run.steps([2])).steps[0].status == "saved"
+    run_cli("withdraw", shared_cluster, done.simulations[0], "--reason", "all of it")
+    assert not list(lake.keys({"expver": "s006"}))
 
 
 def test_a_snapshot_is_refused_once_its_fields_expire_or_if_it_is_none(lake):
@@ -225,3 +228,48 @@ def test_a_run_that_moves_away_and_back_during_a_cut_keeps_its_last_restart(make
     expected = [run.field(day) for day, run in enumerate([first, second, back])]
     assert lynx.download(everything(first) | {"param": "2t"}).messages() == expected
     back.check_readable(lynx, [2])
+
+
+def test_an_answer_across_a_restart_needs_the_silent_site_that_has_part_of_the_run(make_cluster):
+    cluster = make_cluster(sites=["orca", "lynx"])
+    orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+    old, new = Simulation(), Simulation(seed=1)
+    lynx.ingest(old.steps([0]))
+    orca.ingest(old.steps([1, 2, 3]))
+    key = next(orca.keys(old.request([1], ["2t"])))
+
+    def spelt(*days):
+        return key | {"date": [*map(date, days)]}
+
+    orca.ls()
+    cluster.links.cut("orca", "lynx")
+    lynx.ingest(new.steps([2, 3]), supersede=True)
+    assert orca.download(spelt(1, 2, 3)) == old.steps([1, 2, 3], ["2t"])
+    for day in 4, 5:
+        orca.ingest(new.steps([day]), supersede=True)
+    assert refusal(orca, spelt(3, 4)) == {("unreachable", "it may have restarted this run")}
+    assert orca.download(spelt(4, 5)) == new.steps([4, 5], ["2t"])
+    assert len(orca.download(spelt(3, 4) | {"site": "orca"}).messages()) == 2
+
+
+def test_files_sent_newest_first_do_not_hide_each_other(lake, monkeypatch, tmp_path):
+    old, new, fresh = Simulation("s011"), Simulation("s011", seed=1), Simulation("s012")
+    lake.ingest(old.steps(range(6)))
+    monkeypatch.setattr("cubelake.client.write.ingest.BATCH_FIELDS", 1)
+
+    def file(run, day, age):
+        (path := tmp_path / f"{day}.grib").write_bytes(run.steps([day]))
+        os.utime(path, (time.time() - age,) * 2)
+        return path
+
+    for run in new, fresh:
+        files = [file(run, day, age=60) for day in (5, 4, 3)]
+        lake.ingest(files[0], supersede=True)
+        for earlier in files[1:]:
+            with pytest.raises(cubelake.Conflict, match="would hide later steps"):
+                lake.ingest(earlier, supersede=True)
+        run.check_readable(lake, [5])
+        lake.ingest(files, supersede=True)
+        run.check_readable(lake, [3, 4, 5])
+    lake.ingest(file(new, 2, age=-60), supersede=True)
+    assert len(lake.download(everything(old)).messages()) == 6

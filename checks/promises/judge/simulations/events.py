@@ -13,7 +13,7 @@ from checks.promises.record import Change, Follow, Told
 
 class _Step(NamedTuple):
     change: Change
-    near_a_fault: bool  # when it was saved or heard
+    near_a_fault: bool  # when it was heard
 
 
 def judge_subscriber(
@@ -59,9 +59,7 @@ def _breaches(
             if hides:
                 standing.pop(event.day, None)
             else:
-                calls = [life, *timeline.sends[change.number]]
-                cut = not all(history.is_undisturbed(call, AFTERSHOCK) for call in calls)
-                standing.setdefault(event.day, _Step(change, cut))
+                standing.setdefault(event.day, _Step(change, disturbed))
         if life.final and not life.error:
             for day in due.keys() - standing.keys():
                 _pass_over(due[day], None, passed)

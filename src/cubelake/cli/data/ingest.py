@@ -1,5 +1,6 @@
 """`ingest`, `extend` and `withdraw`: putting data in, keeping it longer, and taking it back."""
 
+import os
 import sys
 from collections import Counter
 from itertools import groupby
@@ -9,9 +10,8 @@ import msgspec
 
 from cubelake.cli.access import access_options, open_lake
 from cubelake.cli.display import counted, printable, size_text, time_text
-from cubelake.cli.options import assignments, holder, json_option, request_text
+from cubelake.cli.options import assignments, holder, json_option, read_request
 from cubelake.protocol.api import Receipt, StepReceipt
-from cubelake.query import jsonable
 
 OUTCOMES = {"replayed": "already there", "expired": "EXPIRED", "pending": "awaiting other parts"}
 
@@ -125,10 +125,7 @@ def extend(
     with open_lake(lake) as connected:
         if first > 1 or last:
             site = site or holder(connected, stream)
-        is_name = "=" not in stream or stream in (
-            s.name for at in connected.ls().sites for s in at.streams
-        )
-        done = connected.extend(stream if is_name else jsonable(stream), expires, site, first, last)
+        done = connected.extend(stream, expires, site, first, last)
     click.echo(f"{counted(done.steps, 'step')}: none expires before {time_text(done.expires)}")
     if done.expired:
         click.echo(f"{counted(done.expired, 'step')} had already expired.", err=True)
@@ -136,15 +133,17 @@ def extend(
 
 @click.command()
 @click.argument("lake")
-@click.argument("selector", callback=request_text)
+@click.argument("selector")
 @click.option("--reason", required=True, help="What readers and subscribers are told.")
 @click.option("--site", help="The site to enter by.")
 @access_options
 def withdraw(lake: str, selector: str, reason: str, site: str | None) -> None:
     """Take steps out of answers, at every site. Nothing is deleted before its expiry.
 
-    SELECTOR is such as expver=0002,date=20300107/to/20301231.
+    SELECTOR is a simulation's name, or such as expver=0002,date=20300107/to/20301231.
     """
+    if selector == "-" or os.path.isfile(selector):
+        selector = read_request(selector)
     with open_lake(lake, site) as connected:
         done = connected.withdraw(selector, reason)
     where = f"{', '.join(done.simulations)} at {', '.join(done.sites)}"

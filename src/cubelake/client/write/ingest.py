@@ -1,9 +1,11 @@
 """Sorts GRIB into whole steps, and sends them in batches."""
 
+import math
 import threading
 import zlib
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 from cubelake.client.net.connection import Endpoint
@@ -14,6 +16,7 @@ from cubelake.client.write.spool import Kept, Spool, size_of
 from cubelake.client.write.survey import survey
 from cubelake.client.write.upload import Upload
 from cubelake.errors import BadGrib
+from cubelake.model.arrays import Buffer
 from cubelake.protocol.api import Receipt
 
 BATCH_BYTES = 64 << 20
@@ -30,17 +33,28 @@ def ingest(
     sources: Any,
     stream: str | None,
     overrides: Mapping[str, str],
+    supersede: bool,
     progress: Progress | None,
 ) -> Receipt:
-    spool = Spool()
+    spool, written = Spool(), 0.0
+
+    def noting_times() -> Iterator[Path | Buffer]:
+        nonlocal written
+        for source in flatten(sources):
+            if supersede and isinstance(source, Path) and source.is_file():
+                written = max(written, source.stat().st_mtime)
+            else:
+                written = math.inf
+            yield source
+
     try:
         streams: dict[str, Steps] = {}
-        for (name, base, lead), field in survey(flatten(sources), overrides, spool):
+        for (name, base, lead), field in survey(noting_times(), overrides, spool):
             steps = streams.setdefault(stream or name, {})
             steps.setdefault((base, lead), []).append(field)
         if not streams:
             raise BadGrib("nothing to ingest: no file or message was given")
-        return _Sending(gateways, site, target, streams, progress).run()
+        return _Sending(gateways, site, target, streams, written, progress).run()
     finally:
         spool.close()
 
@@ -69,10 +83,11 @@ class _Sending:
         site: str,
         target: str,
         streams: dict[str, Steps],
+        written: float,
         progress: Progress | None,
     ) -> None:
         self._gateways, self._site, self._target = gateways, site, target
-        self._streams, self._progress = streams, progress
+        self._streams, self._written, self._progress = streams, written, progress
         self._total = sum(len(fields) for steps in streams.values() for fields in steps.values())
         self._saved = 0
         self._lock = threading.Lock()
@@ -95,20 +110,23 @@ class _Sending:
         )
 
     def _send_stream(self, name: str) -> list[Receipt]:
-        receipts = []
+        receipts, target = [], self._target
+        if self._written < math.inf:
+            base, lead = max(self._streams[name])
+            target += f"&written={self._written:f}&last_base={base}&last_lead={lead}"
         for batch in batches(self._streams[name]):
             if self._stopped.is_set():
                 break
             try:
-                receipts.append(self._send_batch(batch, zlib.crc32(name.encode())))
+                receipts.append(self._send_batch(batch, target, zlib.crc32(name.encode())))
             except BaseException:
                 self._stopped.set()
                 raise
             self._report(len(batch))
         return receipts
 
-    def _send_batch(self, batch: list[Kept], affinity: int) -> Receipt:
-        upload = Upload(self._gateways, self._site, self._target)
+    def _send_batch(self, batch: list[Kept], target: str, affinity: int) -> Receipt:
+        upload = Upload(self._gateways, self._site, target)
 
         def attempt(endpoint: Endpoint) -> Receipt:
             with upload.begin(endpoint) as exchange:

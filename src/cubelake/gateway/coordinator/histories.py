@@ -6,6 +6,9 @@ from cubelake.catalog.records import Restart
 from cubelake.catalog.simulations.hiding import is_among
 from cubelake.errors import Missing
 from cubelake.gateway.reading.calls import Opened, ResultHistory
+from cubelake.grib.naming.streams import simulation_keys
+from cubelake.model.moments import Moment, Moments, time_key
+from cubelake.protocol.answer import SiteResult
 from cubelake.protocol.snapshot import NOT_HEARD, snapshot_text
 
 
@@ -39,6 +42,36 @@ def doubts(
     if any(entry.reason == "expired" for entry in missing):
         return rivals
     return rivals + [entry for one in histories for entry in one.lapsed]
+
+
+def seams(
+    results: Sequence[SiteResult], restarts: Sequence[Restart], site: str, last_heard: float
+) -> list[Missing]:
+    """Where an answer spans a restart that was made since a site with part of the run fell silent.
+
+    The job may have gone on from a restart there, and the steps before would then be the old run's.
+    """
+    unchecked = (one for one in restarts if one.issued > last_heard and one.site != site)
+    latest_first = sorted(unchecked, key=lambda one: -one.issued)
+    found = []
+    for restart in {(one.name, one.run, one.site): one for one in latest_first}.values():
+        timelines = {
+            result.timelines[series.timeline]: series.variable
+            for result in results
+            for series in result.series
+            if is_among(restart, series.variable)
+        }
+        ends = [end for own in timelines for end in _ends(Moments.unpack(own), restart.run)]
+        if ends and min(ends) < restart.start <= max(ends):
+            variable = next(iter(timelines.values()))
+            key = simulation_keys(variable) | time_key(variable.axes, *min(ends))
+            found.append(Missing(key, "unreachable", None, site, "it may have restarted this run"))
+    return found
+
+
+def _ends(moments: Moments, run: int | None) -> list[Moment]:
+    own = moments if run is None else moments[moments.base == run]
+    return own[:1].pairs() + own[-1:].pairs()
 
 
 def snapshot_of(sites: Sequence[str], histories: Mapping[str, ResultHistory]) -> str | None:

@@ -9,10 +9,11 @@ from cachetools import LRUCache
 from cubelake import query
 from cubelake.errors import BadRequest, Missing
 from cubelake.flow.threads import Threads
-from cubelake.gateway.coordinator.histories import doubts
+from cubelake.gateway.coordinator.histories import doubts, seams
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.calls import ResultHistory
 from cubelake.gateway.reading.planning.plans import selection_key
+from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import Sighting
@@ -47,8 +48,8 @@ class Ruling:
 WHOLE = Ruling()
 
 
-def rule(evidence: Evidence, sighted: dict[str, list[Sighting]]) -> Ruling:
-    """A pure function. `sighted` is what each silent site held when it was last heard."""
+def rule(evidence: Evidence, sighted: dict[str, list[Sighting]], heard: dict[str, float]) -> Ruling:
+    """A pure function. `sighted` is what each silent site held when it was last `heard`."""
     request, site_results = evidence.request, evidence.site_results
     first = query.judge(request, site_results, sighted, listing=evidence.listing)
     verdict = with_gaps(first, site_results, evidence.gaps)
@@ -67,6 +68,12 @@ def rule(evidence: Evidence, sighted: dict[str, list[Sighting]]) -> Ruling:
     )
     if not evidence.listing:
         missing = missing + doubts(list(histories.values()), evidence.silent, missing)
+        restarts = [restart for one in histories.values() for restart in one.restarts]
+        for site, seen in sighted.items() if restarts else ():
+            if not any(entry.site == site for entry in missing):
+                held = {simulation_name(one.variable) for one in seen}
+                own = [restart for restart in restarts if restart.name in held]
+                missing = missing + seams(site_results, own, site, heard[site])
     return Ruling(missing, verdict.omitted, first.twins, hints, sightings)
 
 
@@ -101,7 +108,8 @@ class Judge:
         count = sum(len(site_result.series) for site_result in evidence.site_results) + sum(
             map(len, sighted.values())
         )
-        work = partial(rule, evidence, sighted)
+        heard = {name: self._federation.last_heard(name) for name in evidence.silent}
+        work = partial(rule, evidence, sighted, heard)
         slow = count > SERIES_JUDGED_ON_THE_LOOP
         ruling = await self._threads.run(work) if slow else work()
         if key and ruling == WHOLE and len(key) < KEPT_BYTES // 4:

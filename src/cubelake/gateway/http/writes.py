@@ -21,7 +21,7 @@ from cubelake.gateway.http.common import (
     reply,
 )
 from cubelake.gateway.simulations.calls import StepQuery
-from cubelake.gateway.writing.fields import Terms
+from cubelake.gateway.writing.fields import Files, Terms
 from cubelake.protocol.api import IDEMPOTENCY_KEY, Extension, Publication, Withdrawal
 from cubelake.protocol.deposits import LARGEST
 from cubelake.query import parse_request
@@ -49,6 +49,9 @@ class IngestQuery(AtSite):
     of: int | None = None
     set: list[str] = []
     supersede: bool = False
+    written: float | None = None
+    last_base: int = 0
+    last_lead: int = 0
     schedule: str | None = None
     project: str | None = None
 
@@ -101,19 +104,14 @@ async def withdraw(request: web.Request) -> web.Response:
     permit = functools.partial(tokens.require, writer, "write")
     order = await read_body(request, Withdrawal)
     amender = request.app[GATEWAY].amender
-    return reply(await amender.withdraw(_selected(order.selector, writer), order.reason, permit))
+    return reply(await amender.withdraw(_named(order.selector, writer), order.reason, permit))
 
 
 @routes.post("/v1/publications")
 async def publish(request: web.Request) -> web.Response:
     writer = authorize(request, "write")
     asked = (await read_body(request, Publication)).simulation
-    steps = (
-        StepQuery(asked, projects=writer.sees)
-        if isinstance(asked, str)
-        else _selected(asked, writer)
-    )
-    done = await request.app[GATEWAY].amender.publish(steps)
+    done = await request.app[GATEWAY].amender.publish(_named(asked, writer))
     note(published=done.simulations)
     return reply(done)
 
@@ -138,10 +136,17 @@ def _terms(request: web.Request, query: IngestQuery, writer: tokens.Identity) ->
         query.project,
         writer.sees,
         _upload(writer, request.headers.get(IDEMPOTENCY_KEY)),
+        None if query.written is None else Files(query.written, (query.last_base, query.last_lead)),
     )
 
 
-def _selected(selector: dict[str, Any] | str, writer: tokens.Identity) -> StepQuery:
+def _named(given: dict[str, Any] | str, writer: tokens.Identity) -> StepQuery:
+    if isinstance(given, str):
+        return StepQuery(given, projects=writer.sees)
+    return _selected(given, writer)
+
+
+def _selected(selector: dict[str, Any], writer: tokens.Identity) -> StepQuery:
     request = parse_request(selector)
     if request.feature or request.reduce or request.as_of or not (request.keys or request.streams):
         raise BadRequest(

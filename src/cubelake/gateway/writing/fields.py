@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.state.indexed import Saved
@@ -18,6 +19,13 @@ from cubelake.security.tokens import Projects
 WAY_ON = "To replace the run from there on, pass `supersede`"
 
 
+class Files(NamedTuple):
+    """All those of one call, which may take several uploads."""
+
+    written: float  # the latest of their modification times
+    last: Moment
+
+
 @dataclass(frozen=True)
 class Terms:
     """What a writer asks for, apart from its fields."""
@@ -32,6 +40,7 @@ class Terms:
     project: str | None = None
     projects: Projects = ()  # that the writer is a member of
     upload: int = 0  # a hash of the idempotency key, which a retry repeats; 0 if there is none
+    files: Files | None = None
 
 
 @dataclass(frozen=True, slots=True)

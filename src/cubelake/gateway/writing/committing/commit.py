@@ -156,9 +156,9 @@ class Committer:
         for run, own in runs.items():
             keys = [one.key for one in own]
             if terms.supersede:
-                now = self._nodes.now()
+                site, now = self._nodes.site, self._nodes.now()
                 restarts.append(
-                    restart_for(view, run, keys, alike, elsewhere, self._nodes.site, now)
+                    restart_for(view, run, keys, alike, elsewhere, site, now, terms.files)
                 )
             elif view.restarts_of(run.name, run.project):
                 news = {one.key: one for one in own if one.key not in alike}

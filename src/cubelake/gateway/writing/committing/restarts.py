@@ -11,6 +11,7 @@ from cubelake.catalog.view import View
 from cubelake.errors import Conflict
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.comparing import Elsewhere, Key, head_of, restarts_of
+from cubelake.gateway.writing.fields import Files
 from cubelake.model.field import key_text
 from cubelake.model.slices import Address
 
@@ -23,6 +24,7 @@ def restart_for(
     elsewhere: Elsewhere,
     site: str,
     now: float,
+    files: Files | None,
 ) -> Restart | None:
     """It begins at the first field that differs from, or comes before, what its variable has.
 
@@ -46,6 +48,8 @@ def restart_for(
     covered = own and own[-1].site == site and own[-1].start <= first
     # A silent site may hold any of these steps, even if the run has moved there since a restart.
     only_elsewhere = bool(covered and not starts)
+    if starts and files:
+        _check_in_order(view, run, own, files, elsewhere)
     if elsewhere.silent:
         starts.append(first)
     if not starts:
@@ -54,6 +58,25 @@ def restart_for(
     among = None if "" in members else tuple(members)
     restart = Restart(run.name, run.base, among, min(starts), site, issued, project=run.project)
     return replace(restart, only_elsewhere=only_elsewhere)
+
+
+def _check_in_order(
+    view: View, run: Run, known: list[Restart], files: Files, elsewhere: Elsewhere
+) -> None:
+    """Files that were on disk before later steps were saved are hardly a restart after those.
+
+    Yet they may be a third run's. Hiding or keeping the later steps could each be wrong.
+    """
+    streams = view.streams_by_default_name(run.name)
+    streams = [s for s in streams if run.base is None or s.begins[0] == run.base]
+    beginnings = [(one.start, one.issued) for one in known if not one.only_elsewhere][-1:]
+    beginnings += sorted((s.begins, view.stamps(s.source).first) for s in streams)[:1]
+    head = max(filter(None, [head_of(view, run), elsewhere.heads.get(run)]), default=None)
+    if head and any(files.last < start <= head and files.written < at for start, at in beginnings):
+        raise Conflict(
+            f"these files would hide later steps of {run.name} that were saved after the files were"
+            " written. If all are of one run, send them in one call. If not, withdraw those steps"
+        )
 
 
 def check_continues(view: View, run: Run, first: Key, elsewhere: Elsewhere) -> None:
