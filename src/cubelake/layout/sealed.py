@@ -128,7 +128,7 @@ class SealedLayout(Layout):
 
 
 class Takers:
-    """Spreads repair evenly over a site's disks, yet keeps the stripes of one home together."""
+    """Spreads repair evenly over a site's disks, yet keeps neighbouring stripes together."""
 
     def __init__(self) -> None:
         self._given: dict[str, set[tuple[str, ...]]] = defaultdict(set)  # homes, by disk

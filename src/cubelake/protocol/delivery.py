@@ -22,21 +22,21 @@ class Delivery(msgspec.Struct, frozen=True, gc=False):
 
 
 def deliveries(
-    site_results: Iterable[SiteResult], omissions: Iterable[Omission] = ()
+    results: Iterable[SiteResult], omissions: Iterable[Omission] = ()
 ) -> Iterator[Delivery]:
     """One for each series that has a row left."""
     omitted: dict[tuple[str, int], list[bytes | None]] = {}
     for omission in omissions:
         omitted.setdefault((omission.site, omission.series), []).append(omission.rows)
-    for site_result in site_results:
-        timelines = [Moments.unpack(packed) for packed in site_result.timelines]
-        for number, series in enumerate(site_result.series):
+    for result in results:
+        timelines = [Moments.unpack(packed) for packed in result.timelines]
+        for number, series in enumerate(result.series):
             moments = timelines[series.timeline]
             rows = np.arange(series.row, series.row + len(moments.base))
-            if omitted and (cuts := omitted.get((site_result.site, number))):
+            if omitted and (cuts := omitted.get((result.site, number))):
                 kept = np.ones(len(moments), bool)
                 for cut in cuts:
                     kept[slice(None) if cut is None else np.frombuffer(cut, "<i8")] = False
                 moments, rows = moments[kept], rows[kept]
             if len(rows):
-                yield Delivery(site_result, series, moments, rows)
+                yield Delivery(result, series, moments, rows)

@@ -91,7 +91,7 @@ class SiteStatus(msgspec.Struct):
     nodes: list[NodeStatus]
     links: list[LinkStatus]
     missing_copies: int  # of volumes: not placed, on a node that is down, or beyond repair
-    repairs_waiting: int  # volumes still to be checked or mended
+    repairs_waiting: int  # volumes still to be checked or repaired
     since_last_step: float | None  # seconds since this gateway saw a step commit
     ingest_lag: float  # how long the oldest upload through this gateway has been running
     repairs_sweeping: int = 0  # of those waiting: only in a routine sweep

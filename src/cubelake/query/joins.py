@@ -65,7 +65,7 @@ def as_joined(
     }
 
 
-def unjoined(request: Request, site_results: list[SiteResult], silent: list[str]) -> list[Missing]:
+def unjoined(request: Request, results: list[SiteResult], silent: list[str]) -> list[Missing]:
     """Values that nothing has. Where the request gives its dates, what those lack says it all."""
     dates = [request.axes[name] for name in ("date", "year") if name in request.axes]
     is_bounded = any(not axis.every for axis in dates) or (
@@ -74,7 +74,7 @@ def unjoined(request: Request, site_results: list[SiteResult], silent: list[str]
     if not request.join or is_bounded:
         return []
     name = request.join[0]
-    stored = {series.precedence for site_result in site_results for series in site_result.series}
+    stored = {series.precedence for result in results for series in result.series}
     reason, sites = "unreachable" if silent else "absent", "/".join(silent) or None
     return [
         Missing(request.selector(request.parts[0]) | {name: value}, reason, None, sites)

@@ -56,10 +56,7 @@ class Member:
         self._serving = self._audited = False
         self._on_trial = False  # etcd runs on a directory that it did not make, and is not audited
         self._failed_starts = 0
-        self._hindrance, self._hindered_until = (
-            "",
-            0.0,
-        )  # of etcd itself
+        self._hindrance, self._hindered_until = "", 0.0  # of etcd itself
 
     def status(self) -> Status:
         return Status(self._phase, self._serving, self._audited, self._etcd.pid, self._note)

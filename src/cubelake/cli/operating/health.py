@@ -50,7 +50,7 @@ async def _complaint(config: LakeConfig, name: str) -> str | None:
             return None if presence.ready else f"{name} has not read its site's catalog"
         if isinstance(section, NodeConfig):
             damaged = (await ask(section.port, Pulse(accepted=""))).damaged
-            return f"{name} has {len(damaged)} damaged volumes to mend" if damaged else None
+            return f"{name} has {len(damaged)} damaged volumes to repair" if damaged else None
         status = await ask(section.control_port, GetStatus())
         return None if status.serving and status.audited else f"{name} is not ready: {status.note}"
     except Unavailable as error:

@@ -40,7 +40,7 @@ class _WatchedSocket:
         self._is_alive, self._silence = is_alive, silence
         self.sock = sock
 
-    def patiently(self, transfer: Callable[[Any], int], buffer: Any) -> int:
+    def while_alive(self, transfer: Callable[[Any], int], buffer: Any) -> int:
         deadline = time.monotonic() + self._silence
         while True:
             try:
@@ -54,7 +54,7 @@ class _WatchedSocket:
     def sendall(self, data: Any) -> None:
         rest = memoryview(data)
         while rest:
-            rest = rest[self.patiently(self.sock.send, rest) :]
+            rest = rest[self.while_alive(self.sock.send, rest) :]
 
     def makefile(self, mode: str) -> io.BufferedReader:
         return io.BufferedReader(_Reader(self), READ_BUFFER)
@@ -71,7 +71,7 @@ class _Reader(io.RawIOBase):
         return True
 
     def readinto(self, buffer: Any) -> int:
-        return self._watched.patiently(self._watched.sock.recv_into, buffer)
+        return self._watched.while_alive(self._watched.sock.recv_into, buffer)
 
 
 class HttpConnection:

@@ -112,9 +112,8 @@ class Admission:
 
     large_answers: Slots = field(default_factory=lambda: Slots(LARGE_ANSWERS, LARGE_ANSWERS_EACH))
     read_ahead: Quota = field(default_factory=lambda: Quota(READ_AHEAD, READ_AHEAD_EACH))
-    windows: dict[str, LinkWindow] = field(
-        default_factory=lambda: defaultdict(LinkWindow)
-    )  # by site
+    # By site.
+    windows: dict[str, LinkWindow] = field(default_factory=lambda: defaultdict(LinkWindow))
     guesses: LRUCache[int, Guess] = field(default_factory=lambda: LRUCache(GUESSED, Guess.size))
     large_bodies: FairQueue = field(default_factory=lambda: FairQueue(LARGE_BODIES, 1))
     _requests: FairQueue = field(default_factory=lambda: FairQueue(WAITING, OPENING_EACH))

@@ -83,13 +83,11 @@ class Answer:
             raise
 
     def cost(self) -> Cost:
-        site_results = {
-            name: stream.opened.cost for name, stream in self._streams_in_order().items()
-        }
+        results = {name: stream.opened.cost for name, stream in self._streams_in_order().items()}
         total = SiteCost(
-            *map(sum, zip(*map(astuple, [SiteCost(), *site_results.values()]), strict=True))
+            *map(sum, zip(*map(astuple, [SiteCost(), *results.values()]), strict=True))
         )
-        return Cost(total, site_results, self._ruling.missing)
+        return Cost(total, results, self._ruling.missing)
 
     def deliveries(self) -> list[Delivery]:
         return list(deliveries(self._evidence().site_results, self._ruling.omitted))
@@ -246,11 +244,9 @@ class Answer:
 
     async def _compare(self, twin: query.Twin, evidence: Evidence) -> None:
         """Two sites must agree on a key that both hold. One that cannot say is withdrawn."""
-        site_result = next(
-            site_result for site_result in evidence.site_results if site_result.site == twin.site_a
-        )
-        series = site_result.series[twin.series_a]
-        moments = Moments.unpack(site_result.timelines[series.timeline])[twin.rows_a]
+        result = next(result for result in evidence.site_results if result.site == twin.site_a)
+        series = result.series[twin.series_a]
+        moments = Moments.unpack(result.timelines[series.timeline])[twin.rows_a]
         stored = series.variable.key | (series.own_keys or {})
         variable = msgspec.structs.replace(series.variable, key=stored)
         marks = self._order.request.as_of or {}

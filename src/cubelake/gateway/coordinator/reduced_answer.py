@@ -122,7 +122,7 @@ class ReducedAnswer(Answer):
         basis = self._round.basis
         if basis.reduction.area and (mask := basis.reduction.area.mask):
             for grid in dict.fromkeys(
-                grid for site_result in basis.site_results for grid in site_result.reach
+                grid for result in basis.site_results for grid in result.reach
             ):
                 if grid not in self._masks:
                     self._masks[grid] = await self._read_mask(mask, grid)
@@ -151,7 +151,7 @@ def _plan_round(request: query.Request, basis: Basis, settled: bool) -> _Round:
     plan = plan_from(packed := pack_basis(basis))
     names = getattr(request.feature, "regions", None)
     missing = [*incomplete_results(plan), *uncovered_regions(plan, basis, names)]
-    work = {site_result.site: work_of(plan, site_result) for site_result in basis.site_results}
+    work = {result.site: work_of(plan, result) for result in basis.site_results}
     unfinished = sum(own.unfinished_bytes for own in work.values())
     check_limit(unfinished, MAX_UNFINISHED, "bytes of partial results to bring together from sites")
     batches = {site: len(own.batches) for site, own in work.items()}

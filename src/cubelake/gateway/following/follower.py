@@ -42,7 +42,7 @@ GONE_KEPT = 64  # sources in a position that their site no longer has
 
 
 class Follower:
-    """For one call. `home` is the site that the subscriber named, if any."""
+    """For one call. `named_site` is the site that the subscriber named, if any."""
 
     def __init__(
         self,
@@ -52,14 +52,14 @@ class Follower:
         federation: Summaries,
         followed: Followed,
         reader: Identity,
-        home: str | None,
+        named_site: str | None,
     ) -> None:
         self._catalog, self._routes, self._settings = catalog, routes, settings
         self._federation, self._followed = federation, followed
-        self._reader, self._home = reader, home and routes.check_site(home)
+        self._reader, self._named_site = reader, named_site and routes.check_site(named_site)
         asked = followed.request and followed.request.sites
         names = dict.fromkeys(map(routes.check_site, asked or routes.sites))
-        self._names = sorted(names, key=lambda name: name != home)
+        self._names = sorted(names, key=lambda name: name != named_site)
         self._looks: dict[str, Looked] = {}
         self._settled: dict[tuple[str, str], int] = {}
         self._awaited: list[str] = []  # the silent sites that hold events back
@@ -136,7 +136,7 @@ class Follower:
             try:
                 await self._routes.ask(site, call, 1.0)
             except Unavailable:
-                if not self._home or site == self._home or await self._may_hold(site):
+                if not self._named_site or site == self._named_site or await self._may_hold(site):
                     raise
 
         await all_of([forget(site) for site in self._names if not self._is_older(site)])
@@ -210,11 +210,13 @@ class Follower:
         return simulations
 
     def _group(self, position: Position) -> list[list[Log]]:
-        at_home = self._looks[self._home].sources if self._home in self._looks else []
-        defaults = {name for source in at_home for name in source.default_names}
+        at_named_site = (
+            self._looks[self._named_site].sources if self._named_site in self._looks else []
+        )
+        defaults = {name for source in at_named_site for name in source.default_names}
         simulations: defaultdict[str, list[Log]] = defaultdict(list)
         for site, looked in self._looks.items():
-            if self._followed.name and at_home and site != self._home:
+            if self._followed.name and at_named_site and site != self._named_site:
                 # A namesake with other keys is no part of the run that was asked for.
                 looked.sources = [s for s in looked.sources if defaults & set(s.default_names)]
             for source in looked.sources:
@@ -228,9 +230,9 @@ class Follower:
         holders = [
             site
             for site in silent
-            if site == self._home or site in position.bookmarks or await self._may_hold(site)
+            if site == self._named_site or site in position.bookmarks or await self._may_hold(site)
         ]
-        unknown = [] if self._home else [site for site in silent if not self._is_older(site)]
+        unknown = [] if self._named_site else [site for site in silent if not self._is_older(site)]
         self._awaited = sorted({*holders, *unknown})
         heard = min((self._federation.last_heard(site) for site in unknown), default=0.0)
         self._doubt = Doubt(bool(self._awaited), bool(holders), heard)
@@ -296,7 +298,7 @@ class Follower:
         """The one site to follow as format 1 did, where a site that matters knows no other way."""
         name = self._followed.name or ""
         holders = [s for s in self._names if self._federation.holds(s, name, self._reader.sees)]
-        at = self._home or (
+        at = self._named_site or (
             holders[0] if holders and self._routes.here not in holders else self._routes.here
         )
         return (
@@ -317,7 +319,7 @@ class Follower:
             raise self._unavailable()
 
     def _refuse_if_ended(self, logs: list[Log], unread: list[Log]) -> None:
-        if self._home in self._awaited:
+        if self._named_site in self._awaited:
             raise self._unavailable()
         if self._followed.name and logs and not unread and all(k.source.sealed for k in logs):
             raise Conflict(sealed_notice(logs[0].source.name, logs[0].source.last))

@@ -130,7 +130,7 @@ async def forget_cursor(request: web.Request) -> web.Response:
     return reply({})
 
 
-def _follower(request: web.Request, followed: Followed, home: str | None) -> Follower:
+def _follower(request: web.Request, followed: Followed, site: str | None) -> Follower:
     gateway = request.app[GATEWAY]
     return Follower(
         gateway.catalog,
@@ -139,7 +139,7 @@ def _follower(request: web.Request, followed: Followed, home: str | None) -> Fol
         gateway.federation,
         followed,
         authorize(request, "read"),
-        home,
+        site,
     )
 
 

@@ -81,7 +81,7 @@ async def metrics(request: web.Request) -> web.Response:
 async def reload(request: web.Request) -> web.Response:
     authorize(request, "admin")
     gateway = request.app[GATEWAY]
-    request.app[GATEWAY].reload()
+    gateway.reload()
     return reply({"config": gateway.gateways.fingerprint})
 
 
@@ -116,15 +116,10 @@ async def set_quota(request: web.Request) -> web.Response:
 async def seal(request: web.Request) -> web.Response:
     authorize(request, "admin")
     order = await read_body(request, SealOrder) if request.can_read_body else SealOrder()
-    return reply(
-        await seal_now(
-            request.app[GATEWAY].catalog,
-            request.app[GATEWAY].gateways,
-            request.app[GATEWAY].routes,
-            request.app[GATEWAY].settings,
-            order.before,
-        )
-    )
+    gateway = request.app[GATEWAY]
+    if not gateway.settings.sealing:
+        raise BadRequest("the setting `sealing` is off")
+    return reply(await seal_now(gateway.catalog, gateway.gateways, gateway.routes, order.before))
 
 
 @routes.post("/v1/admin/tokens")
@@ -138,7 +133,7 @@ async def issue_token(request: web.Request) -> web.Response:
     if foreign := [name for name in order.projects if not tokens.is_member(admin.sees, name)]:
         raise Forbidden(f"{admin.subject!r} is not a member of {foreign[0][:80]!r}")
     confined = admin.site or order.site  # so that a site's admin can revoke what it issues
-    now = await request.app[GATEWAY].access.time_of_issue(order.subject, confined)
+    now = await gateway.access.time_of_issue(order.subject, confined)
     lifetime, secret = parse_expiry(order.lifetime, now) - now, gateway.credentials.secret
     token = tokens.issue(
         secret,

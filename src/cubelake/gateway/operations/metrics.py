@@ -100,7 +100,7 @@ class SiteCollector:
             ("unsealed_bytes", "Of GRIB, in volumes that are still copies", status.unsealed_bytes),
             ("unsealed_share", "Of the live bytes", status.unsealed_share),
             ("failing_jobs", "Background jobs that are failing", len(status.failing_jobs)),
-            ("repairs_waiting", "Volumes to check or mend", status.repairs_waiting),
+            ("repairs_waiting", "Volumes to check or repair", status.repairs_waiting),
             ("repairs_sweeping", "Of those, only in a routine sweep", status.repairs_sweeping),
             ("ingest_lag_seconds", "The age of the oldest upload here", status.ingest_lag),
             ("last_step_age_seconds", "Since the site last committed", status.since_last_step),

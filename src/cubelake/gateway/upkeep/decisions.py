@@ -96,9 +96,7 @@ class Stray(Enum):
     WAIT = auto()
     PUT_ASIDE = auto()  # The catalog has dropped the volume.
     ADOPT = auto()  # The volume needs this copy.
-    VERIFY = (
-        auto()
-    )  # It may go if the holders prove that they have everything, and else is adopted.
+    VERIFY = auto()  # It may go if the holders prove that they have all. Else it is adopted.
 
 
 def fate_of_stray(

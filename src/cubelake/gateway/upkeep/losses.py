@@ -1,4 +1,4 @@
-"""What repair has found that it cannot mend."""
+"""What repair has found to be beyond repair."""
 
 from collections.abc import Sequence
 

@@ -109,9 +109,8 @@ class Repairer:
 
     async def _ask(self, node: NodeLink, call: Fill, sources: list[NodeLink]) -> int | None:
         """How many fields the node still lacks, if it answers."""
-        runtime().random.shuffle(
-            sources
-        )  # Volumes that share a replica set would else all come from one node.
+        # Volumes that share a replica set would else all come from one node.
+        runtime().random.shuffle(sources)
         try:
             return await node.control.ask(replace(call, sources=[one.source for one in sources]))
         except CubelakeError as error:

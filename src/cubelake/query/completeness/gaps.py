@@ -28,26 +28,22 @@ class Gap(msgspec.Struct, array_like=True):
     reason: str  # lost, uncovered, or unreachable if a node that may hold them did not answer
 
 
-def with_gaps(
-    verdict: Verdict, site_results: list[SiteResult], gaps: dict[str, list[Gap]]
-) -> Verdict:
+def with_gaps(verdict: Verdict, results: list[SiteResult], gaps: dict[str, list[Gap]]) -> Verdict:
     """`gaps` are by site. Another site's copy of a key takes a gap's place."""
     if not any(gaps.values()):
         return verdict
-    by_site = {site_result.site: site_result for site_result in site_results}
+    by_site = {result.site: result for result in results}
     unread: dict[Place, dict[str, Flags]] = defaultdict(dict)
-    for site_result in site_results:
-        found = list(_by_series(site_result, gaps.get(site_result.site, [])))
-        for number, reason, rows in [*found, *_rest_of_steps(site_result, found)]:
-            unread[site_result.site, number][reason] = rows
+    for result in results:
+        found = list(_by_series(result, gaps.get(result.site, [])))
+        for number, reason, rows in [*found, *_rest_of_steps(result, found)]:
+            unread[result.site, number][reason] = rows
     omitted: dict[Place, Flags] = {}
 
     def omitted_at(place: Place) -> Flags:
         if place not in omitted:
-            site_result = by_site[place[0]]
-            omitted[place] = np.zeros(
-                len(_moments(site_result, site_result.series[place[1]])), bool
-            )
+            result = by_site[place[0]]
+            omitted[place] = np.zeros(len(_moments(result, result.series[place[1]])), bool)
         return omitted[place]
 
     def unread_at(place: Place) -> Flags:
@@ -76,51 +72,49 @@ def with_gaps(
     return Verdict(verdict.missing + merge_missing(missing), omissions, [], verdict.hints)
 
 
-def _by_series(site_result: SiteResult, gaps: list[Gap]) -> Iterator[tuple[int, str, Flags]]:
+def _by_series(result: SiteResult, gaps: list[Gap]) -> Iterator[tuple[int, str, Flags]]:
     """Each series that has a gap, the reason, and which of its rows."""
     spans: dict[tuple[str, str], list[bytes]] = defaultdict(list)
     for gap in gaps:
         spans[gap.grid, gap.reason].append(gap.spans)
     for (grid, reason), own in spans.items():
-        unread = np.zeros(site_result.rows[grid], bool)
+        unread = np.zeros(result.rows[grid], bool)
         unread[rows_of(b"".join(own))] = True
-        for number, series in enumerate(site_result.series):
+        for number, series in enumerate(result.series):
             if series.variable.key["gridspec"] == grid:
-                rows = unread[series.row :][: len(_moments(site_result, series))]
+                rows = unread[series.row :][: len(_moments(result, series))]
                 if rows.any():
                     yield number, reason, rows
 
 
 def _rest_of_steps(
-    site_result: SiteResult, found: list[tuple[int, str, Flags]]
+    result: SiteResult, found: list[tuple[int, str, Flags]]
 ) -> Iterator[tuple[int, str, Flags]]:
     """A step is seen whole or not at all, so one unreachable field takes its step with it."""
     steps: dict[str, list[np.ndarray]] = defaultdict(list)
     for number, reason, rows in found:
         if reason == UNREACHABLE:
-            steps[site_result.series[number].stream].append(
-                _pairs(site_result, site_result.series[number])[rows]
-            )
-    for number, series in enumerate(site_result.series):
+            steps[result.series[number].stream].append(_pairs(result, result.series[number])[rows])
+    for number, series in enumerate(result.series):
         if series.stream in steps:
-            rows = np.isin(_pairs(site_result, series), np.concatenate(steps[series.stream]))
+            rows = np.isin(_pairs(result, series), np.concatenate(steps[series.stream]))
             yield number, UNREACHABLE, rows
 
 
-def _pairs(site_result: SiteResult, series: SeriesRows) -> np.ndarray:
-    moments = _moments(site_result, series)
+def _pairs(result: SiteResult, series: SeriesRows) -> np.ndarray:
+    moments = _moments(result, series)
     return moments.base + 1j * moments.lead  # exact, and something that numpy can sort
 
 
-def _moments(site_result: SiteResult, series: SeriesRows) -> Moments:
-    return Moments.unpack(site_result.timelines[series.timeline])
+def _moments(result: SiteResult, series: SeriesRows) -> Moments:
+    return Moments.unpack(result.timelines[series.timeline])
 
 
-def _spell(site_result: SiteResult, number: int, rows: Flags, reason: str) -> list[Missing]:
+def _spell(result: SiteResult, number: int, rows: Flags, reason: str) -> list[Missing]:
     if not rows.any():
         return []
-    series = site_result.series[number]
-    moments = _moments(site_result, series)[rows]
+    series = result.series[number]
+    moments = _moments(result, series)[rows]
     key = {name: value for name, value in series.variable.key.items() if name not in SOFT_KEYS}
     times = boxes({axis: column(axis, moments) for axis in series.variable.axes})
-    return [Missing(key | box.key, reason, box.moments, site_result.site) for box in times]
+    return [Missing(key | box.key, reason, box.moments, result.site) for box in times]

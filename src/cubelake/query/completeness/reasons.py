@@ -22,7 +22,7 @@ class Gone(msgspec.Struct, array_like=True):
 
 def with_reasons(
     missing: list[Missing],
-    site_results: list[SiteResult],
+    results: list[SiteResult],
     gone: Mapping[str, list[Gone]],
     judge: Callable[[list[SiteResult]], list[Missing]],
 ) -> list[Missing]:
@@ -38,22 +38,19 @@ def with_reasons(
         kinds = sorted({(reason, "") for reason, _ in kinds})
     named = []
     for reason, note in dict.fromkeys([*kinds, ("expired", "")]):
-        own = [
-            _only(site_result, gone.get(site_result.site, []), reason, note)
-            for site_result in site_results
-        ]
+        own = [_only(result, gone.get(result.site, []), reason, note) for result in results]
         found = (entry for entry in judge(own) if entry.reason == "expired")
         named += [replace(entry, reason=reason, note=note or None) for entry in found]
     return [*(named or expired), *(entry for entry in missing if entry.reason != "expired")]
 
 
-def _only(site_result: SiteResult, gone: list[Gone], reason: str, note: str) -> SiteResult:
+def _only(result: SiteResult, gone: list[Gone], reason: str, note: str) -> SiteResult:
     if not gone and reason == "expired":
-        return site_result
+        return result
     kept = [one for one in gone if one.reason == reason and note in ("", one.note)]
-    places = {packed: place for place, packed in enumerate(site_result.timelines)}
-    timelines, series = list(site_result.timelines), []
-    for place, each in enumerate(site_result.series):
+    places = {packed: place for place, packed in enumerate(result.timelines)}
+    timelines, series = list(result.timelines), []
+    for place, each in enumerate(result.series):
         parts = [one.series[place] for one in kept if place in one.series]
         packed = b"".join(parts)
         if len(parts) > 1:
@@ -61,4 +58,4 @@ def _only(site_result: SiteResult, gone: list[Gone], reason: str, note: str) -> 
         if places.setdefault(packed, len(timelines)) == len(timelines):
             timelines.append(packed)
         series.append(replace(each, expired=places[packed]))
-    return replace(site_result, series=series, timelines=timelines)
+    return replace(result, series=series, timelines=timelines)

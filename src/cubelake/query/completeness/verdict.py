@@ -50,7 +50,7 @@ class Verdict:
 
 def judge(
     request: Request,
-    site_results: list[SiteResult],
+    results: list[SiteResult],
     unreachable: Mapping[str, list[Sighting]],
     *,
     listing: bool = False,
@@ -60,18 +60,16 @@ def judge(
     With `listing`, left-out keys mean `all`, and only a silent site makes anything missing.
     """
     if not unreachable:
-        check_keys_known(request, site_results)
+        check_keys_known(request, results)
     asked, (request, sighted) = request, as_joined(request, {} if listing else unreachable)
     timelines = Timelines()
-    lacking = (
-        [] if listing else [hole for site_result in site_results for hole in site_result.holes]
-    )
-    table = SeriesTable(site_results, sighted, lacking)
+    lacking = [] if listing else [hole for result in results for hole in result.holes]
+    table = SeriesTable(results, sighted, lacking)
     if not listing and (more := holes(request, table, timelines)):
-        table = SeriesTable(site_results, sighted, lacking + more)
+        table = SeriesTable(results, sighted, lacking + more)
     sorting, ledger = RowCodes(request, table), RowLedger(table, timelines)
     siblings = Siblings(request, sorting, timelines)
-    missing, inferred = [] if listing else unjoined(asked, site_results, sorted(unreachable)), False
+    missing, inferred = [] if listing else unjoined(asked, results, sorted(unreachable)), False
     for part in request.parts:
         hearing = _Hearing(request, part, sorting, siblings, sorted(unreachable), timelines, ledger)
         if listing:
@@ -84,7 +82,7 @@ def judge(
             # A silent site may have begun any stream since it was last heard.
             missing += [Missing(asked.selector(part), "unreachable", None, s) for s in unreachable]
     absent = any(entry.reason == "absent" for entry in missing)
-    hints = near_misses(asked, site_results) + [INFERRED] * inferred if absent else []
+    hints = near_misses(asked, results) + [INFERRED] * inferred if absent else []
     return Verdict(merge_missing(missing), ledger.omissions(), ledger.twins, hints)
 
 

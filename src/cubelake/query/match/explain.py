@@ -36,13 +36,11 @@ def _listing(values: Sequence[str], most: int = 20) -> str:
     return ", ".join(values[:most]) + more
 
 
-def check_keys_known(request: Request, site_results: list[SiteResult]) -> None:
+def check_keys_known(request: Request, results: list[SiteResult]) -> None:
     """Refuse a key that no site has. Only sound when every site has answered."""
-    if not site_results or not all(
-        KEY_NAMES in site_result.alternatives for site_result in site_results
-    ):
+    if not results or not all(KEY_NAMES in result.alternatives for result in results):
         return
-    stored = {name for site_result in site_results for name in site_result.alternatives[KEY_NAMES]}
+    stored = {name for result in results for name in result.alternatives[KEY_NAMES]}
     for name, values in request.keys.items():
         if name in stored or name == GRID_FILE_KEY:
             continue
@@ -58,15 +56,13 @@ def check_keys_known(request: Request, site_results: list[SiteResult]) -> None:
         raise BadRequest(message)
 
 
-def near_misses(request: Request, site_results: list[SiteResult]) -> list[str]:
+def near_misses(request: Request, results: list[SiteResult]) -> list[str]:
     """A sentence for each asked value that no answering site has."""
     hints = []
     for name, values in request.keys.items():
-        if not all(name in site_result.alternatives for site_result in site_results):
+        if not all(name in result.alternatives for result in results):
             continue
-        stored = dict.fromkeys(
-            value for site_result in site_results for value in site_result.alternatives[name]
-        )
+        stored = dict.fromkeys(value for result in results for value in result.alternatives[name])
         listed = zip(values.listed, values.spelled_as_in(stored), strict=True)
         unmet = [value for value, spelled in listed if stored and spelled not in stored]
         for value in unmet[:3]:

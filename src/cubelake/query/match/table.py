@@ -42,20 +42,15 @@ class SeriesTable:
     """A row for each series of each result, each variable of a silent site, and each hole."""
 
     def __init__(
-        self,
-        site_results: list[SiteResult],
-        silent: Mapping[str, list[Sighting]],
-        holes: list[Sighting],
+        self, results: list[SiteResult], silent: Mapping[str, list[Sighting]], holes: list[Sighting]
     ) -> None:
-        parts: list[Sequence[SeriesRows | Sighting]] = [
-            site_result.series for site_result in site_results
-        ]
+        parts: list[Sequence[SeriesRows | Sighting]] = [result.series for result in results]
         parts += [*silent.values(), holes]
         rows = list(chain.from_iterable(parts))
         self.size = len(rows)
         self.variables = list(map(attrgetter("variable"), rows))
         self.numbers = ramps(np.array(list(map(len, parts))))  # of each series in its result
-        self.stocks = _stocks(site_results, [*silent.items(), ("", holes)])
+        self.stocks = _stocks(results, [*silent.items(), ("", holes)])
         self._keys = keys = list(map(attrgetter("key"), self.variables))
         # The names of a variable's keys, and its time axes.
         self.shapes = encode(
@@ -93,15 +88,11 @@ class SeriesTable:
         return combine(self.size, *(c.codes for c in columns if len(c.values) > 1), *others)
 
 
-def stock_of(site_result: SiteResult, series: SeriesRows) -> Stock:
-    timelines = site_result.timelines[series.timeline], site_result.timelines[series.expired]
-    context = site_result.contexts[series.context] if series.context >= 0 else None
+def stock_of(result: SiteResult, series: SeriesRows) -> Stock:
+    timelines = result.timelines[series.timeline], result.timelines[series.expired]
+    context = result.contexts[series.context] if series.context >= 0 else None
     return Stock(
-        site_result.site,
-        *timelines,
-        site_result.cadences[series.cadence],
-        context,
-        series.precedence,
+        result.site, *timelines, result.cadences[series.cadence], context, series.precedence
     )
 
 
@@ -152,9 +143,7 @@ def like_groups(groups: Ints, traits: Ints) -> Iterator[Ints]:
         yield from np.split(lines[by_kind], np.bincount(kinds.codes).cumsum()[:-1])
 
 
-def _stocks(
-    site_results: list[SiteResult], sighted: list[tuple[str, list[Sighting]]]
-) -> Column[Stock]:
+def _stocks(results: list[SiteResult], sighted: list[tuple[str, list[Sighting]]]) -> Column[Stock]:
     places: dict[Stock, int] = {}
     parts = [np.zeros(0, np.int64)]
 
@@ -162,10 +151,10 @@ def _stocks(
         found = [places.setdefault(stock, len(places)) for stock in stocks]
         parts.append(np.array(found, np.int64)[codes])
 
-    for site_result in site_results:
-        codes = encode(map(_STOCK, site_result.series)).codes
-        some = dict(zip(codes.tolist(), site_result.series, strict=True))
-        add(codes, [stock_of(site_result, series) for series in some.values()])
+    for result in results:
+        codes = encode(map(_STOCK, result.series)).codes
+        some = dict(zip(codes.tolist(), result.series, strict=True))
+        add(codes, [stock_of(result, series) for series in some.values()])
     for site, sightings in sighted:
         cadences = encode(map(attrgetter("cadence"), sightings))
         add(

@@ -22,12 +22,12 @@ def pack_basis(basis: Basis) -> bytes:
     return msgspec.msgpack.encode(msgspec.structs.replace(basis, site_results=bare))
 
 
-def is_among(site_result: SiteResult, packed_basis: bytes) -> bool:
-    return msgspec.msgpack.encode(_anywhere(site_result)) in packed_basis
+def is_among(result: SiteResult, packed_basis: bytes) -> bool:
+    return msgspec.msgpack.encode(_anywhere(result)) in packed_basis
 
 
-def _anywhere(site_result: SiteResult) -> SiteResult:
-    return msgspec.structs.replace(site_result, cells={}, reach={}, alternatives={}, whole_bytes=0)
+def _anywhere(result: SiteResult) -> SiteResult:
+    return msgspec.structs.replace(result, cells={}, reach={}, alternatives={}, whole_bytes=0)
 
 
 def _size(plan: ReductionPlan) -> int:

@@ -105,8 +105,8 @@ def stored_tracks(basis: Basis, *, over_time: bool) -> list[InputSeries]:
 
 def known_variables(basis: Basis) -> Iterator[tuple[Variable, Stock]]:
     """All that matched the request, delivered or not."""
-    for site_result in basis.site_results:
-        yield from ((own.variable, stock_of(site_result, own)) for own in site_result.series)
+    for result in basis.site_results:
+        yield from ((own.variable, stock_of(result, own)) for own in result.series)
     yield from (
         (seen.variable, Stock("", b"", b"", seen.cadence, silent=True)) for seen in basis.sightings
     )

@@ -138,7 +138,7 @@ class EtcdClient:
     def _refuse_rollback(
         self, header: Header, floors: dict[int, int], member: int, behind: set[int]
     ) -> None:
-        """If most members are behind, the cluster was restored, and nodes must mend its log."""
+        """If most members are behind, the cluster was restored, and nodes must repair its log."""
         # Kept by cluster: one that is formed anew starts empty, and counts from 1 again.
         cluster, revision = header.cluster_id, header.revision
         if revision < floors.get(cluster, 0):

@@ -31,9 +31,7 @@ class PlannedHistory:
     lapsed: list[Missing] = field(default_factory=list)
 
 
-def history_of(
-    view: View, mark: Mark, site_result: SiteResult, past: PlannedHistory
-) -> ResultHistory:
+def history_of(view: View, mark: Mark, result: SiteResult, past: PlannedHistory) -> ResultHistory:
     """`mark` is where the view stood when the result was planned."""
     history = ResultHistory(str(mark) if view.format >= 2 else "", past.gone, lapsed=past.lapsed)
     if view.restarts:
@@ -41,19 +39,19 @@ def history_of(
         applied = (one.restart for one in known if one.entry <= mark.entry)
         history.restarts = [one for one in applied if one.run is None or low <= one.run <= high]
     if view.rivals and view.as_of is None:
-        history.rivals = list(islice(_rivals(view, site_result, past.names), MOST_LISTED))
+        history.rivals = list(islice(_rivals(view, result, past.names), MOST_LISTED))
     return history
 
 
-def _rivals(view: View, site_result: SiteResult, names: list[str]) -> Iterator[Missing]:
+def _rivals(view: View, result: SiteResult, names: list[str]) -> Iterator[Missing]:
     noted = {place: packed for place, packed in view.rivals.items() if place[0] in names}
-    series = site_result.series if noted else ()
+    series = result.series if noted else ()
     held = {(simulation_name(one.variable), one.timeline): one.variable for one in series}
     for (name, site), packed in noted.items():
         rival, shown = Moments.unpack(packed), dict[Moment, Variable]()
         for (own, timeline), variable in held.items():
             if own == name:
-                delivered = Moments.unpack(site_result.timelines[timeline]).sortable()
+                delivered = Moments.unpack(result.timelines[timeline]).sortable()
                 shown |= dict.fromkeys(
                     rival[np.isin(rival.sortable(), delivered)].pairs(), variable
                 )

@@ -93,31 +93,26 @@ class Planner:
 
     def _work(self) -> Iterator[None]:
         """Yields wherever it may be interrupted."""
-        site_result = self._site_result
+        result = self._site_result
         for number, known, narrowed in self._matches:
             yield from self._add_variable(number, known, narrowed)
-        site_result.contexts = list(self._contexts.found)
-        site_result.timelines, site_result.cadences = (
-            list(self._cutter.timelines),
-            list(self._cadences),
-        )
+        result.contexts = list(self._contexts.found)
+        result.timelines, result.cadences = (list(self._cutter.timelines), list(self._cadences))
         self._plan.past = self._historian.finish()
         for grid, takers in self._takers.items():
             parts = []
             for some in _turns(takers):
                 parts.append(part := _slices(some))
-                site_result.whole_bytes += self._view.estimate_bytes(
-                    part[:, VOLUME], part[:, COUNT]
-                )
+                result.whole_bytes += self._view.estimate_bytes(part[:, VOLUME], part[:, COUNT])
                 yield
             self._plan.slices[grid] = np.concatenate(parts)
 
     def _add_variable(self, number: int, known: Known, narrowed: Narrowed) -> Iterator[None]:
-        site_result, (any_name, streams, nearby) = self._site_result, narrowed
+        result, (any_name, streams, nearby) = self._site_result, narrowed
         variable, precedence, own_keys = joined(self._request, known.variable)
         rest = self._contexts.number(number, nearby), precedence, own_keys
         cadence = self._cadences.setdefault(known.cadence, len(self._cadences))
-        grid, announced = variable.key["gridspec"], len(site_result.series)
+        grid, announced = variable.key["gridspec"], len(result.series)
         timing = self._request.timing(variable)
         if self._historian.is_needed:
             streams = self._historian.veil(streams, number)
@@ -127,25 +122,25 @@ class Planner:
             assert seat
             extents, cut = self._cutter.cut(stream, seat.track, timing)
             if cut.rows or cut.expired:
-                row = site_result.rows.get(grid, 0)
-                site_result.rows[grid] = row + cut.rows
+                row = result.rows.get(grid, 0)
+                result.rows[grid] = row + cut.rows
                 series = SeriesRows(
                     variable, stream.source, cut.timeline, cut.expired, cadence, row, *rest
                 )
                 if cut.expired and self._historian.is_needed:
                     gone = self._cutter.packed[cut.expired]
-                    self._historian.note_gone(len(site_result.series), variable, stream, gone)
-                site_result.series.append(series)
+                    self._historian.note_gone(len(result.series), variable, stream, gone)
+                result.series.append(series)
                 self._fields += cut.rows
                 if cut.rows:
                     self._takers[grid].append((cut.slices, extents, seat.column, row))
                     self._plan.undated = variable.key.get(UNDATED_KEY, self._plan.undated)
             yield
         check_size(self._fields, self._most_fields)
-        if any_name and len(site_result.series) == announced:
+        if any_name and len(result.series) == announced:
             # Nothing in the asked times, but its cadence says which keys are missing.
-            site_result.series.append(SeriesRows(variable, any_name, 0, 0, cadence, 0, *rest))
-            site_result.rows.setdefault(grid, 0)
+            result.series.append(SeriesRows(variable, any_name, 0, 0, cadence, 0, *rest))
+            result.rows.setdefault(grid, 0)
 
     def _narrow(self, streams: Streams) -> Narrowed:
         if id(streams) not in self._candidates:

@@ -4,8 +4,7 @@ import asyncio
 import contextlib
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.config import Settings
-from cubelake.errors import BadRequest, Unavailable
+from cubelake.errors import Unavailable
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.protocol.status import SealProgress
@@ -21,11 +20,9 @@ class SealNow(Call[SealProgress | None]):
 
 
 async def seal_now(
-    catalog: Replica, gateways: Gateways, routes: Routes, settings: Settings, before: int | None
+    catalog: Replica, gateways: Gateways, routes: Routes, before: int | None
 ) -> SealProgress:
     """Safe to repeat, with the `before` of the first answer, until nothing is waiting."""
-    if not settings.sealing:
-        raise BadRequest("the setting `sealing` is off")
     await catalog.require_format(2, "sealing")
     call = SealNow(before or (await catalog.sync()).next_volume)
 

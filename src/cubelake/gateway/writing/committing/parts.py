@@ -42,9 +42,7 @@ class Parts:
         self._catalog, self._nodes, self._reader = catalog, nodes, reader
         self._committer, self._terms, self._expires = committer, terms, expires
         self._fields, self._owners = fields, owners
-        self._waiting: defaultdict[str, list[UploadedField]] = defaultdict(
-            list
-        )  # by step, until settled
+        self._waiting = defaultdict[str, list[UploadedField]](list)  # by step, until settled
         for one in sorted(fields, key=lambda one: one.moment):
             step, project = f"{one.stream} {one.moment[0]} {one.moment[1]}", owners.project_of(one)
             self._waiting[f"{step}\n{project}" if project else step].append(one)
