@@ -10,6 +10,7 @@ from cubelake.errors import PeerBug, Unavailable
 from cubelake.flow.tasks import abandon
 
 T = TypeVar("T")
+REBUILD_COST = 10  # reads, at most, that rebuilding one from parity takes
 Attempt = Callable[[], Awaitable[T]]
 
 
@@ -34,17 +35,18 @@ class Hedging(msgspec.Struct, frozen=True):
 class HedgeBudget:
     """Hedges are earned by first attempts, so that overload does not double itself."""
 
-    SHARE, MOST_SAVED = 0.1, 50.0
+    MOST_SAVED = 50.0
 
-    def __init__(self) -> None:
-        self._saved = self.MOST_SAVED
+    def __init__(self, cost: int = 1) -> None:
+        """`cost`: of a hedge, in first attempts. Hedges then add a tenth to the load."""
+        self._share, self._saved = 0.1 / cost, self.MOST_SAVED
 
-    def earn(self, share: float = SHARE) -> None:
-        self._saved = min(self._saved + share, self.MOST_SAVED)
+    def earn(self, attempts: float = 1) -> None:
+        self._saved = min(self._saved + attempts * self._share, self.MOST_SAVED)
 
     def spend(self) -> bool:
         if self._saved < 1:
-            self.earn(self.SHARE / 2)  # One that waits long enough always gets its turn.
+            self.earn(0.5)  # One that waits long enough always gets its turn.
             return False
         self._saved -= 1
         return True
@@ -58,6 +60,11 @@ class Pace:
 
     def observe(self, *, late: bool) -> None:
         self.ratio = min(max(self.ratio * (1.2 if late else 0.98), 0.02), 20.0)
+
+
+def hedge_delay(expected: float) -> float:
+    """For a read whose p90 is that."""
+    return 0.04 + 3 * expected
 
 
 def first_of(

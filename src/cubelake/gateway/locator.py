@@ -13,7 +13,6 @@ from cubelake.model.slices import SLOT_POSITIONS
 from cubelake.node.calls import Holders, Origin
 from cubelake.runtime import runtime
 
-SLOW = 4.0  # times as long as expected, from which it is quicker to rebuild a node's bytes
 ORIGINS = 2  # of a stripe's nodes, any of which can give all of it
 
 
@@ -42,7 +41,8 @@ class Locator:
     ) -> Holders:
         """Tells a node where the other shards of these stripes are."""
         nodes = [self._nodes.by_disk.get(disk or "") for disk in disks]
-        slow = [at for at, n in enumerate(nodes) if n and (n in late or n.slowness() > SLOW)]
+        straggler = self._nodes.straggler()
+        slow = [at for at, n in enumerate(nodes) if n and (n in late or n is straggler)]
         return Holders(stripes, [node.source if node and node.up else None for node in nodes], slow)
 
     def pack_holders(self, numbers: Iterable[int], late: Container[NodeLink] = ()) -> bytes:

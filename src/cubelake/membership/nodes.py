@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from cubelake.config import NodeConfig, Settings, SiteConfig
 from cubelake.errors import Unavailable
-from cubelake.flow.hedging import HedgeBudget, Pace
+from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Pace
+from cubelake.flow.stragglers import Stragglers
 from cubelake.host.process import Background
 from cubelake.layout import DiskHealth, SiteHealth
 from cubelake.membership.link import look_for_restarts
@@ -38,7 +39,8 @@ class Nodes:
         register: Register | None = None,
     ) -> None:
         self.site = site
-        self.hedges = HedgeBudget()
+        self.hedges, self.rebuilds = HedgeBudget(), HedgeBudget(REBUILD_COST)
+        self.stragglers = Stragglers[NodeLink]()
         # By kind of read. Sealing and the page cache move it a hundredfold.
         self.read_paces: defaultdict[tuple[str, bool], Pace] = defaultdict(Pace)
         self.all: dict[str, NodeLink] = {}
@@ -79,6 +81,10 @@ class Nodes:
 
     def up(self) -> list[NodeLink]:
         return [node for node in self.all.values() if node.up]
+
+    def straggler(self) -> NodeLink | None:
+        """The node whose shards it is quicker to rebuild than to read."""
+        return self.stragglers.worst(runtime().monotonic())
 
     def blank(self) -> list[NodeLink]:
         """Those whose journal is empty, and so could not help to rebuild the catalog."""

@@ -10,16 +10,17 @@ import numpy as np
 
 from cubelake import sealed
 from cubelake.errors import Unavailable
-from cubelake.flow.hedging import HedgeBudget, Hedging, first_of
+from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Hedging, Pace, first_of, hedge_delay
+from cubelake.flow.stragglers import Stragglers
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.model.arrays import Buffer, Flags, Ints, aranges
 from cubelake.node.calls import LENGTH, OFFSET, STRIPE, Holders, ReadShards, ShardInfo, SourceNode
 from cubelake.node.shards.file import BLOCK
+from cubelake.runtime import runtime
 from cubelake.sealed.read.fetching import FAILURES
 from cubelake.transport import Credentials, Peer, Reply
 
-HEDGE_DELAY, HEDGE_RATE = 0.03, 100e6  # seconds, and bytes a second on top
-HEDGE_RANGE = 1e-4  # seconds for each range, as a whole field has 100,000 on a cold disk
+CALL_COST, RANGE_COST, BYTE_COST = 5e-3, 1e-4, 1e-8  # seconds, which a Pace corrects
 CALL_WAIT, LEAST_RATE = 10.0, 5e6
 BULK_BYTES = 1 << 20  # from which a call takes a connection that small ones do not wait on
 MOST_SHARDS = 256
@@ -37,7 +38,8 @@ class Peers:
         read_own: Callable[[ReadShards], Awaitable[Reply[bytes]]],
     ) -> None:
         self.own_name = own_name
-        self.hedges = HedgeBudget()  # A rebuild costs many calls, which a busy site cannot spare.
+        self.hedges, self.stragglers = HedgeBudget(REBUILD_COST), Stragglers[str]()
+        self._paces = Pace(), Pace()  # of small calls, and of large
         self._credentials, self._read_own = credentials, read_own
         self._peers: dict[tuple[str, str, int, bool], Peer] = {}
 
@@ -47,15 +49,28 @@ class Peers:
             self._peers[key] = Peer(*key[:3], self._credentials)
         return self._peers[key]
 
-    async def read(self, source: SourceNode, call: ReadShards, size: int) -> Reply[bytes]:
+    def expect(self, ranges: Ints) -> float:
+        """The p90 of a read of these."""
+        size = int(ranges[:, LENGTH].sum())
+        estimate = CALL_COST + RANGE_COST * len(ranges) + BYTE_COST * size
+        return self._paces[size >= BULK_BYTES].ratio * estimate
+
+    async def read(self, source: SourceNode, call: ReadShards, ranges: Ints) -> Reply[bytes]:
         if source.name == self.own_name:
             return await self._read_own(call)
-        peer = self.to(source, bulk=size >= BULK_BYTES)
+        size, expected = int(ranges[:, LENGTH].sum()), self.expect(ranges)
+        is_large, timeout = size >= BULK_BYTES, CALL_WAIT + size / LEAST_RATE
+        peer, began, reply = self.to(source, bulk=is_large), runtime().monotonic(), None
         try:
-            return await peer.call(call, timeout=CALL_WAIT + size / LEAST_RATE)
+            reply = await peer.call(call, timeout=timeout, large_reply=is_large)
         except Unavailable:
             peer.close()  # Its machine may have gone without a word.
             raise
+        finally:
+            now, limit = runtime().monotonic(), hedge_delay(expected)
+            self.stragglers.note(source.name, began, now, limit, finished=bool(reply))
+        self._paces[is_large].observe(late=now - began > expected)
+        return reply
 
 
 class Got(NamedTuple):
@@ -89,9 +104,10 @@ class StripeGroup:
                 raise Unavailable("too few shards answer")
             return partial[0]
 
-        ways = [from_others, directly] if index in self._holders.slow else [directly, from_others]
+        ways = [from_others, directly] if index in self._slow() else [directly, from_others]
+        hedging = Hedging(hedge_delay(self._peers.expect(ranges)), growth=2)
         try:
-            return await first_of(ways, Hedging(_hedge_delay(ranges)), self._peers.hedges)
+            return await first_of(ways, hedging, self._peers.hedges)
         except Unavailable:
             return partial[0]
 
@@ -99,13 +115,13 @@ class StripeGroup:
         """Asks as few as will do, and one more whenever one is slow or falls short."""
         waiting, answers = self._helpers(index, int(ranges[0, STRIPE])), dict[int, Got]()
         running: dict[asyncio.Future[Got], int] = {}
-        short, extra = self._needed, 0
+        short, extra, delay = self._needed, 0, hedge_delay(self._peers.expect(ranges))
         try:
             while short > 0 and (waiting or running):
                 while waiting and len(running) < short + extra:
                     helper = waiting.pop(0)
                     running[asyncio.ensure_future(self._ask(helper, ranges))] = helper
-                wait = _hedge_delay(ranges) if waiting else None
+                wait = delay if waiting else None
                 await asyncio.wait(running, timeout=wait, return_when=asyncio.FIRST_COMPLETED)
                 done = [task for task in running if task.done()]
                 extra += not done
@@ -121,9 +137,15 @@ class StripeGroup:
             return self._decode(index, ranges, answers)
         return await asyncio.to_thread(self._decode, index, ranges, answers)
 
+    def _slow(self) -> list[int]:
+        """Shards, as the gateway sees it or else as this node does."""
+        if self._holders.slow or not (name := self._peers.stragglers.worst(runtime().monotonic())):
+            return self._holders.slow
+        return [at for at, one in enumerate(self._holders.sources) if one and one.name == name]
+
     def _helpers(self, index: int, stripe: int) -> list[int]:
         """This node first and slow ones last. The rest take turns, stripe by stripe."""
-        sources, slow = self._holders.sources, self._holders.slow
+        sources, slow = self._holders.sources, self._slow()
         ranks = {
             at: (source.name != self._peers.own_name, at in slow, (at + stripe) % len(sources))
             for at, source in enumerate(sources)
@@ -136,7 +158,7 @@ class StripeGroup:
             raise Unavailable("that shard's node is down")
         call = ReadShards(index, ranges.tobytes(), self._verify)
         try:
-            reply = await self._peers.read(source, call, int(ranges[:, LENGTH].sum()))
+            reply = await self._peers.read(source, call, ranges)
         except Unavailable:
             self.unreached = True
             raise
@@ -250,7 +272,3 @@ def _patched(got: Got, ranges: Ints, rest: Got) -> Got:
     data[aranges(starts[~sound], lengths[~sound])] = np.frombuffer(rest.data, np.uint8)
     sound[~got.sound] = rest.sound
     return Got(data.data, sound)
-
-
-def _hedge_delay(ranges: Ints) -> float:
-    return HEDGE_DELAY + HEDGE_RANGE * len(ranges) + int(ranges[:, LENGTH].sum()) / HEDGE_RATE

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from weakref import WeakValueDictionary
 
 import numpy as np
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.rate import Rate
+from cubelake.flow.tasks import all_of
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.node.calls import LENGTH, FetchHead, FillShard, InspectShard, ShardInfo, ShardReport
 from cubelake.node.shards import file
@@ -69,12 +70,17 @@ class ShardRepairer:
         info, head = await self._fetch_head(call)
         group, lost = StripeGroup(self._peers, call.holders, info, verify=True), set[int]()
         body_at = len(file.header_of(info, head))
-        for batch in _all_blocks(info):
-            got = await self._get(group, info, batch)
-            if not got.sound.all() and group.unreached:
-                raise Unavailable(f"too few shards of stripe {call.stripe} answer")
-            lost.update(batch[~got.sound].tolist())
-            await asyncio.to_thread(self._put, info, body_at, int(batch[0]), got)
+
+        async def work_on(batches: Iterator[Ints]) -> None:
+            for batch in batches:
+                got = await self._get(group, info, batch)
+                if not got.sound.all() and group.unreached:
+                    raise Unavailable(f"too few shards of stripe {call.stripe} answer")
+                lost.update(batch[~got.sound].tolist())
+                await asyncio.to_thread(self._put, info, body_at, int(batch[0]), got)
+
+        left = iter(_all_blocks(info))
+        await all_of([work_on(left) for _ in range(BATCHES_AT_ONCE)])
         await self.finish(info, head, lost)
 
     def _put(self, info: ShardInfo, body_at: int, first: int, got: Got) -> None:

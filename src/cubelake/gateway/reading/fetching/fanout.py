@@ -9,7 +9,7 @@ import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.errors import PeerBug, Unavailable
-from cubelake.flow.hedging import Hedging, first_of
+from cubelake.flow.hedging import Hedging, first_of, hedge_delay
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
@@ -23,7 +23,6 @@ from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.runtime import runtime
 from cubelake.transport import Reply
 
-LEAST_HEDGE_DELAY = 0.04
 SEALED_MESSAGE_COST = 10  # times that of a copy: it is gathered from every piece of its grid
 
 
@@ -131,14 +130,12 @@ class Fanout:
         certain = layout and asked.lacking.issuperset(holders) and self._locator.knows_all(layout)
         return LOST if certain else UNREACHABLE
 
-    def _is_stripe(self, number: int) -> bool:
-        volume = self._catalog.view.volumes.get(number)
-        return bool(volume and volume.stripe)
-
     async def _hedged(self, node: NodeLink, slices: Ints, asked: Asked) -> Fetched:
         cost = self._cost * sum(slices[:, COUNT].tolist())
         asked = Asked(asked.tried | {node}, asked.lacking)
-        if self._call.want == "messages" and self._is_stripe(int(slices[0, VOLUME])):
+        volume = self._catalog.view.volumes.get(int(slices[0, VOLUME]))
+        stripe = volume.stripe if volume else None
+        if self._call.want == "messages" and stripe:
             cost *= SEALED_MESSAGE_COST
         short: list[Fetched] = []
 
@@ -148,9 +145,12 @@ class Fanout:
             return fetched.insist()
 
         ask = functools.partial(self._ask, node, slices, asked, cost)
-        delay = LEAST_HEDGE_DELAY + 3 * self._pace.ratio * (cost + node.reading)
+        delay = hedge_delay(self._pace.ratio * (cost + node.reading))
+        hedging, budget = Hedging(delay), self._nodes.hedges
+        if stripe and stripe.data_shards > 1:
+            hedging, budget = Hedging(delay, growth=2), self._nodes.rebuilds
         try:
-            return await first_of([ask, elsewhere], Hedging(delay), self._nodes.hedges)
+            return await first_of([ask, elsewhere], hedging, budget)
         except Unavailable as error:
             if isinstance(error, PeerBug) or not short:
                 raise
@@ -168,16 +168,21 @@ class Fanout:
         try:
             reply = await (node.bulk if self._bulk else node.reads).call(call)
         except asyncio.CancelledError:
-            node.observe(runtime().monotonic() - began, expected, finished=False)
+            self._observe(node, began, expected, finished=False)
             raise
         finally:
             node.reading -= cost
-        took = runtime().monotonic() - began
-        node.observe(took, expected, finished=True)
-        self._pace.observe(late=took > expected)
+        self._observe(node, began, expected, finished=True)
         fetched = Fetched([reply])
         if reply.value.lacking:
             if not reply.value.unsure:
                 asked = asked._replace(lacking=asked.lacking | {node})
             fetched += await self.read(table_of(reply.value.lacking), asked)
         return fetched
+
+    def _observe(self, node: NodeLink, began: float, expected: float, *, finished: bool) -> None:
+        now = runtime().monotonic()
+        node.observe(now - began, expected, finished=finished)
+        self._nodes.stragglers.note(node, began, now, hedge_delay(expected), finished=finished)
+        if finished:
+            self._pace.observe(late=now - began > expected)

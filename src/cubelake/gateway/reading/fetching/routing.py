@@ -15,7 +15,6 @@ from cachetools import LRUCache
 
 from cubelake.catalog.state.tables import Volume
 from cubelake.errors import Unavailable
-from cubelake.gateway.locator import SLOW
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
@@ -158,7 +157,7 @@ def _usable(
 ) -> list[NodeLink]:
     """The shard's own node if it is well. Any other has to rebuild its bytes."""
     owner = None if shard is None else nodes.by_disk.get(holders[shard])
-    if owner and owner.up and owner not in tried and owner.slowness() <= SLOW:
+    if owner and owner.up and owner not in tried and owner is not nodes.straggler():
         return [owner]
     usable = [node for node in nodes.holding(holders) if node.up and node not in tried]
     if not usable:

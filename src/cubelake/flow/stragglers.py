@@ -1,0 +1,41 @@
+"""Tells a node that is slow from a site that is busy.
+
+Going round a shard's node makes up to ten others each do its work. That helps if it is ill, and
+makes a busy site busier. So only one node is gone round, and only while the rest keep up.
+"""
+
+from collections.abc import Hashable
+from typing import Generic, NamedTuple, TypeVar
+
+K = TypeVar("K", bound=Hashable)
+LATE_IN_A_ROW = 3
+MOST_LATE = 2  # nodes. With more, the site is busy.
+LONGEST_REST = 32.0
+
+
+class Streak(NamedTuple):
+    late: int = 0  # calls, each of which began after the last had ended
+    ended: float = 0.0
+
+    def holds(self, now: float) -> bool:
+        """For a second, and twice as long each time that another try is late too."""
+        rest = min(LONGEST_REST, 2.0 ** min(self.late - LATE_IN_A_ROW, 8))
+        return self.late >= LATE_IN_A_ROW and now < self.ended + rest
+
+
+class Stragglers(Generic[K]):
+    def __init__(self) -> None:
+        self._streaks: dict[K, Streak] = {}
+
+    def note(self, node: K, began: float, now: float, limit: float, *, finished: bool) -> None:
+        """A call that was given up within its limit says nothing."""
+        if now - began > limit:
+            streak = self._streaks.get(node, Streak())
+            if began >= streak.ended:
+                self._streaks[node] = Streak(streak.late + 1, now)
+        elif finished:
+            self._streaks.pop(node, None)
+
+    def worst(self, now: float) -> K | None:
+        late = [node for node, streak in self._streaks.items() if streak.holds(now)]
+        return late[0] if 0 < len(late) <= MOST_LATE else None
