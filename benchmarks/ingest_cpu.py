@@ -13,11 +13,17 @@ import psutil
 import cubelake
 from cubelake.grib.messages.sections import only_field
 from cubelake.grib.synthetic import climate_field
+from cubelake.protocol import deposits
 
 FIRST_DAY = datetime(2020, 1, 1)
 DATE_AT = 12  # in section 1
 WRITERS = ("aaaa", "bbbb")
 WARM_UP = 2  # steps
+
+
+def family_seconds(process: psutil.Process) -> float:
+    """With its children, living or not."""
+    return sum(sum(one.cpu_times()[:4]) for one in (process, *process.children(recursive=True)))
 
 
 def cpu_seconds(folder: Path) -> Counter[str]:
@@ -27,9 +33,9 @@ def cpu_seconds(folder: Path) -> Counter[str]:
         words = process.info["cmdline"] or []
         if "serve" in words and any(word.startswith(str(folder)) for word in words):
             role = "gateways" if "gateway" in words[-1] else "nodes"
-            times, loop = process.cpu_times(), process.threads()[0]
-            seconds["site"] += times.user + times.system
-            seconds[role] += times.user + times.system
+            spent, loop = family_seconds(process), process.threads()[0]
+            seconds["site"] += spent
+            seconds[role] += spent
             seconds[f"{role}' loops"] += loop.user_time + loop.system_time
     return seconds
 
@@ -55,8 +61,11 @@ def report(name: str, seconds: Counter[str], size: int) -> None:
 @click.command()
 @click.argument("folder", type=click.Path(exists=True, resolve_path=True, path_type=Path))
 @click.option("--steps", default=10, help="Of each of two writers.")
-def main(folder: Path, steps: int) -> None:
+@click.option("--through-gateway", is_flag=True, help="As a writer that cannot reach the nodes.")
+def main(folder: Path, steps: int, through_gateway: bool) -> None:
     """FOLDER is that of a new local cluster with one site."""
+    if through_gateway:
+        deposits.LARGEST = 0
     field = climate_field("icon", "t", FIRST_DAY, nside=2048)
     step_bytes = len(WRITERS) * len(field)
     write(folder, field, range(WARM_UP))
@@ -66,7 +75,10 @@ def main(folder: Path, steps: int) -> None:
     click.echo(f"{steps * step_bytes / (time.perf_counter() - began) / 1e6:.0f} MB/s")
     report("Saving", saved - before, steps * step_bytes)
     cubelake.connect(folder).seal()
-    report("Sealing", cpu_seconds(folder) - saved, (WARM_UP + steps) * step_bytes)
+    sealed = cpu_seconds(folder)
+    report("Sealing", sealed - saved, (WARM_UP + steps) * step_bytes)
+    both = (saved - before)["site"] / steps + (sealed - saved)["site"] / (WARM_UP + steps)
+    click.echo(f"Both: {both / step_bytes * 1e9:.2f}")
 
 
 if __name__ == "__main__":

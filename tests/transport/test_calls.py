@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import random
 import socket
+from dataclasses import replace
 
 import pytest
 import uvloop
@@ -178,5 +179,39 @@ def test_a_large_call_times_out_on_a_peer_that_reads_nothing():
         with contextlib.closing(Server("a", CREDENTIALS, {Echo: echo})) as server:
             await server.start("127.0.0.1", port)
             assert (await peer.call(Echo(1), [LARGE])).value == len(LARGE)
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("flaw", ["another authority", "another host"])
+def test_a_large_call_goes_only_to_the_certified_host(tmp_path, flaw):
+    ours, theirs = (
+        Credentials.of(LocalCluster(tmp_path / name).configure(tls=True).config, "orca-node-1")
+        for name in ("ours", "theirs")
+    )
+
+    async def scenario():
+        async with serving(ours) as (peer, _):
+            assert (await peer.call(Echo(1), [LARGE])).body == LARGE
+            if flaw == "another host":
+                doubter = Peer("a", peer.host, peer.port, ours, certified_as="elsewhere.test")
+            else:
+                doubter = Peer("a", peer.host, peer.port, replace(ours, bulk_tls=theirs.bulk_tls))
+            with pytest.raises(Unavailable):
+                await doubter.call(Echo(1), [LARGE])
+
+    uvloop.run(scenario())
+
+
+def test_a_large_encrypted_call_ends_when_its_caller_leaves(tmp_path):
+    config = LocalCluster(tmp_path).configure(tls=True).config
+
+    async def scenario():
+        async with serving(Credentials.of(config, "orca-node-1")) as (peer, hanging):
+            call = asyncio.create_task(peer.call(Hang(), large_reply=True))
+            assert await hanging.get() == "began"
+            call.cancel()
+            assert await hanging.get() == "ended"
+            assert (await peer.call(Echo(1), [b"", LARGE])).body == LARGE
 
     uvloop.run(scenario())

@@ -240,6 +240,7 @@ class PutShard(Call[None]):
     body_at: int  # in the file
     first: int
     checksums: bytes
+    padding: int = 0  # before them, so that they lie in pages of memory as they will in the file
 
 
 class FinishShard(Call[None]):

@@ -250,7 +250,7 @@ class Node:
         return await asyncio.to_thread(serve_fetch, self.disk, call)
 
     def _put_shard(self, call: calls.PutShard, body: memoryview) -> None:
-        self.shards.put(call.info, call.body_at, call.first, body, call.checksums)
+        self.shards.put(call.info, call.body_at, call.first, body[call.padding :], call.checksums)
 
     def _fetch_head(self, call: calls.FetchHead, body: memoryview) -> Reply[calls.ShardInfo]:
         if found := self.shards.head(call.stripe):

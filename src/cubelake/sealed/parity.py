@@ -9,6 +9,7 @@ from functools import cache, lru_cache
 
 import numpy as np
 
+from cubelake.host import buffers
 from cubelake.model.arrays import Buffer, Ints, aranges
 
 GRAIN = 64  # of a shard's length
@@ -76,7 +77,7 @@ def _factors(code: Code, numbers: tuple[int, ...], index: int) -> bytes:
 def _combine(factors: bytes, shards: Sequence[memoryview]) -> list[Buffer]:
     """For each row of factors, the sum of the shards times those."""
     sources = [np.frombuffer(shard, np.uint8) for shard in shards]
-    sums = [np.empty_like(sources[0]) for _ in range(len(factors) // len(sources))]
+    sums = [np.asarray(buffers.take(len(sources[0]))) for _ in range(len(factors) // len(sources))]
     tables = ctypes.create_string_buffer(TABLE_BYTES * len(factors))
     _isal().ec_init_tables(len(sources), len(sums), factors, tables)
     ins, outs = (np.array([one.ctypes.data for one in own], np.uintp) for own in (sources, sums))

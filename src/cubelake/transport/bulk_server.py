@@ -79,6 +79,7 @@ class Sorter:
         try:
             _prepare(sock)
             async with asyncio.timeout(GREETING_WAIT):
+                await start(tls.shake_hands)
                 kind, greeting, _ = await start(messages.receive, tls, GREETING_BYTES)
             if not (admitted := self._dispatcher.admit(kind, greeting)):
                 return

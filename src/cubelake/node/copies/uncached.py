@@ -76,7 +76,7 @@ class DirectWriter:
         rest = np.frombuffer(data, np.uint8)
         while len(rest):
             taken, rest = np.split(rest, [WRITE_BYTES - self._filled])
-            if len(taken) == WRITE_BYTES and not buffers.to_next_page(taken.data):
+            if not (self._filled or len(taken) % PAGE or buffers.to_next_page(taken.data)):
                 self._write_pages(taken.data)
                 continue
             self._room[self._filled : self._filled + len(taken)] = taken

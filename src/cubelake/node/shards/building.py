@@ -32,7 +32,7 @@ from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.shards import file
 from cubelake.node.shards.gathering import Peers, code_of
 from cubelake.node.storage.disk import Disk, writing
-from cubelake.node.storage.files import write_at
+from cubelake.node.storage.files import PAGE, write_at
 from cubelake.node.table import AT_COLUMN, AT_POSITION, DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL
 from cubelake.runtime import runtime
 from cubelake.transport import Call
@@ -113,7 +113,7 @@ class _Job:
             sends = [self._send(to, *one) for to, one in zip(call.targets, row, strict=True)]
             row = (await all_of([self._next_of(rows), *sends]))[0]
         pairs = zip(call.targets, infos, strict=True)
-        await all_of([self._send(to, FinishShard(one), built.head, length) for to, one in pairs])
+        await all_of([self._send(to, FinishShard(one), [built.head], length) for to, one in pairs])
         self._disk.counters["sealed_bytes"] += info.bytes
         return info
 
@@ -193,11 +193,15 @@ class _Job:
 
     def _rows(
         self, infos: list[ShardInfo], parts: Iterator[tuple[int, list[Buffer]]], body_at: int
-    ) -> Iterator[list[tuple[PutShard, Buffer]]]:
+    ) -> Iterator[list[tuple[PutShard, list[Buffer]]]]:
+        padding = bytes(body_at % PAGE if infos[0].length >= file.UNCACHED_FROM else 0)
         for offset, shards in parts:
             first = offset // file.BLOCK
             yield [
-                (PutShard(info, body_at, first, file.checksums(info, first, data)), data)
+                (
+                    PutShard(info, body_at, first, file.checksums(info, first, data), len(padding)),
+                    [padding, data],
+                )
                 for info, data in zip(infos, shards, strict=True)
             ]
 
@@ -205,11 +209,11 @@ class _Job:
         return await self._run(next, rows, None)
 
     async def _send(
-        self, target: SourceNode, call: Call[None], body: Buffer, reread: int = 0
+        self, target: SourceNode, call: Call[None], body: list[Buffer], reread: int = 0
     ) -> None:
         peer = self._peers.to(target, bulk=True)
         try:
-            await peer.call(call, [body], CALL_WAIT + reread / LEAST_RATE)
+            await peer.call(call, body, CALL_WAIT + reread / LEAST_RATE)
         except Unavailable:
             peer.close()
             raise

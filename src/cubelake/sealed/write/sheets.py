@@ -16,6 +16,7 @@ from cubelake.sealed.write.planning import PLANE_PIECE
 from cubelake.sealed.write.scratch import Scratch
 
 SLAB_BYTES = 24 << 20  # of the messages, rearranged at a time
+SLAB_SHARE = 320  # or one in so many of their bytes, so that a large field is read in large parts
 SLAB_VALUES = 1 << 26
 
 
@@ -64,7 +65,8 @@ def write_sheet(
     """`writers` are those of a sheet and of its planes."""
     own, planes = writers[0], writers[1:]
     cells, piece, rows = (int(own.sheet[name]) for name in ("cells", "piece_cells", "rows"))
-    width = min(cells * SLAB_BYTES // int(headers["message_length"].sum()), SLAB_VALUES // rows)
+    width = max(cells * SLAB_BYTES // int(headers["message_length"].sum()), cells // SLAB_SHARE)
+    width = min(width, SLAB_VALUES // rows)
     grain = max(piece, blocks.LARGE) if planes else piece
     width = max(grain, width // grain * grain)
     edges, cursors = [*range(0, cells, width), cells], np.zeros(rows, CURSOR)

@@ -160,25 +160,6 @@ static PyObject *py_series_tile(PyObject *module, PyObject *args) {
     return tile;
 }
 
-// Calls read(state, room, size), such as OpenSSL's SSL_read, until the buffer is full or it fails.
-static PyObject *py_fill_from(PyObject *module, PyObject *args) {
-    unsigned long long function, state;
-    Py_buffer room;
-    if (!PyArg_ParseTuple(args, "KKw*", &function, &state, &room)) return NULL;
-    int (*read)(void *, void *, int) = (void *)(uintptr_t)function;
-    Py_ssize_t filled = 0;
-    Py_BEGIN_ALLOW_THREADS
-    while (filled < room.len) {
-        int count = read((void *)(uintptr_t)state, (char *)room.buf + filled,
-                         Py_MIN(room.len - filled, INT_MAX));
-        if (count <= 0) break;
-        filled += count;
-    }
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&room);
-    return PyLong_FromSsize_t(filled);
-}
-
 /* Of a tuple of pairs: a tile, and its spans. Gives the joined tile's length and spans. */
 static PyObject *py_join_tiles(PyObject *module, PyObject *args) {
     PyObject *pairs, *outcome = NULL;
@@ -205,7 +186,6 @@ static PyObject *py_join_tiles(PyObject *module, PyObject *args) {
 
 static PyMethodDef methods[] = {
     {"join_tiles", py_join_tiles, METH_VARARGS, NULL},
-    {"fill_from", py_fill_from, METH_VARARGS, NULL},
     {"series_tile", py_series_tile, METH_VARARGS, NULL},
     {"build_index", py_build_index, METH_VARARGS, NULL},
     {"seal", py_seal, METH_VARARGS, NULL},
@@ -224,5 +204,6 @@ PyMODINIT_FUNC PyInit__native(void) {
     strips_init();
     PyObject *module = PyModule_Create(&definition);
     if (module && PyModule_AddFunctions(module, sheet_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, tls_methods) < 0) Py_CLEAR(module);
     return module;
 }

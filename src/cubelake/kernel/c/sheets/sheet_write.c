@@ -1,12 +1,16 @@
-#define _POSIX_C_SOURCE 200809L
+#define _GNU_SOURCE
 #define _FILE_OFFSET_BITS 64
 #include "sheet_write.h"
 
 #include <fcntl.h>
+#include <stdio.h>
+#include <unistd.h>
 
 #define RECORD_START 32 /* more than a record has beside its mask and its values */
 #define SMALL_SOURCE (120 << 10)
 #define LARGE_SOURCE (8 << 20)
+#define DIRECT_PART (256 << 10) /* from which the page cache costs four times the transfer */
+#define PAGE 4096
 
 typedef enum { MADE, NO_ROOM, BAD_SOURCE } Made;
 
@@ -100,6 +104,33 @@ static Made read_part(int fd, uint64_t offset, size_t length, Growing *to) {
     return read_fully(fd, offset, length, to->at) ? MADE : BAD_SOURCE;
 }
 
+/* Of a message's data, that this slab takes. */
+static uint64_t expected_part(const Slab *slab, const IndexHeader *header) {
+    double share = MIN(1, 1.0 * slab->pieces * slab->sheet->piece_cells / slab->sheet->cells);
+    return share * header->data_length;
+}
+
+static bool is_read_directly(const Slab *slab, const IndexHeader *header) {
+    return header->data_length >= LARGE_SOURCE && expected_part(slab, header) >= DIRECT_PART;
+}
+
+/* Past the page cache. NULL on any failure: the plain read then says what is wrong, if anything. */
+static const uint8_t *read_directly(int fd, uint64_t offset, size_t length, Growing *to) {
+#ifdef O_DIRECT
+    size_t skipped = offset % PAGE, whole = divide_up(skipped + length, PAGE) * PAGE;
+    char path[32];
+    snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
+    if (!room_in(to, whole + PAGE) || (fd = open(path, O_RDONLY | O_DIRECT | O_CLOEXEC)) < 0)
+        return NULL;
+    uint8_t *pages = (uint8_t *)to->at + -(uintptr_t)to->at % PAGE;
+    ssize_t got = pread(fd, pages, whole, offset - skipped);
+    close(fd);
+    memset(pages + skipped + length, 0, SLACK);
+    if (got >= (ssize_t)(skipped + length)) return pages + skipped;
+#endif
+    return NULL;
+}
+
 static Made open_source(Slab *slab, int fd, uint64_t offset, const Cursor *cursor, Source *source) {
     const Layout *layout = &source->layout;
     const IndexHeader *header = &layout->header;
@@ -135,8 +166,11 @@ static Made open_source(Slab *slab, int fd, uint64_t offset, const Cursor *curso
     }
     if (stop < source->first_bit / 8 || stop > header->data_length) return BAD_SOURCE;
     source->data_length = stop - source->first_bit / 8;
-    Made made = read_part(fd, offset + header->data_offset + source->first_bit / 8,
-                          source->data_length, &slab->source);
+    offset += header->data_offset + source->first_bit / 8;
+    if (is_read_directly(slab, header) &&
+        (source->data = read_directly(fd, offset, source->data_length, &slab->source)))
+        return MADE;
+    Made made = read_part(fd, offset, source->data_length, &slab->source);
     source->data = slab->source.at;
     return made;
 }
@@ -221,16 +255,17 @@ VECTORISED static Made add_row(Slab *slab, Source *source, size_t row, Cursor *c
 static void announce(const Slab *slab, const Batch *batch, const IndexHeader *headers,
                      const Cursor *cursors) {
 #ifdef POSIX_FADV_WILLNEED
-    double share = MIN(1, 1.25 * slab->pieces * slab->sheet->piece_cells / slab->sheet->cells);
     for (size_t row = 0; row < batch->fields; row++) {
         uint64_t length = headers[row].data_length, done = cursors[row].bits / 8;
+        if (is_read_directly(slab, headers + row)) continue;
         if (length >= LARGE_SOURCE && done)
             posix_fadvise(batch->fds[row], batch->offsets[row], done, POSIX_FADV_DONTNEED);
         /* Small ones are read whole at first, as are their indexes. */
         bool small = length < SMALL_SOURCE;
         if (!small || !slab->first_piece)
             posix_fadvise(batch->fds[row], batch->offsets[row] + headers[row].data_offset + done,
-                          small ? length + batch->index_lengths[row] : share * length + 1,
+                          small ? length + batch->index_lengths[row]
+                                : expected_part(slab, headers + row) * 5 / 4 + 1,
                           POSIX_FADV_WILLNEED);
     }
 #endif
