@@ -21,6 +21,8 @@ _numbers: dict[tuple[int, ...], int] = {}  # for inodes and their times, which d
 class SimulatedRuntime(Runtime):
     random = world.dice
 
+    shows_cache = False
+
     def __init__(self, process: Process, disk: disks.Disk) -> None:
         self._process, self._disk = process, disk
 

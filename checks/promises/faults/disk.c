@@ -54,10 +54,17 @@ GUARD(ssize_t, read, 1, (int fd, void *to, size_t size), fd, to, size)
 GUARD(ssize_t, pread, 1, (int fd, void *to, size_t size, off_t at), fd, to, size, at)
 GUARD(ssize_t, pread64, 1, (int fd, void *to, size_t size, off64_t at), fd, to, size, at)
 GUARD(ssize_t, preadv64, 1, (int fd, const struct iovec *to, int n, off64_t at), fd, to, n, at)
-GUARD(ssize_t, preadv64v2, 1, (int fd, const struct iovec *to, int n, off64_t at, int flags),
-      fd, to, n, at, flags)
 GUARD(ssize_t, write, 0, (int fd, const void *from, size_t size), fd, from, size)
 GUARD(ssize_t, pwrite, 0, (int fd, const void *from, size_t size, off_t at), fd, from, size, at)
 GUARD(ssize_t, pwrite64, 0, (int fd, const void *from, size_t size, off64_t at), fd, from, size, at)
 GUARD(int, fsync, 0, (int fd), fd)
 GUARD(int, fdatasync, 0, (int fd), fd)
+
+/* A read that must not wait never hangs. It finds nothing cached, and the next one meets the disk. */
+ssize_t preadv64v2(int fd, const struct iovec *to, int n, off64_t at, int flags) {
+    static ssize_t (*real)(int, const struct iovec *, int, off64_t, int);
+    if (!real) real = dlsym(RTLD_NEXT, "preadv64v2");
+    if (flags & RWF_NOWAIT && state && *state != SOUND && is_on_the_disk(fd))
+        return errno = EAGAIN, -1;
+    return fails(fd, 1) ? -1 : real(fd, to, n, at, flags);
+}

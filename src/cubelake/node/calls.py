@@ -11,6 +11,7 @@ import xxhash
 from cubelake.node.table import Summary
 from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.protocol.job import Job
+from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.transport import Call
 
 
@@ -106,9 +107,18 @@ class Read(Call[Tiles]):
     verify: bool = False  # give a digest only of a message that has just been read and matches it
     holders: bytes = b""  # a list of Holders, for the volumes that are stripes
     grid_cells: int = 0  # of the whole grid. With `ranges`, it tells a gateway which shard to ask.
+    shards: tuple[int, ...] = ()  # Only the first's chunks are cut. Other calls have the others'.
+    newest_tiles: int = FIRST_TILES  # The encoding. An older node sends an older one.
 
     def needs_format(self) -> int:
         return 2 if self.reduce or self.holders else 1
+
+    def skipped_shards(self) -> int:
+        """A bit for each. Those that no call names fall to the lowest that one does."""
+        if not self.shards:
+            return 0
+        own, *others = self.shards
+        return sum(1 << n for n in others) if own == min(self.shards) else ~(1 << own) % 2**64
 
 
 class Fetch(Call[bytes]):

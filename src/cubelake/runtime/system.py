@@ -32,6 +32,7 @@ class FileIdentity(NamedTuple):
 
 class Runtime:
     random: Random = SystemRandom()
+    shows_cache = True  # What the page cache has may decide how a read is done.
 
     def run(self, server: Coroutine[Any, Any, None]) -> None:
         _current.set(self)

@@ -128,6 +128,10 @@ class Disk:
         closed = sorted(stripe for stripe, shard in found.items() if shard is None)
         return {stripe: shard for stripe, shard in found.items() if shard}, closed
 
+    def peek_shard(self, stripe: int) -> Shard | None:
+        """If it is open. It takes no lock, which a thread may hold while it waits for the disk."""
+        return self._open_shards.peek(stripe)
+
     @property
     def has_room_for_heads(self) -> bool:
         return not self._open_shards.has_overflowed

@@ -34,6 +34,11 @@ class Recent(Generic[K, V]):
     def __contains__(self, key: K) -> bool:
         return key in self._held
 
+    def peek(self, key: K) -> V | None:
+        """From any thread."""
+        held = self._held.get(key)
+        return held[0] if held else None
+
     def use(self, key: K) -> V | None:
         if held := self._held.get(key):
             self._held.move_to_end(key)
