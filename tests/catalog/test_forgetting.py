@@ -6,7 +6,8 @@ from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
-from cubelake.gateway.other_sites.summaries import Heard, Summarize, Summary
+from cubelake.gateway.other_sites.heard import Heard
+from cubelake.gateway.other_sites.summarizing import Summarize, Summary
 from cubelake.gateway.writing.committing.steps import appends_for
 from cubelake.gateway.writing.fields import UploadedField
 from cubelake.model.field import Variable

@@ -26,6 +26,10 @@ def test_an_unreachable_field_takes_its_step_and_a_lost_one_only_itself():
         ("lost", {"param": "1", "date": "19700101"}, 1),
         ("unreachable", {"param": "1/2", "date": "19700103"}, 2),
     ]
+    beside_silent = with_gaps(Verdict([], [], []), [site_result], {"orca": gaps}, ["lynx"])
+    assert [(one.reason, one.key, one.site) for one in beside_silent.missing[2:]] == [
+        ("unreachable", one.key, "lynx") for one in verdict.missing
+    ]
     rows = [own.rows.tolist() for own in deliveries([site_result], verdict.omitted)]
     assert rows == [[1], [3, 4], [6, 7, 8]]
 

@@ -1,6 +1,7 @@
 """The Python client: synchronous, and safe to share between threads."""
 
-from cubelake.client.lake import Lake, connect
+from cubelake.client.connecting import connect
+from cubelake.client.lake import Lake
 from cubelake.client.net.connection import Timeouts
 from cubelake.client.read.download import Download, GribBytes
 from cubelake.client.read.subscription import StepEvent

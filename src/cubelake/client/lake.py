@@ -1,4 +1,4 @@
-"""`connect`, and the Lake that it returns."""
+"""The client's interface. Each method hands its work to `read`, `write` or one JSON call."""
 
 import functools
 import os
@@ -6,16 +6,16 @@ import random
 import time
 import zlib
 from collections.abc import Callable, Mapping, Sequence
-from datetime import UTC, date, datetime, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 
-from cubelake.client.inputs.requests import RequestLike, encode_query, schedule_text
-from cubelake.client.net.connection import Endpoint, Timeouts
+from cubelake.client.inputs.requests import RequestLike, encode_query
+from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.exchange import Exchange
 from cubelake.client.net.gateways import Endpoints, Recipe, target
+from cubelake.client.net.tokens import checked_token
 from cubelake.client.progress import Progress, reporting
 from cubelake.client.read.assembly import assemble
 from cubelake.client.read.download import Download, GribBytes, download_bytes, download_file
@@ -25,10 +25,10 @@ from cubelake.client.resources.files import drafting
 from cubelake.client.result import Result
 from cubelake.client.results.regions import SentQuery
 from cubelake.client.write.affinity import Affinity
+from cubelake.client.write.options import Expiry, as_texts, expiry_text, ingest_target
 from cubelake.client.write.sealing import seal_sites
 from cubelake.client.write.step import Step
-from cubelake.config import load_config
-from cubelake.errors import BadRequest, Unauthorized
+from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
 from cubelake.protocol.api import (
     Cost,
@@ -49,45 +49,10 @@ from cubelake.query.events import split_selector
 if TYPE_CHECKING:
     import xarray
 
+
 T = TypeVar("T")
-Expiry = str | date | timedelta
 PathLike = str | os.PathLike[str]
 WRITERS_KEPT = 1024  # streams and parts whose gateway is remembered
-
-
-def connect(
-    lake: PathLike,
-    site: str | None = None,
-    token: str | None = None,
-    ca: PathLike | None = None,
-    *,
-    timeouts: Timeouts | None = None,
-    memory_limit: int | None = None,
-) -> "Lake":
-    """Open a lake by a gateway's URL, or by the folder of a local cluster.
-
-    `site` is the site to enter by. An answer of more than `memory_limit` bytes (a
-    quarter of the machine's memory by default) is backed by a temporary file.
-    """
-    address, timeouts = os.fspath(lake), timeouts or Timeouts()
-    authority = Path(ca) if ca else None
-    if "://" in address:
-        gateways = Endpoints(_given_or_set(token), authority, timeouts)
-        gateways.entry = gateways.discover(address.rstrip("/"))
-    else:
-        folder = Path(address).expanduser()
-        if not (folder / "lake.yaml").is_file():
-            raise BadRequest(f"{address} is neither an http(s):// URL nor a local cluster's folder")
-        config = load_config(folder / "lake.yaml")
-        if not token and os.access(folder / "token", os.R_OK):
-            token = (folder / "token").read_text()
-        if not authority and config.tls:
-            authority = folder / "tls" / "ca.pem"
-        gateways = Endpoints(_given_or_set(token), authority, timeouts)
-        gateways.adopt(config.urls())
-        gateways.entry = next(iter(config.sites))
-    gateways.entry = gateways.site_named(site)
-    return Lake(gateways, memory_limit)
 
 
 class Lake:
@@ -126,7 +91,7 @@ class Lake:
 
     def with_token(self, token: str) -> "Lake":
         """The same lake under another identity, sharing this one's connections."""
-        return Lake(self._gateways.with_token(_checked(token)), self._memory_limit)
+        return Lake(self._gateways.with_token(checked_token(token)), self._memory_limit)
 
     def call(self, method: str, path: str, body: Any = None, site: str | None = None) -> Any:
         """Any JSON call of the HTTP API, tried again like all others. `site` picks its gateways."""
@@ -279,8 +244,8 @@ class Lake:
         if grid is not None:
             paths_or_bytes = rereadable(paths_or_bytes)
             self.add_grid(grid, paths_or_bytes, site, replace=replace_grid)
-        site, overrides = self._gateways.site_named(site), _texts(set)
-        path = _ingest_target(
+        site, overrides = self._gateways.site_named(site), as_texts(set)
+        path = ingest_target(
             site, "files", stream, expires, overrides, supersede, project, part, of, schedule
         )
         with reporting(progress, "ingesting") as report:
@@ -317,8 +282,8 @@ class Lake:
     ) -> Step:
         """A step to `put` messages in. It commits on a clean exit from `with`, and only then."""
         site = self._gateways.site_named(site)
-        path = _ingest_target(
-            site, "step", stream, expires, _texts(set), supersede, project, part, of, schedule
+        path = ingest_target(
+            site, "step", stream, expires, as_texts(set), supersede, project, part, of, schedule
         )
         if stream or part is not None:
             turn = zlib.crc32((stream or "").encode()) + (part or 0)
@@ -340,7 +305,7 @@ class Lake:
         """
         site = site and self._gateways.site_named(site)
         steps = self._as_name(stream) or jsonable(stream)
-        extension = Extension(steps, _expiry_text(expires), first, last)
+        extension = Extension(steps, expiry_text(expires), first, last)
         path = target("/v1/expiry", site=site)
         return self._gateways.json(Extended, "POST", path, extension, site or self.site)
 
@@ -452,57 +417,3 @@ class Lake:
 def _unpickled(recipe: Recipe, memory_limit: int | None) -> Lake:
     """Shared, so that a worker's tasks reuse its connections."""
     return Lake(Endpoints.from_recipe(recipe), memory_limit)
-
-
-def _given_or_set(token: str | None) -> str:
-    return _checked(token or os.environ.get("CUBELAKE_TOKEN"))
-
-
-def _checked(token: str | None) -> str:
-    token = (token or "").strip()
-    if not token:
-        raise Unauthorized("no token: pass token=, or set CUBELAKE_TOKEN")
-    if not (token.isascii() and token.isprintable()):  # http.client's own error would quote it
-        raise Unauthorized("the token holds characters that no token has")
-    return token
-
-
-def _texts(overrides: Mapping[str, Any] | None) -> dict[str, str]:
-    return {str(key): str(value) for key, value in (overrides or {}).items()}
-
-
-def _expiry_text(expires: Expiry) -> str:
-    if isinstance(expires, timedelta):
-        return f"{round(expires.total_seconds())}s"
-    if isinstance(expires, datetime):  # a naive one is local time, as datetime.now() gives
-        return expires.astimezone(UTC).isoformat()
-    return str(expires)
-
-
-def _ingest_target(
-    site: str,
-    mode: str,
-    stream: str | None,
-    expires: Expiry | None,
-    overrides: Mapping[str, str],
-    supersede: bool,
-    project: str | None,
-    part: int | None,
-    of: int | None,
-    schedule: Any,
-) -> str:
-    if (part is None) != (of is None):
-        raise BadRequest("part= and of= go together")
-    return target(
-        "/v1/ingest",
-        site=site,
-        mode=mode,
-        stream=stream,
-        expires=None if expires is None else _expiry_text(expires),
-        set=[f"{key}={value}" for key, value in overrides.items()],
-        part=part,
-        of=of,
-        project=project,
-        supersede="true" if supersede else None,
-        schedule=None if schedule is None else schedule_text(schedule),
-    )

@@ -51,7 +51,7 @@ class Dating:
         moved = self.end_offset or self.months or self.calendar_month or not self.step_ends
         return self.dated_by_start or not moved
 
-    def stride_starts(self, moments: Moments) -> Ints:
+    def run_starts(self, moments: Moments) -> Ints:
         """The reference times. A hindcast's is on its `hdate`."""
         base = moments.base if self.run_day is None else self.run_day + moments.base % DAY
         return base + self.start_offset if self.start_offset else base
@@ -59,13 +59,13 @@ class Dating:
     def valid_times(self, moments: Moments) -> Ints:
         if not (self.dated_by_start or self.is_plain) and (period := self.periods(moments)):
             return period[1]
-        return self.stride_starts(moments) + moments.lead
+        return self.run_starts(moments) + moments.lead
 
     def periods(self, moments: Moments) -> tuple[Ints, Ints] | None:
         """The start and end of each total, mean or extreme. None for instants."""
         if not self.has_period:
             return None
-        run, lead = self.stride_starts(moments), moments.lead
+        run, lead = self.run_starts(moments), moments.lead
         if self.calendar_month is not None:
             # The first `fcmonth` is the first whole month: the second before the run is in 0.
             first = _month_start(run - bool(self.calendar_month), self.calendar_month)

@@ -17,7 +17,7 @@ from cubelake.frontends.polytope import routes as polytope
 from cubelake.frontends.web import routes as page
 from cubelake.gateway.following.calls import AwaitEvents
 from cubelake.gateway.http.app import make_app
-from cubelake.gateway.other_sites.summaries import Summarize
+from cubelake.gateway.other_sites.summarizing import Summarize
 from cubelake.gateway.reading.calls import OpenResult
 from cubelake.query import parse_request
 from cubelake.transport import Credentials, Peer

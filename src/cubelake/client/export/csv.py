@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from cubelake.client.export.table import Block, Kind, RowTable
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
-from cubelake.client.results.series import natural
+from cubelake.client.results.ordering import natural
 
 ALWAYS = ("model", "experiment", "levelist", "number")  # CSV has no place for attributes.
 FIRST_TIME, LAST_TIME = np.array(["0001", "9999"], "M8[s]")  # of those that orjson writes

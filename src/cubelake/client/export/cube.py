@@ -7,7 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.client.export.labels import ABSENT, by_quantity, is_forecast, varying_keys
-from cubelake.client.results.series import Series, natural
+from cubelake.client.results.ordering import natural
+from cubelake.client.results.series import Series
 from cubelake.errors import BadRequest
 from cubelake.model.arrays import Ints
 

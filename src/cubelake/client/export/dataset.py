@@ -19,7 +19,8 @@ from cubelake.client.export.places import Coordinates, Places, places_of
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.memory import Budget
-from cubelake.client.results.series import Series, natural
+from cubelake.client.results.ordering import natural
+from cubelake.client.results.series import Series
 from cubelake.errors import TooLarge
 from cubelake.geometry import is_points
 from cubelake.model.arrays import Floats

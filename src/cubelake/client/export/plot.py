@@ -17,7 +17,8 @@ from scipy.spatial import Voronoi, cKDTree
 from cubelake.client.export.labels import by_quantity, varying_keys
 from cubelake.client.resources.files import drafting
 from cubelake.client.results.extraction import Extraction
-from cubelake.client.results.series import Series, natural
+from cubelake.client.results.ordering import natural
+from cubelake.client.results.series import Series
 from cubelake.errors import BadRequest
 from cubelake.geometry import Polygons, is_points
 from cubelake.model.arrays import Floats

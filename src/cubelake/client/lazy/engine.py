@@ -5,7 +5,8 @@ from typing import Any
 
 import xarray as xr
 
-from cubelake.client.lake import Lake, connect
+from cubelake.client.connecting import connect
+from cubelake.client.lake import Lake
 from cubelake.client.lazy.view import LazyView
 from cubelake.errors import BadRequest
 

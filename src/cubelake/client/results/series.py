@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from itertools import pairwise
-from operator import attrgetter, itemgetter
+from operator import attrgetter
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -14,16 +14,24 @@ from numpy.typing import NDArray
 from cubelake.client.resources.threads import concatenate
 from cubelake.client.results.blending import Blender
 from cubelake.client.results.ledger import Fragment
+from cubelake.client.results.ordering import (
+    first_moment,
+    moment_at,
+    natural,
+    rank_of,
+    ranks_at_once,
+)
 from cubelake.client.results.statistics import Reduced
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.dating import Dating
-from cubelake.model.field import SOFT_KEYS, Identity, Variable, key_text
+from cubelake.model.field import key_text
 from cubelake.model.meaning import Meaning, meaning_of
 from cubelake.model.moments import Moments
 from cubelake.protocol.answer import Cells
 
 if TYPE_CHECKING:
     from cubelake.geometry import Trajectory
+
 
 BLOCK_VALUES = 1 << 18
 
@@ -53,7 +61,7 @@ class Series:
         self.share = reduced.share if reduced else None  # [time, region] of it that had values
         self.steps = reduced.steps if reduced else None  # the fields in each period
         self.whole = reduced.whole if reduced else None  # whether those are all of its steps
-        self.fragments = sorted(fragments, key=_start) if len(fragments) > 1 else fragments
+        self.fragments = sorted(fragments, key=first_moment) if len(fragments) > 1 else fragments
         self.variable = fragments[0].variable
         if reduced:
             self.variable = reduced.describe(self.variable)
@@ -90,7 +98,7 @@ class Series:
     @property
     def rank(self) -> tuple:
         """Key order. The parts of a series whose grid changes follow each other in time."""
-        return _rank(self.variable.identity, self.fragments[0])
+        return rank_of(self.variable.identity, self.fragments[0])
 
     @cached_property
     def moments(self) -> Moments:
@@ -110,7 +118,7 @@ class Series:
         moments, dating = self.moments, self._dating
         if dating.is_plain:
             return moments
-        starts = dating.stride_starts(moments)
+        starts = dating.run_starts(moments)
         return Moments(starts, dating.valid_times(moments) - starts)
 
     @property
@@ -209,7 +217,7 @@ class Series:
     def _is_end_to_end(self) -> bool:
         """The usual case: each fragment is one run of rows, and ends before the next begins."""
         return all(p.rows[-1] - p.rows[0] == len(p.rows) - 1 for p in self.fragments) and all(
-            _moment(early, -1) < _moment(late, 0) for early, late in pairwise(self.fragments)
+            moment_at(early, -1) < moment_at(late, 0) for early, late in pairwise(self.fragments)
         )
 
     def _slice(self, start: int, stop: int) -> NDArray:
@@ -276,10 +284,6 @@ def _reordering(packed: bytes, count: int) -> Ints | None:
     return None if np.array_equal(order, np.arange(count)) else order
 
 
-def _start(fragment: Fragment) -> tuple[int, int]:
-    return _moment(fragment, 0)
-
-
 def places_in(cells: Cells) -> int:
     """The columns of `Series.values`."""
     if cells.blend:
@@ -287,53 +291,11 @@ def places_in(cells: Cells) -> int:
     return len(cells.order) // 8 if cells.order else cells.count
 
 
-def _moment(fragment: Fragment, row: int) -> tuple[int, int]:
-    return fragment.moments.base.item(row), fragment.moments.lead.item(row)
-
-
-@lru_cache(maxsize=4096)  # an ensemble asks about the same few values thousands of times
-def natural(value: str) -> tuple[int, float, str]:
-    """Sorts numbers by size, before words."""
-    digits = value.removeprefix("-").replace(".", "", 1)
-    return (0, float(value), value) if digits.isdecimal() else (1, 0.0, value)
-
-
-@lru_cache(maxsize=4096)  # and equal ranks that are one object compare at once
-def _rank_of_pair(pair: tuple[str, str]) -> tuple | None:
-    return None if pair[0] in SOFT_KEYS else (pair[0], natural(pair[1]))
-
-
-def _rank(identity: Identity, first: Fragment) -> tuple:
-    return (*filter(None, map(_rank_of_pair, identity[0])),), _moment(first, 0), identity
-
-
-def _places(variables: list[Variable]) -> list[tuple[int, ...]] | None:
-    """For each, numbers that sort as its key does. Thousands are ranked a column at a time.
-
-    None unless all have the same keys and axes, and agree on the soft keys.
-    """
-    keys = [variable.key for variable in variables]
-    if len({(len(one.key), one.axes) for one in variables}) != 1 or len(keys[0]) < 2:
-        return None
-    names, places = sorted(keys[0]), [[0] * len(keys)]
-    try:
-        columns = zip(*map(itemgetter(*names), keys), strict=True)
-    except KeyError:
-        return None
-    for name, column in zip(names, columns, strict=True):
-        if column.count(column[0]) < len(column):
-            if name in SOFT_KEYS:
-                return None
-            order = {value: at for at, value in enumerate(sorted(set(column), key=natural))}
-            places.append(list(map(order.__getitem__, column)))
-    return list(zip(*places, strict=True))
-
-
 def merge(fragments: Iterable[Fragment], path: "Trajectory | None" = None) -> list[Series]:
     """One Series for each variable, in key order."""
     fragments = list(fragments)
     variables = [fragment.variable for fragment in fragments]
-    places = _places(variables)
+    places = ranks_at_once(variables)
     groups: dict[tuple, list[Fragment]] = {}
     labels: Iterable[tuple] = places or (variable.identity for variable in variables)
     for label, fragment in zip(labels, fragments, strict=True):

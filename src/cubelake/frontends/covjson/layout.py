@@ -10,7 +10,8 @@ import numpy as np
 from cubelake.client.export.cube import Cube
 from cubelake.client.export.labels import shared_keys, varying_keys
 from cubelake.client.result import Result
-from cubelake.client.results.series import BLOCK_VALUES, Series, natural
+from cubelake.client.results.ordering import natural
+from cubelake.client.results.series import BLOCK_VALUES, Series
 from cubelake.model.arrays import Flags, Floats, Ints
 
 GEOGRAPHIC = {"type": "GeographicCRS", "id": "http://www.opengis.net/def/crs/OGC/1.3/CRS84"}

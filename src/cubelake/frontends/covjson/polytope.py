@@ -8,7 +8,8 @@ import numpy as np
 from cubelake.client.export.labels import partial_mark
 from cubelake.client.export.lazy_json import encoded
 from cubelake.client.result import Result
-from cubelake.client.results.series import Series, natural
+from cubelake.client.results.ordering import natural
+from cubelake.client.results.series import Series
 from cubelake.errors import Incomplete
 from cubelake.frontends.covjson.layout import (
     GEOGRAPHIC,

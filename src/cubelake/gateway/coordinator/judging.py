@@ -18,7 +18,7 @@ from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import Sighting
 from cubelake.protocol.delivery import deliveries
-from cubelake.query.completeness.gaps import UNREACHABLE, Gap, with_gaps
+from cubelake.query.completeness.gaps import Gap, with_gaps
 from cubelake.query.completeness.reasons import with_reasons
 from cubelake.security.tokens import Projects
 
@@ -50,13 +50,10 @@ WHOLE = Ruling()
 
 def rule(evidence: Evidence, sighted: dict[str, list[Sighting]], heard: dict[str, float]) -> Ruling:
     """A pure function. `sighted` is what each silent site held when it was last `heard`."""
-    request, site_results = evidence.request, evidence.site_results
-    first = query.judge(request, site_results, sighted, listing=evidence.listing)
-    verdict = with_gaps(first, site_results, evidence.gaps)
-    # What one site could not read, a silent one may hold too.
-    unread = [m.key for m in verdict.missing[len(first.missing) :] if m.reason != UNCOVERED]
-    verdict.missing += [Missing(key, UNREACHABLE, None, site) for site in sighted for key in unread]
-    hints = verdict.hints + _off_grid(verdict, site_results)
+    request, results = evidence.request, evidence.site_results
+    first = query.judge(request, results, sighted, listing=evidence.listing)
+    verdict = with_gaps(first, results, evidence.gaps, sighted)
+    hints = verdict.hints + _off_grid(verdict, results)
     sightings = [each for own in sighted.values() for each in own]
 
     def again(narrowed: list[SiteResult]) -> list[Missing]:
@@ -64,7 +61,7 @@ def rule(evidence: Evidence, sighted: dict[str, list[Sighting]], heard: dict[str
 
     histories = evidence.histories
     missing = with_reasons(
-        verdict.missing, site_results, {n: h.gone for n, h in histories.items()}, again
+        verdict.missing, results, {n: h.gone for n, h in histories.items()}, again
     )
     if not evidence.listing:
         missing = missing + doubts(list(histories.values()), evidence.silent, missing)
@@ -73,16 +70,16 @@ def rule(evidence: Evidence, sighted: dict[str, list[Sighting]], heard: dict[str
             if not any(entry.site == site for entry in missing):
                 held = {simulation_name(one.variable) for one in seen}
                 own = [restart for restart in restarts if restart.name in held]
-                missing = missing + seams(site_results, own, site, heard[site])
+                missing = missing + seams(results, own, site, heard[site])
     return Ruling(missing, verdict.omitted, first.twins, hints, sightings)
 
 
-def _off_grid(verdict: query.Verdict, site_results: list[SiteResult]) -> list[str]:
+def _off_grid(verdict: query.Verdict, results: list[SiteResult]) -> list[str]:
     """Why some fields are uncovered. Raises BadRequest if all are."""
-    reasons = [reason for site_result in site_results for reason in site_result.off_grid.values()]
+    reasons = [reason for result in results for reason in result.off_grid.values()]
     if not reasons or all(entry.reason != UNCOVERED for entry in verdict.missing):
         return []
-    if not any(deliveries(site_results, verdict.omitted)):
+    if not any(deliveries(results, verdict.omitted)):
         raise BadRequest(reasons[0])
     return [f"{reason[0].upper()}{reason[1:]}." for reason in dict.fromkeys(reasons)]
 
@@ -105,7 +102,7 @@ class Judge:
             name: await self._federation.sightings(name, request, evidence.projects)
             for name in evidence.silent
         }
-        count = sum(len(site_result.series) for site_result in evidence.site_results) + sum(
+        count = sum(len(result.series) for result in evidence.site_results) + sum(
             map(len, sighted.values())
         )
         heard = {name: self._federation.last_heard(name) for name in evidence.silent}
@@ -118,8 +115,8 @@ class Judge:
 
 
 def _key(evidence: Evidence) -> bytes:
-    site_results = [
-        msgspec.structs.replace(site_result, cells={}, reach={}, whole_bytes=0)
-        for site_result in evidence.site_results
+    results = [
+        msgspec.structs.replace(result, cells={}, reach={}, whole_bytes=0)
+        for result in evidence.site_results
     ]
-    return msgspec.msgpack.encode((selection_key(evidence.request), evidence.listing, site_results))
+    return msgspec.msgpack.encode((selection_key(evidence.request), evidence.listing, results))

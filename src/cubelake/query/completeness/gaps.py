@@ -1,7 +1,7 @@
 """Fields that a site announced and then could not read: they leave the answer, and are listed."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 import msgspec
 import numpy as np
@@ -10,6 +10,7 @@ from cubelake.errors import Missing
 from cubelake.model.arrays import Flags
 from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import Moments
+from cubelake.model.reduction import UNCOVERED
 from cubelake.model.slices import rows_of
 from cubelake.protocol.answer import Omission, SeriesRows, SiteResult
 from cubelake.query.completeness.compact import boxes, merge_missing
@@ -28,8 +29,16 @@ class Gap(msgspec.Struct, array_like=True):
     reason: str  # lost, uncovered, or unreachable if a node that may hold them did not answer
 
 
-def with_gaps(verdict: Verdict, results: list[SiteResult], gaps: dict[str, list[Gap]]) -> Verdict:
-    """`gaps` are by site. Another site's copy of a key takes a gap's place."""
+def with_gaps(
+    verdict: Verdict,
+    results: list[SiteResult],
+    gaps: dict[str, list[Gap]],
+    silent: Collection[str] = (),
+) -> Verdict:
+    """`gaps` are by site. Another site's copy of a key takes a gap's place.
+
+    What one site could not read, the `silent` ones may hold too.
+    """
     if not any(gaps.values()):
         return verdict
     by_site = {result.site: result for result in results}
@@ -69,7 +78,10 @@ def with_gaps(verdict: Verdict, results: list[SiteResult], gaps: dict[str, list[
         for place, rows in omitted.items()
         if rows.any()
     ]
-    return Verdict(verdict.missing + merge_missing(missing), omissions, [], verdict.hints)
+    missing = merge_missing(missing)
+    keys = [entry.key for entry in missing if entry.reason != UNCOVERED]
+    missing += [Missing(key, UNREACHABLE, None, site) for site in silent for key in keys]
+    return Verdict(verdict.missing + missing, omissions, [], verdict.hints)
 
 
 def _by_series(result: SiteResult, gaps: list[Gap]) -> Iterator[tuple[int, str, Flags]]:

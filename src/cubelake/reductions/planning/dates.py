@@ -25,9 +25,7 @@ def for_days_wanted(request: Request, basis: Basis) -> Request | None:
     if stage is None or not days or basis.reduction.spans:
         return None
     stepped = any(
-        "step" in own.variable.axes
-        for site_result in basis.site_results
-        for own in site_result.series
+        "step" in own.variable.axes for result in basis.site_results for own in result.series
     )
     if not (stepped or stage.utc_offset):
         return None

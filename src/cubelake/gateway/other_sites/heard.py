@@ -1,0 +1,74 @@
+"""One site's summaries so far, folded into what that site holds. No I/O."""
+
+import asyncio
+from dataclasses import dataclass, field
+
+from cubelake.catalog.records import Owner
+from cubelake.catalog.rules.forgetting import forgotten_names, name_hash
+from cubelake.catalog.summaries.times import (
+    TimeExtent,
+)
+from cubelake.gateway.other_sites.summarizing import (
+    Summarize,
+    Summary,
+)
+from cubelake.protocol.api import Sighting, StreamListing
+from cubelake.query import VariableIndex
+from cubelake.security.tokens import Projects, is_member
+
+
+@dataclass
+class Heard:
+    generation: int = 0
+    index: int = 0
+    forgotten: int = 0
+    when: float | None = None
+    unfinished: bool = False  # it stopped part of the way to the site's head
+    streams: dict[str, StreamListing] = field(default_factory=dict)
+    members: dict[str, bytes] = field(default_factory=dict)
+    sightings: dict[int, bytes] = field(default_factory=dict)
+    extents: dict[str, list[TimeExtent]] = field(default_factory=dict)
+    owners: dict[str, str] = field(default_factory=dict)
+    wholes: dict[str, StreamListing] = field(default_factory=dict)
+    projects: dict[str, Owner] = field(default_factory=dict)
+    searchable: asyncio.Future[tuple[VariableIndex, dict[int, Sighting]]] | None = None
+
+    def take(self, call: Summarize, summary: Summary) -> None:
+        if summary.generation not in (self.generation, call.generation):
+            # It starts from the beginning, and a rescued catalog may lack what the last one had.
+            self.generation, self.index, self.searchable = summary.generation, 0, None
+            self.streams, self.members, self.sightings, self.extents = {}, {}, {}, {}
+            self.forgotten, self.owners, self.wholes, self.projects = 0, {}, {}, {}
+        if summary.generation == self.generation and summary.index >= self.index:
+            self.index, self.unfinished = summary.index, summary.more
+            start = call.forgotten if call.generation == summary.generation else 0
+            self._forget(summary.forgotten[self.forgotten - start :])
+            self.streams |= {stream.name: stream for stream in summary.streams}
+            self.owners |= summary.owners
+            self.projects |= summary.projects
+            self.wholes |= {whole.name: whole for whole in summary.wholes}
+            self.members |= summary.members
+            self.extents |= {s.name: summary.extents.get(s.name, []) for s in summary.streams}
+            self.sightings |= summary.sightings
+            if summary.sightings:
+                self.searchable = None
+
+    def _forget(self, traces: bytes) -> None:
+        if traces:
+            self.forgotten += len(traces)
+            gone = forgotten_names(traces)
+            for name in [name for name in self.streams if name_hash(name) in gone]:
+                del self.streams[name], self.members[name], self.extents[name]
+                self.owners.pop(name, None)
+                self.projects.pop(name, None)
+            self.wholes = {name: self.wholes[name] for name in self.owners.values()}
+
+    def hidden_from(self, projects: Projects) -> set[str]:
+        """Names of streams."""
+        closed = ((name, owner) for name, owner in self.projects.items() if not owner.published)
+        return {name for name, owner in closed if not is_member(projects, owner.project)}
+
+    def as_users_see(self, projects: Projects) -> list[StreamListing]:
+        shown = self.streams.keys() - self.hidden_from(projects)
+        names = sorted({self.owners.get(name, name) for name in shown})
+        return [self.wholes.get(name) or self.streams[name] for name in names]

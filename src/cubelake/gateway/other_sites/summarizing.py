@@ -1,0 +1,134 @@
+"""This site's summary, for other sites: what has changed since they last asked."""
+
+import weakref
+import zlib
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import Owner
+from cubelake.catalog.state.roster import Roster
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.summaries.listing import Shape, describe_shape, list_streams
+from cubelake.catalog.summaries.times import (
+    TimeExtent,
+    extents_of,
+    is_uniform,
+    pack_members,
+)
+from cubelake.catalog.view import View
+from cubelake.grib.naming.streams import is_operational_forecast
+from cubelake.host.process import Pacer
+from cubelake.protocol.api import Sighting, StreamListing
+from cubelake.transport import Call
+from cubelake.transport.server import Handlers
+
+CHANGES_A_CALL = 200
+
+
+class Shaped(NamedTuple):
+    """What all streams of the same variables share."""
+
+    shape: Shape
+    members: bytes
+    by_run: bool  # each run is a simulation of its own
+    same_axes: bool
+
+
+class Summary(msgspec.Struct):
+    generation: int
+    index: int  # it has every change up to here
+    more: bool  # whether the catalog is further on
+    streams: list[StreamListing] = []
+    members: dict[str, bytes] = {}  # the numbers of each stream's variables
+    sightings: dict[int, bytes] = {}  # compressed, by page of variables
+    extents: dict[str, list[TimeExtent]] = {}  # by stream, unless it is uniform
+    forgotten: bytes = b""  # the end of the catalog's traces, from where the caller had got to
+    # Of simulations with side streams: each stream's simulation, and each simulation as one.
+    owners: dict[str, str] = {}
+    wholes: list[StreamListing] = []
+    projects: dict[str, Owner] = {}  # by stream, of those that have one
+
+
+class Summarize(Call[Summary]):
+    """The earliest changes since the state that the caller last heard of."""
+
+    generation: int
+    index: int
+    forgotten: int = 0  # bytes of traces
+    with_projects: bool = False  # whether the caller keeps them from outsiders
+
+
+class Summarizer:
+    """What it works out is kept for all who ask."""
+
+    def __init__(self, catalog: Replica) -> None:
+        self._catalog = catalog
+        self._described: View | None = None
+        self._shapes = weakref.WeakKeyDictionary[Roster, Shaped]()
+        self._pages: dict[tuple[int, frozenset[str]], tuple[int, bytes]] = {}
+        self.handlers: Handlers = {Summarize: self._summarize}
+
+    async def _summarize(self, call: Summarize, body: memoryview) -> Summary:
+        view = await self._catalog.current()
+        if view is not self._described:
+            self._described = view
+            self._shapes.clear()
+            self._pages.clear()
+        view = view if call.with_projects else view.narrowed(())
+        since = call.index if call.generation == view.generation else -1
+        streams = [(stream.changed, stream) for stream in view.streams_changed_since(since)]
+        pages = [(index, page) for page, index in view.page_changes.items() if index > since]
+        changes = sorted(index for index, _ in [*streams, *pages])
+        more = len(changes) > CHANGES_A_CALL
+        summary = Summary(view.generation, changes[CHANGES_A_CALL] if more else view.index, more)
+        summary.forgotten = view.forgotten[call.forgotten if since >= 0 else 0 :]
+        pacer = Pacer()
+        for index, stream in streams:
+            if index <= summary.index and view.may_see(stream.source):
+                if (owner := view.owner_by_name(stream.name)) and owner.project:
+                    summary.projects[stream.name] = owner
+                shape, summary.members[stream.name], by_run, same_axes = self._shape(view, stream)
+                listed = list_streams(stream.name, view.last_change(stream.name), [stream], shape)
+                summary.streams.append(listed)
+                if stream.source not in summary.owners.values():
+                    self._add_whole(view, stream.source, summary)
+                if listed.steps and not (same_axes and is_uniform(stream, listed.steps)):
+                    summary.extents[stream.name] = extents_of(stream, by_run)
+                await pacer.rest()
+        for index, page in pages:
+            if index <= summary.index:
+                summary.sightings[page] = self._page(view, page)
+                await pacer.rest()
+        return summary
+
+    @staticmethod
+    def _add_whole(view: View, name: str, summary: Summary) -> None:
+        if (simulation := view.simulation(name)) and len(simulation.streams) > 1:
+            streams = view.streams_in(simulation)
+            numbers = np.unique(np.concatenate([stream.roster.variables for stream in streams]))
+            shape = describe_shape(view, numbers.tolist())
+            summary.wholes.append(list_streams(name, simulation.last, streams, shape))
+            summary.owners |= {stream.name: name for stream in streams}
+
+    def _shape(self, view: View, stream: Stream) -> Shaped:
+        if stream.roster not in self._shapes:
+            numbers = stream.roster.variables
+            variables = [view.variable(number) for number in numbers.tolist()]
+            self._shapes[stream.roster] = Shaped(
+                describe_shape(view, numbers.tolist()),
+                pack_members(numbers),
+                by_run=any(map(is_operational_forecast, variables)),
+                same_axes=len({variable.axes for variable in variables}) == 1,
+            )
+        return self._shapes[stream.roster]
+
+    def _page(self, view: View, page: int) -> bytes:
+        index, key = view.page_changes[page], (page, view.closed)
+        if key not in self._pages or self._pages[key][0] != index:
+            knowns = view.page(page).items()
+            sightings = {n: Sighting(one.variable, one.cadence) for n, one in knowns}
+            self._pages[key] = index, zlib.compress(msgspec.msgpack.encode(sightings), 1)
+        return self._pages[key][1]
