@@ -1,4 +1,4 @@
-# A current catalog without a consensus write: tried and withdrawn
+# A current catalog without a consensus write
 
 ## The problem
 
@@ -13,8 +13,9 @@ hour that cost the catalog's processes 27 ms a request, as much as the nodes, an
 | Local reads of a majority of members | Unsafe: a follower may not have applied what it has acknowledged |
 | Ask the nodes, which keep the log too | Needs all but one of them, and a site has a hundred |
 | Leases: a writer tells every sibling, or waits out its lease | Reads would be free. But safety would rest on clocks, and a dead gateway would stall commits |
-| Ask the site's other gateways | Built, then withdrawn: it could miss an acknowledged step |
-| Read the store, once for all who wait | Kept. The embedded store needs only a glance |
+| Ask the site's other gateways, as the config names them | Built, then withdrawn: it could miss an acknowledged step |
+| Read the store, once for all who wait | The fallback. The embedded store needs only a glance |
+| Ask the gateways that the catalog lists | [Kept](#the-list) |
 
 ## The shortcut
 
@@ -34,7 +35,35 @@ and with the shortcut the old gateway called a step absent that the new one had 
 | --- | --- |
 | Acknowledge nothing until every sibling has confirmed the config | A gateway that starts beside a dead sibling could never write |
 | The same, but give up waiting after `site_deadline` | Unsafe: a sibling that is cut off looks dead, yet it reaches etcd and goes on using the shortcut |
-| List the writers in the catalog. A reader uses the shortcut only if it knows them all, and a new writer waits until every reader must have read the list | Looks sound, but was not built. It needs a new record and a rule for removal, delays a new gateway's first step, and rests on the rates of clocks |
+| List the writers in the catalog. A reader uses the shortcut only if it knows them all, and a new writer waits until every reader must have read the list | Built later, as below. It needs a new record and a rule for removal, delays a new gateway's first step, and rests on the rates of clocks |
 
-So reads go through etcd again, as in the first release. They wait out an election, and the cost at the top of this
-page is to be expected again. It was not measured afresh.
+## etcd's own reads are no way out
+
+We meant to use the read index on the builds where it is sound, and expected it to be cheap since it writes nothing. It is not.
+CPU milliseconds for one read every 15 ms, with TLS, on etcd 3.4.16 and a busy 32-vCPU AMD EPYC VM. The range is over the member asked.
+
+| Read | The three members, less their idling | The caller | Wait |
+| --- | --- | --- | --- |
+| Five keys, through the log | 8.4-8.7 | 1.5-1.6 | 8.2-8.8 |
+| The same by read index | 6.7-8.0 | 1.4-1.5 | 5.1-5.5 |
+| One key by read index | 5.7-6.9 | 1.3-1.4 | 4.5-5.3 |
+| One key from one member, with no guarantee | 2.8-3.7 | 1.3 | 3.3-3.6 |
+
+Half of etcd's time is its threads waking each other. A request reads at three sites, so any of these costs more than the rest of a point.
+
+Two more designs were worked through and not built. With the supervisors as witnesses, a writer tells two of three and a reader asks two:
+no clock, but two calls a read, one more wait a commit, and the same trouble with a config that names other members. With leases a read
+costs nothing, but every frozen virtual machine would be a stale read, since its clock stops too.
+
+## The list
+
+The catalog lists the site's gateways by name and address (`ListGateways`). A read asks all the others on the list, and only if it has read
+the store within 3 s, as it does every 2.5 s anyway. Those on a site's first list acknowledge at once. One that is added later holds its
+acknowledgements back until 4 s after it saw itself listed, and one that is not listed holds each for 4 s. By then every reader has read the store.
+
+So the list is needed only for speed, and any gateway may rewrite it. Clocks matter in one case: a gateway is added, no listed
+sibling of a reader has heard of it, and that reader's clock loses a second in four. Pauses, partitions and restarts of listed
+gateways rest on no clock. The price is that an added gateway acknowledges its first step 4 s after each start.
+
+A sibling that is down makes reads use the store, and one that is paused costs them 20 ms. A read costs one call for each sibling, shared by all
+who wait, so a site of many gateways pays more. The simulator now takes this path on two seeds in three.

@@ -34,6 +34,7 @@ from checks.simulation.faults import KINDS
 from checks.simulation.machine.scheduler import Process, Thread, world
 from checks.simulation.rig import SimulatedRig
 from checks.simulation.servers import Logs
+from cubelake.catalog.stores.sqlite import SqliteStore
 from cubelake.local import LocalCluster
 from cubelake.protocol import deposits
 
@@ -59,6 +60,7 @@ def simulate(seed: int, seconds: float, kinds: Sequence[str], folder: Path) -> O
     """Once in a process. Leaves the record, the disks and the logs in `folder`."""
     world.dice.seed(seed)
     random.seed(seed)
+    SqliteStore.is_remote = seed % 3 != 1  # Reads then ask sibling gateways, as they do with etcd.
     if seed % 2:  # The workload's fields are small. These runs send them as large ones go.
         deposits.SMALLEST = 1
     tempfile.tempdir = str(folder)

@@ -47,6 +47,12 @@ class Identify(Record):
     site: str
 
 
+class ListGateways(Record):
+    """Those whom a read asks for the latest entries. See log/siblings.py."""
+
+    identities: list[str]
+
+
 class Enrol(Record):
     """A new disk and its name, which no other may have had, or a known one under another node."""
 
@@ -302,6 +308,7 @@ AnyRecord = (
     | BeginEra
     | Anchor
     | Identify
+    | ListGateways
     | Enrol
     | Define
     | Open

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from pathlib import Path
 
+from cubelake.catalog.log.siblings import Siblings
 from cubelake.config import load_config
 from cubelake.errors import BadRequest
 from cubelake.flow.threads import Threads
@@ -59,6 +60,9 @@ class Gateway:
         catalog, nodes = open_storage(config, name, credentials, background)
         self.catalog, self.nodes, section = catalog, nodes, config.sites[site]
         self.gateways = gateways = Gateways(config, name, credentials, background, self._greeting)
+        self._siblings = siblings = Siblings(catalog, gateways)
+        if catalog.store.is_remote:
+            catalog.shortcut = siblings
         self.routes = routes = Routes(gateways)
         locator = Locator(catalog, nodes, gateways)
         self.reader = reader = FieldReader(catalog, nodes, locator, self.metrics)
@@ -102,7 +106,7 @@ class Gateway:
             Recollect: catalog.recollect,
             SealNow: self._seal_now,
         }
-        for part in reads, self._logs, summaries, comparer, self.amender, self.access:
+        for part in siblings, reads, self._logs, summaries, comparer, self.amender, self.access:
             routes.handlers |= part.handlers
 
     def start(self) -> None:
@@ -111,6 +115,8 @@ class Gateway:
         self.reload()
         catalog.start(self.background)
         repeat(catalog.sync, settings.site_deadline / 2)
+        if catalog.shortcut:
+            repeat(self._siblings.keep_listed, beat)
         repeat(self._logs.follow_catalog, 0)
         repeat(self.federation.keep_fresh, 0)
         repeat(self._probe_loop, 0)

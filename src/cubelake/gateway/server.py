@@ -79,8 +79,8 @@ async def serve(
     gc.set_threshold(20_000, 20, 100)
     log.info("listening at %s", config.url(section))
     await until_stopped()
-    peers.close()
     for listener in listeners:
         listener.close()
     await runner.cleanup()
+    peers.close()  # Last, so that no successor answers siblings while this one acknowledges.
     await gateway.stop()

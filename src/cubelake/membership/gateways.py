@@ -51,6 +51,11 @@ class Recollect(Call[Memory]):
     """The reply's body is a checkpoint of the gateway's catalog."""
 
 
+def identity_of(gateway: GatewayConfig) -> str:
+    """No two processes can have the same at once."""
+    return f"{gateway.name} at {gateway.host}:{gateway.peer_port}"
+
+
 class GatewayLink(Link):
     def __init__(
         self,
@@ -70,7 +75,7 @@ class GatewayLink(Link):
         self.small = peer(lines=lines, distant=distant, widen=True)
         self.bulk = peer(lines=lines, distant=distant)
         super().__init__(peer(), [self.small, self.bulk], settings)
-        self.address = (section, route)
+        self.address, self.identity = (section, route), identity_of(section)
         self.presence: Presence | None = None
         self.horizon = 0  # none of its requests reads a catalog state older than this
         self.requests = 0
@@ -106,6 +111,9 @@ class Gateways:
         greeting: Callable[[], Greet],
     ) -> None:
         self.name, self.site = name, config.locate(name)[0]
+        [self.identity] = [
+            identity_of(g) for g in config.sites[self.site].gateways if g.name == name
+        ]
         self.incarnation = runtime().random.getrandbits(48)
         self.config, self.fingerprint = config, config.fingerprint()  # as last loaded
         self.by_site: dict[str, list[GatewayLink]] = {}

@@ -1,12 +1,15 @@
 """Reads see every step that was acknowledged, through whichever gateway, though plans are kept."""
 
+import asyncio
 import socket
 
 import msgspec
 import pytest
 
 import cubelake
+from cubelake.catalog.stores.etcd.client import EtcdClient
 from cubelake.config import save_config
+from tests.catalog.stores.etcd_site import closing
 from tests.lake import BOX, Simulation, eventually
 
 
@@ -54,6 +57,25 @@ def test_a_step_is_seen_though_its_gateway_stops_at_once(cluster, fault):
     (cluster.resume if fault == "pause" else cluster.start)(writer)
 
 
+def test_reads_leave_the_store_alone(cluster):
+    run, lake = Simulation("f004"), through(cluster, 0)
+    through(cluster, 1).ingest(run.steps([0]))
+
+    async def raft_index():
+        client = EtcdClient.for_site(cluster.config, "kestrel", cluster.names(role="gateway")[0])
+        async with closing(client):
+            status = await client.call_member(client.urls[0], "maintenance/status", {}, dict)
+        return int(status["raftIndex"])
+
+    def are_mostly_unlogged():
+        before = asyncio.run(raft_index())
+        for _ in range(50):
+            run.check_readable(lake, [0])
+        return asyncio.run(raft_index()) - before < 25
+
+    eventually(are_mostly_unlogged)
+
+
 def test_steps_are_seen_from_a_gateway_added_without_a_reload_and_cut_off(make_cluster):
     cluster, run = make_cluster(catalog="etcd"), Simulation("f003")
     reader, config = through(cluster, 0), cluster.configure(gateways=2).config
@@ -63,6 +85,9 @@ def test_steps_are_seen_from_a_gateway_added_without_a_reload_and_cut_off(make_c
         deaf.bind((gateways[0].host, 0))
         gateways[0] = msgspec.structs.replace(gateways[0], peer_port=deaf.getsockname()[1])
         save_config(config, cluster.config_path)
+        first = Simulation("f005")
+        reader.ingest(first.steps([0]))
+        first.check_readable(reader, [0])
         cluster.start(gateways[1].name)
         writer = through(cluster, 1)
         for day in range(10):

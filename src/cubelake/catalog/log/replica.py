@@ -10,9 +10,9 @@ import contextlib
 import logging
 import math
 import zlib
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator
-from typing import NoReturn
+from typing import NoReturn, Protocol
 
 import msgspec
 
@@ -40,7 +40,16 @@ FRESH_FOR = 1.0
 PRELOAD_WAIT = 0.5
 PROPOSAL_WAIT = 20.0
 BATCH_RECORDS = 64
+RECENT_ENTRIES, RECENT_ENTRY_BYTES = 128, 64 << 10  # kept for siblings, with generation and index
 Proposal = tuple[Record, asyncio.Future[int]]
+
+
+class Shortcut(Protocol):
+    """Round the store, for reads. See siblings.py."""
+
+    async def catch_up(self) -> View: ...
+
+    def hold_for(self) -> float: ...
 
 
 class Replica:
@@ -58,6 +67,9 @@ class Replica:
         self.trouble = "it has not been read yet"  # the last reason that it gave no answer
         self.store = store
         self.log_replicas = log_replicas
+        self.store_read_at = -math.inf  # when the last read of it that succeeded began
+        self.shortcut: Shortcut | None = None
+        self._recent: deque[tuple[int, int, bytes]] = deque(maxlen=RECENT_ENTRIES)
         self._read_wait = read_wait
         self._trusted = False  # until the store has been compared with the nodes
         self._owes_era = True  # since it last came to be trusted
@@ -119,11 +131,35 @@ class Replica:
         return self.view
 
     async def current(self) -> View:
-        """As `sync`, but without waiting where a glance at the store is enough."""
-        if not self._is_current():
-            return await self.sync()
-        self._current_at = runtime().monotonic()
+        """As `sync`, at less cost."""
+        began = runtime().monotonic()
+        if self.shortcut:
+            await self.shortcut.catch_up()
+        elif not self._is_current():
+            await self.sync()
+        self._current_at = max(self._current_at, began)
         return self.view
+
+    async def until_visible(self) -> None:
+        """Until `current` gives what is applied here, at every gateway."""
+        if self.shortcut and (seconds := self.shortcut.hold_for()) > 0:
+            await asyncio.sleep(seconds)
+
+    def is_known_to_lag(self) -> bool:
+        """Nodes may hold one more entry, which is on its way."""
+        return max(self.log_replicas.highest() - 1, self.committed_elsewhere) > self.state.index
+
+    def applied_after(self, index: int) -> list[bytes] | None:
+        """None if some are no longer at hand."""
+        state = self.state
+        if index >= state.index:
+            return []
+        later = [e for own, at, e in self._recent if at > index and own == state.generation]
+        return later if len(later) == state.index - index else None
+
+    def apply_committed(self, first: int, entries: list[bytes]) -> None:
+        """Entries that a sibling has applied."""
+        self._apply(self.state, first, entries)
 
     def _is_current(self) -> bool:
         """True only if a glance at the store shows that `sync` has nothing to do."""
@@ -143,9 +179,11 @@ class Replica:
         self._wanted["write"].set()
         try:
             async with asyncio.timeout(PROPOSAL_WAIT):
-                return await outcome
+                result = await outcome
         except TimeoutError:
             raise Unavailable(f"the site's catalog takes no changes: {self.trouble}") from None
+        await self.until_visible()
+        return result
 
     @contextlib.contextmanager
     def pinned(self) -> Iterator[None]:
@@ -190,7 +228,7 @@ class Replica:
                 self._wanted["read"].set()
             await self._note(error)
         else:
-            self._current_at = max(self._current_at, began)
+            self.store_read_at, self._current_at = began, max(self._current_at, began)
             for reader in readers:
                 if not reader.done():
                     reader.set_result(None)
@@ -335,6 +373,8 @@ class Replica:
                     halt(f"{error}, so the gateway stops")
                 self.replay_seconds += clock() - began
                 self.logged_bytes += len(entry)
+                if self.shortcut and len(entry) <= RECENT_ENTRY_BYTES:
+                    self._recent.append((state.generation, index, entry))
                 self.trouble = "it did not answer in time"  # Earlier reasons no longer hold.
                 if state.appended == index:
                     self.last_step = runtime().monotonic()

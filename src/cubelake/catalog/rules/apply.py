@@ -94,6 +94,9 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.Revoke():
             for name, when in record.tokens.items():
                 tables.revoked[name] = max(tables.revoked.get(name, 0.0), when)
+        case r.ListGateways():
+            added = state.index if tables.gateways else 0
+            tables.gateways = {one: tables.gateways.get(one, added) for one in record.identities}
         case r.Anchor():
             tables.anchored = record.generation
         case r.BeginEra():

@@ -91,6 +91,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     lake: str = ""
     site: str = ""
     disks: dict[str, Enrolled] = {}  # by serial; replaced as a whole when it changes
+    gateways: dict[str, int] = {}  # the entry that listed each; 0 for those of the first list
     anchored: int = 0  # the generation last anchored
     eras: list[Era] = []  # the latest
     rescued: int = 0  # the index at which the last rescue began anew

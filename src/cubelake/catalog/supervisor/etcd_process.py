@@ -184,7 +184,7 @@ class EtcdProcess:
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
-            env={"GOMAXPROCS": str(self._config.settings.threads), **inherited},
+            env={"GOMAXPROCS": "1", **inherited},  # Waking more threads doubles its CPU time.
             preexec_fn=die_with_supervisor,
         )
 

@@ -114,6 +114,7 @@ class Ingest:
                     )
                     receipt = await parts.commit()
             assert receipt
+            await self._catalog.until_visible()  # A replay proposes nothing.
             if declared:
                 await declare(self._catalog, declared, sorted({one.variable for one in fields}))
             if terms.running:

@@ -52,6 +52,7 @@ GET_STATE = [get(HEAD), get(COMMITTED), get(CHECKPOINT), get(ORIGIN)]
 
 class EtcdStore(LogStore):
     guards_against_rollback = True  # the supervisors keep old directories from voting
+    is_remote = True
 
     def __init__(self, client: EtcdClient) -> None:
         self._client = client

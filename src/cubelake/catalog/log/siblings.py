@@ -1,0 +1,112 @@
+"""Brings a gateway's catalog up to date for a read by asking its siblings, and not the store.
+
+A change is acknowledged only by a gateway that has applied it. The catalog lists the site's
+gateways, so whoever has all that those have applied has every change that they acknowledged.
+Any other gateway holds its acknowledgements back until every reader must have read the store.
+"""
+
+import asyncio
+
+from cubelake.catalog.eras import Mark
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import ListGateways
+from cubelake.catalog.view import View
+from cubelake.errors import Unavailable
+from cubelake.flow.hedging import Hedging, first_of
+from cubelake.flow.tasks import all_of
+from cubelake.membership.gateways import GatewayLink, Gateways
+from cubelake.runtime import runtime
+from cubelake.transport import Call
+from cubelake.transport.server import Handlers
+
+STORE_READ_WITHIN = 3.0  # seconds, or the list is not relied on
+HELD_BACK = 4.0  # longer, for clocks that run at different rates
+STORE_AFTER = Hedging(0.02)  # a sibling that is paused or busy costs a read this much
+
+
+class AskNews(Call[list[bytes] | None]):
+    """The entries that a gateway has applied after the mark. None if they are not at hand."""
+
+    generation: int
+    mark: Mark
+
+
+class Siblings:
+    def __init__(self, catalog: Replica, gateways: Gateways) -> None:
+        self._catalog, self._gateways = catalog, gateways
+        self._asking = asyncio.Lock()
+        self._begun = self._finished = 0  # rounds
+        self._listed_config: int | None = None  # the fingerprint of the last one
+        self._listing = (0, 0.0)  # the entry that added this gateway, and when that was seen
+        self.handlers: Handlers = {AskNews: self._tell}
+
+    async def keep_listed(self) -> None:
+        """Only a config that is new here takes others off, or two gateways could do so for ever."""
+        catalog, gateways = self._catalog, self._gateways
+        if not (catalog.ready and catalog.format >= 2):
+            return
+        listed, config = catalog.state.tables.gateways.keys(), gateways.fingerprint
+        wanted = {gateways.identity, *(link.identity for link in gateways.siblings)}
+        if config == self._listed_config:
+            wanted = {gateways.identity, *listed}
+        if wanted != listed:
+            await catalog.propose(ListGateways(sorted(wanted)))
+        self._listed_config = config
+
+    def hold_for(self) -> float:
+        """The seconds until every read will see what this gateway has applied by now."""
+        listed, now = self._catalog.state.tables.gateways, runtime().monotonic()
+        added = listed.get(self._gateways.identity)
+        if not listed or added == 0:
+            return 0.0
+        if added is None:
+            return HELD_BACK
+        if added != self._listing[0]:
+            self._listing = added, now
+        return self._listing[1] + HELD_BACK - now
+
+    async def catch_up(self) -> View:
+        """As `Replica.sync`."""
+        catalog = self._catalog
+        self.hold_for()  # A new listing is timed from when it is seen.
+        if self._to_ask() is None:
+            return await catalog.sync()
+        return await first_of([self._from_siblings, catalog.sync], STORE_AFTER)
+
+    def _to_ask(self) -> list[GatewayLink] | None:
+        """All others on the list. None if it may be outdated, or any of them is out of reach."""
+        catalog = self._catalog
+        listed, age = catalog.state.tables.gateways, runtime().monotonic() - catalog.store_read_at
+        links = [link for link in self._gateways.siblings if link.up and link.identity in listed]
+        whole = len(links) + 1 == len(listed) and self._gateways.identity in listed
+        return links if whole and catalog.ready and age < STORE_READ_WITHIN else None
+
+    async def _from_siblings(self) -> View:
+        """One round serves everyone who asked before it began."""
+        catalog, earlier = self._catalog, self._begun
+        async with self._asking:
+            if self._finished <= earlier:
+                self._begun = own = self._begun + 1
+                if (links := self._to_ask()) is None:
+                    raise Unavailable("the list of gateways cannot be relied on")
+                await all_of(list(map(self._ask, links)))
+                if catalog.is_known_to_lag():
+                    raise Unavailable("others have heard of later entries")
+                self._finished = own
+        return catalog.view
+
+    async def _ask(self, sibling: GatewayLink) -> None:
+        catalog, state = self._catalog, self._catalog.state
+        mark = state.mark()
+        news = (await sibling.control.call(AskNews(state.generation, mark))).value
+        if news is None or state is not catalog.state or not catalog.ready:
+            raise Unavailable(f"{sibling.name} cannot vouch for the catalog")
+        catalog.apply_committed(mark.entry + 1, news)
+
+    async def _tell(self, call: AskNews, body: memoryview) -> list[bytes] | None:
+        """A gateway is ready only once it has read the store, and so all that it knew before."""
+        catalog, state = self._catalog, self._catalog.state
+        parted = call.mark.entry <= state.index and not state.has_passed(call.mark)
+        if catalog.ready and call.generation == state.generation and not parted:
+            return catalog.applied_after(call.mark.entry)
+        return None
