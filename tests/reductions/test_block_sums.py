@@ -13,8 +13,8 @@ from cubelake.grib.synthetic import climate_field
 from cubelake.kernel import blocks
 from cubelake.model.arrays import aranges
 from cubelake.model.regions import segments_of
-from cubelake.node.shards.summing import sealed_sums
-from cubelake.reductions.blocks import fold_blocks, split_segments
+from cubelake.node.shards.summing import Summer
+from cubelake.reductions.blocks import split_segments
 from tests.kernel.fields import encode, with_holes
 from tests.node.bench import varied_fields
 from tests.reductions.definition import check
@@ -31,7 +31,7 @@ def fields():
         values = random.normal([280, 0, 3e-3][n % 3], [15, 9, 1e-3][n % 3], CELLS).clip(-30)
         values = np.maximum(values, 0) if n % 3 == 2 else values
         usual.append(
-            encode(with_holes(random, values) if n % 2 else values, bits=[16, 22, 12][n % 3])
+            encode(with_holes(random, values) if n % 2 else values, bits=[16, 24, 12][n % 3])
         )
     return usual + varied_fields(random, 40, CELLS)
 
@@ -69,24 +69,28 @@ def test_a_continent_reads_only_its_outline(make_cluster):
         lake.extract({"param": "msl", "date": "all", "area": "90/0/-90/360"}, reduce="area-mean")
 
 
+@pytest.mark.parametrize("by_blocks", [True, False])
 @pytest.mark.parametrize("seed", range(4))
-def test_sealed_sums_have_the_defined_bits(tmp_path, fields, monkeypatch, seed):
+def test_sealed_sums_have_the_defined_bits(tmp_path, fields, monkeypatch, seed, by_blocks):
     monkeypatch.setattr(blocks, "FEWEST_CELLS", 4096)
     site = Site(tmp_path, {(0, at): field for at, field in enumerate(fields)}, sealed.Code(3, 1))
-    shards = {NUMBER: SimpleNamespace(sealed=site.volumes[NUMBER], info=None)}
+    summer = Summer({NUMBER: SimpleNamespace(sealed=site.volumes[NUMBER], info=None)}, 5)
     segments = random_runs(np.random.default_rng(seed))
-    split, piece = split_segments(segments), np.array([[NUMBER, 0, seed, 30, 2, 100]])
-    steps, got = sealed_sums(shards, piece, split), None
+    part, got = np.array([[NUMBER, 0, seed, 30, 2, 100]]), None
+    if by_blocks:
+        steps = summer.by_blocks(part, split_segments(segments))
+    else:
+        steps = summer.by_cells(part, segments)
     with pytest.raises(StopIteration) as stop:
         while True:
             got = site.fetch(steps.send(got)[0])
-    summed = stop.value.value
-    states = fold_blocks(split.inner, 4, summed)
-    assert 8 < len(summed.rows) < 30
-    for at, row in enumerate(summed.rows):
-        values = fields[seed + 2 * (row - 100)].values
-        for region in set(split.inner["region"]):
-            own = split.inner[split.inner["region"] == region]
-            cells = aranges(own["start"], own["stop"] - own["start"])
-            terms = values[cells] * own["weight"].repeat(own["stop"] - own["start"])
-            assert math.fsum([*states["weighted"][:, at, 0, region], *-np.nan_to_num(terms)]) == 0
+    rows, states = stop.value.value
+    assert 8 < len(rows) < 30 if by_blocks else len(rows) > 20
+    for at, row in enumerate(rows):
+        for region in range(5):
+            own = segments[segments["region"] == region]
+            counts = own["stop"] - own["start"]
+            values = fields[seed + 2 * (row - 100)].values[aranges(own["start"], counts)]
+            weights = own["weight"].repeat(counts) * ~np.isnan(values)
+            for name, terms in (("weighted", np.nan_to_num(values) * weights), ("weight", weights)):
+                assert math.fsum([*states[name][:, at, 0, region], *-terms]) == 0

@@ -93,6 +93,17 @@ def sealed_tile(
     patches: NDArray[np.int64],
     ranges: NDArray[np.int64],
     plane: int,
+    floats: bool,
+    take: _Take,
+    /,
+) -> _Outcome: ...
+def sealed_sums(
+    volumes: _Volumes,
+    slices: NDArray[np.int64],
+    patches: NDArray[np.int64],
+    segments: NDArray[np.void],
+    regions: int,
+    plane: int,
     take: _Take,
     /,
 ) -> _Outcome: ...

@@ -12,7 +12,7 @@ from cubelake.model.arrays import Flags, Floats, Ints
 SMALL, LARGE = 64, 4096  # cells in a block of each size
 FEWEST_CELLS = 1 << 18  # of a field that has them
 LOW_BITS = 16  # A large block's sum takes two cells.
-_VALUE_BITS = 53 - 24  # A weight takes the rest of a float64.
+VALUE_BITS = 53 - 24  # A weight takes the rest of a float64.
 
 
 def units_of(scalings: NDArray[np.void]) -> Floats:
@@ -34,4 +34,4 @@ def are_exact(scalings: NDArray[np.void], greatest: Ints, constant: Flags) -> Fl
     top = np.maximum(np.abs(reference), np.abs(reference + greatest * unit))
     plain = constant | (scalings["decimal_scale"] == 0)
     tame = (np.abs(scalings["binary_scale"]) < 500) & (np.abs(exponent) < 500)
-    return plain & tame & (greatest < 2**32 // SMALL) & (top < lowest * 2.0**_VALUE_BITS)
+    return plain & tame & (greatest < 2**32 // SMALL) & (top < lowest * 2.0**VALUE_BITS)

@@ -13,6 +13,7 @@ from cubelake.model.arrays import Buffer, Ints
 
 SLACK = 64  # bytes that the kernel may write past what it fills
 MOST_ROWS = 1024
+SUM_TERMS = 4
 FEWEST_PIECE_CELLS, MOST_PIECE_CELLS = 32, 8192
 OPAQUE, SIMPLE, CCSDS = range(3)  # kinds
 ABSENT, WAITING, ONLY_WHOLE = 1, 2, 3  # fates
@@ -136,13 +137,31 @@ def locate(volumes: Mapping[int, OpenBody], slices: Ints, plane: int = 0) -> Int
 
 
 def cut_tile(
-    volumes: Mapping[int, OpenBody], slices: Ints, patches: Ints, ranges: Ints, plane: int
+    volumes: Mapping[int, OpenBody],
+    slices: Ints,
+    patches: Ints,
+    ranges: Ints,
+    plane: int,
+    floats: bool = False,
 ) -> Outcome:
     """`patches` are ascending rows of volume, start, length and the address of those bytes."""
     cells = _packed(ranges)
     return _outcome(
-        *_native.sealed_tile(volumes, _packed(slices), patches, cells, plane, buffers.take)
+        *_native.sealed_tile(volumes, _packed(slices), patches, cells, plane, floats, buffers.take)
     )
+
+
+def sum_regions(
+    volumes: Mapping[int, OpenBody],
+    slices: Ints,
+    patches: Ints,
+    segments: Records,
+    regions: int,
+    plane: int,
+) -> Outcome:
+    """In place of a tile: float64 [SUM_TERMS, region, row], with room for further rows."""
+    own = _packed(slices), patches, np.ascontiguousarray(segments)
+    return _outcome(*_native.sealed_sums(volumes, *own, regions, plane, buffers.take))
 
 
 def restore(

@@ -100,6 +100,14 @@ class Cascade:
         self.unsettled = 0  # numbers that have come since the last `settle`
         self._entries: dict[Columns, Entries] = {}
 
+    @property
+    def begins_with_area_sums(self) -> bool:
+        """Whether the first step needs only each region's `weighted` and `weight`."""
+        return any(
+            own.stage.over == "area" and own.ingredients == {"weighted", "weight"}
+            for own in self._aggregators[:1]
+        )
+
     def feed(self, inputs: Ints, columns: Columns, rows: States, level: int = 0) -> None:
         """`rows` may be overwritten once this returns."""
         with np.errstate(all="ignore"):

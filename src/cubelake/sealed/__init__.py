@@ -5,6 +5,7 @@ from cubelake.sealed.errors import BadHead, Unsealable
 from cubelake.sealed.parity import Code, split
 from cubelake.sealed.read.fetching import Part, Served, Task, run
 from cubelake.sealed.read.messages import digests, headers, messages
+from cubelake.sealed.read.sums import sums
 from cubelake.sealed.read.values import values
 from cubelake.sealed.read.volume import Sealed, shard_of
 from cubelake.sealed.write.building import Built, build
@@ -26,5 +27,6 @@ __all__ = [
     "run",
     "shard_of",
     "split",
+    "sums",
     "values",
 ]

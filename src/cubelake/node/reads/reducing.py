@@ -1,7 +1,6 @@
 """A Read that reduces: its fields are read a part at a time, and only the results are kept."""
 
 from collections.abc import Iterator
-from dataclasses import replace
 from itertools import pairwise
 
 import msgspec
@@ -26,16 +25,16 @@ from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.reads.reading import Reading
 from cubelake.node.shards.reading import Steps, run_alone
 from cubelake.node.shards.store import ShardStore
-from cubelake.node.shards.summing import sealed_sums
+from cubelake.node.shards.summing import Summer
 from cubelake.node.storage.disk import Disk
 from cubelake.reductions import wire
-from cubelake.reductions.aggregator import VALUES, States
-from cubelake.reductions.area import within
-from cubelake.reductions.blocks import Split, fold_blocks, split_segments
+from cubelake.reductions.aggregator import VALUES
+from cubelake.reductions.blocks import split_segments
 from cubelake.reductions.cascade import RUN_STEPS, Cascade, Partial
 from cubelake.transport import Reply
 
 CHUNK_VALUES = 1 << 20  # decoded at once
+SUMMED_VALUES = 1 << 24  # at once. They are never held, but their bytes may be
 
 
 class Reducing:
@@ -48,6 +47,7 @@ class Reducing:
         self._ranges = as_ranges(call.ranges)
         self._answer = Tiles([])
         self._unsummed = self._rows[:0]
+        self._each_once = bool((self._rows[1:] > self._rows[:-1]).all())
 
     def run(self) -> Reply[Tiles]:
         return run_alone(self.steps())
@@ -56,10 +56,9 @@ class Reducing:
         slices = table_of(self._call.slices)
         slices = slices[slices[:, ROW].argsort()]
         rows = aranges(slices[:, ROW], slices[:, COUNT])
-        feed = self._feed_blocks if self._job.by_blocks else self._feed_cells
         cascade = wire.cascade_for(self._job)
         # Another copy will serve all of a field that is damaged, so none of it may count here.
-        while len(lacking := (yield from feed(cascade, slices, rows))):
+        while len(lacking := (yield from self._feed(cascade, slices, rows))):
             self._answer.lacking += picked(slices, lacking).tobytes()
             rows, cascade = np.setdiff1d(rows, lacking), wire.cascade_for(self._job)
         heads, body = wire.encode(cascade.drain())
@@ -68,54 +67,51 @@ class Reducing:
             self._answer.tiles.append(Tile(spans_of(self._unsummed), 0))
         return Reply(self._answer, body)
 
-    def _feed_cells(self, cascade: Cascade, slices: Ints, rows: Ints) -> Steps[Ints]:
+    def _feed(self, cascade: Cascade, slices: Ints, rows: Ints) -> Steps[Ints]:
         """Returns the rows that could not be read in full."""
-        return self._feed(cascade, slices, rows, self._ranges, self._job.first_column)
+        lacking = rows[:0]
+        if self._call.holders and cascade.begins_with_area_sums:
+            rows, lacking = yield from self._feed_sums(cascade, slices, rows)
+        if self._job.by_blocks:
+            self._unsummed = rows
+        elif len(rows):
+            lacking = np.append(lacking, (yield from self._feed_values(cascade, slices, rows)))
+        return np.unique(lacking)
 
-    def _feed_blocks(self, cascade: Cascade, slices: Ints, rows: Ints) -> Steps[Ints]:
+    def _feed_sums(self, cascade: Cascade, slices: Ints, rows: Ints) -> Steps[tuple[Ints, Ints]]:
+        """Of sealed fields. Returns the rows that must be read another way, and the damaged."""
         assert cascade.ground
-        ground, first, cells = cascade.ground, self._job.first_column, count_cells(self._ranges)
-        split = split_segments(
-            in_cells(within(ground.segments, first, first + cells), self._ranges, first)
-        )
-        cascade.ground, regions = replace(ground, segments=split.edges), len(ground.areas)
-        if not len(split.inner):
-            return (yield from self._feed_edges(cascade, split, slices, rows, {}))
-        served, lacking = [rows[:0]], [rows[:0]]
-        widest = max(split.small.size + split.large.size + len(split.inner), regions)
-        most, store = max(1, CHUNK_VALUES // widest), ShardStore(self._disk)
+        regions, cells = len(cascade.ground.areas), count_cells(self._ranges)
+        segments = in_cells(cascade.ground.segments, self._ranges, self._job.first_column)
+        split = split_segments(segments) if self._job.by_blocks else None
+        most = max(RUN_STEPS, SUMMED_VALUES // max(1, split.values if split else cells))
+        most = min(most, max(1, CHUNK_VALUES // (regions * (8 if split else 1))))
+        left, damaged, store = np.ones(len(rows), bool), [rows[:0]], ShardStore(self._disk)
         for chunk in _chunks(slices, rows, most):
-            shards = store.open_all(set(chunk[:, VOLUME].tolist()))
-            if not (shards and self._call.holders):
+            if not (shards := store.open_all(set(chunk[:, VOLUME].tolist()))):
                 continue
-            summed = yield from sealed_sums(shards, chunk, split)
-            self._disk.counters["summed_fields"] += len(summed.rows)
-            self._answer.read_bytes += summed.read_bytes
-            if len(own := summed.rows):
-                states = fold_blocks(split.inner, regions, summed)
-                lacking.append((yield from self._feed_edges(cascade, split, slices, own, states)))
-                served.append(own)
-        self._unsummed = np.setdiff1d(rows, np.concatenate(served))
-        return np.unique(np.concatenate(lacking))
+            summer = Summer(shards, regions)
+            own, states = yield from (
+                summer.by_blocks(chunk, split) if split else summer.by_cells(chunk, segments)
+            )
+            self._answer.read_bytes += summer.served.read_bytes
+            self._disk.counters["read_bytes"] += summer.served.read_bytes
+            self._disk.counters["sealed_fields"] += len(own)
+            self._disk.counters["summed_fields"] += len(own) if split else 0
+            if len(summer.served.damaged):
+                damaged.append(expand(summer.served.damaged).row)
+                left[rows.searchsorted(damaged[-1])] = False
+            if len(own):
+                left[_places(rows, own)] = False
+                inputs, which = self._inputs_of(own)
+                states = {name: terms[:, which] for name, terms in states.items()}
+                cascade.add(Partial(0, (0, regions), inputs, np.full(len(inputs), cells), states))
+            if cascade.unsettled > CHUNK_VALUES // 8:
+                cascade.settle()
+        return rows[left], np.concatenate(damaged)
 
-    def _feed_edges(
-        self, cascade: Cascade, split: Split, slices: Ints, rows: Ints, inside: States
-    ) -> Steps[Ints]:
-        """`inside` stands for all the cells that are not on an edge."""
-        assert cascade.ground
-        inputs, which = self._inputs_of(rows)
-        regions, edge_cells = len(cascade.ground.areas), count_cells(split.edge_ranges)
-        if len(rows) and (others := count_cells(self._ranges) - edge_cells):
-            nothing = dict.fromkeys(["weighted", "weight"], np.zeros((1, len(rows), 1, regions)))
-            states = {name: own[:, which] for name, own in (inside or nothing).items()}
-            cascade.add(Partial(0, (0, regions), inputs, np.full(len(inputs), others), states))
-        if not edge_cells:
-            return rows[:0]
-        return (yield from self._feed(cascade, slices, rows, split.edge_ranges, 0))
-
-    def _feed(
-        self, cascade: Cascade, slices: Ints, rows: Ints, ranges: Ints, first: int
-    ) -> Steps[Ints]:
+    def _feed_values(self, cascade: Cascade, slices: Ints, rows: Ints) -> Steps[Ints]:
+        ranges, first = self._ranges, self._job.first_column
         cells, lacking = count_cells(ranges), [rows[:0]]
         most = max(1, CHUNK_VALUES // len(cascade.ground.areas)) if cascade.ground else len(rows)
         # Sealed fields are read in runs of steps, so they are cut by cells before rows. Others
@@ -140,15 +136,22 @@ class Reducing:
                     cascade.feed(inputs, (first + start, first + stop), states)
             if cascade.unsettled > CHUNK_VALUES // 8:
                 cascade.settle()
-        return np.unique(np.concatenate(lacking))
+        return np.concatenate(lacking)
 
     def _inputs_of(self, rows: Ints) -> tuple[Ints, Ints | slice]:
         """And which of the rows each is. A running total is an input of two differences."""
+        if self._each_once:
+            return self._inputs[_places(self._rows, rows)], slice(None)
         first = self._rows.searchsorted(rows)
         uses = self._rows.searchsorted(rows, "right") - first
-        if (uses == 1).all():
-            return self._inputs[first], slice(None)
         return self._inputs[aranges(first, uses)], np.arange(len(rows)).repeat(uses)
+
+
+def _places(among: Ints, rows: Ints) -> Ints | slice:
+    """`among` ascend, and hold all of `rows`."""
+    first = int(among.searchsorted(rows[0]))
+    together = slice(first, first + len(rows))
+    return together if np.array_equal(among[together], rows) else among.searchsorted(rows)
 
 
 def _chunks(slices: Ints, rows: Ints, most: int) -> Iterator[Ints]:

@@ -52,7 +52,8 @@ def read_sealed(shards: Mapping[int, Shard], slices: Ints, call: Read) -> Steps[
     if call.want == "values":
         ranges = as_ranges(call.ranges)
         try:
-            return (yield from fetching(sealed.values(forms, slices, ranges), shards))
+            task = sealed.values(forms, slices, ranges, floats=bool(call.reduce))
+            return (yield from fetching(task, shards))
         except ValueError:  # Indexed by a release that took its grid for a smaller one.
             served = yield from fetching(sealed.messages(forms, slices), shards)
             served.parts = [_values_of(part, ranges) for part in served.parts]
@@ -65,14 +66,14 @@ def read_sealed(shards: Mapping[int, Shard], slices: Ints, call: Read) -> Steps[
     return (yield from fetching(read[call.want](forms, slices), shards))
 
 
-def fetching(task: sealed.Task[sealed.Served], shards: Mapping[int, Shard]) -> Steps[sealed.Served]:
+def fetching(task: sealed.Task[T], shards: Mapping[int, Shard]) -> Steps[T]:
     try:
         wants = next(task)
         infos = {stripe: shard.info for stripe, shard in shards.items()}
         while True:
             wants = task.send((yield Wanted(wants, infos)))
     except StopIteration as stop:
-        result: sealed.Served = stop.value
+        result: T = stop.value
         return result
 
 

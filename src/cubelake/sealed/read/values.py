@@ -15,12 +15,17 @@ from cubelake.sealed.read.volume import Sealed
 
 
 def values(
-    volumes: Mapping[int, Sealed], slices: Ints, ranges: Ints, plane: int = 0
+    volumes: Mapping[int, Sealed], slices: Ints, ranges: Ints, plane: int = 0, floats: bool = False
 ) -> Task[Served]:
-    """Tiles of these ranges of cells, or of a plane of block sums. `volumes` must be a dict."""
+    """Tiles of these ranges of cells, or of a plane of block sums. `volumes` must be a dict.
+
+    With `floats` they are not packed, which is quicker if they stay here.
+    """
     served = Served()
     only_whole = yield from until_served(
-        lambda left, patches: sheets.cut_tile(volumes, left, patches, ranges, plane), slices, served
+        lambda left, patches: sheets.cut_tile(volumes, left, patches, ranges, plane, floats),
+        slices,
+        served,
     )
     if len(only_whole):
         from cubelake.grib import decode  # ecCodes is slow to load, and most nodes never need it.

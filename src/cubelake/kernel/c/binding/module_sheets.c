@@ -225,16 +225,54 @@ static PyObject *tile_of(Tiling *tiling, const Py_buffer *ranges, PyObject *take
 static PyObject *py_sealed_tile(PyObject *module, PyObject *args) {
     PyObject *volumes, *take;
     Py_buffer pieces, patches, ranges;
-    long long plane;
-    if (!PyArg_ParseTuple(args, "O!y*y*y*LO", &PyDict_Type, &volumes, &pieces, &patches, &ranges,
-                          &plane, &take))
+    unsigned plane;
+    int floats;
+    if (!PyArg_ParseTuple(args, "O!y*y*y*IpO", &PyDict_Type, &volumes, &pieces, &patches, &ranges,
+                          &plane, &floats, &take))
         return NULL;
-    Tiling tiling = {{patches.buf, patches.len / sizeof(Fetched), plane}};
+    Tiling tiling = {{patches.buf, patches.len / sizeof(Fetched), plane}, floats};
     PyObject *kept = find_parts(&tiling.reading, volumes, &pieces);
     PyObject *outcome = kept ? tile_of(&tiling, &ranges, take) : NULL;
     Py_XDECREF(kept);
     tiling_free(&tiling);
     RELEASE(&pieces, &patches, &ranges);
+    return outcome;
+}
+
+static PyObject *sums_of(Summing *summing, const Py_buffer *given, PyObject *take) {
+    const Segment *segments = given->buf;
+    size_t count = given->len / sizeof *segments;
+    for (const Segment *own = segments; own < segments + count; own++)
+        if ((size_t)own->region >= summing->regions || own->start < 0 || own->start >= own->stop ||
+            own->stop > UINT32_MAX)
+            return fail("a segment must have cells, within a field, and be of a region");
+    choose_segments(summing, segments, count);
+    Py_buffer room;
+    PyObject *sums = PyObject_CallFunction(take, "n", (Py_ssize_t)plan_sums(summing));
+    if (!sums || PyObject_GetBuffer(sums, &room, PyBUF_WRITABLE) < 0) {
+        Py_XDECREF(sums);
+        return NULL;
+    }
+    Py_BEGIN_ALLOW_THREADS
+    make_sums(summing, room.buf);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&room);
+    return outcome_of(&summing->tiling.reading, sums);
+}
+
+static PyObject *py_sealed_sums(PyObject *module, PyObject *args) {
+    PyObject *volumes, *take;
+    Py_buffer pieces, patches, segments;
+    unsigned regions, plane;
+    if (!PyArg_ParseTuple(args, "O!y*y*y*IIO", &PyDict_Type, &volumes, &pieces, &patches,
+                          &segments, &regions, &plane, &take))
+        return NULL;
+    Summing summing = {{{patches.buf, patches.len / sizeof(Fetched), plane}}, MAX(regions, 1)};
+    PyObject *kept = find_parts(&summing.tiling.reading, volumes, &pieces);
+    PyObject *outcome = kept ? sums_of(&summing, &segments, take) : NULL;
+    Py_XDECREF(kept);
+    summing_free(&summing);
+    RELEASE(&pieces, &patches, &segments);
     return outcome;
 }
 
@@ -295,6 +333,7 @@ PyMethodDef sheet_methods[] = {
     {"open_volume", py_open_volume, METH_VARARGS, NULL},
     {"locate", py_locate, METH_VARARGS, NULL},
     {"sealed_tile", py_sealed_tile, METH_VARARGS, NULL},
+    {"sealed_sums", py_sealed_sums, METH_VARARGS, NULL},
     {"restore", py_restore, METH_VARARGS, NULL},
     {"read_ranges", py_read_ranges, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},

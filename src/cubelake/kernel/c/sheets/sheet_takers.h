@@ -1,8 +1,9 @@
-/* The two things that are made of a sheet's records: tiles, and the messages' own bits. */
+/* What is made of a sheet's records: tiles, sums over regions, and the messages' own bits. */
 #pragma once
 
-#include "tiles/record.h"
+#include "sheet_cut.h"
 #include "sheet_read.h"
+#include "sums/lanes.h"
 #include "tiles/tile.h"
 
 /* The cells to take from 16 neighbours. */
@@ -13,12 +14,18 @@ typedef struct {
 
 typedef struct {
     Reading reading;
+    bool floats; /* A tile is of float64, however many its cells. */
     Growing strips, lanes;
     size_t cells;
     uint8_t *tile, *at;
     uint8_t *part, *lengths; /* where the job's rows start, and its next strip's length goes */
     size_t strip, column;    /* the next ones */
     uint32_t rows;
+
+    /* For columns: the job's scalings, whether any row has a bitmap, and what PieceCut gives. */
+    double binary[CUT_ROWS], reference[CUT_ROWS], decimal[CUT_ROWS];
+    bool masked;
+    Growing integers, missing;
 } Tiling;
 
 /* Ranges are ascending and disjoint. */
@@ -32,6 +39,62 @@ size_t plan_tile(Tiling *tiling);
 size_t make_tile(Tiling *tiling, uint8_t *tile);
 
 void tiling_free(Tiling *tiling);
+
+/* The parts of a Taker that works on columns: the integers of one cell in all of a job's rows. */
+size_t next_wanted_piece(Reading *reading, const Sheet *sheet, size_t piece, size_t *hint);
+void open_columns(Tiling *tiling, const Job *job);
+bool cut_columns(Tiling *tiling, const Job *job, size_t piece, const Bytes *records);
+
+/* A plane's integers are given as they are. */
+INLINE const SheetRow *table_of(const Reading *reading, const Job *job) {
+    static const SheetRow unscaled = {.coding = {KIND_SIMPLE, 32}};
+    return reading->plane ? &unscaled : job->held->rows + job->sheet->first_row;
+}
+
+INLINE const SheetRow *row_of_job(const Reading *reading, const Job *job, size_t i) {
+    return table_of(reading, job) + reading->rows[i] * !reading->plane;
+}
+
+typedef struct {
+    Lanes binary, reference, decimal;
+} RowFactors;
+
+INLINE RowFactors factors_from(const Tiling *tiling, size_t row) {
+    return (RowFactors){*(Lanes *)(tiling->binary + row), *(Lanes *)(tiling->reference + row),
+                        *(Lanes *)(tiling->decimal + row)};
+}
+
+/* As in model/regions.py. A weight has at most 24 bits. */
+typedef struct {
+    int64_t region, start, stop;
+    double weight;
+} Segment;
+
+#define SUM_TERMS 4 /* two of value * weight, and two of the weights of the missing cells */
+
+typedef struct {
+    Tiling tiling;
+    size_t regions, capacity; /* `out` is [SUM_TERMS][regions][capacity] */
+    double *out;
+    Segment *segments; /* by their first columns */
+    Segment **open;    /* those that reach into the next piece */
+    size_t count, next, open_count;
+    double most_weight; /* of any region */
+    size_t most_cells;
+    double coarse[CUT_ROWS];
+    int64_t inexact[CUT_ROWS];
+} Summing;
+
+/* Segments are of cells, in any order, and none is empty. */
+void choose_segments(Summing *summing, const Segment *segments, size_t count);
+
+/* As plan_tile. Returns the bytes of `out`. */
+size_t plan_sums(Summing *summing);
+
+/* Rows are as in a tile. One whose sums two terms cannot hold has NaN as its very first. */
+void make_sums(Summing *summing, double *out);
+
+void summing_free(Summing *summing);
 
 /* Where a field's bits go: addresses, with SLACK after each section. */
 typedef struct {

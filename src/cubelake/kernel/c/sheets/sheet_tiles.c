@@ -1,13 +1,13 @@
-#include <math.h>
-
-#include "sheet_cut.h"
 #include "sheet_takers.h"
 
 #define FEWEST_STRIP_CELLS 8 /* in a row of a tile; fewer travel as float64 */
+#define NAN_BITS (0xFFFll << 51)
 
 static const WantedStrip *strips_of(const Tiling *tiling) { return tiling->strips.at; }
 static size_t strip_count(const Tiling *tiling) { return COUNT_OF(tiling->strips, WantedStrip); }
-static bool as_floats(const Tiling *tiling) { return tiling->cells < FEWEST_STRIP_CELLS; }
+static bool as_floats(const Tiling *tiling) {
+    return tiling->floats || tiling->cells < FEWEST_STRIP_CELLS;
+}
 
 /* One past the last that is wanted, counted from the start of the grid. */
 static size_t stop_of(const WantedStrip *strip) {
@@ -49,7 +49,7 @@ size_t plan_tile(Tiling *tiling) {
     return capacity;
 }
 
-static size_t next_piece(Reading *reading, const Sheet *sheet, size_t piece, size_t *hint) {
+size_t next_wanted_piece(Reading *reading, const Sheet *sheet, size_t piece, size_t *hint) {
     const Tiling *tiling = (Tiling *)reading;
     const WantedStrip *strips = strips_of(tiling);
     size_t each = sheet->piece_cells / STRIP_CELLS;
@@ -57,36 +57,12 @@ static size_t next_piece(Reading *reading, const Sheet *sheet, size_t piece, siz
     return *hint < strip_count(tiling) ? strips[*hint].number / each : SIZE_MAX;
 }
 
-/* A plane's integers are given as they are. */
-INLINE const SheetRow *table_of(const Reading *reading, const Job *job) {
-    static const SheetRow unscaled = {.coding = {KIND_SIMPLE, 32}};
-    return reading->plane ? &unscaled : job->held->rows + job->sheet->first_row;
-}
-
-static void open_job(Reading *reading, const Job *job) {
-    Tiling *tiling = (Tiling *)reading;
-    tiling->part = tiling->at;
-    tiling->strip = tiling->column = 0;
-    if (as_floats(tiling)) {
-        tiling->at += job->row_count * tiling->cells * sizeof(double);
-        return;
-    }
-    tiling->lengths = append(tiling->at, &(uint32_t){job->row_count}, sizeof(uint32_t));
-    tiling->at = tiling->lengths + strip_count(tiling) * sizeof(uint32_t);
-    for (size_t i = 0; i < job->row_count; i++) {
-        Scaling scaling = row_scaling(table_of(reading, job) + reading->rows[i] * !reading->plane);
-        tiling->at = add_scaling(tiling->at, &scaling);
-    }
-}
-
-static void scale_column(const PieceCut *cut, const uint32_t *integers, const bool *missing,
-                         size_t cells, uint8_t *to) {
-    const SheetRow *table = cut->table;
-    const uint16_t *rows = cut->rows;
+void open_columns(Tiling *tiling, const Job *job) {
     int decimal_scale = 0;
     double decimal = 1;
-    for (size_t i = 0, count = cut->row_count, step = cut->row_step; i < count; i++) {
-        const SheetRow *row = table + rows[i] * step;
+    bool masked = false;
+    for (size_t i = 0, count = job->row_count; i < count; i++) {
+        const SheetRow *row = row_of_job(&tiling->reading, job, i);
         /* The binary scale may change at every step, so its factor is made without a call. */
         uint64_t biased = row->binary_scale + 1023, power = biased << 52;
         Factors factors = {0, row->reference, decimal};
@@ -98,22 +74,79 @@ static void scale_column(const PieceCut *cut, const uint32_t *integers, const bo
             factors = factors_of(&scaling);
             if (!scaling.constant) decimal_scale = row->decimal_scale, decimal = factors.decimal;
         }
-        double value = missing[i] ? NAN : scale_value(&factors, integers[i]);
-        memcpy(to + i * cells * sizeof value, &value, sizeof value);
+        tiling->binary[i] = factors.binary, tiling->reference[i] = factors.reference;
+        tiling->decimal[i] = factors.decimal, masked |= row->coding.has_bitmap;
+    }
+    tiling->masked = masked, tiling->strip = tiling->column = 0;
+}
+
+/* Takes the strips that are wanted of this piece. */
+static void start_cut(Tiling *tiling, const Job *job, size_t piece, const Bytes *records,
+                      PieceCut *cut) {
+    Reading *reading = &tiling->reading;
+    const WantedStrip *strips = strips_of(tiling) + tiling->strip;
+    size_t count = 0, stop = (piece + 1) * (job->sheet->piece_cells / STRIP_CELLS);
+    while (tiling->strip < strip_count(tiling) && strips[count].number < stop)
+        tiling->strip++, count++;
+    cut->decoder = reading->decoder, cut->records = records, cut->table = table_of(reading, job);
+    cut->rows = reading->rows, cut->row_count = job->row_count, cut->row_step = !reading->plane;
+    cut->needed = stop_of(strips + count - 1) - cut->decoder->first_cell, cut->count = count;
+    for (size_t n = 0; n < count; n++) {
+        cut->wanted[n] = strips[n].cells;
+        cut->places[n] = strips[n].number * STRIP_CELLS - cut->decoder->first_cell;
     }
 }
 
-static bool add_floats(Tiling *tiling, PieceCut *cut) {
-    uint32_t integers[CUT_ROWS * FEWEST_STRIP_CELLS];
-    bool missing[CUT_ROWS * FEWEST_STRIP_CELLS];
+bool cut_columns(Tiling *tiling, const Job *job, size_t piece, const Bytes *records) {
+    PieceCut cut;
     size_t cells = 0;
-    for (size_t n = 0; n < cut->count; n++) cells += __builtin_popcount(cut->wanted[n]);
-    cut->integers = integers, cut->missing = memset(missing, 0, cells * CUT_ROWS);
-    if (!cut_piece(cut)) return false;
-    for (size_t n = 0; n < cells; n++)
-        scale_column(cut, integers + n * CUT_ROWS, missing + n * CUT_ROWS, tiling->cells,
-                     tiling->part + tiling->column++ * sizeof(double));
-    return true;
+    start_cut(tiling, job, piece, records, &cut);
+    for (size_t n = 0; n < cut.count; n++) cells += __builtin_popcount(cut.wanted[n]);
+    cut.integers = room_in(&tiling->integers, cells * CUT_ROWS * sizeof(uint32_t));
+    cut.missing = room_in(&tiling->missing, cells * CUT_ROWS);
+    if (!cut.integers || !cut.missing) return !(tiling->reading.out_of_memory = true);
+    for (size_t n = 0; tiling->masked && n < cells; n++)
+        memset(cut.missing + n * CUT_ROWS, 0, job->row_count + LANES);
+    tiling->column += cells;
+    return cut_piece(&cut);
+}
+
+static void open_job(Reading *reading, const Job *job) {
+    Tiling *tiling = (Tiling *)reading;
+    tiling->part = tiling->at;
+    tiling->strip = tiling->column = 0;
+    if (as_floats(tiling)) {
+        open_columns(tiling, job);
+        tiling->at += job->row_count * tiling->cells * sizeof(double);
+        return;
+    }
+    tiling->lengths = append(tiling->at, &(uint32_t){job->row_count}, sizeof(uint32_t));
+    tiling->at = tiling->lengths + strip_count(tiling) * sizeof(uint32_t);
+    for (size_t i = 0; i < job->row_count; i++) {
+        Scaling scaling = row_scaling(row_of_job(reading, job, i));
+        tiling->at = add_scaling(tiling->at, &scaling);
+    }
+}
+
+/* Of the columns that were just cut, from `first` on. */
+VECTORISED static void add_floats(Tiling *tiling, size_t rows, size_t first) {
+    const size_t count = tiling->column - first, width = tiling->cells * sizeof(double);
+    const uint32_t *integers = tiling->integers.at;
+    const bool *missing = tiling->masked ? tiling->missing.at : NULL;
+    uint8_t *to = tiling->part + first * sizeof(double);
+    for (size_t row = 0; row < rows; row += LANES, to += LANES * width) {
+        RowFactors factors = factors_from(tiling, row);
+        for (size_t n = 0; n < count; n++) {
+            Lanes values = SCALED(&factors, from_integers(integers + n * CUT_ROWS + row));
+            if (missing) {
+                Bits present = are_false(missing + n * CUT_ROWS + row);
+                values = (Lanes)(((Bits)values & present) | (NAN_BITS & ~present));
+            }
+            for (size_t lane = 0; lane < LANES; lane++)
+                if (row + lane < rows)
+                    memcpy(to + lane * width + n * sizeof(double), &(double){values[lane]}, 8);
+        }
+    }
 }
 
 /* Each strip grows in a lane of its own, until the lanes are closed up in the tile. */
@@ -134,19 +167,15 @@ static bool add_strips(Tiling *tiling, PieceCut *cut) {
 
 static bool take_piece(Reading *reading, const Job *job, size_t piece, const Bytes *records) {
     Tiling *tiling = (Tiling *)reading;
-    const WantedStrip *strips = strips_of(tiling) + tiling->strip;
-    size_t count = 0, stop = (piece + 1) * (job->sheet->piece_cells / STRIP_CELLS);
-    while (tiling->strip < strip_count(tiling) && strips[count].number < stop)
-        tiling->strip++, count++;
-    PieceCut cut;
-    cut.decoder = reading->decoder, cut.records = records, cut.table = table_of(reading, job);
-    cut.rows = reading->rows, cut.row_count = job->row_count, cut.row_step = !reading->plane;
-    cut.needed = stop_of(strips + count - 1) - cut.decoder->first_cell;
-    for (cut.count = 0; cut.count < count; cut.count++) {
-        cut.wanted[cut.count] = strips[cut.count].cells;
-        cut.places[cut.count] = strips[cut.count].number * STRIP_CELLS - cut.decoder->first_cell;
+    if (!as_floats(tiling)) {
+        PieceCut cut;
+        start_cut(tiling, job, piece, records, &cut);
+        return add_strips(tiling, &cut);
     }
-    return (as_floats(tiling) ? add_floats : add_strips)(tiling, &cut);
+    size_t first = tiling->column;
+    if (!cut_columns(tiling, job, piece, records)) return false;
+    add_floats(tiling, job->row_count, first);
+    return true;
 }
 
 static void close_job(Reading *reading, const Job *job, bool served) {
@@ -164,7 +193,7 @@ size_t make_tile(Tiling *tiling, uint8_t *tile) {
         for (size_t i = 0; i < strip_count(tiling); i++)
             *tiling->at++ = __builtin_popcount(strips_of(tiling)[i].cells);
     }
-    run_jobs(&tiling->reading, &(Taker){next_piece, open_job, take_piece, close_job});
+    run_jobs(&tiling->reading, &(Taker){next_wanted_piece, open_job, take_piece, close_job});
     if (!as_floats(tiling))
         tiling->at = (uint8_t *)memset(tiling->at, 0, STRIPS_PADDING) + STRIPS_PADDING;
     TileHeader header = {as_floats(tiling) ? TILE_FLOAT : TILE_STRIPS, tiling->rows, tiling->cells};
@@ -176,4 +205,6 @@ void tiling_free(Tiling *tiling) {
     reading_free(&tiling->reading);
     free(tiling->strips.at);
     free(tiling->lanes.at);
+    free(tiling->integers.at);
+    free(tiling->missing.at);
 }

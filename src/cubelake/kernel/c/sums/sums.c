@@ -3,11 +3,7 @@
 
 #include <math.h>
 
-#define LARGEST 1e280
-#define LANES 4
-
-typedef double Lanes __attribute__((vector_size(8 * LANES), aligned(8)));
-typedef int64_t Bits __attribute__((vector_size(8 * LANES), aligned(8)));
+#include "lanes.h"
 
 #define ACROSS(lanes, op) ((lanes)[0] op(lanes)[1] op(lanes)[2] op(lanes)[3])
 
@@ -94,14 +90,6 @@ VECTORISED void region_sums(const double *values, size_t rows, size_t width,
         }
         hard[row] = !exact;
     }
-}
-
-/* Returns what the rounded sum lacks (Knuth). */
-INLINE double add_to(double *restrict sum, double term) {
-    double total = *sum + term, from_term = total - *sum;
-    double error = (*sum - (total - from_term)) + (term - from_term);
-    *sum = total;
-    return error;
 }
 
 INLINE bool add_row(const double *restrict row, size_t width, bool squares, double *restrict high,
