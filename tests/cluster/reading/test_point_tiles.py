@@ -3,6 +3,7 @@
 import pytest
 
 from cubelake.client.net import exchange
+from cubelake.errors import BadRequest
 from tests.lake import Simulation
 
 POINT = {"type": "position", "points": [[30, 10]]}
@@ -29,3 +30,12 @@ def test_the_encoding_follows_the_client(ask, monkeypatch, name, value, compact)
         next(iter(other.series())).values.tobytes() == next(iter(usual.series())).values.tobytes()
     )
     assert ((other.site_bytes - fixed) / len(DAYS) < 7) == compact
+
+
+def test_a_client_of_the_first_release_is_told_to_upgrade_for_a_reduction(
+    ask, shared_cluster, monkeypatch
+):
+    monkeypatch.setattr(exchange, "TILES_HEADER", "Other")
+    request = Simulation("ptil").request(DAYS, ["2t"])
+    with pytest.raises(BadRequest, match=r"too old.*upgrade it with pip"):
+        shared_cluster.connect().extract(request, feature=POINT, reduce="overall-max")

@@ -6,7 +6,7 @@ import re
 
 from aiohttp import web
 
-from cubelake.errors import CubelakeError, Unavailable
+from cubelake.errors import BadRequest, CubelakeError, Unavailable
 from cubelake.gateway.coordinator.answer import Answer
 from cubelake.gateway.coordinator.reduced_answer import ReducedAnswer
 from cubelake.gateway.coordinator.site_stream import SiteOrder
@@ -89,6 +89,11 @@ async def _read_order(request: web.Request, reader: Identity, want: Want) -> Sit
             parsed = parse_request(query.request)
         else:
             parsed = await request.app[GATEWAY].threads.run(parse_request, query.request)
+    if parsed.reduce and want == "values" and TILES_HEADER not in request.headers:
+        raise BadRequest(
+            "this client is too old to read the answer to `reduce`: upgrade it with pip, and the"
+            " same program will work. Other programs can ask for format=json, csv or netcdf"
+        )
     partial = query.partial or want == "cost"
     return SiteOrder(parsed, want, reader.subject, partial, reader.sees, _newest_tiles(request))
 
