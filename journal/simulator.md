@@ -113,3 +113,10 @@ The simulator's disks are a model, so commit 2764be2 also ran on VMs whose unsyn
 had five nodes, two gateways and the embedded catalog on one machine, with TLS and sealing, so every cut took a whole site.
 11 cuts in 230 s, 13,555 calls, 1,743 steps and about 400 stripes sealed. No value was wrong and no step lost. The judge's only finding was
 its own: it waited for three rival steps that had rightly been refused. No census of the disks was taken.
+
+## Two hung disks at two sites
+
+Seed 1013 of 513f95f had an upload that took 15.3 s, against a bound of 15. Its own site's hung disk cost 7.3 s. It then asked a
+second site who owned its simulation and what it held of it, and waited 4 s for each, because that site's commits were
+stuck behind a hung disk too. Two changes came of it. A log entry that lags on one node goes to a stand-in, so a hung disk holds up a site's
+commits for 0.25 s and not 8. And a site that has just timed out is not asked again by the same upload.

@@ -38,3 +38,20 @@ def test_the_nodes_of_one_machine_are_not_awaited_one_after_another(monkeypatch,
     for index in (1, 2):
         asyncio.run(LogReplicas(nodes, set).save_entry(1, Mark(index - 1, 0), b"entry"))
     assert asked == ["a0", "b0", "c0", "d0", "b0", "c0", "d0"]
+
+
+def test_a_hung_node_gets_a_stand_in_and_is_then_avoided(monkeypatch):
+    nodes, asked = Nodes("kestrel", Credentials(b"secret"), Settings(), background=None), []
+    nodes.log_copies, nodes.log_quorum = 3, 2
+    for name in "abcd":
+        nodes.add(NodeConfig(name=name, host="127.0.0.1", port=1, data="")).up = True
+
+    async def call(peer, *_):
+        asked.append(peer.name)
+        if peer.name == "a":
+            await asyncio.Event().wait()
+
+    monkeypatch.setattr(Peer, "call", call)
+    for index in (1, 2):
+        asyncio.run(LogReplicas(nodes, set).save_entry(1, Mark(index - 1, 0), b"entry"))
+    assert asked == ["a", "b", "c", "d", "b", "c", "d"]

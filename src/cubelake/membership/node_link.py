@@ -23,6 +23,11 @@ LAG_SECONDS, LAG_RATIO, AVOID_FOR = 0.25, 10, 60.0  # of a write, against its fa
 T = TypeVar("T")
 
 
+def lag_limit(fastest: float) -> float:
+    """The seconds after which a copy of a write lags, if another copy took `fastest`."""
+    return max(LAG_SECONDS, LAG_RATIO * fastest)
+
+
 class NodeLink(Link):
     """It stands for the first disk that it accepts: its calls reach that disk, or fail."""
 
@@ -118,13 +123,14 @@ class NodeLink(Link):
         began = runtime().monotonic()
         try:
             result = await write
+            finishes.append(runtime().monotonic() - began)
         except Unavailable:
             if self.up and runtime().monotonic() - began > self._settings.silence:  # It timed out.
                 self._lagging_until = runtime().monotonic() + AVOID_FOR
             raise
-        finishes.append(runtime().monotonic() - began)
-        if finishes[-1] > max(LAG_SECONDS, LAG_RATIO * finishes[0]):
-            self._lagging_until = runtime().monotonic() + AVOID_FOR
+        finally:  # also if another node has taken its place
+            if finishes and runtime().monotonic() - began >= lag_limit(finishes[0]):
+                self._lagging_until = runtime().monotonic() + AVOID_FOR
         return result
 
     def slowness(self) -> float:

@@ -2,17 +2,19 @@
 
 import asyncio
 import contextlib
+from asyncio import FIRST_COMPLETED
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.belief import ReplicaStanding, doubt
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.errors import Conflict, Unavailable
+from cubelake.flow.tasks import abandon
 from cubelake.layout.placement import spread
-from cubelake.membership.node_link import NodeLink
+from cubelake.membership.node_link import NodeLink, lag_limit
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import DumpLog, LogDump, Recall, SaveLog, Trim
 
@@ -152,21 +154,37 @@ class LogReplicas:
             )
 
     async def _spread(self, call: SaveLog, body: bytes) -> None:
-        """Onto `log_copies` nodes, or all that answer, but never fewer than the quorum."""
+        """Onto `log_copies` nodes, or all that answer, but never fewer than the quorum.
+
+        A node that lags far behind the fastest gets a stand-in, so a hung disk holds up no commit.
+        """
         await self._nodes.recheck()
-        saved: list[NodeLink] = []
-        candidates = self._nodes.in_turn(call.index // ENTRIES_A_TURN)
         wanted = self._nodes.log_copies
-        while chosen := spread(self._best_first(candidates), saved, wanted - len(saved)):
-            finishes: list[float] = []
-            calls = [n.race(n.log.call(call, [body], SAVE_WAIT), finishes) for n in chosen]
-            results = await asyncio.gather(*calls, return_exceptions=True)
-            for node, result in zip(chosen, results, strict=True):
-                candidates.remove(node)
-                if isinstance(result, Conflict):
-                    raise result
-                if not isinstance(result, BaseException):
-                    saved.append(node)
+        candidates = self._nodes.in_turn(call.index // ENTRIES_A_TURN)
+        saved: list[NodeLink] = []
+        prompt: list[NodeLink] = []  # asked, and not yet overdue
+        running: dict[asyncio.Future[Any], NodeLink] = {}
+        finishes: list[float] = []
+        try:
+            while len(saved) < wanted:
+                counted = saved + prompt
+                for node in spread(self._best_first(candidates), counted, wanted - len(counted)):
+                    saving = node.race(node.log.call(call, [body], SAVE_WAIT), finishes)
+                    running[asyncio.ensure_future(saving)] = node
+                    candidates.remove(node)
+                    prompt.append(node)
+                if not running:
+                    break
+                delay = lag_limit(finishes[0]) if finishes and prompt else None
+                done, _ = await asyncio.wait(running, timeout=delay, return_when=FIRST_COMPLETED)
+                for task in [task for task in running if task in done]:
+                    node, error = running.pop(task), task.exception()
+                    if isinstance(error, Conflict):
+                        raise error
+                    saved += [] if error else [node]
+                prompt = [node for node in prompt if done and node in running.values()]
+        finally:
+            abandon(running)
         if len(saved) < self._nodes.log_quorum:
             raise Unavailable(f"only {len(saved)} nodes could sync the change")
 

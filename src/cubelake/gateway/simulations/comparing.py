@@ -81,6 +81,7 @@ class Comparer:
         self._reader, self._settings = reader, settings
         # By site and name: until when it need not be asked again, and its links' outages so far.
         self._absences: dict[tuple[str, str], tuple[float, int]] = {}
+        self._overdue: dict[str, float] = {}  # by site: until when it counts as silent
         self.handlers: Handlers = {
             Survey: self._survey,
             Compare: self._compare,
@@ -142,12 +143,17 @@ class Comparer:
         await self._propose([one for one in restarts if not self._catalog.view.knows_of(one)])
 
     async def ask(self, name: str, call: Call[R], work: float = 0.0) -> R:
-        """`work`: the seconds that it may take, beyond those of any call."""
+        """`work`: the seconds that it may take, beyond those of any call.
+
+        A site that has just timed out is not asked, so that an upload waits for it only once.
+        """
         if self._routes.runs_format_1(name):
             raise Unavailable(f"{name} runs an older release")
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self._settings.site_deadline + work):
-                return await self._routes.ask(name, call, expected=0.1 + work)
+        if runtime().monotonic() >= self._overdue.get(name, 0.0):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._settings.site_deadline + work):
+                    return await self._routes.ask(name, call, expected=0.1 + work)
+            self._overdue[name] = runtime().monotonic() + self._settings.heartbeat
         raise Unavailable(f"{name} did not answer in time")
 
     async def _look_at(
