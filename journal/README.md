@@ -11,6 +11,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Sealing](sealing.md) | A stripe is a volume of shards that other volumes point into, so merging, widening and freeing dead bytes are one operation |
 | [Series copy](series-copy.md) | Replaced by sealing. Each node derived its own time-ordered copy, in strips of 16 cells |
 | [Sealed form](sealed-form.md) | One copy in time order, of the messages' own coded bits, decoded 32 steps at a time |
+| [What a read costs the nodes](cutting.md) | Steps are decoded side by side with AVX2 too, warm points need no thread, and each shard's node cuts its own cells |
 | [Wire tiles](wire-tiles.md) | Values travel as packed integers with their scaling |
 | [Volumes](volumes.md) | A field's address is a volume, a column and a position, and is written once |
 | [Placement](placement.md) | A series keeps a home of three nodes, which moves a node at a time |

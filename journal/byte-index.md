@@ -63,3 +63,24 @@ are done again one by one.
 
 All 599 simple-packed and 16 CCSDS fields in our collection of real samples gave ecCodes' bytes,
 whole, in random ranges and at a random point. The 412 others are opaque.
+
+## As measured
+
+`python benchmarks/kernel.py`, on one core of a shared 32-vCPU AMD EPYC virtual machine, with a warm
+page cache. Timings there vary by about a third between runs. The small fields are 60,000 copies of
+72 synthetic ones (nside 64, CCSDS, 74 kB), each at its own place in one file.
+
+| Cells | Time a field | Read a field | Tile a field |
+| --- | --- | --- | --- |
+| 1 | 3.1 µs | 2.4 kB | 8 B |
+| 125 | 3.9 µs | 3.1 kB | 223 B |
+| 1,000 | 8.6 µs | 7.0 kB | 1,899 B |
+
+| Field | Index size | Indexing | Most that a point read, of 1,000 |
+| --- | --- | --- | --- |
+| 74 kB | 2.7% | 671 MB/s | |
+| 96 MB, nside 2048 | 2.3% | 458 MB/s | 588 B |
+| 93 MB, with a bitmap | 2.2% | 517 MB/s | 1,116 B |
+
+Decoding 60 million values into memory that is already mapped takes 23 ms on one thread and 10 ms
+on four. NumPy fills the same matrix with a constant in 20 ms.

@@ -144,3 +144,30 @@ slab at a time instead, into one running digest for each row. A bitmap comes bef
 AVX-512, with AVX2 and with neither. One test there spoils records and then makes their checksums right.
 1,937 fields from our real samples came back byte for byte, with ecCodes' values. Those in complex,
 JPEG 2000, PNG or second-order packing took 1.5 to 2.8 times their size, since their values are kept as well.
+
+## As first measured
+
+`python benchmarks/sealed_form.py`, on one core of a shared AMD EPYC virtual machine with AVX-512.
+Times there vary by half between runs. [Later work](cutting.md) made cutting faster without AVX-512.
+
+| `size`: bytes stored a byte, heads included | The form | 11+3 | 4+2 | 3 copies |
+| --- | --- | --- | --- | --- |
+| Nine real CCSDS fields of 0.9 to 8 bits a value, 100 steps each | 1.10 | 1.40 | 1.65 | 3.30 |
+| The worst of those, a snow field | 1.18 | 1.51 | 1.78 | 3.55 |
+| Synthetic, nside 64, 340 steps | 1.08 | 1.37 | 1.62 | 3.23 |
+| The same with `--bits 9`, which compresses as real fields do | 1.05 | 1.34 | 1.58 | 3.16 |
+
+| `small`: nside 64, warm, a field | Time | Read | Tile |
+| --- | --- | --- | --- |
+| 1 cell | 0.025 µs | 57 B | 8 B |
+| 125 cells | 0.2 µs | 456 B | 219 B |
+| 1,000 cells | 1.2 µs | 2,202 B | 1,626 B |
+
+| `large`: 64 fields of 99 MB | Cold | Warm |
+| --- | --- | --- |
+| A point, every step | 0.4 ms | 0.08 ms |
+| 4% of the globe, one step | 47 ms | 13 ms |
+| One whole field | 1.0 s | 0.29 s |
+| Consecutive fields | 210 MB/s | 420 MB/s |
+
+Sealing those takes 2 to 5 CPU seconds a GB, with the check and the parity. The real fields take 4 to 15.

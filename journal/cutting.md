@@ -1,0 +1,66 @@
+# What a read costs the nodes
+
+## The problem
+
+After sealing, a request of the mix cost the nodes 54 ms of CPU, where the first release's took 27. Nobody had profiled it.
+On a Zen 5 with AVX-512 the same commit took 21 ms. With AVX-512 turned off, the kernel alone went from 5 ms to 22.
+That accounts for most of the gap, so the 54 was probably measured on a processor without it. Its model was not recorded.
+
+Unless a table says otherwise, figures are from a 32-vCPU Zen 5 VM with a load of 15 to 35 from other work, at nside 32.
+The same run varies by half there, so builds were alternated.
+
+## The roofline
+
+A request has 87,656 fields. A CCSDS block of 32 cells is the least that can be decoded, and takes 55 bytes.
+
+| | Point | 125 cells | 1,000 cells | The mix |
+| --- | --- | --- | --- | --- |
+| Blocks a field | 1 | 9 | 44 | 2.1 |
+| Read, MB | 4.8 | 43 | 240 | 10.6 |
+| Sent, MB | 0.23 | 19 | 146 | 3.4 |
+| Copying out of the page cache at 10 GB/s, ms | 0.5 | 4 | 24 | 1.1 |
+| Checking and decoding, about 110 instructions a block at 12 a ns | 0.8 | 7 | 35 | 1.7 |
+| Sending at 0.25 s a GB | 0.1 | 5 | 36 | 0.8 |
+| One call a site, or for every 2 MiB, at 0.15 ms | 0.5 | 2 | 13 | 0.7 |
+| **Floor** | **1.9** | **18** | **108** | **4.3** |
+
+## Designs that were not built
+
+| Idea | Why not |
+| --- | --- |
+| Send the stored blocks, and let the client decode them | Whole blocks would travel: 2.2 times the bytes for 125 cells, 1.65 for 1,000, and 20 for a point. Relaying a MB costs the lake 1.1 ms, or three times that with TLS. A full basin would save 80 ms and spend 105 |
+| Store fixed widths, which need no decoding | 1.41 times the real messages, where the disk allows 1.15 |
+| Map the shards, to save the copy | About 1 ms a request. But a failing disk would kill the node with SIGBUS, and in a large archive nearly every page is touched for the first time |
+| A tile that packs each cell along time | By arithmetic 8% fewer bytes. It needs a fifth encoding in both clients, and is bad for maps of one step |
+| Keep the tiles of popular points | Half the points never repeat, and the page cache already spares the disk |
+
+## Batches without AVX-512
+
+The fast path decoded 32 steps side by side, and needed byte permutes and `vpcompressb`. Other machines went a row at a time.
+The kernel's ms a request, through `cubelake.sealed` on the lake's own shards, reading included:
+
+| | Point | 125 cells | 1,000 cells | The mix |
+| --- | --- | --- | --- | --- |
+| Before, AVX-512 | 2.3 | 20 | 111 | 5.1 |
+| Before, AVX2 | 8.9 | 95 | 538 | 22.0 |
+| One batch of 16 rows for both machines, over the first row. AVX-512 | 1.18 | 1.30 | 1.12 | 1.21 |
+| The same, AVX2 | 1.42 | 1.51 | 1.31 | 1.43 |
+| **One source for 16 or 32 rows, over the first row.** AVX-512 | 0.96 | 1.03 | 0.99 | 0.99 |
+| **The same, AVX2** | 1.27 | 1.44 | 1.40 | **1.37** |
+
+- The ends of the unary codes come from a table, a byte at a time. Eleven bytes are always taken, since a loop that stops
+  at the 32nd code is mispredicted in most blocks. That is still a sixth of a point.
+- We expected vectors of half the size to cost a tenth, and wrote the batch for AVX2 alone. They cost a fifth, because undoing the prediction
+  is a chain, and each step of it takes Zen 5 two cycles whatever the width. Comparing signed words took it from five steps to three.
+- Offsets are now packed while they are transposed, by twos, fours and eights.
+- CRC-32C ran as one chain, at 8 bytes in three cycles. It now takes three thirds side by side.
+- Rows with the same bitmap share a batch. A land mask is the same at every step, so that is the usual case.
+
+| ns a field: AVX-512; AVX2 | Cells a piece | Point | 125 cells |
+| --- | --- | --- | --- |
+| 16 bits | 32 | 36; 46 | 285; 402 |
+| 9 bits, which compress as real fields do | 64 | 41; 52 | 264; 389 |
+| Rain, 9 bits | 128 | 64; 90 | 330; 469 |
+| 16 bits and a bitmap | 512 | 107; 169 | 240; 380 |
+| 22 bits, a row at a time | 32 | 48; 74 | 507; 913 |
+| Simple packing, a row at a time | 32 | 30; 30 | 558; 566 |
