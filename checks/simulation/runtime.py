@@ -1,4 +1,7 @@
-"""The runtime that a server gets on the simulated machine."""
+"""The runtime that a server gets on the simulated machine: what is its own, such as its disk.
+
+Clocks, threads and sockets are the same for servers and clients, and come from machine/install.py.
+"""
 
 import contextlib
 import fcntl
@@ -8,10 +11,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NoReturn
 
-from checks.simulation.machine import disks, sockets
+from checks.simulation.machine import disks
 from checks.simulation.machine.loop import Loop
 from checks.simulation.machine.scheduler import Process, current, world
-from checks.simulation.machine.threads import Lock, RLock, ThreadPool
 from cubelake.runtime.system import DiskSpace, FileIdentity, Runtime
 
 _lockers: dict[int, Process] = {}  # who last locked each descriptor
@@ -30,36 +32,12 @@ class SimulatedRuntime(Runtime):
         self._process.kill()
         current().never_return()
 
-    def monotonic(self) -> float:
-        return world.monotonic()
-
-    def wall_time(self) -> float:
-        return world.wall_time()
-
     def thread_clock(self) -> Callable[[], float]:
         thread = current()
         return lambda: thread.turns * 1e-5
 
-    def thread_pool(self, threads: int | None, name: str, prepare: object = None) -> Any:
-        return ThreadPool(threads)
-
-    def lock(self) -> Any:
-        return Lock()
-
-    def reentrant_lock(self) -> Any:
-        return RLock()
-
-    def sleep(self, seconds: float) -> None:
-        current().sleep(seconds)
-
     def event_loop(self) -> Loop:
         return Loop()
-
-    def connect(self, address: tuple[str, int], timeout: float) -> Any:
-        return sockets.Socket(address, timeout)
-
-    def is_readable(self, sock: Any) -> bool:
-        return sock.is_readable()
 
     def pread(self, fd: int, size: int, offset: int) -> bytes:
         self._disk.touch()

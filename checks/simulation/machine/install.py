@@ -1,8 +1,8 @@
 """Puts the simulated machine beneath the standard library, for the rest of this process.
 
-The servers reach it through their runtime. The client, the checks, pathlib, aiohttp and PyJWT know
-nothing of that, so the calls that they make are replaced too. This must come before cubelake is
-imported, since a module may make a lock or keep a function as it loads.
+Clocks, threads and sockets are replaced here and nowhere else, for the servers' runtime as for the
+client, the checks, pathlib, aiohttp and PyJWT. This must come before cubelake is imported,
+since a module may make a lock or keep a function as it loads.
 """
 
 import _sqlite3

@@ -5,6 +5,10 @@ import numpy as np
 
 from cubelake.model.arrays import Floats
 
+LAT, LON = range(2)
+ON_MAP, OFF_MAP = slice(2), slice(2, None)  # those two, and any level or step
+X, Y = range(2)  # of GeoJSON and shapely, which put longitude first
+
 
 class Points(msgspec.Struct, frozen=True, tag="points"):
     """The cell nearest to each point."""

@@ -7,7 +7,16 @@ import numpy as np
 from cubelake.errors import BadRequest
 from cubelake.geometry.areas import Area, Corridor, Discs, Outline
 from cubelake.geometry.arrays import to_ranges
-from cubelake.geometry.features import Circles, Feature, Points, Polygons, Trajectory
+from cubelake.geometry.features import (
+    LAT,
+    LON,
+    ON_MAP,
+    Circles,
+    Feature,
+    Points,
+    Polygons,
+    Trajectory,
+)
 from cubelake.geometry.grids.base import FoundCells, Grid
 from cubelake.geometry.grids.cache import Coordinates, GridCache
 from cubelake.geometry.grids.unstructured import UnstructuredGrid
@@ -106,13 +115,13 @@ def area_of(feature: Polygons | Circles | Trajectory) -> Area:
         parts = np.frombuffer(feature.ring_parts, np.int32).astype(np.int64)
         return Outline(feature.coordinates, lengths, parts)
     starts, ends = feature.segments()
-    half = np.array(feature.inflation)[:2]
-    return Corridor(starts[:, :2], ends[:, :2], half, feature.inflate == "round")
+    half = np.array(feature.inflation)[ON_MAP]
+    return Corridor(starts[:, ON_MAP], ends[:, ON_MAP], half, feature.inflate == "round")
 
 
 def stations_on(grid: Grid, name: str, feature: Points) -> FoundCells:
     points = feature.coordinates
-    cells, outside = grid.nearest(points[:, 0], points[:, 1])
+    cells, outside = grid.nearest(points[:, LAT], points[:, LON])
     if outside is None or not outside.any():
         return cells
     first, others = int(outside.argmax()), int(outside.sum()) - 1
@@ -126,11 +135,11 @@ def stations_on(grid: Grid, name: str, feature: Points) -> FoundCells:
 
 
 def nothing_inside(grid: Grid, name: str, feature: Feature) -> OffGrid:
-    vertices = feature.coordinates[:, :2]
+    vertices = feature.coordinates[:, ON_MAP]
     vertices = vertices[:: max(len(vertices) // 1024, 1)]
     # The vertex closest to a cell, for a shape of many parts has nothing at its middle.
     cells, outside = grid.nearest(*vertices.T)
-    best = separation(vertices[:, 0], vertices[:, 1], cells.latitude, cells.longitude).argmin()
+    best = separation(vertices[:, LAT], vertices[:, LON], cells.latitude, cells.longitude).argmin()
     off_grid = outside is not None and outside.all()
     return OffGrid(
         f"the {feature.kind} holds no cell centre of grid {name}; the nearest is cell "
@@ -140,9 +149,9 @@ def nothing_inside(grid: Grid, name: str, feature: Feature) -> OffGrid:
 
 
 def _swap_hint(grid: Grid, points: Floats) -> str:
-    if np.abs(points[:, 1]).max() > 90:
+    if np.abs(points[:, LON]).max() > 90:
         return ""
-    _, outside = grid.nearest(points[:, 1], points[:, 0])
+    _, outside = grid.nearest(points[:, LON], points[:, LAT])
     fits = outside is None or not outside.any()
     return "; are latitude and longitude swapped? That would be on the grid" if fits else ""
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from cubelake.geometry.areas import TOLERANCE
 from cubelake.geometry.arrays import owners
-from cubelake.geometry.features import Trajectory
+from cubelake.geometry.features import LAT, LON, OFF_MAP, ON_MAP, Trajectory
 from cubelake.geometry.limits import MAX_VERTICES, check_limit
 from cubelake.model.arrays import Flags, Floats, ramps
 
@@ -13,7 +13,7 @@ _SAMPLES_PER_CELL = 4
 
 def sample_path(feature: Trajectory, spacing: float) -> Floats:
     """Points along the path, close enough together to visit each cell that it passes through."""
-    starts, ends = (points[:, :2] for points in feature.segments())
+    starts, ends = (points[:, ON_MAP] for points in feature.segments())
     lengths = np.hypot(*(ends - starts).T) * _SAMPLES_PER_CELL / max(spacing, 1e-6)
     counts = np.ceil(lengths).astype(np.int64) + 2
     check_limit(int(counts.sum()), MAX_VERTICES, "quarter cells along its path")
@@ -38,24 +38,24 @@ def on_path(
     further = [i for i, axis in enumerate(feature.axes) if given.get(axis) is not None]
     if not further or feature.inflation is None:
         return np.ones(len(latitude), dtype=bool)
-    columns = [0, 1, *further]
+    columns = [LAT, LON, *further]
     place = np.array([given[feature.axes[i]] for i in further])
     half = np.array(feature.inflation)[columns] + 4 * TOLERANCE
     starts, ends = (points[:, columns] for points in feature.segments())
     lows, highs = np.minimum(starts, ends) - half, np.maximum(starts, ends) + half
-    reaching = ((lows[:, 2:] <= place) & (place <= highs[:, 2:])).all(axis=1)
+    reaching = ((lows[:, OFF_MAP] <= place) & (place <= highs[:, OFF_MAP])).all(axis=1)
 
     swept = _within_ball if feature.inflate == "round" else _within_cube
     held = np.zeros(len(latitude), dtype=bool)
     for leg in np.flatnonzero(reaching):
-        near = np.flatnonzero((lows[leg, 0] <= latitude) & (latitude <= highs[leg, 0]))
-        west = lows[leg, 1]
+        near = np.flatnonzero((lows[leg, LAT] <= latitude) & (latitude <= highs[leg, LAT]))
+        west = lows[leg, LON]
         cells = np.empty((len(near), len(columns)))
-        cells[:, 0], cells[:, 2:] = latitude[near], place
-        cells[:, 1] = west + (longitude[near] - west) % 360
-        for _ in range(min(int((highs[leg, 1] - west) // 360), 8) + 1):
+        cells[:, LAT], cells[:, OFF_MAP] = latitude[near], place
+        cells[:, LON] = west + (longitude[near] - west) % 360
+        for _ in range(min(int((highs[leg, LON] - west) // 360), 8) + 1):
             held[near] |= swept((cells - starts[leg]) / half, (ends[leg] - starts[leg]) / half)
-            cells[:, 1] += 360
+            cells[:, LON] += 360
     return held
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import fcntl
 import os
-import select
 import shutil
 import socket
 import sqlite3
@@ -89,11 +88,6 @@ class Runtime:
     def connect(self, address: tuple[str, int], timeout: float) -> socket.socket:
         """A blocking socket, for a thread."""
         return socket.create_connection(address, timeout)
-
-    def is_readable(self, sock: socket.socket) -> bool:
-        poller = select.poll()
-        poller.register(sock, select.POLLIN)
-        return bool(poller.poll(0))
 
     # Disks
 

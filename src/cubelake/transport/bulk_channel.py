@@ -9,6 +9,7 @@ import socket
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from cubelake.host.sockets import was_closed
 from cubelake.model.arrays import Buffer
 from cubelake.protocol import messages
 from cubelake.protocol.messages import MessageKind
@@ -40,9 +41,8 @@ class Carrier:
         self._socket: messages.Blocking | None = None
 
     def is_open(self) -> bool:
-        """An idle connection is readable only once the peer has closed it."""
         assert self._handle
-        return not runtime().is_readable(self._handle)
+        return not was_closed(self._handle)
 
     def carry(self, head: bytes, body: Sequence[Buffer]) -> Outcome:
         try:

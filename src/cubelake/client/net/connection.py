@@ -5,7 +5,6 @@ import http.client
 import io
 import ipaddress
 import os
-import select
 import socket
 import ssl
 import time
@@ -17,6 +16,7 @@ from typing import Any
 from urllib.parse import SplitResult, urlsplit
 
 from cubelake.errors import BadRequest
+from cubelake.host.sockets import was_closed
 
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 READ_BUFFER = 1 << 16
@@ -84,14 +84,8 @@ class HttpConnection:
         self._pid = os.getpid()
 
     def is_reusable(self) -> bool:
-        if self._pid != os.getpid() or self.http.sock is None:
-            return False
-        # An idle connection is readable only once the gateway has closed it.
-        if not hasattr(select, "poll"):  # Windows, where `select` takes any descriptor
-            return not select.select([self._sock], [], [], 0)[0]
-        poller = select.poll()
-        poller.register(self._sock, select.POLLIN)
-        return not poller.poll(0)
+        is_ours = self._pid == os.getpid() and self.http.sock is not None
+        return is_ours and not was_closed(self._sock)
 
     def close(self) -> None:
         self.http.close()

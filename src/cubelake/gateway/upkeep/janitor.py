@@ -16,6 +16,7 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.upkeep import decisions
+from cubelake.gateway.upkeep.catalog.checkpointing import Checkpointer
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.repair import Repairer
@@ -30,9 +31,6 @@ from cubelake.membership.nodes import Nodes
 from cubelake.protocol.status import Losses, SealProgress
 from cubelake.runtime import runtime
 
-CHECKPOINT_ENTRIES = 10_000
-CHECKPOINT_BYTES = 4 << 20
-CHECKPOINT_REPLAY = 1.0  # seconds that the log would add to a gateway's start
 SHORT_A_LOOK = 200
 ORPHAN_WAIT = 3.0  # a new gateway's volume can be seen before its heartbeat is
 
@@ -108,9 +106,7 @@ class Janitor:
         self._unchecked: set[int] = set()  # volumes that have closed since
         self._lake = ""
         self._was_idle, self._next_rebalance = False, 0.0
-        self._replica_changes = 0
-        self._checkpoint_bytes = 0
-        self._next_checkpoint = 0.0
+        self._checkpointer = Checkpointer(catalog, nodes)
 
     async def look_around(self) -> None:
         if not self._on_duty:
@@ -155,12 +151,8 @@ class Janitor:
             repairer.stripes.takers.forget()
         was_idle, self._was_idle = self._was_idle, is_idle  # Heartbeats have brought the new sizes.
         is_due = was_idle and runtime().monotonic() >= self._next_rebalance
-        if (
-            is_idle
-            and is_due
-            and self._view is self._catalog.view
-            and self._gateways.siblings_agree()
-        ):
+        is_settled = self._view is self._catalog.view and self._gateways.siblings_agree()
+        if is_idle and is_due and is_settled:
             self._next_rebalance = runtime().monotonic() + self._settings.scrub_pause
             for number, giver, taker in balance.moves(self._catalog.view, self._nodes.health()):
                 repairer.stripes.moves[number], self._was_idle = (giver, taker), False
@@ -168,23 +160,13 @@ class Janitor:
             repairer.worklist.add(list(repairer.stripes.moves))
 
     async def checkpoint(self) -> None:
-        """When the log has grown as large as the state, or a node may have lost its copy."""
-        catalog = self._catalog
-        routine = runtime().monotonic() > self._next_checkpoint and (
-            self._nodes.blank()  # It missed the last checkpoint's notice.
-            or catalog.view.index - catalog.checkpointed > CHECKPOINT_ENTRIES
-            or catalog.replay_seconds > CHECKPOINT_REPLAY
-            or catalog.logged_bytes > max(CHECKPOINT_BYTES, self._checkpoint_bytes)
-        )
-        if self._view and (routine or self._owes_checkpoint):
-            began, changes = runtime().monotonic(), self._replica_changes
-            self._checkpoint_bytes = await catalog.checkpoint()
-            self._replica_changes -= changes
-            self._next_checkpoint = runtime().monotonic() + 10 * (runtime().monotonic() - began)
+        if self._view:
+            await self._checkpointer.take_if_due()
 
     @property
     def repairs_waiting(self) -> int:
-        return len(self.repairer.worklist) + len(self._asking) + self._owes_checkpoint
+        owes_checkpoint = self._view is not None and self._checkpointer.owed > 0
+        return len(self.repairer.worklist) + len(self._asking) + owes_checkpoint
 
     @property
     def losses(self) -> Losses:
@@ -211,11 +193,6 @@ class Janitor:
     @property
     def _on_duty(self) -> bool:
         return self._catalog.ready and self._gateways.leads()
-
-    @property
-    def _owes_checkpoint(self) -> bool:
-        """Until it is taken, the nodes may be unable to rebuild the catalog."""
-        return self._view is not None and self._replica_changes > 0
 
     async def take_stock(self) -> None:
         """A deletion can be lost, or undone by a late copy, with no change that is noticed."""
@@ -253,7 +230,7 @@ class Janitor:
         nodes, repairs, pacer = self._nodes, self.repairer.worklist, Pacer()
         if view.lake != self._lake:  # A starting gateway finds it in the checkpoint.
             self._lake = view.lake
-            self._replica_changes += 1
+            self._checkpointer.owed += 1
         health = nodes.health()
         standings = {
             d: self._standing(d, health) for d in sorted({*health.disks, *view.volumes_on})
@@ -263,7 +240,7 @@ class Janitor:
             before, self._standings[disk] = self._standings.get(disk), standing
             if standing == before:
                 continue
-            self._replica_changes += 1
+            self._checkpointer.owed += 1
             self._next_rebalance = 0.0
             # A disk that has only just fallen silent calls for nothing yet.
             if standing.leaving or (before and standing.session):

@@ -24,7 +24,7 @@ from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Buffer
 from cubelake.model.field import FieldHeader, Identity
-from cubelake.model.slices import Address
+from cubelake.model.slices import COLUMN, POSITION, Address
 from cubelake.node import table
 from cubelake.node.calls import AppendDeposit, AppendFields
 from cubelake.runtime import runtime
@@ -221,7 +221,9 @@ class Upload:
                 volume.uploads += volume not in self._used
                 self._used.add(volume)
                 address = volume.allot(variable, size)
-                entries[volume].append((*address[1:], 0, *one.summary.columns))
+                entries[volume].append(
+                    (address[COLUMN], address[POSITION], 0, *one.summary.columns)
+                )
                 bodies[volume] += one.record
             self._received.append(Received(header, variable, size, one.summary.digest, address))
         if len(self._received) > MOST_FIELDS:

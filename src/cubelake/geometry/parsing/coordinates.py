@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.geometry.features import Polygons
+from cubelake.geometry.features import LAT, LON, Polygons
 from cubelake.geometry.limits import MAX_LONGITUDE, MAX_VERTICES, check_limit
 from cubelake.geometry.parsing.seam import across_seam, holes_into_place
 from cubelake.model.arrays import Floats
@@ -127,7 +127,7 @@ def _check_ranges(table: Floats, form: str, what: str) -> None:
     if not math.isfinite(latitude + longitude + sum(others)):
         raise BadRequest(f"{what} holds NaN or an infinite coordinate")
     if latitude > 90:
-        worst = table[np.abs(table[:, 0]).argmax(), 0]
+        worst = table[np.abs(table[:, LAT]).argmax(), LAT]
         message = f"{what}: latitude {worst:.12g} is outside -90 to 90"
         if longitude <= 90 and latitude <= 360:
             message += f"; are latitude and longitude swapped? The order here is {form}"
@@ -135,7 +135,7 @@ def _check_ranges(table: Floats, form: str, what: str) -> None:
             message += "; coordinates must be degrees, not projected metres, unless a `crs` says so"
         raise BadRequest(message)
     if longitude > MAX_LONGITUDE:
-        worst = table[np.abs(table[:, 1]).argmax(), 1]
+        worst = table[np.abs(table[:, LON]).argmax(), LON]
         raise BadRequest(
             f"{what}: longitude {worst:.12g} is outside -{MAX_LONGITUDE:g} to {MAX_LONGITUDE:g}"
         )
@@ -155,8 +155,8 @@ def read_polygons(
     if lengths.min() < 3:
         raise BadRequest(f"{what}: a ring needs at least 3 vertices, and one has {lengths.min()}")
     owners = np.repeat(np.arange(len(parts), dtype=np.int32), [len(part) for part in parts])
-    if kind == "polygon" and np.ptp(vertices[:, 1]) > 180:
-        written = vertices[:, 1].copy()
+    if kind == "polygon" and np.ptp(vertices[:, LON]) > 180:
+        written = vertices[:, LON].copy()
         across_seam(vertices, lengths, True, f"an edge of {what}")
         holes_into_place(vertices, lengths, owners, written)
     return Polygons(kind, vertices.tobytes(), lengths.tobytes(), owners.tobytes())

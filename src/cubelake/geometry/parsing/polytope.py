@@ -9,7 +9,16 @@ import msgspec
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.geometry.features import Circles, Feature, Points, Polygons, Trajectory
+from cubelake.geometry.features import (
+    LON,
+    OFF_MAP,
+    ON_MAP,
+    Circles,
+    Feature,
+    Points,
+    Polygons,
+    Trajectory,
+)
 from cubelake.geometry.limits import MAX_POINTS, check_limit
 from cubelake.geometry.parsing.axes import TIME_AXES, read_axes, read_range, span_text
 from cubelake.geometry.parsing.coordinates import (
@@ -97,7 +106,7 @@ def _spanned_keys(
     table: Floats, axes: tuple[str, ...], margins: tuple[float, ...] = (0, 0, 0, 0)
 ) -> dict[str, str]:
     """The levels and steps that the points reach."""
-    further = zip(canonical_axes(axes)[2:], table.T[2:], margins[2:], strict=False)
+    further = zip(canonical_axes(axes)[OFF_MAP], table.T[OFF_MAP], margins[OFF_MAP], strict=False)
     return {
         axis: span_text(axis, column.min(), column.max(), margin)
         for axis, column, margin in further
@@ -139,12 +148,12 @@ def _corners(kind: str, raw: Raw, name: str, further: tuple[str, ...]) -> tuple[
     table = _table(given, axes, name)
     if len(table) != 2:
         raise BadRequest(f"`{name}` of a {kind} must be 2 opposite corners, not {len(table)}")
-    first, second = table[:, 1]
+    first, second = table[:, LON]
     seam = 180 if second < 0 else 0
     if -seam < second < first - 180 and first < 360 - seam:
         raise either_way(first, second, f"`{name}`", "give the western corner first")
     table.sort(axis=0)
-    return table[:, :2], _spanned_keys(table, axes)
+    return table[:, ON_MAP], _spanned_keys(table, axes)
 
 
 def _box_ring(corners: Floats) -> list[list[float]]:
@@ -160,7 +169,7 @@ def _boundingbox(kind: str, raw: Raw) -> Parsed:
 def _frame(kind: str, raw: Raw) -> Parsed:
     outer, _ = _corners(kind, raw, "outer_box", ())
     inner, _ = _corners(kind, raw, "inner_box", ())
-    inner[:, 1] += 360 * round((outer[:, 1].mean() - inner[:, 1].mean()) / 360)
+    inner[:, LON] += 360 * round((outer[:, LON].mean() - inner[:, LON].mean()) / 360)
     if (inner[0] < outer[0] - 1e-9).any() or (inner[1] > outer[1] + 1e-9).any():
         raise BadRequest("a frame's `inner_box` must lie inside its `outer_box`")
     return read_polygons(kind, [[_box_ring(outer), _box_ring(inner)]], LAT_LON, "a frame"), {}
@@ -189,7 +198,7 @@ def _circle(kind: str, raw: Raw) -> Parsed:
         raise BadRequest(f"a circle's radius cannot be negative, as {radius:g} is")
     if "radius_km" in raw:
         radius /= KILOMETRES_PER_DEGREE
-    return Circles(kind, table[:, :2].tobytes(), min(radius, 180.0)), _spanned_keys(table, axes)
+    return Circles(kind, table[:, ON_MAP].tobytes(), min(radius, 180.0)), _spanned_keys(table, axes)
 
 
 def _trajectory(kind: str, raw: Raw) -> Parsed:

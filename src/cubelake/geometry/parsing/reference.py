@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from cubelake.errors import BadRequest
+from cubelake.geometry.features import X, Y
 from cubelake.geometry.limits import MAX_VERTICES, check_limit
 from cubelake.geometry.parsing.coordinates import is_list, read_numbers, shown
 from cubelake.geometry.sphere import EARTH_RADIUS
@@ -130,8 +131,8 @@ class _Redrawing:
                 "is that its reference system, and is x first?"
             )
         if not self._bends:  # PROJ folds longitudes, which would turn an edge the other way round
-            placed[:, 0] += 360 * np.round(
-                (table[:, 0] * self._degrees_a_unit - placed[:, 0]) / 360
+            placed[:, X] += 360 * np.round(
+                (table[:, X] * self._degrees_a_unit - placed[:, X]) / 360
             )
         return placed
 
@@ -146,7 +147,7 @@ class _Redrawing:
         shares = aranges(np.zeros_like(pieces), pieces) / pieces.repeat(pieces)
         fine = table[:-1].repeat(pieces, axis=0) + edges.repeat(pieces, axis=0) * shares[:, None]
         line = self._placed(np.vstack([fine, table[-1:]]))
-        line[:, 0] = np.unwrap(line[:, 0], period=360)
+        line[:, X] = np.unwrap(line[:, X], period=360)
         return line
 
     def _polygons(self, part: Any) -> list[Any]:
@@ -158,7 +159,7 @@ class _Redrawing:
             return _around_a_pole(rings)
         if self._bends:
             for hole in rings[1:]:
-                hole[:, 0] += 360 * round((rings[0][:, 0].mean() - hole[:, 0].mean()) / 360)
+                hole[:, X] += 360 * round((rings[0][:, X].mean() - hole[:, X].mean()) / 360)
         return [[ring[:-1].tolist() for ring in rings]]
 
 
@@ -168,7 +169,7 @@ def _around_a_pole(rings: list[Floats]) -> list[Any]:
 
     def filled(ring: Floats) -> shapely.Geometry:
         if abs(ring[-1, 0] - ring[0, 0]) > 180:
-            pole = math.copysign(90, ring[1:, 1] @ np.abs(np.diff(ring[:, 0])))
+            pole = math.copysign(90, ring[1:, Y] @ np.abs(np.diff(ring[:, X])))
             ring = np.vstack([ring, [ring[-1, 0], pole], [ring[0, 0], pole]])
         copies = [shapely.Polygon(ring + np.array([360 * turn, 0])) for turn in range(-2, 3)]
         whole = shapely.union_all(shapely.make_valid(copies, method="structure"), grid_size=1e-10)

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.errors import BadRequest
+from cubelake.geometry.features import LAT, LON
 from cubelake.model.arrays import Floats
 
 Counts = NDArray[np.integer]
@@ -15,12 +16,12 @@ Counts = NDArray[np.integer]
 def across_seam(table: Floats, lengths: Counts, closed: bool, what: str) -> None:
     """Unwraps the rings or lines of `table` that plainly cross, in place. Refuses doubtful ones."""
     starts = lengths.cumsum() - lengths
-    longitudes = table[:, 1]
+    longitudes = table[:, LON]
     widths = np.maximum.reduceat(longitudes, starts) - np.minimum.reduceat(longitudes, starts)
     for start, length in zip(starts[widths > 180], lengths[widths > 180], strict=True):
         own = table[start : start + length]
         path = np.vstack([own, own[:1]]) if closed else own
-        own[:, 1] = _as_meant(path[:, 0], path[:, 1], closed, what)[:length]
+        own[:, LON] = _as_meant(path[:, LAT], path[:, LON], closed, what)[:length]
 
 
 def _as_meant(latitudes: Floats, longitudes: Floats, closed: bool, what: str) -> Floats:
@@ -57,7 +58,7 @@ def either_way(first: float, second: float, what: str, remedy: str) -> BadReques
 def holes_into_place(table: Floats, lengths: Counts, parts: Counts, written: Floats) -> None:
     """Where a part was unwrapped, moves its further rings by whole turns to lie by the first."""
     starts = lengths.cumsum() - lengths
-    moved = np.logical_or.reduceat(table[:, 1] != written, starts)
-    wests = np.minimum.reduceat(table[:, 1], starts)
+    moved = np.logical_or.reduceat(table[:, LON] != written, starts)
+    wests = np.minimum.reduceat(table[:, LON], starts)
     turns = np.floor((wests - wests[parts.searchsorted(parts)]) / 360)
-    table[:, 1] -= 360 * (turns * np.isin(parts, parts[moved])).repeat(lengths)
+    table[:, LON] -= 360 * (turns * np.isin(parts, parts[moved])).repeat(lengths)

@@ -12,7 +12,7 @@ import shapely
 
 from cubelake.geometry.areas import Box
 from cubelake.geometry.arrays import owners
-from cubelake.geometry.features import Polygons
+from cubelake.geometry.features import Polygons, X, Y
 from cubelake.geometry.grids.base import FoundCells, Grid
 from cubelake.geometry.grids.lattice import Lattice
 from cubelake.geometry.limits import MAX_CROSSINGS, check_limit
@@ -48,7 +48,7 @@ def crossed_cells(grid: Grid, lattice: Lattice, feature: Polygons) -> Crossed:
     check_limit(int(shapely.length(pieces).sum() / leg), 4 * MAX_CROSSINGS, "steps of outline")
     rings, piece = shapely.get_rings(shapely.orient_polygons(pieces), return_index=True)
     points, ring = shapely.get_coordinates(shapely.segmentize(rings, leg), return_index=True)
-    u, v = lattice.place(points[:, 1], points[:, 0], sheets[piece[ring]])
+    u, v = lattice.place(points[:, Y], points[:, X], sheets[piece[ring]])
     at = np.flatnonzero(ring[1:] == ring[:-1])
     leg_of, row, down, along = _cut(_Legs(v[at], v[at + 1]), _Legs(u[at], u[at + 1]))
     part_of, column, along, down = _cut(_Legs(*(lattice.along(end, row) for end in along)), down)

@@ -12,7 +12,7 @@ from cubelake.gateway.locator import Locator
 from cubelake.gateway.writing.placing.placement import choose_nodes
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
-from cubelake.model.slices import Address, slices_at, table_of
+from cubelake.model.slices import COLUMN, POSITION, VOLUME, Address, slices_at, table_of
 from cubelake.node.calls import Fetch, Fill, Restore
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH
 from cubelake.transport import Reply
@@ -31,17 +31,17 @@ async def restore(
     """Returns once it is synced on every node of its volume that is up."""
     copy = await _fetch(nodes, locator, sent)
     entry = table_of(copy.value, ENTRY_WIDTH).copy()
-    entry[0, [AT_COLUMN, AT_POSITION]] = lost[1:]
-    call = Restore(lost[0], np.asarray(entry, "<i8").tobytes())
-    placed = await _with_copies(catalog, nodes, settings, lost[0], len(copy.body))
+    entry[0, [AT_COLUMN, AT_POSITION]] = lost[COLUMN], lost[POSITION]
+    call = Restore(lost[VOLUME], np.asarray(entry, "<i8").tobytes())
+    placed = await _with_copies(catalog, nodes, settings, lost[VOLUME], len(copy.body))
     holders = [node for node in _holders(nodes, locator, lost) if node.up]
     if len(holders) < nodes.least_copies:
         raise Unavailable("too few nodes are up to restore a lost field; send it again")
     for node in holders:  # In turn, so that the first settles a race between different bytes.
         if placed is not None:  # so that no late order to free the old copy takes this one
-            await node.control.ask(Fill(lost[0], placed, b"", []), CALL_WAIT)
+            await node.control.ask(Fill(lost[VOLUME], placed, b"", []), CALL_WAIT)
         await node.writes.call(call, copy.buffers, CALL_WAIT)
-    volume = (await catalog.sync()).volumes.get(lost[0])
+    volume = (await catalog.sync()).volumes.get(lost[VOLUME])
     if volume and volume.sealed_in and volume.placed != placed:
         raise Unavailable("the lost field's volume has just been sealed; send it again")
 
@@ -72,5 +72,5 @@ async def _fetch(nodes: Nodes, locator: Locator, address: Address) -> Reply[byte
 
 
 def _holders(nodes: Nodes, locator: Locator, address: Address) -> list[NodeLink]:
-    layout = locator.layout_of(address[0])
+    layout = locator.layout_of(address[VOLUME])
     return nodes.holding(layout.disks if layout else ())
