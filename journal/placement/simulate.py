@@ -10,10 +10,10 @@ from collections import Counter, deque
 from concurrent.futures import ProcessPoolExecutor
 
 from msgspec.structs import replace
-from tests.placement.paper_site import VOLUME, VOLUME_STEPS, PaperSite
 
 from cubelake.gateway.writing import placement
 from cubelake.gateway.writing.placement import Predecessor, _dice
+from tests.placement.paper_site import VOLUME, VOLUME_STEPS, PaperSite
 
 NODES, FILL, SERIES, SERIES_VOLUMES = 100, 0.8, 8, 32
 # Streams kept, streams written at once, lanes of a stream, volumes of a lane.

@@ -12,8 +12,8 @@ import sys
 import time
 
 import uvloop
-from cubelake.buffers import keep_freed_memory
 
+from cubelake.buffers import keep_freed_memory
 from cubelake.transport.connection import PREFIX, Connection, Kind
 
 BATCH, COUNT = 2 << 20, 400

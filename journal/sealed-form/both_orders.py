@@ -17,10 +17,10 @@ import numpy as np
 import xxhash
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "benchmarks"))
-from cubelake.model.pieces import expand, pieces_at
 from sealed_form import Fields, disc, on_disk, opened, served, synthetic
 
 from cubelake import buffers, grib, kernel, sealed
+from cubelake.model.pieces import expand, pieces_at
 from cubelake.sealed import planning
 
 

@@ -13,10 +13,10 @@ from datetime import datetime, timedelta
 from pathlib import Path
 
 import numpy as np
-from cubelake.bench.places import Atlas
 
 from cubelake import grib
 from cubelake.bench import machine
+from cubelake.bench.places import Atlas
 from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
 
