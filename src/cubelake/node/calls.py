@@ -267,7 +267,8 @@ class ReadShards(Call[bytes]):
 
     index: int  # of the shard that the caller expects here
     ranges: bytes  # int64 rows of (stripe, offset, length)
-    verify: bool  # against the blocks' checksums. Otherwise the caller has checksums of its own.
+    verify: bool  # Each range then lies in one block. Otherwise the caller has its own checksums.
+    can_wait: bool = False  # for users' reads to end
 
 
 class FetchHead(Call[ShardInfo]):

@@ -228,7 +228,8 @@ class Node:
         reading = (Reducing if call.reduce else Reading)(self.disk, call)
         pool = self._reducers if call.reduce else self._bulk_readers if call.bulk else self._readers
         gatherer = Gatherer(self._peers, call.holders)
-        reply = await drive(reading.steps(), pool, gatherer)
+        with contextlib.nullcontext() if call.bulk else self._peers.readers.taken():
+            reply = await drive(reading.steps(), pool, gatherer)
         reply.value.unsure = gatherer.unreached
         self.disk.counters["reads"] += 1
         if reply.value.lacking:
@@ -237,9 +238,12 @@ class Node:
         return reply
 
     async def _read_shards(self, call: calls.ReadShards) -> Reply[bytes]:
-        is_bulk = table_of(call.ranges, 3)[:, calls.LENGTH].sum() >= BULK_BYTES
-        pool = None if call.verify else self._bulk_readers if is_bulk else self._readers
-        return await asyncio.get_running_loop().run_in_executor(pool, self.shards.serve, call)
+        size, readers = int(table_of(call.ranges, 3)[:, calls.LENGTH].sum()), self._peers.readers
+        if call.can_wait:
+            await readers.give_way(size)
+        pool = None if call.verify else self._bulk_readers if size >= BULK_BYTES else self._readers
+        with readers.taken() if pool is self._readers else contextlib.nullcontext():
+            return await asyncio.get_running_loop().run_in_executor(pool, self.shards.serve, call)
 
     async def _fetch(self, call: calls.Fetch, body: memoryview) -> Reply[bytes]:
         slices = table_of(call.slices)

@@ -1,6 +1,7 @@
 """Gets ranges of a stripe from the nodes that hold them, or rebuilds just those from the others."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping
 from functools import cache, cached_property
 from typing import NamedTuple
@@ -11,6 +12,7 @@ import numpy as np
 from cubelake import sealed
 from cubelake.errors import Unavailable
 from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Hedging, Pace, first_of, hedge_delay
+from cubelake.flow.right_of_way import RightOfWay
 from cubelake.flow.stragglers import Stragglers
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.model.arrays import Buffer, Flags, Ints, aranges
@@ -21,6 +23,7 @@ from cubelake.sealed.read.fetching import FAILURES
 from cubelake.transport import Credentials, Peer, Reply
 
 CALL_COST, RANGE_COST, BYTE_COST = 5e-3, 1e-4, 1e-8  # seconds, which a Pace corrects
+PATIENT_DELAY = 2.0  # before a call that can wait is made of another node too
 CALL_WAIT, LEAST_RATE = 10.0, 5e6
 BULK_BYTES = 1 << 20  # from which a call takes a connection that small ones do not wait on
 MOST_SHARDS = 256
@@ -39,6 +42,7 @@ class Peers:
     ) -> None:
         self.own_name = own_name
         self.hedges, self.stragglers = HedgeBudget(REBUILD_COST), Stragglers[str]()
+        self.readers = RightOfWay()  # at this node
         self._paces = Pace(), Pace()  # of small calls, and of large
         self._credentials, self._read_own = credentials, read_own
         self._peers: dict[tuple[str, str, int, bool], Peer] = {}
@@ -68,8 +72,10 @@ class Peers:
             raise
         finally:
             now, limit = runtime().monotonic(), hedge_delay(expected)
-            self.stragglers.note(source.name, began, now, limit, finished=bool(reply))
-        self._paces[is_large].observe(late=now - began > expected)
+            if not call.can_wait:
+                self.stragglers.note(source.name, began, now, limit, finished=bool(reply))
+                if reply:
+                    self._paces[is_large].observe(late=now - began > expected)
         return reply
 
 
@@ -83,7 +89,16 @@ class Got(NamedTuple):
 class StripeGroup:
     """Stripes with the same code and holders."""
 
-    def __init__(self, peers: Peers, holders: Holders, info: ShardInfo, *, verify: bool) -> None:
+    def __init__(
+        self,
+        peers: Peers,
+        holders: Holders,
+        info: ShardInfo,
+        *,
+        verify: bool,
+        can_wait: bool = False,
+    ) -> None:
+        self.can_wait, self._misses = can_wait, Counter[int]()  # rebuilds, by shard
         self.unreached = False  # A node did not answer, so what is lacking may yet exist.
         self._peers, self._holders, self._verify = peers, holders, verify
         self._needed, self._code = info.data_shards, code_of(info.data_shards, info.parity_shards)
@@ -105,7 +120,7 @@ class StripeGroup:
             return partial[0]
 
         ways = [from_others, directly] if index in self._slow() else [directly, from_others]
-        hedging = Hedging(hedge_delay(self._peers.expect(ranges)), growth=2)
+        hedging = Hedging(self._delay(ranges), growth=2)
         try:
             return await first_of(ways, hedging, self._peers.hedges)
         except Unavailable:
@@ -115,12 +130,13 @@ class StripeGroup:
         """Asks as few as will do, and one more whenever one is slow or falls short."""
         waiting, answers = self._helpers(index, int(ranges[0, STRIPE])), dict[int, Got]()
         running: dict[asyncio.Future[Got], int] = {}
-        short, extra, delay = self._needed, 0, hedge_delay(self._peers.expect(ranges))
+        short, extra, asked, delay = self._needed, 0, list[int](), self._delay(ranges)
         try:
             while short > 0 and (waiting or running):
                 while waiting and len(running) < short + extra:
                     helper = waiting.pop(0)
                     running[asyncio.ensure_future(self._ask(helper, ranges))] = helper
+                    asked.append(helper)
                 wait = delay if waiting else None
                 await asyncio.wait(running, timeout=wait, return_when=asyncio.FIRST_COMPLETED)
                 done = [task for task in running if task.done()]
@@ -133,9 +149,13 @@ class StripeGroup:
                     short = self._needed - np.sum([a.sound for a in answers.values()], 0).min()
         finally:
             abandon(running)
+        self._misses.update(helper for helper in asked if helper not in answers)
         if ranges[:, LENGTH].sum() < BULK_BYTES // 16:
             return self._decode(index, ranges, answers)
         return await asyncio.to_thread(self._decode, index, ranges, answers)
+
+    def _delay(self, ranges: Ints) -> float:
+        return PATIENT_DELAY if self.can_wait else hedge_delay(self._peers.expect(ranges))
 
     def _slow(self) -> list[int]:
         """Shards, as the gateway sees it or else as this node does."""
@@ -146,17 +166,17 @@ class StripeGroup:
     def _helpers(self, index: int, stripe: int) -> list[int]:
         """This node first and slow ones last. The rest take turns, stripe by stripe."""
         sources, slow = self._holders.sources, self._slow()
-        ranks = {
-            at: (source.name != self._peers.own_name, at in slow, (at + stripe) % len(sources))
-            for at, source in enumerate(sources)
-            if source and at != index
-        }
-        return sorted(ranks, key=ranks.__getitem__)
+
+        def rank(at: int) -> tuple[int, ...]:
+            is_own = (source := sources[at]) and source.name == self._peers.own_name
+            return not is_own, at in slow, self._misses[at], (at + stripe) % len(sources)
+
+        return sorted((at for at, one in enumerate(sources) if one and at != index), key=rank)
 
     async def _ask(self, index: int, ranges: Ints) -> Got:
         if (source := self._holders.sources[index]) is None:
             raise Unavailable("that shard's node is down")
-        call = ReadShards(index, ranges.tobytes(), self._verify)
+        call = ReadShards(index, ranges.tobytes(), self._verify, self.can_wait)
         try:
             reply = await self._peers.read(source, call, ranges)
         except Unavailable:

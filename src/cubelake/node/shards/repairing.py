@@ -68,7 +68,7 @@ class ShardRepairer:
 
     async def _make(self, call: FillShard) -> None:
         info, head = await self._fetch_head(call)
-        group, lost = StripeGroup(self._peers, call.holders, info, verify=True), set[int]()
+        group, lost = self._group(call, info), set[int]()
         body_at = len(file.header_of(info, head))
 
         async def work_on(batches: Iterator[Ints]) -> None:
@@ -90,7 +90,7 @@ class ShardRepairer:
 
     async def _repair(self, call: FillShard, shard: Shard) -> None:
         info, damage = shard.info, self._disk.damage.get(call.stripe, set())
-        group = StripeGroup(self._peers, call.holders, info, verify=True)
+        group = self._group(call, info)
         for batch in file.in_batches(np.array(sorted(damage), np.int64)):
             got = await self._get(group, info, batch)
             await asyncio.to_thread(self._overwrite, shard, batch, got)
@@ -113,8 +113,15 @@ class ShardRepairer:
                     return replace(reply.value, index=call.index), bytes(reply.body)
         raise Unavailable(f"no node gives the head of stripe {call.stripe}")
 
+    def _group(self, call: FillShard, info: ShardInfo) -> StripeGroup:
+        """Repair gives way to readers, unless the stripe has lost more than one shard."""
+        can_wait = call.holders.sources.count(None) <= 1
+        return StripeGroup(self._peers, call.holders, info, verify=True, can_wait=can_wait)
+
     async def _get(self, group: StripeGroup, info: ShardInfo, blocks: Ints) -> Got:
-        async with self._turn(_size(info, blocks)):
+        async with self._turn(size := _size(info, blocks)):
+            if group.can_wait:
+                await self._peers.readers.give_way(size)
             got = await group.get(info.index, file.block_ranges(info, blocks))
         self._disk.counters["repaired_bytes"] += len(got.data)
         return got

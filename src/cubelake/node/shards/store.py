@@ -89,7 +89,7 @@ class ShardStore:
         sound, parts, start = np.ones(len(ranges), bool), [], 0
         for stripe, count in runs:
             own, start = slice(start, start + count), start + count
-            parts += self._read(shards.get(stripe), ranges[own], call, sound[own])
+            parts.append(self._read(shards.get(stripe), ranges[own], call, sound[own]))
         self._disk.counters["shard_read_bytes"] += sum(map(len, parts))
         return Reply(sound.tobytes(), parts)
 
@@ -136,22 +136,20 @@ class ShardStore:
             return now - seen
         return seen
 
-    def _read(
-        self, shard: Shard | None, ranges: Ints, call: ReadShards, sound: Flags
-    ) -> list[Buffer]:
-        """Clears the flags of those that it cannot give. Each to verify lies in one block."""
+    def _read(self, shard: Shard | None, ranges: Ints, call: ReadShards, sound: Flags) -> Buffer:
+        """Clears the flags of those that it cannot give."""
         blocks: dict[int, Buffer] = {}
         if shard and shard.info.index == call.index:
             if not call.verify:
                 with contextlib.suppress(OSError):
-                    return [shard.read(ranges)]
+                    return shard.read(ranges)
             checked = self.check(shard, file.blocks_of(ranges))
             blocks = checked if call.verify else {}
         sound[:] = [block in blocks for block in (ranges[:, OFFSET] // BLOCK).tolist()]
-        return [
+        return b"".join(
             blocks[at // BLOCK][at % BLOCK :][:length] if at // BLOCK in blocks else bytes(length)
             for at, length in ranges[:, OFFSET:].tolist()
-        ]
+        )
 
     @contextlib.contextmanager
     def _draft(self, info: ShardInfo) -> Iterator[int]:
