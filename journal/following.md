@@ -14,7 +14,7 @@ agree on anything, so there is no one log.
 | Order everything by the step's time | Not stable. A backfill at the old site would slip in before steps that were already counted |
 | **The subscriber holds a number for each log, and its gateway merges** | Chosen. Gateways keep nothing, and a position means the same at all of them |
 
-The merge takes the first unread change of each log. An older restart goes first, then a withdrawal
+The merge takes the first unread change of each log. An older attempt at the run goes first (see below), then a withdrawal
 before what replaces it, then steps by their own time. Only a backfill or a withdrawal is placed by clocks,
 from the last 32 commits' times. The kind of an event is worked out against what this subscriber was told,
 which each site sends as packed moments only if there are several logs. That also drops mirrored steps.
@@ -23,13 +23,61 @@ Sites are not read at one instant. Step 5 can be saved at the site that was just
 one about to be. So a change is told only once a second round has followed the one that first showed it.
 A step that follows on at the run's spacing needs no second round, and that is nearly every step.
 
+## Restarts that cross
+
+**Problem.** A site that hears of a restart late logs its withdrawals late, after its own later steps, and perhaps under a
+later restart of its own. With one number a log they could not be told before the steps that replace them. Those were then
+dropped as copies. Five rules for choosing the next log had been added, one for each finding, and the check avoided such runs.
+
+| Option | Why not, or why |
+| --- | --- |
+| Stamp every change, and merge by the stamps | Order would rest on clocks. Nor does it help: behind a silent site, changes arrive in the past anyway |
+| Make the withdrawals up at the gateway, from the restart | It would redo members, expiry and reasons, and a position in the middle of them is still no prefix |
+| Keep log order, and pass over steps that are already replaced | Loses nothing, but tells live steps as backfills, and mixes the runs meanwhile |
+| Let the gateway pull a withdrawal forward | It may be 10,000 entries beyond those that were sent |
+| **Each site sorts what is unheard by attempt, and a position is a set** | Chosen. The merge is then a plain merge of sorted lists |
+
+Each restart begins an *attempt*, which opens with the withdrawals of what it replaces. A withdrawal belongs to the first restart
+that reaches its step, whatever made it. A position or cursor holds, for each log, a number and the ranges heard ahead of it.
+Those are empty but for the seconds after a cut.
+
+**The invariant** is about sets, not order. A subscriber has a step just when the changes that it has heard leave that step
+standing in some log. A readable step goes untold only as the copy of one that stands, and that no log is about to withdraw. So
+a wrong clock or a silent site can cost order, but no step. A hidden step that is passed over takes its withdrawal with it.
+
+`tests/gateway/test_merging.py` drives three real catalogs with no servers. One job moves, restarts, backfills and withdraws
+through cuts, and three subscribers keep only their position's text. Then rival writers and mirrors do so with clocks 20 steps
+wrong. 600 seeds of each passed, and the suite runs 40. It showed two wrong guesses of mine:
+
+- That a hidden step is outdated once another log has gone past the time of its withdrawal. 17 of 300 late subscribers lost
+  one, since a backfill behind a cut is told ahead of its time. Only restarts and withdrawals now count as going past.
+- That a step must wait for any withdrawal of its day. In 1 of 600 that was a later step's. It waits only for that of a step told.
+
+Reading the code showed one more loss: a member that restarted at another site was dropped as a copy, since a withdrawal of some
+variables left the step standing with all. A cursor now keeps its event's sequence, in place of counting copies again.
+
+A look at a run of 262,800 steps at two sites takes 10 ms of CPU, and 100 ms for each 1,000 of 100,000 withdrawals.
+
+Left: if rival bytes are settled by withdrawing one site's step, the subscriber is not told, as the other passes for a copy.
+A step that is saved again at a site which has missed a restart can come without the withdrawal before it.
+
 ## While a site is silent
 
 Holding everything keeps the order, but one site's outage would stop every subscriber in the lake. Going by
 the last summary fails when a run begins and moves behind the same cut. The rule kept is about room: if the
 step comes one spacing after the last, nothing fits between, and it is told. Otherwise it waits. A first
-step has nothing before it, so it needs the silent site to have been heard, without the run, after the run
-began. Naming a `site` gives the release's behaviour, where unrelated sites never matter.
+step has nothing before it, so it needs the silent site to have been heard, without the run, after that step was
+saved. Naming a `site` gives the release's behaviour, where unrelated sites never matter.
+
+Five of 375 long simulator runs broke promise 4, and none was the crossing restart that was suspected.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 142, 530 | The rule for a run's first step was applied to the first two entries of each log. A site's second step, saved much later, leapt over a silent site's | It goes by when that step was saved |
+| 195, 360 | A gateway that had just started took its empty catalog for its site's, and so "heard" that the site lacked the run | Its own view counts once it is read |
+| 521 | A silent site's replaced step was told three restarts later, since by then no other log held that day | It is left out once a later attempt is heard. Nothing is told while the sites differ on a restart that has been reached |
+
+142 was confirmed from the merge's inputs. The others were read from the record and the code.
 
 ## Cursors
 

@@ -35,26 +35,24 @@ The author of the check also wrote these fixes, but for the one about moving bac
 
 ## Still open
 
-If two sites restart one run during the same cut, one of them logs its own new steps before the withdrawals of the
-other's restart. A position is one number a log, so those withdrawals cannot be told first, and the replacing step is
-then dropped as a copy. Requests are right. It broke 1 of 20 seeds of 80 s with only cut links and these roles.
-A fix needs a position that can hold a withdrawal told early. Until then the runs that may do this, a quarter, are read but
-not followed (`FOLLOW_ROAMING_RUNS`).
+Two restarts during one cut once lost a step, and such runs were not followed. [They are now](following.md#restarts-that-cross).
 
 A site keeps the times of its last 32 changes of a run. Older ones are merged by their steps' times, which the workload's
 runs are too short to try.
 
-## What it found and excuses
+## What it excuses
 
-All follow from letting a site work while it is cut off. The first version of the judge failed them, and the docs now state them.
+All follow from letting a site work while it is cut off. Someone who had not written them went through each.
 
-- A site that has not heard of a restart serves the old run. If the request spells out every key, the answer is called
-  complete. The judge allows it only if a fault may have parted the two sites during the restart, and the restart's site
-  is named as silent or may be so. An answer with any field that this site saved since is never excused.
-- A step that replaces another comes as a backfill, if a later step overtook it behind a cut. The subscriber had no gap
-  to wait on. The judge allows it only for a replacing step, behind later changes that were saved or heard near a fault.
-- A silent site's step is never told, nor its withdrawal, if the subscriber has heard its replacement by then. The judge
-  allows it only near a fault, for a step that was already hidden.
+| Excuse | Verdict |
+| --- | --- |
+| A site that has not heard of a restart serves the old run, and calls a spelled-out request complete. Only if a fault may have parted the two sites | Legitimate. That site cannot tell this from a lake in which nothing happened, so the only cure is to refuse every request during any cut |
+| The same, with later steps from a third site or from itself | It is a mixture, and takes a job that changes site twice within one cut. The lake now [marks it](simulations.md#reading-behind-a-cut) if the silent site is known to have part of the run. The judge cannot know what a gateway had heard, so the excuse stays |
+| A replacing step comes as a backfill, if a later one overtook it behind a cut | Legitimate if the later one was heard near a fault: no gap showed, and waiting would stop every run that moves off a dead site. It was also allowed if that one was only saved near a fault. That is removed |
+| A silent site's step is never told, nor its withdrawal | Legitimate: it could never have been read. It needed a later event of the same day. Now it is also enough that a later change than the one that hid it was heard near a fault |
+| An `as_of` answer differs, or a step is left out, beside `unreachable` | Legitimate: it is marked |
+| A conflict is tried again | Legitimate. It is a finding if no fault is near |
+| After a restart, the workload passes `supersede` whenever it moves | Legitimate, and documented. Otherwise a site that missed the restart must take it for the old job |
 
 ## Planted bugs
 

@@ -393,8 +393,7 @@ reads everything back.
 | Coordinates and labels are right, and a missing entry is a compact, valid request | It judges keys and values, and the grid's name only where a key has two. |
 | Areas may have holes, be unions or cross Greenwich, and cadences have gaps | It asks only for points, boxes and triangles on global grids, and its streams skip no day. |
 | A replaced job is refused, a step that gains variables expires as one, and new bytes for expired keys are saved | Each run has one writer. Only steps that outlast the check are changed, replayed or contradicted. It sends no corrupt message, and no part with other bytes. |
-| A subscriber gets every step | It may not if two sites restart a run during one cut. Runs that may do so are read, but not followed. |
-| Publishing, quotas, `join`, schedules, and a project's secrecy in EDR and Polytope | It uses none of them. |
+| Publishing, quotas, `join`, schedules, and a project's secrecy in EDR and Polytope | It uses none of them. Tests under `tests/cluster/` hold them, without faults. |
 | Every grid, cadence and interface is exact | It has daily instants at one level in GRIB 2, and no equal bytes at two sites. EDR and Polytope are asked only for single points. It does not use the other file formats, `ls` or the command line. |
 | Roles and limits hold, and releases mix in a rolling restart | Every process is of one commit, and nearly every client is an admin. |
 | The same holds with fewer copies | Every run has three. |

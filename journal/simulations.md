@@ -43,13 +43,28 @@ if the steps asked for expired before the snapshot and others after it.
 variable, the second file hides the first. With `supersede` on every step, a retry hides the steps
 after it. So a restart begins only where a variable already has a field at or after a new one with other
 bytes, and it then takes every variable, or a request would mix the runs. Ensemble members restart
-apart. Files sent newest first with `supersede` do hide each other, since that cannot be told from a
-second restart further back.
+apart. 
+
+Files sent newest first with `supersede` used to hide each other. By their contents they cannot be told from a second restart
+further back.
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep the later steps | A true second restart would mix two runs unmarked |
+| Refuse files that end just before the last restart began | Built. It refused an existing test's honest second restart, and missed shuffled files |
+| Date the restart by its files, so that later steps are spared | Old files that are put back on purpose would mix |
+| **Refuse files that are older than the restart which they would hide** | Chosen. A later restart's files cannot have been written before it. Bytes with no file have no age, and still hide |
 
 Two cases were missed at first. A restart on another grid shares no variable with the old run. And the
 replaced job could save a superseded step again, as its key had become free. It is now refused by the
 digests of the hidden fields, or because it would leap over the new run. An old job that is exactly
-level with the new one is still taken for it.
+level with the new one is refused at its old site, and taken for the new one if both are at the same site.
+
+Trying it as a user showed a worse case. A job that writes in parts dies in the middle of a step, which is why it is restarted.
+Its parts waited for an hour, and made a whole step with the new job's other parts, unmarked. The new job's own part was
+refused. Discarding parts when the restart commits is too late, since one writer may be several steps ahead of the others. So the
+first part that comes with `supersede` discards them, and parts with and without it never make a step. What is left: if the old job
+also passed it, and the new job's first part is the only one lacking.
 
 ## Across sites, with no agreement
 
@@ -71,6 +86,17 @@ site. The price is a record for each such upload, kept for good.
 
 In one minute of 68 restarts hopping between three sites, with links cut at random, 4,061 answers for
 the whole run held no mixture and no half step. All 204 snapshots that were kept gave the same bytes later.
+
+## Reading behind a cut
+
+A site that is cut off from a restart serves the old run. That is one history, and its snapshot says which site was not heard.
+It becomes a mixture only if the job comes back during the same cut, and the site cannot tell that from a restart of its own.
+
+| Option | Why not, or why |
+| --- | --- |
+| Mark every answer while a site that holds the run is silent | Mirrors and finished parts of a run would be useless just when they are needed |
+| Mark every answer across a restart made while any site was silent | One dead site would spoil every restart in the lake, and every job that passes `supersede` with each step |
+| **The same, if the silent site is known to have part of the run, and for the first such restart** | Chosen. It needs nothing stored. A site that the run first reached during the cut is still missed |
 
 ## Rival bytes
 

@@ -103,7 +103,7 @@ simulated seconds a CPU second with all cores busy. One seed alone on a quiet ma
 
 | Seeds | Finding | Reading |
 | --- | --- | --- |
-| 142, 195, 360, 521, 530 | A subscriber hears a simulation's changes out of order, twice, or from the wrong site | 521 has three restarts during cuts. The others are not diagnosed |
+| 142, 195, 360, 521, 530 | A subscriber hears a simulation's changes out of order, twice, or from the wrong site | [Three causes](following.md#while-a-site-is-silent), since fixed |
 | 173, 622, 631 | An expired step is back, or a step is saved twice | Probably a retry that arrives after its step expired, which is now saved and announced again. In 622 the values were right for the key asked, and the sequence was one too high |
 | 567 | After `old-disk`, the status showed nothing to repair while a 2+2 stripe could bear only one more loss | Not diagnosed. Nothing was lost. Seeds 567 and 622 gave the same findings on a second machine |
 

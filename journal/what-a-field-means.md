@@ -67,5 +67,5 @@ and that month's mean whole, with two days left out. Such an extraction is now r
 not built, as a gap is a list of Gregorian moments. The check stands before the cache of plans, since a kept plan
 does not watch variables that it did not match. On a lake without such fields it is one look-up in a dictionary.
 
-What is left: a list of dates is taken at its word, so a mean over a list of February's 28 days is called whole.
+A list of dates is taken at its word, unless it is reduced by month or longer: February's 28 dates once made a whole month.
 The check goes by the stated date alone, not by time, step or expiry, so it can refuse more than it must.

@@ -42,8 +42,11 @@ release, over 256 streams or 512 stretches) is held to its finest cadence.
 
 Two demands contradict each other. "Daily in February, and 6-hourly before and after" is either a gap or, if February
 was once whole, an answer that March must not spoil. Length decides: a coarser spell counts after 8 intervals and
-14 days, whatever follows. A request that itself sees the finer cadence on both sides calls it a gap. **A fortnight
-of hours that were lost evenly, asked for alone, therefore passes as whole** unless a sibling or a schedule shows otherwise.
+32 days, whatever follows. A request that itself sees the finer cadence on both sides calls it a gap. It was 14 days, which let
+a lost month of files pass. **More than a month of hours that were lost evenly, asked for alone, still passes as whole** unless
+a sibling or a schedule shows otherwise. No rule can close that and keep both demands. Never believing a coarser cadence would refuse
+thirty daily years after a 6-hourly spin-up. Calling it a gap once the finer returns would spoil an earlier answer. A longer span needs
+more than the 31 days that sites send, which for four forecasts a day is already 248 of 256 streams.
 
 Likewise a series' first four intervals are provisional. Without that, a first day that lacks 06:00 would be 12-hourly for ever.
 

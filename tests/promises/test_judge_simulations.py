@@ -5,7 +5,7 @@ import pytest
 from checks.promises.judge import History
 from checks.promises.judge.simulations.events import judge_subscriber
 from checks.promises.judge.simulations.timeline import Timeline
-from checks.promises.record import Change, Follow, Run, Send, Simulation, Told
+from checks.promises.record import Change, Fault, Follow, Run, Send, Simulation, Told
 
 CHANGES = [
     ("step", "kestrel", 1),
@@ -16,7 +16,7 @@ CHANGES = [
 RIGHT = "step 1 kestrel, step 2 orca, backfill 0 orca, withdrawn 2 orca, step 2 kestrel"
 
 
-def rules_broken_by(heard):
+def rules_broken_by(heard, *faults):
     own = {"expver": "q001", "generation": 1, "realization": 1, "name": None, "project": None}
     timeline = Timeline(Simulation(id=0, moves=True, restarts=True, roams=False, **own))
     for number, (kind, site, day) in enumerate(CHANGES):
@@ -28,9 +28,9 @@ def rules_broken_by(heard):
         for sequence, (kind, day, site) in enumerate(map(str.split, heard.split(",")), 1)
     ]
     who = {"simulation": 0, "subscriber": "one", "entry": "orca", "name": None, "after": None}
-    life = Follow(start=9.0, final=True, events=events, **who)
+    life = Follow(start=9.0, end=11.0, final=True, events=events, **who)
     run = Run(seed=0, expver="test", sites=[], start=0, seconds=60, wall_offset=0)
-    return [finding.rule for finding in judge_subscriber(History([run]), timeline, [life])]
+    return [finding.rule for finding in judge_subscriber(History([run, *faults]), timeline, [life])]
 
 
 def test_each_change_once_and_in_order_passes():
@@ -50,3 +50,12 @@ def test_each_change_once_and_in_order_passes():
 )
 def test_a_breach_is_found(right, wrong, rule):
     assert rules_broken_by(RIGHT.replace(right, wrong)) == [rule]
+
+
+def test_a_replaced_step_is_left_out_only_near_a_fault():
+    heard = "step 1 kestrel, step 2 kestrel, backfill 0 orca"
+    assert rules_broken_by(heard) == ["a step is announced at the wrong site"]
+    cut = Fault(kind="cut-link", targets=["orca", "kestrel"], start=0.0, end=9.0)
+    assert not rules_broken_by(heard, cut)
+    for lacking in "step 2 kestrel, backfill 0 orca", "step 1 kestrel, step 2 kestrel":
+        assert "is never announced" in rules_broken_by(lacking, cut)[0]

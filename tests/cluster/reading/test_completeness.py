@@ -8,6 +8,7 @@ import pytest
 import cubelake
 from cubelake.grib.synthetic import climate_field
 from tests import gribs
+from tests.lake import Simulation
 
 POINT = {"type": "position", "points": [[30, 10]]}
 
@@ -62,6 +63,9 @@ def test_each_month_is_judged_by_its_own_cadence(lake):
     )
     assert after.series()[0].values == before.series()[0].values
     request = every_time | {"date": "20010101/to/20010430"}
+    with pytest.raises(cubelake.Incomplete, match=r"declare a schedule(?s:.*)date=20010401"):
+        lake.extract(request, feature=POINT)  # One month of fewer hours may be a loss.
+    lake.ingest([field(when) for when in times("2001-05-01", 5, 24)], "lynx", set=case)
     [means] = lake.extract(request, feature=POINT, reduce="monthly-mean").series()
     assert means.steps.tolist() == [31, 28, 124, 30]
     with pytest.raises(cubelake.Incomplete, match="20010301/to/20010331"):
@@ -117,3 +121,22 @@ def test_a_historical_run_and_its_scenario_make_one_series(lake):
     assert result.to_xarray()["2t"].squeeze().dims == ("time",)
     [means] = lake.extract(joined, feature=POINT, reduce="monthly-mean").series()
     assert means.values.ravel() == pytest.approx(series.values.reshape(2, 31).mean(axis=1))
+
+    lake.withdraw({"expver": "join", "experiment": "hist", "date": "20141202/20141231"}, "a slip")
+    assert missing(lake, joined, "date") == [("20141202",)]  # The scenario has the other.
+    again = lake.extract(joined, feature=POINT, as_of=result.snapshot).series()[0]
+    assert again.values.tobytes() == series.values.tobytes()
+
+
+def test_a_schedule_follows_its_run_to_another_site_and_through_a_restart(lake):
+    old, new = Simulation("schd"), Simulation("schd", seed=1)
+    request = {"expver": old.expver, "param": "2t", "date": "19900101/to/19900109"}
+    lake.ingest(old.steps([0, 2]), "orca", schedule="2d")
+    lake.ingest(old.steps([4, 8]), "lynx")
+    assert missing(lake, request, "date") == [("19900107",)]
+    with pytest.raises(cubelake.Conflict):
+        lake.ingest(new.steps([0]), "orca", schedule="1d")
+    assert missing(lake, request, "date") == [("19900107",)]
+    daily = "date=19900105/to/19901231, every=1d"
+    lake.ingest(new.steps([4, 5, 6, 8]), "kestrel", supersede=True, schedule=daily)
+    assert missing(lake, request, "date") == [("19900108",)]

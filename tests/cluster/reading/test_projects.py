@@ -258,6 +258,33 @@ def test_only_its_writers_change_a_simulation_before_and_after_it_is_published(c
         writer.ingest(Simulation("p003").steps([1]), project="p1")
 
 
+def test_publishing_opens_edr_polytope_joins_and_waiting_subscriptions(cluster):
+    run, history, url = Simulation("p005"), Simulation("p006"), cluster.url("lynx")
+    admin, writer = cluster.connect("lynx"), acting(cluster, "model", "write", "orca", "p1")
+    admin.ingest(history.steps([0]))
+    name = writer.ingest(run.steps([0, 1]), project="p1").steps[0].stream
+    member, outsider = (admin.issue_token("ana", "read", projects=p)["token"] for p in (["p1"], []))
+    listed = admin.with_token(member).call("GET", "/edr/collections")["collections"]
+    (collection,) = (one["id"] for one in listed if "p005" in one["id"])
+    position = f"/edr/collections/{collection}/position?coords=POINT(2+48)&parameter-name=2t"
+    joined = run.request([0, 1], ["2t"], join="expver") | {"expver": "p006/p005"}
+
+    def served(token):
+        return [
+            fetch(url, token, "GET", position)[0] == 200,
+            through_polytope(url, token, "p005")[1][0] == 200,
+            not admin.with_token(token).extract(joined, True, feature=POINT).partial,
+        ]
+
+    assert all(served(member)) and not any(served(outsider))
+    waiting = admin.with_token(outsider).subscribe({"expver": "p005"}, timeout=0)
+    with pytest.warns(match="fits the selector"), pytest.raises(cubelake.NotFound):
+        next(waiting)
+    writer.publish(name)
+    assert all(served(outsider))
+    assert [event.sequence for event in waiting] == [1, 2]
+
+
 def test_a_restart_by_an_outsider_behind_a_cut_hides_nothing_of_the_project(make_cluster):
     cluster, run = make_cluster(sites=("orca", "lynx")), Simulation()
     writer, other = (

@@ -106,15 +106,18 @@ class WholeLog:
 
     @functools.cached_property
     def _by_step(self) -> Ints:
-        known = np.flatnonzero(self.place >= 0)
-        return known[np.lexsort((self.moments.lead[known], self.moments.base[known]))]
+        """Only from the earliest withdrawn step to the latest, which is mostly a few."""
+        bases, withdrawn = self.moments.base, self.moments.base[self.withdraws]
+        near = (bases >= withdrawn.min()) & (bases <= withdrawn.max())
+        known = np.flatnonzero(near & (self.place >= 0))
+        return known[np.lexsort((self.moments.lead[known], bases[known]))]
 
     def previous(self) -> Ints:
-        """The change before each that is of the same moment, or 0."""
+        """The change before each withdrawal that is of the same moment."""
         return self._paired(self._by_step[1:], self._by_step[:-1])
 
     def next_among(self, chosen: Flags) -> Ints:
-        """The first chosen change after each that is of the same moment, or 0."""
+        """The first chosen withdrawal after each change that is of the same moment, or 0."""
         if not chosen.any():
             return np.zeros(len(chosen), np.int64)
         order = self._by_step
