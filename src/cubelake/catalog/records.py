@@ -145,6 +145,12 @@ class StagePart(Record, tag="Stage"):
     expires: float
     at: float
     upload: int = 0  # as in Commit
+    supersedes: bool = False
+
+    def replaces(self, other: "StagePart") -> bool:
+        """Whether the other, of the same step, must have been left by an earlier job."""
+        again = other.part == self.part and other.digest != self.digest
+        return self.supersedes and (again or not other.supersedes)
 
 
 class Restart(Record):

@@ -9,7 +9,7 @@ import pytest
 import xarray
 
 import cubelake
-from tests.lake import BOX, Simulation, eventually, when
+from tests.lake import BOX, PARAMS, Simulation, eventually, when
 
 
 @pytest.fixture
@@ -273,3 +273,45 @@ def test_files_sent_newest_first_do_not_hide_each_other(lake, monkeypatch, tmp_p
         run.check_readable(lake, [3, 4, 5])
     lake.ingest(file(new, 2, age=-60), supersede=True)
     assert len(lake.download(everything(old)).messages()) == 6
+
+
+def send(lake, run, day, params=PARAMS, **terms):
+    with lake.step(**terms) as step:
+        step.put(run.steps([day], params))
+    return step.receipt.steps[0].status
+
+
+def test_a_replaced_job_that_is_level_with_the_new_one_elsewhere_is_refused(lake):
+    old, new = Simulation("s013"), Simulation("s013", seed=1)
+    lake.ingest(old.steps(range(4)))
+    send(lake, new, 3, site="lynx", supersede=True)
+    with pytest.raises(cubelake.Conflict, match="would continue steps"):
+        send(lake, old, 4)
+    send(lake, new, 4, supersede=True)
+    send(lake, new, 5)
+    new.check_readable(lake, [3, 4, 5])
+
+
+@pytest.mark.parametrize("first", [0, 1], ids=["the same part first", "the other first"])
+@pytest.mark.parametrize("start", [2, 3], ids=["from further back", "from that step"])
+def test_parts_that_a_dead_job_left_make_no_step_with_those_of_its_restart(lake, start, first):
+    old, new = (Simulation(f"s1{start}{first}", seed=seed) for seed in (0, 1))
+    lake.ingest(old.steps(range(3)))
+    for day in 3, 4:
+        assert send(lake, old, day, PARAMS[:1], part=0, of=2) == "pending"
+    for part, status in (first, "pending"), (1 - first, "saved"):
+        for day in range(start, 5):
+            terms = {"part": part, "of": 2, "supersede": day == start}
+            assert send(lake, new, day, [PARAMS[part]], **terms) == status
+    new.check_readable(lake, range(start, 5))
+    send(lake, new, 5, PARAMS[:1], part=0, of=2, supersede=True)
+    with pytest.raises(cubelake.Conflict, match="replaced job"):
+        send(lake, old, 5, PARAMS[1:], part=1, of=2)
+
+
+def test_files_that_restart_a_run_discard_the_parts_that_it_left(lake):
+    old, new = Simulation("s014"), Simulation("s014", seed=1)
+    lake.ingest(old.steps(range(3)))
+    send(lake, old, 3, PARAMS[:1], part=0, of=2)
+    lake.ingest(new.steps([2]), supersede=True)
+    assert send(lake, new, 3, PARAMS[1:], part=1, of=2) == "pending"

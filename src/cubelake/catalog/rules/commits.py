@@ -32,8 +32,13 @@ def stage(state: State, record: r.StagePart) -> bool:
     if not all(state.tables.variables[number].variable.key for number in variables):
         return False  # One was forgotten during the upload.
     staged = state.tables.staged.setdefault(record.step, Staged(record.at, {}))
-    if record.part in staged.parts or any(p.of != record.of for p in staged.parts.values()):
+    kept = {number: part for number, part in staged.parts.items() if not record.replaces(part)}
+    unlike = ((p.of, p.supersedes) != (record.of, record.supersedes) for p in kept.values())
+    if record.part in kept or any(unlike):
         return False
+    if len(kept) < len(staged.parts):  # Begun anew, so that no commit of the old parts follows.
+        _unstage(state, record.step, staged.begun)
+        staged = state.tables.staged[record.step] = Staged(record.at, kept)
     staged.parts[record.part] = record
     return True
 

@@ -9,7 +9,7 @@ from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable
 from cubelake.gateway.upkeep.catalog.upgrade import upgrade_waits_for
 from cubelake.gateway.upkeep.janitor import Janitor
-from cubelake.gateway.writing.committing.parts import project_staged_for
+from cubelake.gateway.writing.committing.staged import project_staged_for
 from cubelake.host.process import Background
 from cubelake.layout.sealed import site_code
 from cubelake.membership.gateways import PARTNERS, GatewayLink, Gateways, Presence

@@ -19,6 +19,7 @@ from cubelake.gateway.writing.committing.restarts import (
     superseded_copies,
 )
 from cubelake.gateway.writing.committing.restoring import restore
+from cubelake.gateway.writing.committing.staged import abandon_later, first_steps
 from cubelake.gateway.writing.committing.steps import (
     Step,
     appends_for,
@@ -119,6 +120,9 @@ class Committer:
             counts = replayed + Counter({step: len(members) for step, members in steps.items()})
             counts.update(sorting.gone.values())
             told = receipts(self._catalog.view, counts, {*steps, *restored})
+            if restarts and replacing and not completes:
+                firsts = first_steps(sorting.new, owners)
+                await abandon_later(self._catalog, dict.fromkeys(firsts, record.at))
             if restarts:
                 await self._comparer.tell_others(restarts_of(self._catalog.view, set(runs)))
             sides = {step.stream for step in told if step.status == "saved"} - {

@@ -7,22 +7,24 @@ from dataclasses import replace
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import STAGED_FIELD, Abandon, StagePart
+from cubelake.catalog.records import STAGED_FIELD, StagePart
 from cubelake.catalog.state.tables import Staged
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.writing.committing.commit import ATTEMPTS, Committer
 from cubelake.gateway.writing.committing.owners import Owners
+from cubelake.gateway.writing.committing.staged import (
+    abandon,
+    abandon_later,
+    first_steps,
+    step_name,
+)
 from cubelake.gateway.writing.committing.steps import is_there
 from cubelake.gateway.writing.fields import Terms, UploadedField, sort_out
 from cubelake.membership.nodes import Nodes
 from cubelake.model.moments import time_key
 from cubelake.node.table import digest
 from cubelake.protocol.api import Receipt, StepReceipt
-
-
-def project_staged_for(step: str) -> str:
-    return step.partition("\n")[2]
 
 
 class Parts:
@@ -44,8 +46,7 @@ class Parts:
         self._fields, self._owners = fields, owners
         self._waiting = defaultdict[str, list[UploadedField]](list)  # by step, until settled
         for one in sorted(fields, key=lambda one: one.moment):
-            step, project = f"{one.stream} {one.moment[0]} {one.moment[1]}", owners.project_of(one)
-            self._waiting[f"{step}\n{project}" if project else step].append(one)
+            self._waiting[step_name(one, owners)].append(one)
         self._own = {step: self._stage(step, own) for step, own in self._waiting.items()}
         self._staged_once: set[str] = set()
         self._receipt = Receipt(nodes.site, fields=len(fields), bytes=sum(f.size for f in fields))
@@ -54,12 +55,21 @@ class Parts:
         await self._catalog.sync()
         sorting = await sort_out(self._catalog, self._reader, self._fields, self._terms)
         self._owners.charge(self._catalog.view, self._nodes.site, sorting.new)
+        if self._terms.supersede:
+            firsts = first_steps(sorting.new + sorting.differing, self._owners)
+            await abandon_later(self._catalog, {step: self._restarted(step) for step in firsts})
         for _ in range(ATTEMPTS):
             await self._settle_those_there()
             await self._stage_or_complete()
             if not self._waiting:
                 return self._receipt
         raise Unavailable("the part could not be staged; send it again")
+
+    def _restarted(self, step: str) -> float:
+        """When the first of the new job's parts of it came. Each writer sends steps in order."""
+        own, staged = self._own[step], self._catalog.view.staged.get(step)
+        others = staged.parts.values() if staged else ()
+        return min([own.at, *(other.at for other in others if not own.replaces(other))])
 
     def _stage(self, step: str, fields: list[UploadedField]) -> StagePart:
         assert self._terms.part is not None and self._terms.of is not None
@@ -71,7 +81,9 @@ class Parts:
         )
         upload = self._terms.upload if self._catalog.format >= 2 else 0
         now = self._nodes.now()
-        return StagePart(*place, digest(b"".join(sums)), table, self._expires, now, upload)
+        return StagePart(
+            *place, digest(b"".join(sums)), table, self._expires, now, upload, self._terms.supersede
+        )
 
     async def _settle_those_there(self) -> None:
         """A replay, or too late. With `supersede`, a step that is there may be the old run's."""
@@ -85,7 +97,7 @@ class Parts:
                 and (not supersede or (step in self._staged_once and step not in view.staged))
             )
         ]
-        await self._abandon([(s, view.staged[s].begun) for s in there if s in view.staged])
+        await abandon(self._catalog, [(s, view.staged[s].begun) for s in there if s in view.staged])
         there += [
             step
             for step, (first, *_) in self._waiting.items()
@@ -143,11 +155,8 @@ class Parts:
                 fields, self._terms, self._owners, expires, completes
             )
         except Conflict:  # These parts can never make a step, so make way for others.
-            await self._abandon(completes)
+            await abandon(self._catalog, completes)
             raise
-
-    async def _abandon(self, steps: list[tuple[str, float]]) -> None:
-        await asyncio.gather(*[self._catalog.propose(Abandon(*step)) for step in steps])
 
     def _settle(self, steps: list[str], receipt: Receipt | None) -> None:
         if receipt:
@@ -163,7 +172,14 @@ class Parts:
 
 
 def _is_among(staged: Staged, own: StagePart) -> bool:
+    if any(map(own.replaces, staged.parts.values())):
+        return False
     for other in staged.parts.values():
+        if other.supersedes and not own.supersedes:
+            raise Conflict(
+                f"part {other.part} of this step came with `supersede`, so this one may be of the"
+                " replaced job. If it is not, pass `supersede` with every part"
+            )
         if other.of != own.of:
             raise Conflict(f"part {other.part} of this step said of={other.of}, not {own.of}")
         if {other.part, own.part} == {0, own.of}:

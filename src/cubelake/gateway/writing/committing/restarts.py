@@ -80,16 +80,19 @@ def _check_in_order(
 
 
 def check_continues(view: View, run: Run, first: Key, elsewhere: Elsewhere) -> None:
-    """The job that a restart replaced may still be writing. It would leap over the new run."""
+    """The job that a restart replaced may still be writing.
+
+    It would leap over the new run, or go on from where another site has just got to.
+    """
     known = [one for one in view.restarts_of(run.name, run.project) if one.restart.run == run.base]
     variable = view.variable(first[0])
     for one in known:
         restart, members = one.restart, one.restart.members
         if not (one.replaced and first[1] > one.replaced):
             continue
-        heads = filter(None, [head_of(view, run), elsewhere.heads.get(run)])
+        here, there = head_of(view, run) or restart.start, elsewhere.heads.get(run, restart.start)
         is_member = members is None or variable.key.get(MEMBER_KEY) in members
-        if is_member and max(heads, default=restart.start) < one.replaced:
+        if is_member and here < one.replaced and there <= one.replaced:
             raise Conflict(
                 f"{key_text(variable.key_at(*first[1]))} would continue steps that a restart at"
                 f" {restart.site} has superseded. If it belongs to the new run, pass `supersede`"

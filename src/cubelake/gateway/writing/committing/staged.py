@@ -1,0 +1,48 @@
+"""The steps that wait for parts, by name."""
+
+import asyncio
+from collections.abc import Iterable, Mapping
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import Abandon
+from cubelake.gateway.writing.committing.owners import Owners
+from cubelake.gateway.writing.fields import UploadedField
+
+
+def step_name(field: UploadedField, owners: Owners) -> str:
+    step, project = f"{field.stream} {field.moment[0]} {field.moment[1]}", owners.project_of(field)
+    return f"{step}\n{project}" if project else step
+
+
+def project_staged_for(step: str) -> str:
+    return step.partition("\n")[2]
+
+
+async def abandon(catalog: Replica, steps: Iterable[tuple[str, float]]) -> None:
+    await asyncio.gather(*[catalog.propose(Abandon(*step)) for step in steps])
+
+
+async def abandon_later(catalog: Replica, restarts: Mapping[str, float]) -> None:
+    """The steps after these that were begun before their times. A job that died left them."""
+    begun = [(step, staged.begun) for step, staged in catalog.view.staged.items()]
+    left = {
+        (step, at)
+        for first, restarted in restarts.items()
+        for step, at in begun
+        if at < restarted and _follows(step, first)
+    }
+    await abandon(catalog, sorted(left))
+
+
+def _follows(step: str, other: str) -> bool:
+    (stream, *moment), (its_stream, *its_moment) = (
+        name.partition("\n")[0].rsplit(" ", 2) for name in (step, other)
+    )
+    alike = stream == its_stream and project_staged_for(step) == project_staged_for(other)
+    return alike and [*map(int, moment)] > [*map(int, its_moment)]
+
+
+def first_steps(fields: Iterable[UploadedField], owners: Owners) -> list[str]:
+    """Of each stream."""
+    firsts = {one.stream: one for one in sorted(fields, key=lambda one: one.moment, reverse=True)}
+    return [step_name(one, owners) for one in firsts.values()]
