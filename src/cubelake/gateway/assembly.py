@@ -18,6 +18,7 @@ from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.operations.status import Reporter
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summaries import Summaries
+from cubelake.gateway.other_sites.summarizing import Summarizer
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.gateway.simulations.amending import Amender
@@ -106,7 +107,15 @@ class Gateway:
             Recollect: catalog.recollect,
             SealNow: self._seal_now,
         }
-        for part in siblings, reads, self._logs, summaries, comparer, self.amender, self.access:
+        for part in (
+            siblings,
+            reads,
+            self._logs,
+            Summarizer(catalog),
+            comparer,
+            self.amender,
+            self.access,
+        ):
             routes.handlers |= part.handlers
 
     def start(self) -> None:

@@ -1,4 +1,4 @@
-"""The storage nodes, as keepers of a second copy of the catalog's log."""
+"""The storage nodes, as replicas of the catalog's log."""
 
 import asyncio
 import contextlib

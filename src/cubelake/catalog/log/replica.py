@@ -20,9 +20,9 @@ from cubelake.catalog import records
 from cubelake.catalog.entries import decode_entry, encode_entry, fits_format_1
 from cubelake.catalog.eras import new_era
 from cubelake.catalog.log.log_replicas import LogReplicas
+from cubelake.catalog.log.rebuilding import rebuild_store, replay, snapshot
 from cubelake.catalog.records import Record
 from cubelake.catalog.rules.apply import HalfApplied, apply_entry
-from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores.base import ENTRY_LIMIT, Checkpoint, LogStore, Page
 from cubelake.catalog.view import View
@@ -61,9 +61,7 @@ class Replica:
         self.logged_bytes = 0  # applied since then
         self.replay_seconds = 0.0  # that applying them took, as it will for a gateway that starts
         self.last_step: float | None = None  # when one was last applied, by the monotonic clock
-        self.committed_elsewhere = (
-            0  # an index that a sibling has applied, so any new sync reaches it
-        )
+        self.committed_elsewhere = 0  # an index that a sibling has applied, and a sync will reach
         self.trouble = "it has not been read yet"  # the last reason that it gave no answer
         self.store = store
         self.log_replicas = log_replicas
@@ -212,7 +210,7 @@ class Replica:
         """For a rescue. The state outlives a store that is lost."""
         if not self.state.generation:
             raise Unavailable("this gateway has not read the catalog")
-        ready, checkpoint = self.ready, await self._snapshot(self.state)
+        ready, checkpoint = self.ready, await snapshot(self.state)
         return Reply(Memory(checkpoint.generation, checkpoint.index, ready), [checkpoint.state])
 
     async def _serve_readers(self) -> None:
@@ -323,7 +321,7 @@ class Replica:
             if same and page.head < after:
                 self._refuted = page.generation  # also after others have brought its head here
             if page.head < logged or page.generation in (0, self._refuted):
-                await self._rebuild(page)
+                await rebuild_store(self.store, page, self.log_replicas, lambda: self.state.mark())
             elif not page.is_coherent(after if same else None):
                 self._refute(page.generation, "its entries do not match its counts")
             elif not same or (page.head > after and not page.entries):
@@ -399,36 +397,10 @@ class Replica:
             if await self.store.append(state.generation, checkpoint.index + 1, entry):
                 await self._commit(state, checkpoint.index + 1, entry)
 
-    async def _rebuild(self, page: Page) -> None:
-        """The store is empty, or older than the nodes. A new site starts this way too."""
-        checkpoint, entries = await self.log_replicas.recover()
-        state = await asyncio.to_thread(replay, checkpoint, entries)
-        if not state.has_passed(self.state.mark()):
-            raise Unavailable(
-                "the nodes recall less than this gateway has already served."
-                " If the whole site was restored on purpose, restart the gateway"
-            )
-        if outside := self.log_replicas.outside(state):
-            raise Unavailable(
-                f"the nodes hold two histories of the catalog, one of them on {', '.join(outside)}:"
-                " stop the nodes of the one that is not wanted"
-            )
-        if not checkpoint.generation:
-            state.tables.format = self.log_replicas.common_format()
-        # Two beyond, to pass an entry that was decided and reached only a silent node.
-        state.generation, state.index = new_generation(), state.index + 2
-        if await self.store.restore(page.generation, await self._snapshot(state)) and entries:
-            log.warning("rebuilt the catalog from the nodes, up to entry %d", state.index)
-
     async def _replicate_checkpoint(self, state: State) -> Checkpoint:
-        checkpoint = await self._snapshot(state)
+        checkpoint = await snapshot(state)
         await self.log_replicas.save_checkpoint(checkpoint, state.mark(checkpoint.index - 1))
         return checkpoint
-
-    @staticmethod
-    async def _snapshot(state: State) -> Checkpoint:
-        generation, index, tables = state.generation, state.index, state.snapshot()
-        return Checkpoint(generation, index, await asyncio.to_thread(checkpoints.pack, tables))
 
     async def _note(self, error: BaseException) -> None:
         if not isinstance(error, Exception):
@@ -438,16 +410,3 @@ class Replica:
             log.warning("catalog: %s", error, exc_info=unforeseen)
         self.trouble = str(error)
         await asyncio.sleep(RETRY_PAUSE)
-
-
-def new_generation() -> int:
-    return runtime().random.getrandbits(62) + 1
-
-
-def replay(checkpoint: Checkpoint, entries: list[bytes] | None = None) -> State:
-    state = State(checkpoint.generation, checkpoint.index, checkpoint.state)
-    if state.tables.packed_at not in (0, checkpoint.index):
-        raise ValueError(f"the checkpoint is of entry {state.tables.packed_at}, not {state.index}")
-    for entry in entries or []:
-        apply_entry(state, entry)
-    return state

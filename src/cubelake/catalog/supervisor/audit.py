@@ -16,7 +16,7 @@ EVERYTHING = b"\0"  # as a range's end, and the lowest key
 async def holds_damaged_values(client: EtcdClient, url: str) -> bool:
     spans = [
         (EVERYTHING, layout.ENTRIES, layout.CHUNKS_A_CALL),
-        (layout.ENTRIES, EVERYTHING, layout.SLICES_A_CALL),
+        (layout.ENTRIES, EVERYTHING, layout.PIECES_A_CALL),
     ]
     for start, end, limit in spans:
         async for pair in _scan(client, url, start, {"range_end": end, "limit": limit}):

@@ -17,7 +17,8 @@ import numpy as np
 from cubelake.catalog import records
 from cubelake.catalog.eras import Era, new_era
 from cubelake.catalog.log.log_replicas import longest_history
-from cubelake.catalog.log.replica import Replica, new_generation, replay
+from cubelake.catalog.log.rebuilding import new_generation, replay
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores import Checkpoint

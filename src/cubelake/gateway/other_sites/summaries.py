@@ -23,7 +23,6 @@ from cubelake.gateway.other_sites.heard import Heard
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summarizing import (
     Summarize,
-    Summarizer,
 )
 from cubelake.host.process import until_tick
 from cubelake.membership.gateways import Gateways
@@ -57,7 +56,6 @@ class Summaries:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._routes, self._settings = routes, settings
         self._heard: dict[str, Heard] = {}
-        self.handlers = Summarizer(catalog).handlers
 
     async def keep_fresh(self) -> None:
         await asyncio.sleep(until_tick(REFRESH_PAUSE))

@@ -36,7 +36,7 @@ PIECE_BYTES = 16 << 10  # a range is limited in keys, so small pieces bound a pa
 CHUNK_BYTES = 512 << 10  # small enough for commits to slip in between chunks
 CHECKSUM_BYTES = 8
 REPLY_BYTES = 3 << 20  # the JSON gateway of some releases relays at most 4 MiB
-SLICES_A_CALL = REPLY_BYTES // PIECE_BYTES
+PIECES_A_CALL = REPLY_BYTES // PIECE_BYTES
 CHUNKS_A_CALL = REPLY_BYTES // CHUNK_BYTES
 
 POSITION = struct.Struct(">QQ")

@@ -21,8 +21,8 @@ from cubelake.catalog.stores.etcd.layout import (
     ENTRIES,
     HEAD,
     ORIGIN,
+    PIECES_A_CALL,
     POSITION,
-    SLICES_A_CALL,
     TAG_BYTES,
     UPLOADS,
     chunk_key,
@@ -58,12 +58,12 @@ class EtcdStore(LogStore):
         self._client = client
 
     async def read(self, after: int) -> Page:
-        pieces = get(entry_key(after + 1), entry_key(after + 1 + SLICES_A_CALL), SLICES_A_CALL)
+        pieces = get(entry_key(after + 1), entry_key(after + 1 + PIECES_A_CALL), PIECES_A_CALL)
         reply = await self._txn(logged_read(*GET_STATE, pieces))
         *state, found = reply.ranges
         page = (await self._recognised(state)).page
-        if found and found[-1].key == entry_key(after + 1, SLICES_A_CALL - 1):
-            rest = entry_key(after + 1, SLICES_A_CALL), entry_key(after + 2)
+        if found and found[-1].key == entry_key(after + 1, PIECES_A_CALL - 1):
+            rest = entry_key(after + 1, PIECES_A_CALL), entry_key(after + 2)
             found += await self._range(*rest, reply.header.revision)
         page.entries.extend(layout.join_entries(after + 1, found))
         return page

@@ -1,0 +1,58 @@
+"""From a state to a checkpoint and back, and from the nodes' copies of the log to a new store."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from cubelake.catalog.eras import Mark
+from cubelake.catalog.log.log_replicas import LogReplicas
+from cubelake.catalog.rules.apply import apply_entry
+from cubelake.catalog.state import checkpoints
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.stores.base import Checkpoint, LogStore, Page
+from cubelake.errors import Unavailable
+from cubelake.runtime import runtime
+
+log = logging.getLogger(__name__)
+
+
+async def snapshot(state: State) -> Checkpoint:
+    generation, index, tables = state.generation, state.index, state.snapshot()
+    return Checkpoint(generation, index, await asyncio.to_thread(checkpoints.pack, tables))
+
+
+def replay(checkpoint: Checkpoint, entries: list[bytes] | None = None) -> State:
+    state = State(checkpoint.generation, checkpoint.index, checkpoint.state)
+    if state.tables.packed_at not in (0, checkpoint.index):
+        raise ValueError(f"the checkpoint is of entry {state.tables.packed_at}, not {state.index}")
+    for entry in entries or []:
+        apply_entry(state, entry)
+    return state
+
+
+def new_generation() -> int:
+    return runtime().random.getrandbits(62) + 1
+
+
+async def rebuild_store(
+    store: LogStore, page: Page, log_replicas: LogReplicas, served: Callable[[], Mark]
+) -> None:
+    """`page` shows it empty, or older than the nodes. A new site starts this way too."""
+    checkpoint, entries = await log_replicas.recover()
+    state = await asyncio.to_thread(replay, checkpoint, entries)
+    if not state.has_passed(served()):
+        raise Unavailable(
+            "the nodes recall less than this gateway has already served."
+            " If the whole site was restored on purpose, restart the gateway"
+        )
+    if outside := log_replicas.outside(state):
+        raise Unavailable(
+            f"the nodes hold two histories of the catalog, one of them on {', '.join(outside)}:"
+            " stop the nodes of the one that is not wanted"
+        )
+    if not checkpoint.generation:
+        state.tables.format = log_replicas.common_format()
+    # Two beyond, to pass an entry that was decided and reached only a silent node.
+    state.generation, state.index = new_generation(), state.index + 2
+    if await store.restore(page.generation, await snapshot(state)) and entries:
+        log.warning("rebuilt the catalog from the nodes, up to entry %d", state.index)
