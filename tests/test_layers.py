@@ -71,6 +71,15 @@ def test_the_catalog_is_read_only_through_its_view():
     assert reaching_in == []
 
 
+def test_only_the_process_and_its_routes_know_the_whole_gateway():
+    knowing = {
+        "/".join(place.parts[:2])
+        for place, folder, name in imports_between_folders()
+        if name.startswith("cubelake.gateway.assembly.") and folder != "frontends"
+    }
+    assert knowing == {"gateway/server.py", "gateway/http"}
+
+
 def test_no_modules_import_each_other_in_a_circle():
     """Also inside a folder, inside functions, and for types alone."""
     modules = {
