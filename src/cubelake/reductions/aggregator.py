@@ -11,7 +11,7 @@ from functools import partial
 import numpy as np
 
 from cubelake.kernel.group_sums import group_sums
-from cubelake.model.arrays import Flags, Floats, Ints, ramps
+from cubelake.model.arrays import Flags, Floats, Ints, lengths_from, ramps
 from cubelake.model.reduction import Stage, Threshold, branches, quantile_of
 from cubelake.reductions.exact import canonical, fewest_terms, products, rounded, sum_terms
 
@@ -101,7 +101,7 @@ class Aggregator:
     def compute(self, rows: States, starts: Ints, factors: Factors) -> States:
         """Rows of results, from all the inputs of each group."""
         values = rows[VALUES][0]
-        states, counts = self.fold(rows, starts, factors), np.diff(starts, append=len(values))
+        states, counts = self.fold(rows, starts, factors), lengths_from(starts, len(values))
         found = [
             self._statistic(name, states, counts)
             if name in _INGREDIENTS
@@ -153,8 +153,7 @@ class Aggregator:
 
     def _statistic(self, name: str, states: States, counts: Ints) -> Floats:
         def exact(ingredient: str) -> Floats:
-            terms = states[ingredient]
-            return terms[0] if len(terms) == 1 else rounded(list(terms))
+            return total_weight(states) if ingredient == "weight" else _total(states[ingredient])
 
         inputs = counts[:, None, None].astype(np.float64)
         match name:
@@ -178,6 +177,16 @@ class Aggregator:
                 terms += products(-states["sum"], states["sum"])
                 return np.sqrt(rounded(list(fewest_terms(np.stack(terms))))) / inputs
         return exact(name)
+
+
+def total_weight(states: States) -> Floats:
+    """With one row for all, if they are known to have the same."""
+    terms = states["weight"]
+    return _total(terms if terms.strides[1] else terms[:, :1])
+
+
+def _total(terms: Floats) -> Floats:
+    return terms[0] if len(terms) == 1 else rounded(list(terms))
 
 
 def seconds_a_value(stage: Stage) -> float:

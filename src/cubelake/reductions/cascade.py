@@ -11,9 +11,16 @@ from cubelake.kernel.sums import Entries
 from cubelake.model.arrays import Flags, Floats, Ints, changes, lengths_from
 from cubelake.model.reduction import Stage
 from cubelake.model.regions import Segments
-from cubelake.reductions.aggregator import COVER, VALUES, Aggregator, Factors, States, joined
+from cubelake.reductions.aggregator import (
+    COVER,
+    VALUES,
+    Aggregator,
+    Factors,
+    States,
+    joined,
+    total_weight,
+)
 from cubelake.reductions.area import entries_of, fold_cells
-from cubelake.reductions.exact import rounded
 
 RUN_STEPS = 256  # Sealed fields are read for about this many steps at a time.
 
@@ -212,20 +219,23 @@ class Cascade:
             rows = aggregator.finish(whole.states, whole.counts)
         if step.stage.over == "area":
             assert self.ground
-            weights, areas = whole.states["weight"], self.ground.areas
-            had = weights[0] if len(weights) == 1 else rounded(list(weights))
+            had, areas = total_weight(whole.states), self.ground.areas
             if (had != areas).any():
-                rows[COVER] = np.where(had == areas, 1, had / areas).min(1, keepdims=True)[None]
+                cover = np.where(had == areas, 1, had / areas).min(1, keepdims=True)
+                rows[COVER] = np.broadcast_to(cover, (1, len(groups), *cover.shape[1:]))
         return Partial(whole.level + 1, whole.columns, groups, np.ones_like(groups), rows)
 
 
 def _in_order(partials: list[Partial]) -> Partial:
     """As one, sorted by input."""
-    partials = sorted(partials, key=lambda each: each.firsts[0])
-    firsts = np.concatenate([each.firsts for each in partials])
-    counts = np.concatenate([each.counts for each in partials])
-    states = joined([each.states for each in partials])
-    one = partials[0]._replace(firsts=firsts, counts=counts, states=states)
+    one, *others = partials = sorted(partials, key=lambda each: each.firsts[0])
+    if others:
+        one = one._replace(
+            firsts=np.concatenate([each.firsts for each in partials]),
+            counts=np.concatenate([each.counts for each in partials]),
+            states=joined([each.states for each in partials]),
+        )
+    firsts = one.firsts
     return one.take(firsts.argsort(kind="stable")) if (firsts[1:] < firsts[:-1]).any() else one
 
 

@@ -98,10 +98,17 @@ def _document(text: str, source: str) -> dict[str, Any]:
 
 
 def _from_json(text: str) -> Any:
+    """A collection's many vertices are passed on unread, unless they must be transformed."""
     try:
-        return msgspec.json.decode(text)
+        members = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
+        return {
+            name: msgspec.Raw(msgspec.json.format(own, indent=-1))
+            if name == "features" and "crs" not in members
+            else msgspec.json.decode(own)
+            for name, own in members.items()
+        }
     except msgspec.DecodeError:
-        return json.loads(text)  # It takes four times as long, and the NaN that Python writes.
+        return json.loads(text)  # It takes far longer, and the NaN that Python writes.
 
 
 def _in_degrees(geojson: Any, source: str, system: Any = None) -> Any:

@@ -25,6 +25,7 @@ from cubelake.geometry.regions.shapes import Shape
 from cubelake.geometry.targets import Interpolation
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import GridSpec
+from cubelake.model.ranges import as_ranges
 from cubelake.model.reduction import UNCOVERED, Reduction
 from cubelake.model.slices import COUNT, ROW, VOLUME
 from cubelake.node.calls import Read
@@ -39,9 +40,10 @@ log = logging.getLogger(__name__)
 BATCH_BYTES = 2 << 20
 # About the seconds that a node takes, through its byte index.
 A_FIELD, A_RANGE, A_CELL, A_MESSAGE_BYTE = 4e-6, 1e-6, 1e-8, 2e-9
-SEALED_GAIN = 6  # times as fast, at which many steps of sealed fields are read
 A_HEADER = 3e-5
-A_SUMMED_VALUE = 6e-9  # on an outline or in a block, of sealed fields
+# And for many steps of sealed fields that it reduces.
+A_SEALED_FIELD, A_SEALED_RANGE, A_SEALED_CELL, A_REGION = 1e-7, 3e-8, 5e-10, 2e-8
+A_SUMMED_VALUE = 3e-9  # on an outline or in a block
 
 
 class GridRead(msgspec.Struct, frozen=True):
@@ -219,7 +221,9 @@ def _sealed_share(view: View, slices: Ints) -> float:
 
 def _reduced(read: GridRead, reduction: Reduction, regions: int, sealed: float) -> GridRead:
     """Its work is cut into portions by this estimate, so a far too high one costs many calls."""
-    seconds, width = read.seconds * (1 - sealed + sealed / SEALED_GAIN), read.values
+    ranges, width = len(as_ranges(read.call.ranges)), read.values
+    seconds = A_SEALED_FIELD + A_SEALED_RANGE * ranges + A_SEALED_CELL * width
+    seconds = sealed * seconds + (1 - sealed) * read.seconds + A_REGION * regions
     for stage in reduction.stages:
         seconds += width * seconds_a_value(stage)
         width = (width * regions // read.values if stage.over == "area" else width) * len(
@@ -243,7 +247,7 @@ def _over_area(
     if sealed and may_use_blocks(reduction, grid.size):
         split = split_segments(regions.segments)
         if 2 * split.values < read.values:
-            seconds = A_FIELD + A_SUMMED_VALUE * split.values
+            seconds = A_SEALED_FIELD + A_SUMMED_VALUE * split.values + A_REGION * len(regions.areas)
             read = replace(read, by_blocks=replace(read, seconds=seconds, values=split.values))
     site_results = regions.shares.tobytes() if (regions.shares < 1).any() else b""
     return read, Reach(read.values, read.expected.seconds, len(regions.areas), site_results, grid)

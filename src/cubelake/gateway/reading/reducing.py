@@ -34,7 +34,7 @@ from cubelake.reductions.planning.kept import is_among, plan_from
 from cubelake.reductions.planning.portions import Portion, work_of
 
 PORTION_SECONDS = 0.1  # of work, after which other analysts get their turn
-SHORTEST_PORTION = 0.01
+SHORTEST_PORTION = 0.005
 PORTIONS_AT_ONCE = 6  # of one batch, which mostly lies on one node
 MOST_UNSETTLED = 1 << 20  # numbers
 _decode_heads = msgspec.msgpack.Decoder(list[PartialHead]).decode

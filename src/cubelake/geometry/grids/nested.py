@@ -7,6 +7,9 @@ import numpy as np
 from cubelake.geometry.arrays import merge, owners
 from cubelake.model.arrays import Ints, aranges
 
+# For each set of four children, a flag for each in the bytes of one number.
+_CHILDREN = (np.arange(16)[:, None] >> np.arange(4) & 1).astype(bool).view(np.uint32).ravel()
+
 
 class Nested:
     """Nested indices, through the two diagonal axes of the HEALPix projection.
@@ -67,7 +70,7 @@ class Nested:
         size, level, found = 12 * self._nside**2 + 1, 0, [np.zeros((2, 0), np.int64)]
         while len(spans.region):
             lone, spans = _halved(spans, self._nside, at_top=self._nside >> level == 1)
-            region, ring, falling = lone
+            region, ring, falling, _ = lone
             index = self._index(falling << level, (falling + ring) << level)
             start = region * size + (index >> 2 * level << 2 * level)
             found.append(np.stack([start, start + 4**level]))
@@ -93,27 +96,30 @@ class _Spans(NamedTuple):
     stop: Ints
 
 
-def _halved(spans: _Spans, nside: int, *, at_top: bool) -> tuple[Ints, _Spans]:
-    """The region, ring and falling of each cell that lacks a sibling, and the others' parents."""
-    side, edges, steps = 16 * nside, [], []
+def _halved(spans: _Spans, nside: int, *, at_top: bool) -> tuple[_Spans, _Spans]:
+    """Each cell that lacks a sibling, as a span of one, and the others' parents."""
+    bits, edges, steps = (16 * nside).bit_length() - 1, [], []
+    middle, regions = 1 << bits - 1, spans.region << bits
     for odd in (0, 1):  # The children at even and at odd places of a span have different parents.
-        ring, child = np.divmod(spans.ring + odd, 2)
-        line = (spans.region * side + ring + side // 2) * side
-        edges += [line + (spans.first + 1 - odd) // 2, line + (spans.stop + 1 - odd) // 2]
-        steps += [1 << (2 * odd + child), -1 << (2 * odd + child)]
-    order = (keys := np.concatenate(edges)).argsort(kind="stable")
-    keys, present = keys[order], np.concatenate(steps)[order].cumsum()[:-1]
-    lengths = np.diff(keys) * (present > 0)
+        ring = spans.ring + odd
+        line, child = regions + (ring >> 1) + middle << bits, 1 + (ring & 1) << 2 * odd
+        edges += [line + (spans.first + 1 - odd >> 1), line + (spans.stop + 1 - odd >> 1)]
+        steps += [child, -child]
+    # Each step goes in the low bits of its edge, since sorting is far quicker than `argsort`.
+    keys = (np.concatenate(edges) << 5) + np.concatenate(steps) + 16
+    keys.sort()
+    keys, present = keys >> 5, ((keys[:-1] & 31) - 16).cumsum()
+    lengths = (keys[1:] - keys[:-1]) * (present > 0)
     whole = (present == 15) & (not at_top)
 
     def parts(keys: Ints) -> tuple[Ints, Ints, Ints]:
-        line, falling = np.divmod(keys, side)
-        return line // side, line % side - side // 2, falling
+        return keys >> 2 * bits, (keys >> bits & 2 * middle - 1) - middle, keys & 2 * middle - 1
 
-    at = np.flatnonzero(lengths * whole)
+    at = (lengths * whole).nonzero()[0]
     region, ring, first = parts(keys[at])
     parents = _Spans(region, ring, first, first + lengths[at])
-    at = np.flatnonzero(lengths * ~whole)
-    parent, child = np.nonzero(present[at].repeat(lengths[at])[:, None] >> np.arange(4) & 1)
-    region, ring, falling = parts(aranges(keys[at], lengths[at])[parent])
-    return np.stack([region, 2 * ring + child % 2 - child // 2, 2 * falling + child // 2]), parents
+    at = (lengths * ~whole).nonzero()[0]
+    cells = _CHILDREN[present[at].repeat(lengths[at])].view(bool).nonzero()[0]
+    region, ring, falling = parts(aranges(keys[at], lengths[at])[cells >> 2])
+    falling = 2 * falling + (odd_place := cells >> 1 & 1)
+    return _Spans(region, 2 * ring + (cells & 1) - odd_place, falling, falling + 1), parents

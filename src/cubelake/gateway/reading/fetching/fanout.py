@@ -69,7 +69,7 @@ class Fanout:
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
         self._metrics = metrics
         self._call = call
-        self._pace = nodes.read_paces[call.want, bulk]
+        self._pace = nodes.read_paces["reduce" if call.reduce else call.want, bulk]
         self._cost = cost
         self._bulk = bulk
 
