@@ -32,7 +32,10 @@ from cubelake.gateway.upkeep.catalog.upgrade import upgrade_when_ready
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing.orders import SealNow
+from cubelake.gateway.writing.committing.commit import Committer
+from cubelake.gateway.writing.committing.restoring import Restorer
 from cubelake.gateway.writing.ingest import Ingest
+from cubelake.gateway.writing.placing.volumes import Volumes
 from cubelake.host.process import Background, until_tick
 from cubelake.membership.gateways import Gateways, Greet, Presence, Recollect
 from cubelake.protocol.formats import NEWEST_FORMAT
@@ -67,7 +70,7 @@ class Gateway:
         self.routes = routes = Routes(gateways)
         locator = Locator(catalog, nodes, gateways)
         self.reader = reader = FieldReader(catalog, nodes, locator, self.metrics)
-        self.federation = summaries = Summaries(catalog, nodes, gateways, routes, settings)
+        self.summaries = summaries = Summaries(catalog, nodes, gateways, routes, settings)
 
         # Requests and subscriptions.
         self.admission, self.judge = Admission(), Judge(threads, summaries)
@@ -76,19 +79,23 @@ class Gateway:
         self._logs = Logs(site, catalog, settings)
 
         # Writes.
-        self.comparer = comparer = Comparer(catalog, gateways, routes, reader, settings)
+        comparer = Comparer(catalog, gateways, routes, reader, settings)
         self.amender = Amender(catalog, nodes, routes)
+        volumes = Volumes(catalog, nodes, gateways, settings)
+        restorer = Restorer(catalog, nodes, locator, volumes)
+        committer = Committer(catalog, nodes, reader, comparer, restorer)
         self.ingest = Ingest(
             catalog,
             nodes,
             gateways,
-            locator,
             reader,
             settings,
             uploading,
-            self.background,
+            background,
             comparer,
             summaries,
+            volumes,
+            committer,
         )
         self._reconciler = Reconciler(catalog, gateways, routes, reader, comparer)
 
@@ -107,15 +114,8 @@ class Gateway:
             Recollect: catalog.recollect,
             SealNow: self._seal_now,
         }
-        for part in (
-            siblings,
-            reads,
-            self._logs,
-            Summarizer(catalog),
-            comparer,
-            self.amender,
-            self.access,
-        ):
+        answering = siblings, reads, self._logs, comparer, self.amender, self.access
+        for part in *answering, Summarizer(catalog):
             routes.handlers |= part.handlers
 
     def start(self) -> None:
@@ -127,7 +127,7 @@ class Gateway:
         if catalog.shortcut:
             repeat(self._siblings.keep_listed, beat)
         repeat(self._logs.follow_catalog, 0)
-        repeat(self.federation.keep_fresh, 0)
+        repeat(self.summaries.keep_fresh, 0)
         repeat(self._probe_loop, 0)
         repeat(lambda: enrol_disks(catalog, nodes, gateways, settings), 0)
         repeat(self.ingest.volumes.close_unused, beat)

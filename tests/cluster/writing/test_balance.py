@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from cubelake.client.write.affinity import LONGEST_STAY, Affinity
-from cubelake.client.write.upload import Upload
+from cubelake.client.write.upload import OutgoingUpload
 from cubelake.gateway.writing import balance
 from cubelake.gateway.writing.fields import Terms
 from cubelake.runtime import Runtime
@@ -93,7 +93,7 @@ def test_the_client_takes_the_advice_and_its_steps_stay_one_stream(
     make_cluster, monkeypatch, stream
 ):
     lake, run, used = make_cluster(gateways=2).connect(), Simulation(), []
-    finish = Upload.finish
+    finish = OutgoingUpload.finish
 
     def advising(upload, exchange):
         used.append(exchange._endpoint.url)
@@ -101,7 +101,7 @@ def test_the_client_takes_the_advice_and_its_steps_stay_one_stream(
         (receipt.lighter_gateway,) = set(lake.sites["kestrel"]) - {used[-1]}
         return receipt
 
-    monkeypatch.setattr(Upload, "finish", advising)
+    monkeypatch.setattr(OutgoingUpload, "finish", advising)
     for day in range(7):
         with lake.step(stream=stream) as step:
             step.put(run.field(day))

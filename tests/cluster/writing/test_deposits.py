@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 import cubelake
-from cubelake.client.write.upload import Upload
+from cubelake.client.write.upload import OutgoingUpload
 from cubelake.protocol import deposits
 from tests.lake import Simulation
 
@@ -17,13 +17,13 @@ ONE, TWO, THREE = (f"kestrel-node-{number}" for number in (1, 2, 3))
 def deposited(monkeypatch):
     """The permits that were used, with every field counting as large."""
     monkeypatch.setattr(deposits, "SMALLEST", 1)
-    used, deposit = [], Upload._deposit
+    used, deposit = [], OutgoingUpload._deposit
 
     def noting(upload, permit, *rest):
         deposit(upload, permit, *rest)
         used.append(permit)
 
-    monkeypatch.setattr(Upload, "_deposit", noting)
+    monkeypatch.setattr(OutgoingUpload, "_deposit", noting)
     return used
 
 
@@ -54,7 +54,7 @@ def test_a_permit_opens_one_connection_for_one_field_of_its_size(make_cluster, m
     cluster, field = make_cluster(tls=True), Simulation().field(0)
     gateways = cluster.connect()._gateways
     upload, endpoint = (
-        Upload(gateways, "kestrel", "/v1/ingest?mode=step"),
+        OutgoingUpload(gateways, "kestrel", "/v1/ingest?mode=step"),
         gateways.sites["kestrel"][0],
     )
 
@@ -72,7 +72,9 @@ def test_a_permit_opens_one_connection_for_one_field_of_its_size(make_cluster, m
             upload._deposit(refused, body, True)
     reader = gateways.with_token(cluster.connect().issue_token("ana", "read")["token"])
     with pytest.raises(cubelake.Forbidden):
-        Upload(reader, "kestrel", "/v1/ingest?mode=step")._ask_permit(endpoint, field, len(field))
+        OutgoingUpload(reader, "kestrel", "/v1/ingest?mode=step")._ask_permit(
+            endpoint, field, len(field)
+        )
 
 
 def test_a_step_is_saved_though_a_node_forgets_its_field_or_none_can_be_reached(
@@ -80,14 +82,14 @@ def test_a_step_is_saved_though_a_node_forgets_its_field_or_none_can_be_reached(
 ):
     cluster, run = make_cluster(), Simulation()
     ports = {node.port: node.name for node in cluster.config.sites["kestrel"].nodes}
-    deposit = Upload._deposit
+    deposit = OutgoingUpload._deposit
 
     def then_restart(upload, permit, *rest):
         deposit(upload, permit, *rest)
         cluster.kill(ports[permit.port])
         cluster.start(ports[permit.port])
 
-    monkeypatch.setattr(Upload, "_deposit", then_restart)
+    monkeypatch.setattr(OutgoingUpload, "_deposit", then_restart)
     with cluster.connect().step() as step:
         step.put(run.field(0))
     assert len(deposited) == 1

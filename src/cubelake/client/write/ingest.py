@@ -14,7 +14,7 @@ from cubelake.client.progress import Progress
 from cubelake.client.write.sources import flatten
 from cubelake.client.write.spool import Kept, Spool, size_of
 from cubelake.client.write.survey import survey
-from cubelake.client.write.upload import Upload
+from cubelake.client.write.upload import OutgoingUpload
 from cubelake.errors import BadGrib
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.api import Receipt
@@ -126,7 +126,7 @@ class _Sending:
         return receipts
 
     def _send_batch(self, batch: list[Kept], target: str, affinity: int) -> Receipt:
-        upload = Upload(self._gateways, self._site, target)
+        upload = OutgoingUpload(self._gateways, self._site, target)
 
         def attempt(endpoint: Endpoint) -> Receipt:
             with upload.begin(endpoint) as exchange:

@@ -8,7 +8,7 @@ from cubelake.client.net.exchange import Exchange
 from cubelake.client.net.gateways import Endpoints
 from cubelake.client.write.affinity import Affinity
 from cubelake.client.write.spool import Kept, Spool
-from cubelake.client.write.upload import Upload
+from cubelake.client.write.upload import OutgoingUpload
 from cubelake.errors import BadGrib, BadRequest, CubelakeError, Unavailable
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.api import Receipt
@@ -28,7 +28,7 @@ class Step:
         self.receipt: Receipt | None = None  # set by the commit
 
     def __enter__(self) -> "Step":
-        self._open, self._upload = True, Upload(self._gateways, self._site, self._target)
+        self._open, self._upload = True, OutgoingUpload(self._gateways, self._site, self._target)
         return self
 
     def put(self, message: Buffer) -> None:

@@ -23,7 +23,7 @@ SLICE_BYTES, SLICE_WAIT = 4 << 20, 5.0
 REPLY_BYTES = 1 << 16
 
 
-class Upload:
+class OutgoingUpload:
     def __init__(self, gateways: Endpoints, site: str, target: str) -> None:
         self._gateways, self._target, self._key = gateways, target, uuid.uuid4().hex
         self._rest = gateways.rests_from_nodes[site]

@@ -23,7 +23,7 @@ class Applied(NamedTuple):
     after: int  # the log's last change before it
 
 
-class Turn(NamedTuple):
+class AttemptRank(NamedTuple):
     attempt: float  # when its restart was issued; 0 for the first
     opens: bool
 
@@ -38,9 +38,9 @@ class Attempts:
         self._log = log if restarts and log and log.withdraws.any() else None
         self._replaced_by = self._first_to_replace(self._log, restarts) if self._log else None
 
-    def of(self, numbers: Ints) -> list[Turn]:
+    def of(self, numbers: Ints) -> list[AttemptRank]:
         attempts, opens = self._turns(numbers)
-        return [*map(Turn, attempts.tolist(), opens.tolist())]
+        return [*map(AttemptRank, attempts.tolist(), opens.tolist())]
 
     def in_order(self, numbers: Ints) -> Ints:
         if not self._log:

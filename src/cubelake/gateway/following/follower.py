@@ -49,13 +49,13 @@ class Follower:
         catalog: Replica,
         routes: Routes,
         settings: Settings,
-        federation: Summaries,
+        summaries: Summaries,
         followed: Followed,
         reader: Identity,
         named_site: str | None,
     ) -> None:
         self._catalog, self._routes, self._settings = catalog, routes, settings
-        self._federation, self._followed = federation, followed
+        self._summaries, self._followed = summaries, followed
         self._reader, self._named_site = reader, named_site and routes.check_site(named_site)
         asked = followed.request and followed.request.sites
         names = dict.fromkeys(map(routes.check_site, asked or routes.sites))
@@ -234,7 +234,7 @@ class Follower:
         ]
         unknown = [] if self._named_site else [site for site in silent if not self._is_older(site)]
         self._awaited = sorted({*holders, *unknown})
-        heard = min((self._federation.last_heard(site) for site in unknown), default=0.0)
+        heard = min((self._summaries.last_heard(site) for site in unknown), default=0.0)
         self._doubt = Doubt(bool(self._awaited), bool(holders), heard)
 
     async def _may_hold(self, site: str) -> bool:
@@ -244,8 +244,8 @@ class Follower:
         if any(self._catalog.view.is_written_at(name, site) for name in defaults):
             return True
         if followed.request:
-            return bool(await self._federation.sightings(site, followed.request, projects))
-        return self._federation.holds(site, followed.name or "", projects)
+            return bool(await self._summaries.sightings(site, followed.request, projects))
+        return self._summaries.holds(site, followed.name or "", projects)
 
     def _tell(
         self, simulations: list[list[Log]], position: Position, most: int
@@ -297,7 +297,7 @@ class Follower:
     def _at_format_1(self) -> str | None:
         """The one site to follow as format 1 did, where a site that matters knows no other way."""
         name = self._followed.name or ""
-        holders = [s for s in self._names if self._federation.holds(s, name, self._reader.sees)]
+        holders = [s for s in self._names if self._summaries.holds(s, name, self._reader.sees)]
         at = self._named_site or (
             holders[0] if holders and self._routes.here not in holders else self._routes.here
         )

@@ -136,7 +136,7 @@ def _follower(request: web.Request, followed: Followed, site: str | None) -> Fol
         gateway.catalog,
         gateway.routes,
         gateway.settings,
-        gateway.federation,
+        gateway.summaries,
         followed,
         authorize(request, "read"),
         site,

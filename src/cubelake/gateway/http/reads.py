@@ -55,7 +55,7 @@ async def keys(request: web.Request) -> web.StreamResponse:
 @routes.get("/v1/streams")
 async def streams(request: web.Request) -> web.Response:
     projects = authorize(request, "read").sees
-    return reply(await request.app[GATEWAY].federation.listing(projects))
+    return reply(await request.app[GATEWAY].summaries.listing(projects))
 
 
 @routes.post("/v1/cost")

@@ -57,16 +57,16 @@ class LiveFields:
 
 
 class Directory:
-    def __init__(self, threads: Threads, federation: Summaries) -> None:
+    def __init__(self, threads: Threads, summaries: Summaries) -> None:
         self._threads = threads
-        self._federation = federation
+        self._summaries = summaries
         self._divided: dict[tuple[str, str], tuple[StreamSummary, list[GroupSteps]]] = {}
 
     async def survey(self, projects: Projects) -> LiveFields:
-        listing = await self._federation.listing(projects)
+        listing = await self._summaries.listing(projects)
         sites = [SiteState(each.site, each.reachable, each.heard) for each in listing.sites]
-        streams = {each.site: self._federation.live_streams(each.site) for each in sites}
-        hidden = {site: self._federation.hidden(site, projects) for site in streams}
+        streams = {each.site: self._summaries.live_streams(each.site) for each in sites}
+        hidden = {site: self._summaries.hidden(site, projects) for site in streams}
         return LiveFields(sites, await self._threads.run(self._gather, streams, hidden))
 
     def _gather(
@@ -74,8 +74,8 @@ class Directory:
     ) -> dict[str, list[GroupSteps]]:
         """Only streams that have changed are divided again."""
         before, divided = self._divided, {}
-        for site, summaries in streams.items():
-            for summary in summaries:
+        for site, own_summaries in streams.items():
+            for summary in own_summaries:
                 known = before.get((site, summary.listing.name))
                 if known is None or known[0] != summary:
                     known = summary, parts_of(site, summary)

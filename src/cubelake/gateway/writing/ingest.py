@@ -6,7 +6,6 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Forbidden
 from cubelake.flow.threads import Threads
-from cubelake.gateway.locator import Locator
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.comparing import Comparer
@@ -46,18 +45,17 @@ class Ingest:
         catalog: Replica,
         nodes: Nodes,
         gateways: Gateways,
-        locator: Locator,
         reader: FieldReader,
         settings: Settings,
         upload_threads: Threads,
         background: Background,
         comparer: Comparer,
-        federation: Summaries,
+        summaries: Summaries,
+        volumes: Volumes,
+        committer: Committer,
     ) -> None:
-        self._comparer, self._federation = comparer, federation
-        self.committer = Committer(catalog, nodes, locator, reader, settings, comparer)
-        self.volumes = Volumes(catalog, nodes, gateways, settings)
-        self.intake = Intake()
+        self._comparer, self._summaries = comparer, summaries
+        self.volumes, self.committer, self.intake = volumes, committer, Intake()
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._reader, self._settings, self._upload_threads = reader, settings, upload_threads
         self._background = background
@@ -95,7 +93,7 @@ class Ingest:
             if terms.running:
                 self._check_one_step(fields)
             owners = await find_owners(
-                self._catalog, self._comparer, self._federation, fields, terms
+                self._catalog, self._comparer, self._summaries, fields, terms
             )
             with self._catalog.pinned():
                 expires = self.expiry(terms.expires)

@@ -17,7 +17,6 @@ from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.writing.deposits import Deposited, is_stand_in
 from cubelake.gateway.writing.fields import Terms, UploadedField
-from cubelake.gateway.writing.placing.placement import choose_nodes
 from cubelake.gateway.writing.placing.volumes import OpenVolume, Volumes
 from cubelake.host.process import Background
 from cubelake.membership.node_link import NodeLink
@@ -89,13 +88,8 @@ class Upload:
     ) -> None:
         self.began = runtime().monotonic()
         self._catalog, self._nodes, self._reader = catalog, nodes, reader
-        self._settings, self._upload_threads, self._background = (
-            settings,
-            upload_threads,
-            background,
-        )
-        self._volumes = volumes
-        self._terms = terms
+        self._settings, self._upload_threads = settings, upload_threads
+        self._background, self._volumes, self._terms = background, volumes, terms
         self._uploads = uploads  # all that run at this gateway
         self._received: list[Received] = []
         self._used: set[OpenVolume] = set()
@@ -278,9 +272,7 @@ class Upload:
         except StorageFull as error:
             if node.vitals:
                 node.vitals.free = 0
-            choose_nodes(
-                self._catalog.view, self._nodes, self._settings, size
-            )  # Raises if the whole site is full.
+            self._volumes.choose_nodes(size)  # Raises if the whole site is full.
             node.shun()
             raise Unavailable(f"{node.name} is full; send the step again") from error
         except Unavailable:

@@ -29,7 +29,7 @@ KEPT_FOR, LEAST_RATE = 60.0, 5e6  # seconds since its last use, and bytes a seco
 
 
 @dataclass
-class Held:
+class HeldDeposit:
     size: int
     expiry: asyncio.TimerHandle
     awaits_writer: bool = True
@@ -41,7 +41,7 @@ class Deposits:
     def __init__(self, peers: Peers, threads: int) -> None:
         self._peers = peers
         self._threads = runtime().thread_pool(threads, "index")
-        self._held: dict[bytes, Held] = {}  # by ticket
+        self._held: dict[bytes, HeldDeposit] = {}  # by ticket
         self._freed, self._queue = asyncio.Event(), asyncio.Lock()
 
     def handlers(self) -> dict[type, Handler]:
@@ -77,7 +77,7 @@ class Deposits:
                 self._freed.clear()
                 await self._freed.wait()
         ticket = runtime().random.randbytes(16)
-        self._held[ticket] = Held(call.size, self._drop_after(CONNECT_WITHIN, ticket))
+        self._held[ticket] = HeldDeposit(call.size, self._drop_after(CONNECT_WITHIN, ticket))
         return ticket
 
     async def _take(self, call: Deposit, message: memoryview, ticket: bytes = b"") -> None:
@@ -105,18 +105,20 @@ class Deposits:
         peer = self._peers.to(call.source, bulk=True)
         reply = await peer.call(calls.FetchDeposit(call.ticket), large_reply=True)
         size, expiry = reply.value, self._drop_after(KEPT_FOR, call.ticket)
-        self._held[call.ticket] = Held(size, expiry, False, reply.body[:size], reply.body[size:])
+        self._held[call.ticket] = HeldDeposit(
+            size, expiry, False, reply.body[:size], reply.body[size:]
+        )
 
     async def _forget(self, call: calls.DropDeposit, _: memoryview) -> None:
         self._drop(call.ticket)
 
-    def _use(self, ticket: bytes) -> tuple[Held, memoryview]:
+    def _use(self, ticket: bytes) -> tuple[HeldDeposit, memoryview]:
         if not (held := self._held.get(ticket)) or held.message is None:
             raise Unavailable("the node no longer holds a field that was sent to it")
         self._prolong(ticket, held)
         return held, held.message
 
-    def _prolong(self, ticket: bytes, held: Held) -> float:
+    def _prolong(self, ticket: bytes, held: HeldDeposit) -> float:
         held.expiry.cancel()
         held.expiry = self._drop_after(seconds := KEPT_FOR + held.size / LEAST_RATE, ticket)
         return seconds

@@ -32,7 +32,7 @@ _SIMULATION_KEYS = (
 _NEVER = 2**62
 
 
-class Siblings:
+class SiblingSeries:
     """Each array has a value for each row of the table."""
 
     def __init__(self, request: Request, sorting: RowCodes, timelines: Timelines) -> None:

@@ -20,7 +20,7 @@ from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import Sighting
 from cubelake.query.completeness.compact import key_products, merge_missing
 from cubelake.query.completeness.coverage import Coverages
-from cubelake.query.completeness.siblings import Siblings, holes
+from cubelake.query.completeness.siblings import SiblingSeries, holes
 from cubelake.query.joins import as_joined, unjoined
 from cubelake.query.match.candidates import Candidate, RowCodes, Terms
 from cubelake.query.match.choice import (
@@ -68,7 +68,7 @@ def judge(
     if not listing and (more := holes(request, table, timelines)):
         table = SeriesTable(results, sighted, lacking + more)
     sorting, ledger = RowCodes(request, table), RowLedger(table, timelines)
-    siblings = Siblings(request, sorting, timelines)
+    siblings = SiblingSeries(request, sorting, timelines)
     missing, inferred = [] if listing else unjoined(asked, results, sorted(unreachable)), False
     for part in request.parts:
         hearing = _Hearing(request, part, sorting, siblings, sorted(unreachable), timelines, ledger)
@@ -94,7 +94,7 @@ class _Hearing:
         request: Request,
         part: StepPart,
         sorting: RowCodes,
-        siblings: Siblings,
+        siblings: SiblingSeries,
         silent: list[str],
         timelines: Timelines,
         ledger: RowLedger,

@@ -32,7 +32,7 @@ Made = tuple[
 NO_STARTS = np.zeros(0, np.int64)
 
 
-class Holding(NamedTuple):
+class SiteInputs(NamedTuple):
     """The inputs of a flow that one site has, and about what leaves it for each of them."""
 
     inputs: Ints  # ascending
@@ -51,7 +51,9 @@ class Flow:
     program: Program
     outputs: list[InputSeries]
     baseline: "Flow | None" = None  # of an anomaly: its results count as further rows of `inputs`
-    holdings: dict[str, Holding] = field(default_factory=dict)  # by site, as `portions` needs them
+    holdings: dict[str, SiteInputs] = field(
+        default_factory=dict
+    )  # by site, as `portions` needs them
 
     @property
     def grid(self) -> str:

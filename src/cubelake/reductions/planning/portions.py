@@ -9,7 +9,7 @@ from cubelake.model.arrays import Floats, Ints, changes
 from cubelake.protocol.answer import SiteResult
 from cubelake.reductions.aggregator import Aggregator
 from cubelake.reductions.cascade import Columns
-from cubelake.reductions.planning.flows import Flow, Holding, ReductionPlan
+from cubelake.reductions.planning.flows import Flow, ReductionPlan, SiteInputs
 
 BATCH_BYTES = 2 << 20  # of results
 BATCH_SECONDS = 4.0  # of nodes' work
@@ -61,14 +61,14 @@ def work_of(plan: ReductionPlan, site_result: SiteResult) -> Work:
     return Work(batches, answer_bytes, unfinished_bytes)
 
 
-def _held_at(flow: Flow, site: str) -> Holding:
+def _held_at(flow: Flow, site: str) -> SiteInputs:
     parts = [part for track in flow.inputs for part in track.parts]
     rows = np.concatenate([part.rows for part in parts])
     here = np.repeat(
         [part.site_result.site == site for part in parts], [len(p.rows) for p in parts]
     )
     inputs = np.flatnonzero(here[flow.leaves])
-    return Holding(inputs, rows[flow.leaves[inputs]], *_numbers_sent(flow, inputs))
+    return SiteInputs(inputs, rows[flow.leaves[inputs]], *_numbers_sent(flow, inputs))
 
 
 def _band(flow: Flow, columns: int) -> int:

@@ -6,9 +6,7 @@ from collections.abc import Sequence
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Commit, Restart
 from cubelake.catalog.simulations.hiding import supersedes
-from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.comparing import Comparer, Elsewhere, Key, restarts_of
@@ -18,7 +16,7 @@ from cubelake.gateway.writing.committing.restarts import (
     restart_for,
     superseded_copies,
 )
-from cubelake.gateway.writing.committing.restoring import restore
+from cubelake.gateway.writing.committing.restoring import Restorer
 from cubelake.gateway.writing.committing.staged import abandon_later, first_steps
 from cubelake.gateway.writing.committing.steps import (
     Step,
@@ -38,6 +36,7 @@ from cubelake.gateway.writing.fields import (
     sort_out,
 )
 from cubelake.membership.nodes import Nodes
+from cubelake.model.slices import VOLUME
 from cubelake.protocol.api import Receipt
 
 ATTEMPTS = 20
@@ -48,14 +47,12 @@ class Committer:
         self,
         catalog: Replica,
         nodes: Nodes,
-        locator: Locator,
         reader: FieldReader,
-        settings: Settings,
         comparer: Comparer,
+        restorer: Restorer,
     ) -> None:
-        self._catalog, self._nodes, self._locator = catalog, nodes, locator
-        self._reader, self._settings = reader, settings
-        self._comparer = comparer
+        self._catalog, self._nodes, self._reader = catalog, nodes, reader
+        self._comparer, self._restorer = comparer, restorer
 
     async def commit(
         self,
@@ -79,9 +76,7 @@ class Committer:
             restarts = await self._settle_rivalry(runs, sorting, terms, elsewhere)
             replacing = self._replace(sorting, restarts)
             for sent, lost in sorting.lost:
-                await restore(
-                    self._catalog, self._nodes, self._locator, self._settings, sent, lost.address
-                )
+                await self._restorer.restore(sent, lost.address)
                 restored.add((lost.stream.name, lost.sequence))
             view = self._catalog.view
             unsaved = (one for one in sorting.new if one.key not in replacing)
@@ -94,7 +89,7 @@ class Committer:
             steps = number_steps(view, sorting.new, terms, replacing)
             sizes: Counter[int] = Counter()
             for one in sorting.new:
-                sizes[one.address[0] if one.address else 0] += one.size
+                sizes[one.address[VOLUME] if one.address else 0] += one.size
             if not completes and not sizes.keys() <= view.open_volumes:
                 raise Unavailable("the upload's volume was closed; send the step again")
             replayed = Counter((saved.stream.name, saved.sequence) for _, saved in sorting.replayed)

@@ -58,14 +58,14 @@ class Owners:
 async def find_owners(
     catalog: Replica,
     comparer: Comparer,
-    federation: Summaries,
+    summaries: Summaries,
     fields: list[UploadedField],
     terms: Terms,
 ) -> Owners:
     """What this site has decides. A simulation that is new here is whose it is elsewhere."""
     view = catalog.view
     if view.format < 2:
-        heard_of = (federation.owner_of(name) for name in {one.stream for one in fields})
+        heard_of = (summaries.owner_of(name) for name in {one.stream for one in fields})
         if theirs := {owner.project for owner in heard_of if owner}:
             _choose(theirs, terms, "this upload")
             await catalog.require_format(2, "saving a project's simulation")
@@ -92,7 +92,7 @@ async def find_owners(
     }
     held, owners = await comparer.owners_elsewhere(sorted(asked)), Owners()
     for name in names:
-        named, heard = view.owner_by_name(name), federation.owner_of(name)
+        named, heard = view.owner_by_name(name), summaries.owner_of(name)
         keys_here = {d: owners.by_keys.get(d, view.project_by_keys(d)) for d in defaults[name]}
         projects = {
             one for one in (named and named.project, *keys_here.values()) if one is not None

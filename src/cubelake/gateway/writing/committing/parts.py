@@ -23,6 +23,7 @@ from cubelake.gateway.writing.committing.steps import is_there
 from cubelake.gateway.writing.fields import Terms, UploadedField, sort_out
 from cubelake.membership.nodes import Nodes
 from cubelake.model.moments import time_key
+from cubelake.model.slices import VOLUME
 from cubelake.node.table import digest
 from cubelake.protocol.api import Receipt, StepReceipt
 
@@ -119,7 +120,9 @@ class Parts:
         }
         self._staged_once.update(among)
         if unstaged := [step for step in self._waiting if step not in among]:
-            volumes = {one.address[0] for s in unstaged for one in self._waiting[s] if one.address}
+            volumes = {
+                one.address[VOLUME] for s in unstaged for one in self._waiting[s] if one.address
+            }
             if not volumes <= self._catalog.view.open_volumes:
                 raise Unavailable("the part could not be staged; send it again")
             outcomes = await asyncio.gather(

@@ -6,10 +6,9 @@ import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
-from cubelake.config import Settings
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Locator
-from cubelake.gateway.writing.placing.placement import choose_nodes
+from cubelake.gateway.writing.placing.volumes import Volumes
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.slices import COLUMN, POSITION, VOLUME, Address, slices_at, table_of
@@ -20,57 +19,51 @@ from cubelake.transport import Reply
 CALL_WAIT = 60.0
 
 
-async def restore(
-    catalog: Replica,
-    nodes: Nodes,
-    locator: Locator,
-    settings: Settings,
-    sent: Address,
-    lost: Address,
-) -> None:
-    """Returns once it is synced on every node of its volume that is up."""
-    copy = await _fetch(nodes, locator, sent)
-    entry = table_of(copy.value, ENTRY_WIDTH).copy()
-    entry[0, [AT_COLUMN, AT_POSITION]] = lost[COLUMN], lost[POSITION]
-    call = Restore(lost[VOLUME], np.asarray(entry, "<i8").tobytes())
-    placed = await _with_copies(catalog, nodes, settings, lost[VOLUME], len(copy.body))
-    holders = [node for node in _holders(nodes, locator, lost) if node.up]
-    if len(holders) < nodes.least_copies:
-        raise Unavailable("too few nodes are up to restore a lost field; send it again")
-    for node in holders:  # In turn, so that the first settles a race between different bytes.
-        if placed is not None:  # so that no late order to free the old copy takes this one
-            await node.control.ask(Fill(lost[VOLUME], placed, b"", []), CALL_WAIT)
-        await node.writes.call(call, copy.buffers, CALL_WAIT)
-    volume = (await catalog.sync()).volumes.get(lost[VOLUME])
-    if volume and volume.sealed_in and volume.placed != placed:
-        raise Unavailable("the lost field's volume has just been sealed; send it again")
+class Restorer:
+    def __init__(self, catalog: Replica, nodes: Nodes, locator: Locator, volumes: Volumes) -> None:
+        self._catalog, self._nodes, self._locator, self._volumes = catalog, nodes, locator, volumes
 
+    async def restore(self, sent: Address, lost: Address) -> None:
+        """Returns once it is synced on every node of its volume that is up."""
+        copy = await self._fetch(sent)
+        entry = table_of(copy.value, ENTRY_WIDTH).copy()
+        entry[0, [AT_COLUMN, AT_POSITION]] = lost[COLUMN], lost[POSITION]
+        call = Restore(lost[VOLUME], np.asarray(entry, "<i8").tobytes())
+        placed = await self._with_copies(lost[VOLUME], len(copy.body))
+        holders = [node for node in self._holders(lost) if node.up]
+        if len(holders) < self._nodes.least_copies:
+            raise Unavailable("too few nodes are up to restore a lost field; send it again")
+        for node in holders:  # In turn, so that the first settles a race between different bytes.
+            if placed is not None:  # so that no late order to free the old copy takes this one
+                await node.control.ask(Fill(lost[VOLUME], placed, b"", []), CALL_WAIT)
+            await node.writes.call(call, copy.buffers, CALL_WAIT)
+        volume = (await self._catalog.sync()).volumes.get(lost[VOLUME])
+        if volume and volume.sealed_in and volume.placed != placed:
+            raise Unavailable("the lost field's volume has just been sealed; send it again")
 
-async def _with_copies(
-    catalog: Replica, nodes: Nodes, settings: Settings, number: int, size: int
-) -> int | None:
-    """A stripe never changes, so a volume in one gets copies again, and is later sealed anew.
+    async def _with_copies(self, number: int, size: int) -> int | None:
+        """A stripe never changes, so a volume in one gets copies again, and is later sealed anew.
 
-    Returns the entry that placed those, if it is in a stripe.
-    """
-    volume = catalog.view.volumes.get(number)
-    if volume and volume.sealed_in and not volume.disks:
-        await catalog.propose(
-            Place(number, volume.placed, list(choose_nodes(catalog.view, nodes, settings, size)))
-        )
-        volume = catalog.view.volumes.get(number)
-    return volume.placed if volume and volume.sealed_in else None
+        Returns the entry that placed those, if it is in a stripe.
+        """
+        volume = self._catalog.view.volumes.get(number)
+        if volume and volume.sealed_in and not volume.disks:
+            await self._catalog.propose(
+                Place(number, volume.placed, list(self._volumes.choose_nodes(size)))
+            )
+            volume = self._catalog.view.volumes.get(number)
+        return volume.placed if volume and volume.sealed_in else None
 
+    async def _fetch(self, address: Address) -> Reply[bytes]:
+        for node in self._holders(address):
+            with contextlib.suppress(Unavailable):
+                reply = await node.bulk.call(
+                    Fetch(slices_at([address]).tobytes()), timeout=CALL_WAIT
+                )
+                if reply.value:
+                    return reply
+        raise Unavailable("the upload's volume was closed; send the step again")
 
-async def _fetch(nodes: Nodes, locator: Locator, address: Address) -> Reply[bytes]:
-    for node in _holders(nodes, locator, address):
-        with contextlib.suppress(Unavailable):
-            reply = await node.bulk.call(Fetch(slices_at([address]).tobytes()), timeout=CALL_WAIT)
-            if reply.value:
-                return reply
-    raise Unavailable("the upload's volume was closed; send the step again")
-
-
-def _holders(nodes: Nodes, locator: Locator, address: Address) -> list[NodeLink]:
-    layout = locator.layout_of(address[VOLUME])
-    return nodes.holding(layout.disks if layout else ())
+    def _holders(self, address: Address) -> list[NodeLink]:
+        layout = self._locator.layout_of(address[VOLUME])
+        return self._nodes.holding(layout.disks if layout else ())

@@ -1,6 +1,7 @@
 """The volumes that this gateway is appending to."""
 
 import asyncio
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -152,9 +153,12 @@ class Volumes:
         lane = writing and writing.lanes.of.get(variable)
         volume = writing.volumes.get(lane) if writing and lane else None
         nodes = [node for node in (volume.nodes if volume else []) if node.writable]
-        return nodes or list(
-            choose_nodes(self._catalog.view, self._nodes, self._settings, size).values()
-        )
+        return nodes or list(self.choose_nodes(size).values())
+
+    def choose_nodes(
+        self, size: int, after: Predecessor | None = None, closing: Collection[int] = ()
+    ) -> dict[str, NodeLink]:
+        return choose_nodes(self._catalog.view, self._nodes, self._settings, size, after, closing)
 
     async def review(self) -> None:
         """From now on, retire volumes whose nodes are not ones that a new volume would get."""
@@ -221,14 +225,7 @@ class Volumes:
         )
 
     async def _open_volume(self, size: int, after: Predecessor | None) -> OpenVolume:
-        disks = choose_nodes(
-            self._catalog.view,
-            self._nodes,
-            self._settings,
-            size,
-            after,
-            [v.number for v in self._open if v.retired],
-        )
+        disks = self.choose_nodes(size, after, [v.number for v in self._open if v.retired])
         record = Open(list(disks), self._gateways.name, self._gateways.incarnation)
         incarnations = {node: node.vitals.incarnation for node in disks.values() if node.vitals}
         volume = OpenVolume(await self._catalog.propose(record), disks, incarnations=incarnations)
