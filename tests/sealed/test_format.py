@@ -6,6 +6,7 @@ import numpy as np
 import xxhash
 
 from cubelake import grib, kernel, sealed
+from cubelake.kernel.sheets import Cutting
 from cubelake.model.slices import rows_of
 
 STORED = np.load(Path(__file__).with_name("sealed-1.npz"))
@@ -43,7 +44,7 @@ def test_the_messages_and_their_values_come_back():
 
 def test_the_block_sums_come_back():
     for plane, expected in enumerate(STORED["sums"], 1):
-        parts = served(sealed.values, [0, 9, 0, 1, 1, 0], np.array([[0, 64]]), plane)
+        parts = served(sealed.values, [0, 9, 0, 1, 1, 0], np.array([[0, 64]]), Cutting(plane))
         assert decoded(parts, 64)[0].tolist() == expected.tolist()
 
 

@@ -4,6 +4,7 @@ import numpy as np
 import xxhash
 
 from cubelake import grib, kernel, sealed
+from cubelake.kernel.sheets import Cutting
 from cubelake.model.slices import rows_of, slices_at
 from tests.kernel.fields import Field, Shelf, decode_by_both
 
@@ -57,7 +58,7 @@ class Site:
         self.file.seek(0)
         self.file.write(b"label" + self.shards[own])
         span = own * self.length, (own + 1) * self.length
-        self.volumes = {NUMBER: sealed.Sealed(self.head, self.file.fileno(), *span, offset=5)}
+        self.volumes = {NUMBER: sealed.Sealed(self.head, self.file.fileno(), *span, 5, self.length)}
 
     def fetch(self, wants):
         self.asked.append(wants)
@@ -76,7 +77,7 @@ class Site:
     def values(self, addresses, ranges, plane=0):
         """By row, for those that were served."""
         ranges, found = np.array(ranges).reshape(-1, 2), {}
-        self.served = self.serve(sealed.values, addresses, ranges, plane)
+        self.served = self.serve(sealed.values, addresses, ranges, Cutting(plane))
         for part in self.served.parts:
             rows = rows_of(part.spans).tolist()
             out = np.empty((len(rows), int(np.diff(ranges).sum())))

@@ -7,7 +7,7 @@ except ImportError:  # A client does without it: see `portable`.
 
 from cubelake.kernel.extraction import DAMAGED, OK, OPAQUE, Extracted, StoredFields, extract
 from cubelake.kernel.index import build_index, seal
-from cubelake.kernel.tiles import compact_tile, decode_tile, float_tile
+from cubelake.kernel.tiles import compact_tile, decode_tile, float_tile, has_strips, join_tiles
 
 __all__ = [
     "DAMAGED",
@@ -20,5 +20,7 @@ __all__ = [
     "decode_tile",
     "extract",
     "float_tile",
+    "has_strips",
+    "join_tiles",
     "seal",
 ]

@@ -76,9 +76,7 @@ def write_plane(*arguments: NDArray[np.uint32] | bytes | int | _Take) -> memoryv
 def open_volume(
     fd: int,
     seed: int,
-    start: int,
-    stop: int,
-    offset: int,
+    span: tuple[int, int, int, int],
     stretches: NDArray[np.void],
     sheets: NDArray[np.void],
     rows: NDArray[np.void],
@@ -86,14 +84,14 @@ def open_volume(
     chunk_lengths: NDArray[np.uint32],
     /,
 ) -> object: ...
+def join_tiles(tiles: tuple[tuple[Buffer, bytes], ...], out: Buffer, /) -> tuple[int, bytes]: ...
 def locate(volumes: _Volumes, slices: NDArray[np.int64], plane: int, /) -> _Outcome: ...
 def sealed_tile(
     volumes: _Volumes,
     slices: NDArray[np.int64],
     patches: NDArray[np.int64],
     ranges: NDArray[np.int64],
-    plane: int,
-    floats: bool,
+    how: tuple[int, bool, int, int],
     take: _Take,
     /,
 ) -> _Outcome: ...

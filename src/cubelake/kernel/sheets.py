@@ -101,12 +101,14 @@ def write_plane(slab: Slab, integers: NDArray[np.uint32]) -> Chunks:
 def open_volume(
     fd: int,
     seed: int,
-    span: tuple[int, int, int],
+    span: tuple[int, int, int, int],
     tables: tuple[Records, Records, Records, Ints, NDArray[np.uint32]],
 ) -> object:
-    """`span` is the body's part in the file: start, stop and offset. The result keeps `tables`."""
-    start, stop, offset = span
-    return _native.open_volume(fd, seed, start, stop, offset, *tables)
+    """`span` is the body's part in the file (start, stop, offset), and any shard's length.
+
+    The result keeps `tables`.
+    """
+    return _native.open_volume(fd, seed, span, *tables)
 
 
 class OpenBody(Protocol):
@@ -136,19 +138,19 @@ def locate(volumes: Mapping[int, OpenBody], slices: Ints, plane: int = 0) -> Int
     return _outcome(*_native.locate(volumes, _packed(slices), plane)).others
 
 
+class Cutting(NamedTuple):
+    plane: int = 0  # of block sums, in place of the values
+    floats: bool = False  # Not packed, which is quicker if they stay here.
+    skipped_shards: int = 0  # a bit for each whose strips are left empty
+    at_once: int = 0  # If set: the most bytes. It gives up rather than wait for a disk.
+
+
 def cut_tile(
-    volumes: Mapping[int, OpenBody],
-    slices: Ints,
-    patches: Ints,
-    ranges: Ints,
-    plane: int,
-    floats: bool = False,
+    volumes: Mapping[int, OpenBody], slices: Ints, patches: Ints, ranges: Ints, how: Cutting
 ) -> Outcome:
     """`patches` are ascending rows of volume, start, length and the address of those bytes."""
-    cells = _packed(ranges)
-    return _outcome(
-        *_native.sealed_tile(volumes, _packed(slices), patches, cells, plane, floats, buffers.take)
-    )
+    own = _packed(slices), patches, _packed(ranges)
+    return _outcome(*_native.sealed_tile(volumes, *own, how, buffers.take))
 
 
 def sum_regions(

@@ -1,13 +1,16 @@
 """Tiles: rows of values as they travel from a node to a client."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from cubelake.errors import CubelakeError
+from cubelake.host import buffers
 from cubelake.kernel import _native, portable
 from cubelake.model.arrays import Buffer
 
-_FLOAT, _SERIES = 1, 4
+_FLOAT, _STRIPS, _SERIES = 1, 3, 4
 _FEWEST_SERIES_ROWS = 8
 
 
@@ -25,6 +28,17 @@ def compact_tile(tile: Buffer, newest: int) -> Buffer:
     if newest < _SERIES or encoding != _FLOAT or rows < _FEWEST_SERIES_ROWS or not is_whole:
         return tile
     return min(tile, _native.series_tile(tile), key=len)
+
+
+def has_strips(tile: Buffer) -> bool:
+    return tile[0] == _STRIPS
+
+
+def join_tiles(tiles: Sequence[tuple[Buffer, bytes]]) -> tuple[Buffer, bytes] | None:
+    """One tile and its spans, from those that each have some strips. None if they make no whole."""
+    room = buffers.take(sum(len(tile) for tile, _ in tiles))
+    length, spans = _native.join_tiles(tuple(tiles), room)
+    return (room[:length], spans) if length else None
 
 
 def decode_tile(tile: Buffer, out: NDArray[np.float64], spans: ArrayLike) -> None:

@@ -43,6 +43,8 @@ def check_all(lake, run=RUN, days=DAYS):
     for latitude in (80, 20, -20, -80):
         point = {"type": "timeseries", "points": [[latitude, 2 * latitude]]}
         run.check(lake.extract(run.request(days, feature=point)), days)
+    wide = {"type": "boundingbox", "points": [[60, -100], [-60, 100]]}
+    run.check(lake.extract(run.request(days, feature=wide)), days)
     whole = lake.download(run.request(days[:3], ["2t"])).messages()
     assert list(map(bytes, whole)) == [run.field(day) for day in days[:3]]
 

@@ -8,6 +8,8 @@ import asyncio
 import contextlib
 from dataclasses import dataclass, field
 
+import msgspec
+
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
@@ -32,8 +34,6 @@ from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.gateway.reading.planning.plans import Plans
 from cubelake.gateway.reading.reducing import Reducer, reducing_turns
 from cubelake.host.process import request_id
-from cubelake.kernel import compact_tile
-from cubelake.model.arrays import Buffer
 from cubelake.model.moments import Moments
 from cubelake.model.slices import cut
 from cubelake.protocol.answer import Cells, Messages, Values, frame_head
@@ -176,20 +176,19 @@ class SiteReads:
 
     async def _read_rows(self, snapshot: Snapshot, part: RowRange, batch: Batch) -> None:
         read = snapshot.batches.reads[part.grid]
-        fanout = self._reader.fanout(
-            read.call, read.seconds, bulk=len(snapshot.batches.row_ranges) > 1
+        fetched = await self._reader.read(
+            msgspec.structs.replace(read.call, newest_tiles=snapshot.call.newest_tiles),
+            cut(snapshot.plan.slices[part.grid], part.start, part.stop),
+            read.seconds,
+            bulk=len(snapshot.batches.row_ranges) > 1,
         )
-        fetched = await fanout.read(cut(snapshot.plan.slices[part.grid], part.start, part.stop))
         batch.note(fetched, part.grid, snapshot.call, self._site_name)
         for reply in fetched.replies:
             at = 0
             for tile in reply.value.tiles:
                 place = (self._site_name, part.grid, tile.spans)
                 frame = Messages(*place, tile.lengths) if tile.lengths else Values(*place)
-                body: Buffer = reply.body[at : at + tile.length]
-                if not tile.lengths:
-                    body = compact_tile(body, snapshot.call.newest_tiles)
-                batch.frames += [frame_head(frame, len(body)), body]
+                batch.frames += [frame_head(frame, tile.length), reply.body[at : at + tile.length]]
                 at += tile.length
 
     async def _digests(self, call: Digests, body: memoryview) -> list[bytes | None]:

@@ -75,9 +75,8 @@ class Reading:
         self._answer.read_bytes += served.read_bytes
         self._lacking += [served.absent, served.damaged]
         self._disk.counters["sealed_fields"] += int(slices[:, COUNT].sum())
-        for spans, buffers, lengths in served.parts:
-            self._answer.tiles.append(Tile(spans, sum(map(len, buffers)), lengths))
-            self._buffers += buffers
+        for part in served.parts:
+            self._add_tile(*part)
 
     def _find(self, slices: Ints) -> Iterator[Located]:
         """Those that are held here, of many volumes at a time."""
@@ -182,5 +181,10 @@ class Reading:
             self._lacking.append(gather(found.fields))
 
     def _add(self, rows: Ints, buffers: list[Buffer], lengths: bytes = b"") -> None:
-        self._answer.tiles.append(Tile(spans_of(rows), sum(map(len, buffers)), lengths))
+        self._add_tile(spans_of(rows), buffers, lengths)
+
+    def _add_tile(self, spans: bytes, buffers: list[Buffer], lengths: bytes) -> None:
+        if self._call.want == "values":
+            buffers = [kernel.compact_tile(buffers[0], self._call.newest_tiles)]
+        self._answer.tiles.append(Tile(spans, sum(map(len, buffers)), lengths))
         self._buffers += buffers

@@ -80,6 +80,8 @@ class Shard:
     def __init__(self, path: Path, stripe: int) -> None:
         self._file = io.FileIO(path, "r+")
         self.fd = self._file.fileno()
+        if hasattr(os, "posix_fadvise"):  # Reads announce their own ranges, and need no others.
+            os.posix_fadvise(self.fd, 0, 0, os.POSIX_FADV_RANDOM)
         self.info, head, self._body_at = self._read_header()
         if self.info.stripe != stripe:
             raise DamagedShard
@@ -87,7 +89,7 @@ class Shard:
         if self.info.data_shards == 1:  # Each shard is then the whole body.
             start, data = 0, True
         stop = start + self.info.length * data
-        self.sealed = sealed.Sealed(head, self.fd, start, stop, self._body_at)
+        self.sealed = sealed.Sealed(head, self.fd, start, stop, self._body_at, self.info.length)
 
     def head(self) -> bytes:
         """From the disk. Raises DamagedShard if a restart could not open the file."""

@@ -9,6 +9,7 @@ import numpy as np
 
 from cubelake import kernel, sealed
 from cubelake.errors import BadGrib
+from cubelake.kernel.sheets import Cutting
 from cubelake.model.arrays import Buffer, Ints, aranges
 from cubelake.model.field import Packing
 from cubelake.model.ranges import as_ranges
@@ -52,8 +53,8 @@ def read_sealed(shards: Mapping[int, Shard], slices: Ints, call: Read) -> Steps[
     if call.want == "values":
         ranges = as_ranges(call.ranges)
         try:
-            task = sealed.values(forms, slices, ranges, floats=bool(call.reduce))
-            return (yield from fetching(task, shards))
+            how = Cutting(floats=bool(call.reduce), skipped_shards=call.skipped_shards())
+            return (yield from fetching(sealed.values(forms, slices, ranges, how), shards))
         except ValueError:  # Indexed by a release that took its grid for a smaller one.
             served = yield from fetching(sealed.messages(forms, slices), shards)
             served.parts = [_values_of(part, ranges) for part in served.parts]

@@ -15,7 +15,7 @@ from cubelake.model.arrays import Buffer, Ints
 MOST_FAILURES = 3  # of one read's checksums, after which its fields are given up
 START, LENGTH, FAILURES = 1, 2, 3  # the columns of what a task yields, after the volume
 NO_SLICES: Ints = np.zeros((0, 6), np.int64)
-_NO_PATCHES: Ints = np.zeros((0, 4), np.int64)
+NO_PATCHES: Ints = np.zeros((0, 4), np.int64)
 
 T = TypeVar("T")
 Task = Generator[Ints, Buffer, T]
@@ -58,7 +58,7 @@ def ask(wants: Ints) -> Task[memoryview]:
 
 def until_served(call: Callable[[Ints, Ints], Outcome], slices: Ints, served: Served) -> Task[Ints]:
     """Repeats a kernel call on slices and patches. Returns the parts that only ecCodes decodes."""
-    patches, failures, only_whole = _NO_PATCHES, 0, NO_SLICES
+    patches, failures, only_whole = NO_PATCHES, 0, NO_SLICES
     answers = []  # The patches point into these.
     while True:
         tile, spans, others, wanted, read_bytes = call(slices, patches)

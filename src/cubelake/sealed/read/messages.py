@@ -134,7 +134,9 @@ def _fill(volumes: Volumes, hollow: Mapping[_Field, memoryview], served: Served)
         while fields := list(islice(alike, max(1, FILL_CELLS // cells))):
             own, cut = (
                 Served(),
-                partial(sheets.cut_tile, volumes, ranges=np.array([[0, cells]]), plane=0),
+                partial(
+                    sheets.cut_tile, volumes, ranges=np.array([[0, cells]]), how=sheets.Cutting()
+                ),
             )
             yield from until_served(cut, slices_at([field[:3] for field in fields]), own)
             served.read_bytes += own.read_bytes

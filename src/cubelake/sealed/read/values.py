@@ -13,21 +13,21 @@ from cubelake.sealed.read.fetching import Part, Served, Task, until_served
 from cubelake.sealed.read.messages import each_message
 from cubelake.sealed.read.volume import Sealed
 
+VALUES = sheets.Cutting()
+
 
 def values(
-    volumes: Mapping[int, Sealed], slices: Ints, ranges: Ints, plane: int = 0, floats: bool = False
+    volumes: Mapping[int, Sealed], slices: Ints, ranges: Ints, how: sheets.Cutting = VALUES
 ) -> Task[Served]:
-    """Tiles of these ranges of cells, or of a plane of block sums. `volumes` must be a dict.
+    """Tiles of these ranges of cells. `volumes` must be a dict.
 
-    With `floats` they are not packed, which is quicker if they stay here.
+    Fields that only ecCodes decodes count as lying in the last of all possible shards.
     """
     served = Served()
     only_whole = yield from until_served(
-        lambda left, patches: sheets.cut_tile(volumes, left, patches, ranges, plane, floats),
-        slices,
-        served,
+        lambda left, patches: sheets.cut_tile(volumes, left, patches, ranges, how), slices, served
     )
-    if len(only_whole):
+    if len(only_whole) and not how.skipped_shards >> 63:
         from cubelake.grib import decode  # ecCodes is slow to load, and most nodes never need it.
 
         cells, cut = cells_in(ranges), {}

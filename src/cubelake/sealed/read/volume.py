@@ -14,7 +14,13 @@ class Sealed:
     """Bytes `start` to `stop` of its body lie at `offset` of `fd`. A read keeps it alive."""
 
     def __init__(
-        self, head: Buffer, fd: int = -1, start: int = 0, stop: int = 0, offset: int = 0
+        self,
+        head: Buffer,
+        fd: int = -1,
+        start: int = 0,
+        stop: int = 0,
+        offset: int = 0,
+        shard_length: int = 0,
     ) -> None:
         self.head = own = Head.decode(head)
         body = lay_out(own)
@@ -25,7 +31,8 @@ class Sealed:
         self.length = int(body.note_starts[-1])
         self.memory = sum(table.nbytes for table in (*own[1:], starts))
         tables = own.stretches, own.sheets, own.rows, starts, own.chunk_lengths
-        self.handle = sheets.open_volume(fd, own.seed, (start, stop, offset), tables)
+        span = start, stop, offset, shard_length or self.length
+        self.handle = sheets.open_volume(fd, own.seed, span, tables)
 
     def slices(self, number: int) -> Ints:
         """Of all its fields, by address."""

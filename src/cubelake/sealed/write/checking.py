@@ -51,7 +51,9 @@ class SheetCheck:
         for plane, sheet in enumerate(self._planes, 1):
             cells = np.arange(0, sheet["cells"], sheet["piece_cells"])
             for some in np.array_split(cells, -(-len(cells) * sheet["rows"] // RECORDS_AT_ONCE)):
-                task = values(self._volumes, self._slices, some[:, None] + [0, 1], plane)
+                task = values(
+                    self._volumes, self._slices, some[:, None] + [0, 1], sheets.Cutting(plane)
+                )
                 if len(run(task, self._fetch).damaged):
                     raise BadScratch
 

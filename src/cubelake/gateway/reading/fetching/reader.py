@@ -4,6 +4,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
+from cubelake.gateway.reading.fetching.spanning import read_across
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import COUNT, Address, cut, rows_of, slices_at
@@ -21,6 +22,10 @@ class FieldReader:
 
     def fanout(self, call: Read, cost: float, bulk: bool = False) -> Fanout:
         return Fanout(self._catalog, self._nodes, self._locator, self._metrics, call, cost, bulk)
+
+    async def read(self, call: Read, slices: Ints, cost: float, *, bulk: bool) -> Fetched:
+        volumes = self._catalog.view.volumes
+        return await read_across(volumes, slices, call, lambda own: self.fanout(own, cost, bulk))
 
     async def digests(
         self, addresses: list[Address], *, verify: bool = False

@@ -137,7 +137,8 @@ def _bundles(
         holders, stripe = (volume.disks, volume.stripe) if volume else ((), None)
         cost = located.fields[place] * (sealed_cost if stripe else field_cost)
         if stripe and stripe.cuts and on_grid is not None:
-            shard = bisect.bisect_right(stripe.cuts, on_grid)
+            shard = call.shards[0] if call.shards else bisect.bisect_right(stripe.cuts, on_grid)
+            shard = min(shard, len(stripe.cuts))
         bundle = filling.get((holders, shard))
         if bundle is None or bundle.cost + cost > portion:
             bundle = filling[holders, shard] = Bundle()

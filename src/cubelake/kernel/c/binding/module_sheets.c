@@ -117,15 +117,16 @@ static PyObject *py_open_volume(PyObject *module, PyObject *args) {
     Py_buffer *table = held->tables;
     int fd;
     unsigned seed;
-    long long start, stop, offset;
-    if (!PyArg_ParseTuple(args, "iILLLy*y*y*y*y*", &fd, &seed, &start, &stop, &offset, table,
-                          table + 1, table + 2, table + 3, table + 4)) {
+    long long start, stop, offset, shard;
+    if (!PyArg_ParseTuple(args, "iI(LLLL)y*y*y*y*y*", &fd, &seed, &start, &stop, &offset, &shard,
+                          table, table + 1, table + 2, table + 3, table + 4)) {
         PyMem_Free(held);
         return NULL;
     }
     held->volume = (SealedVolume){fd,           seed,         start,        stop,
                                   offset,       table[0].buf, table[0].len / sizeof(Stretch),
-                                  table[1].buf, table[2].buf, table[3].buf, table[4].buf};
+                                  table[1].buf, table[2].buf, table[3].buf, table[4].buf,
+                                  MAX(shard, 1), is_in_memory(fd)};
     return PyCapsule_New(held, NULL, release_volume);
 }
 
@@ -227,10 +228,11 @@ static PyObject *py_sealed_tile(PyObject *module, PyObject *args) {
     Py_buffer pieces, patches, ranges;
     unsigned plane;
     int floats;
-    if (!PyArg_ParseTuple(args, "O!y*y*y*IpO", &PyDict_Type, &volumes, &pieces, &patches, &ranges,
-                          &plane, &floats, &take))
+    unsigned long long skipped, at_once;
+    if (!PyArg_ParseTuple(args, "O!y*y*y*(IpKK)O", &PyDict_Type, &volumes, &pieces, &patches,
+                          &ranges, &plane, &floats, &skipped, &at_once, &take))
         return NULL;
-    Tiling tiling = {{patches.buf, patches.len / sizeof(Fetched), plane}, floats};
+    Tiling tiling = {{patches.buf, patches.len / sizeof(Fetched), plane, skipped, at_once}, floats};
     PyObject *kept = find_parts(&tiling.reading, volumes, &pieces);
     PyObject *outcome = kept ? tile_of(&tiling, &ranges, take) : NULL;
     Py_XDECREF(kept);

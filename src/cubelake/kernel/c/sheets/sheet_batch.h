@@ -27,7 +27,7 @@ TARGET INLINE size_t open_batch(const PieceCut *cut, size_t first, Opening openi
     uint32_t states[ROWS] = {0}, any_run = 0;
     for (; count < most && are_alike(cut, first, first + count, opening); count++) {
         Bytes record = cut->records[cut->rows[first + count]];
-        __builtin_prefetch(cut->table + cut->rows[first + count] + 2 * ROWS);
+        __builtin_prefetch(cut->table + cut->rows[first + count] + cut->row_count); /* the next job */
         batch->data[count] = record.at, batch->limit[count] = 8 * record.length;
         states[count] = read_bits(record.at, opening.bit, 32);
     }

@@ -14,7 +14,10 @@
 
 #define LONGEST_EXTENT (128 << 10) /* of several chunks; stays in the processor's cache */
 #define WORTH_A_TABLE (96 << 10)   /* bytes that looking up a few runs must save */
-#define HARMLESS_GAP (8 << 10)     /* which a cold disk reads faster than it skips */
+#define LONGEST_ANNOUNCED (1 << 20)
+/* What a cold disk reads faster than it skips: between whole chunks, and between smaller ranges. */
+#define CHUNK_GAP (48 << 10)
+#define SMALL_GAP (8 << 10)
 #define RUNS_AT_ONCE 4
 
 #define LANDMARK_GAP 16
@@ -111,7 +114,7 @@ void make_jobs(Reading *reading) {
 /* Ranges that will be read soon, told to the disk so that cold reads overlap. */
 typedef struct {
     int fd;
-    int64_t start, stop;
+    int64_t gap, start, stop;
 } Announcer;
 
 static void flush(Announcer *announcer) {
@@ -124,8 +127,9 @@ static void flush(Announcer *announcer) {
 }
 
 static void announce(Announcer *announcer, int64_t start, int64_t length) {
-    if (start < announcer->start || start > announcer->stop + HARMLESS_GAP ||
-        announcer->start == announcer->stop || start + length > announcer->start + LONGEST_EXTENT) {
+    if (start < announcer->start || start > announcer->stop + announcer->gap ||
+        announcer->start == announcer->stop ||
+        start + length > announcer->start + LONGEST_ANNOUNCED) {
         flush(announcer);
         announcer->start = announcer->stop = start;
     }
@@ -158,7 +162,7 @@ bool is_in_memory(int fd) {
 bool read_ranges(int fd, const int64_t *ranges, size_t count, uint8_t *out) {
     for (; count > 1 && read_cached(fd, ranges[0], ranges[1], out); ranges += 2, count--)
         out += ranges[1];
-    Announcer announcer = {fd};
+    Announcer announcer = {fd, SMALL_GAP};
     if (count > MANY_RANGES) pthread_mutex_lock(&announcing_many);
     for (size_t i = 0; count > 1 && i < count; i++)
         announce(&announcer, ranges[2 * i], ranges[2 * i + 1]);
@@ -201,7 +205,7 @@ static void announce_rest(Reading *reading, const Job *job, size_t first) {
     bool many = job->stop_extent - first > MANY_RANGES;
     if (many) pthread_mutex_lock(&announcing_many);
     for (; job < (Job *)reading->jobs.at + COUNT_OF(reading->jobs, Job); job++) {
-        Announcer announcer = {job->held->fd};
+        Announcer announcer = {job->held->fd, job->by_table ? SMALL_GAP : CHUNK_GAP};
         for (size_t i = MAX(first, job->first_extent); !job->waiting && i < job->stop_extent; i++)
             if (is_local(job->held, extents[i]))
                 announce(&announcer, offset_of(job->held, extents[i]), extents[i].length);
@@ -256,7 +260,7 @@ static void distrust_tables(Reading *reading, Job *job, size_t piece) {
 
 static void plan_runs(Reading *reading, Job *job, const size_t *pieces, size_t count) {
     size_t band = job->sheet->band_pieces;
-    Announcer announcer = {job->held->fd};
+    Announcer announcer = {job->held->fd, SMALL_GAP};
     for (size_t i = 0; i < count; i++) {
         if (i && pieces[i] / band == pieces[i - 1] / band) continue;
         for (size_t end = 0; end < 2; end++) {

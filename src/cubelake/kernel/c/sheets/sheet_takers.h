@@ -18,7 +18,7 @@ typedef struct {
     Growing strips, lanes;
     size_t cells;
     uint8_t *tile, *at;
-    uint8_t *part, *lengths; /* where the job's rows start, and its next strip's length goes */
+    uint8_t *part, *lengths; /* where the job's rows start, and its strips' lengths */
     size_t strip, column;    /* the next ones */
     uint32_t rows;
 

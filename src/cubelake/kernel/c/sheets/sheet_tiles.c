@@ -84,9 +84,10 @@ void open_columns(Tiling *tiling, const Job *job) {
 static void start_cut(Tiling *tiling, const Job *job, size_t piece, const Bytes *records,
                       PieceCut *cut) {
     Reading *reading = &tiling->reading;
+    size_t count = 0, each = job->sheet->piece_cells / STRIP_CELLS;
+    while (strips_of(tiling)[tiling->strip].number < piece * each) tiling->strip++; /* skipped */
     const WantedStrip *strips = strips_of(tiling) + tiling->strip;
-    size_t count = 0, stop = (piece + 1) * (job->sheet->piece_cells / STRIP_CELLS);
-    while (tiling->strip < strip_count(tiling) && strips[count].number < stop)
+    while (tiling->strip < strip_count(tiling) && strips[count].number < (piece + 1) * each)
         tiling->strip++, count++;
     cut->decoder = reading->decoder, cut->records = records, cut->table = table_of(reading, job);
     cut->rows = reading->rows, cut->row_count = job->row_count, cut->row_step = !reading->plane;
@@ -122,6 +123,7 @@ static void open_job(Reading *reading, const Job *job) {
     }
     tiling->lengths = append(tiling->at, &(uint32_t){job->row_count}, sizeof(uint32_t));
     tiling->at = tiling->lengths + strip_count(tiling) * sizeof(uint32_t);
+    memset(tiling->lengths, 0, tiling->at - tiling->lengths);
     for (size_t i = 0; i < job->row_count; i++) {
         Scaling scaling = row_scaling(row_of_job(reading, job, i));
         tiling->at = add_scaling(tiling->at, &scaling);
@@ -160,7 +162,7 @@ static bool add_strips(Tiling *tiling, PieceCut *cut) {
     for (size_t n = 0; n < count; n++) {
         uint32_t length = cut->ends[n] - (lanes + n * lane);
         tiling->at = append(tiling->at, lanes + n * lane, length);
-        tiling->lengths = append(tiling->lengths, &length, sizeof length);
+        memcpy(tiling->lengths + (tiling->strip - count + n) * sizeof length, &length, sizeof length);
     }
     return true;
 }

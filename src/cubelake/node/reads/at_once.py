@@ -1,0 +1,41 @@
+"""Answers a small read of sealed fields without a thread, if the page cache has all its bytes.
+
+Waking a thread and being woken by it cost more than cutting a point's series does.
+"""
+
+from cubelake import kernel
+from cubelake.kernel import sheets
+from cubelake.model.slices import COUNT, VOLUME, table_of
+from cubelake.node.calls import Read, Tile, Tiles
+from cubelake.node.storage.disk import Disk
+from cubelake.runtime import runtime
+from cubelake.sealed.read.fetching import NO_PATCHES
+from cubelake.transport import Reply
+
+AT_ONCE = sheets.Cutting(at_once=6 << 20)  # bytes, which take the event loop about 3 ms
+COLD_PAUSE = 1.0  # seconds. Even asking for bytes that are not cached can wait on a busy disk.
+
+
+class AtOnce:
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self._cold_until = 0.0
+
+    def read(self, call: Read) -> Reply[Tiles] | None:
+        """None if it needs a thread."""
+        if call.want != "values" or call.bulk or call.reduce or call.shards or not call.holders:
+            return None
+        if not runtime().shows_cache or runtime().monotonic() < self._cold_until:
+            return None
+        slices = table_of(call.slices)
+        shards = map(self._disk.peek_shard, set(slices[:, VOLUME].tolist()))
+        forms = {shard.info.stripe: shard.sealed for shard in shards if shard}
+        cut = sheets.cut_tile(forms, slices, NO_PATCHES, table_of(call.ranges, 2), AT_ONCE)
+        if len(cut.others) or cut.tile is None:
+            if cut.read_bytes:
+                self._cold_until = runtime().monotonic() + COLD_PAUSE
+            return None
+        self._disk.counters["read_bytes"] += cut.read_bytes
+        self._disk.counters["sealed_fields"] += sum(slices[:, COUNT].tolist())
+        tile = kernel.compact_tile(cut.tile, call.newest_tiles)
+        return Reply(Tiles([Tile(cut.spans, len(tile))], read_bytes=cut.read_bytes), [tile])

@@ -1,0 +1,71 @@
+"""Each shard's node cuts its own cells, and the tiles join into what one node would give."""
+
+import numpy as np
+import pytest
+
+from cubelake import kernel, sealed
+from cubelake.kernel import sheets
+from cubelake.model.slices import rows_of, slices_at
+from cubelake.node.calls import Read
+from cubelake.sealed.read.fetching import NO_PATCHES
+from tests.kernel.fields import decoded
+from tests.sealed.test_exact import days
+from tests.sealed.volumes import NUMBER, Site
+
+RANGES = np.array([[3, 40], [700, 1650], [3000, 3072]])
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    distinct = list(days(23).values())
+    fields = {(c, at): distinct[(at + c) % 23] for c in range(3) for at in range(300)}
+    return Site(tmp_path_factory.mktemp("site"), fields, sealed.Code(4, 2))
+
+
+def tiles_of(site, addresses, shards):
+    tiles = []
+    for own in shards:
+        site.hold(own)
+        call = Read("values", b"", shards=(own, *(n for n in shards if n != own)))
+        how = sheets.Cutting(skipped_shards=call.skipped_shards())
+        parts = site.serve(sealed.values, addresses, RANGES, how).parts
+        tiles += [(bytes(part.buffers[0]), part.spans) for part in parts]
+    return tiles
+
+
+@pytest.mark.parametrize("shards", [(0, 1, 2, 3), (1, 3), (2,), (0, 2, 5)])
+def test_any_choice_of_shards_makes_the_whole(site, shards):
+    addresses = [(c, at) for c in (2, 0, 1) for at in range(7 * c, 300, c + 1)]
+    tile, spans = kernel.join_tiles(tiles_of(site, addresses, shards))
+    rows = rows_of(spans).tolist()
+    assert sorted(rows) == list(range(len(addresses)))
+    found = dict(zip(rows, decoded(tile, len(rows), int(np.diff(RANGES).sum())), strict=True))
+    assert site.wrong_values(addresses, RANGES, found) == []
+
+
+def test_only_the_chunks_that_a_cut_divides_come_from_other_nodes(site):
+    site.asked.clear()
+    tiles_of(site, list(site.fields), (0, 1, 2, 3))
+    assert sum(map(len, site.asked)) <= 3
+
+
+def test_tiles_that_make_no_whole_are_refused(site):
+    tiles = tiles_of(site, list(site.fields), (0, 1, 2, 3))
+    tile, spans = tiles[0]
+    moved = (np.frombuffer(spans, np.int64).reshape(-1, 2) + np.array([1, 0])).tobytes()
+    wrong = [[], [(tile, moved)], [tiles[0]] * 2, [(tile, spans[:-16])], [(b"", spans)]]
+    wrong += [[(tile[:length], spans)] for length in range(1, len(tile), 9973)]
+    for first in wrong:
+        assert kernel.join_tiles(first + tiles[1:]) is None
+
+
+def test_a_read_at_once_gives_all_or_leaves_it_to_a_thread(site):
+    site.hold(0)
+    slices = slices_at([(NUMBER, *address) for address in site.fields])
+
+    def left(cell, most):
+        how, ranges = sheets.Cutting(at_once=most), np.array([[cell, cell + 1]])
+        cut = sheets.cut_tile(site.volumes, slices, NO_PATCHES, ranges, how)
+        return len(cut.others), cut.read_bytes
+
+    assert left(5, 1000) == left(3000, 1 << 20) == (3, 0)  # too many bytes; in another shard
