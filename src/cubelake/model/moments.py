@@ -68,7 +68,7 @@ class Moments:
 
 def _ramp(count: int, start: int, stride: int) -> Ints:
     if stride and count > 1:
-        return np.arange(count) * stride + start
+        return np.arange(start, start + count * stride, stride)
     column = np.empty(count, np.int64)
     column.fill(start)
     return column

@@ -1,6 +1,7 @@
 """The rows of SiteResults that are part of the answer, once omissions are taken out."""
 
 from collections.abc import Iterable, Iterator
+from operator import attrgetter
 
 import msgspec
 import numpy as np
@@ -30,9 +31,11 @@ def deliveries(
         omitted.setdefault((omission.site, omission.series), []).append(omission.rows)
     for result in results:
         timelines = [Moments.unpack(packed) for packed in result.timelines]
+        last_start = max(map(attrgetter("row"), result.series), default=0)
+        numbered = np.arange(last_start + max(map(len, timelines), default=0))
         for number, series in enumerate(result.series):
             moments = timelines[series.timeline]
-            rows = np.arange(series.row, series.row + len(moments.base))
+            rows = numbered[series.row : series.row + len(moments.base)]
             if omitted and (cuts := omitted.get((result.site, number))):
                 kept = np.ones(len(moments), bool)
                 for cut in cuts:

@@ -109,14 +109,16 @@ class Ledger:
         }
 
     def fragments(self) -> Iterator[Fragment]:
+        homes = {
+            (site, grid): (own.places.get(grid), matrix, own.site_result.cells.get(grid))
+            for site, own in self._accounts.items()
+            for grid, matrix in own.matrices.items()
+        }
         for own in self._deliveries():
-            site, grid = own.site_result.site, own.grid
-            account, cells = self._accounts[site], own.site_result.cells.get(grid)
-            places, matrix = account.places.get(grid), account.matrices[grid]
+            site, variable = own.site_result.site, own.series.variable
+            places, matrix, cells = homes[site, variable.key["gridspec"]]
             rows = own.rows if places is None else places[own.rows]
-            yield Fragment(
-                own.series.variable, site, own.moments, rows, matrix, cells, own.series.own_keys
-            )
+            yield Fragment(variable, site, own.moments, rows, matrix, cells, own.series.own_keys)
 
     def _deliveries(self) -> Iterator[Delivery]:
         return deliveries(
@@ -190,7 +192,7 @@ def _is_covered(account: _Account) -> bool:
     """The usual case, at a cost that follows the spans: they tile each matrix exactly."""
     for grid, count in account.site_result.rows.items():
         spans = _spans(account, grid)
-        first, length = spans[np.argsort(spans[:, 0])].T
-        if not np.array_equal(np.append(first, count), np.append(0, first + length)):
+        first, length = spans[spans[:, 0].argsort()].T
+        if [*first.tolist(), count] != [0, *(first + length).tolist()]:
             return False
     return True

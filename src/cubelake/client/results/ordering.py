@@ -1,7 +1,7 @@
 """The order of series in a result: by key, with numbers by size, and then by time."""
 
 from functools import lru_cache
-from operator import itemgetter
+from operator import attrgetter, itemgetter
 
 from cubelake.client.results.ledger import Fragment
 from cubelake.model.field import SOFT_KEYS, Identity, Variable
@@ -36,8 +36,9 @@ def ranks_at_once(variables: list[Variable]) -> list[tuple[int, ...]] | None:
 
     None unless all have the same keys and axes, and agree on the soft keys.
     """
-    keys = [variable.key for variable in variables]
-    if len({(len(one.key), one.axes) for one in variables}) != 1 or len(keys[0]) < 2:
+    keys = list(map(attrgetter("key"), variables))
+    axes = set(map(attrgetter("axes"), variables))
+    if len(axes) != 1 or len(set(map(len, keys))) != 1 or len(keys[0]) < 2:
         return None
     names, places = sorted(keys[0]), [[0] * len(keys)]
     try:

@@ -21,6 +21,7 @@ from cubelake.client.results.ordering import (
     rank_of,
     ranks_at_once,
 )
+from cubelake.client.results.regions import Region
 from cubelake.client.results.statistics import Reduced
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.dating import Dating
@@ -48,6 +49,16 @@ class Field:
 class Series:
     """`values[time, cell]`, with `times` down and `latitude` and `longitude` across."""
 
+    # An ensemble has thousands, so what few series have is set only on those.
+    reduced: Reduced | None = None
+    region: Region | None = None
+    share: Floats | None = None  # [time, region] of it that had values
+    steps: Ints | None = None  # the fields in each period
+    whole: NDArray[np.bool_] | None = None  # whether those are all of its steps
+    interpolation: str | None = None  # `nearest` or `linear`, if values are derived so
+    _blender: Blender | None = None
+    _values: Floats | None = None
+
     def __init__(
         self,
         fragments: list[Fragment],
@@ -55,19 +66,13 @@ class Series:
         reduced: Reduced | None = None,
     ) -> None:
         self._path = path
-        self._values: Floats | None = None
-        self.reduced = reduced
-        self.region = reduced.region if reduced else None
-        self.share = reduced.share if reduced else None  # [time, region] of it that had values
-        self.steps = reduced.steps if reduced else None  # the fields in each period
-        self.whole = reduced.whole if reduced else None  # whether those are all of its steps
         self.fragments = sorted(fragments, key=first_moment) if len(fragments) > 1 else fragments
         self.variable = fragments[0].variable
-        if reduced:
-            self.variable = reduced.describe(self.variable)
         self.cells = cells = fragments[0].cells  # those of `values`
-        self.interpolation: str | None = None  # `nearest` or `linear`, if values are derived so
-        self._blender = None
+        if reduced:
+            self.reduced, self.region, self.share = reduced, reduced.region, reduced.share
+            self.steps, self.whole = reduced.steps, reduced.whole
+            self.variable = reduced.describe(self.variable)
         if cells and cells.blend:
             self._blender = Blender.of(cells.blend, self.meaning.quantity, bool(reduced))
             self.cells, self.interpolation = cells.blend.places, self._blender.method
@@ -142,14 +147,13 @@ class Series:
         self._values = values
 
     def _read_all(self) -> Floats:
-        fragment = self.fragments[0]
-        is_as_sent = self._path is None and self._blender is None
-        if len(self.fragments) == 1 and is_as_sent and _order_of(fragment.cells) is None:
-            first, count = fragment.rows.item(0), len(fragment.rows)
-            if (
-                fragment.rows.item(-1) == first + count - 1
-            ):  # as for each of an ensemble's thousands
-                return fragment.matrix[first : first + count]
+        """The usual cases skip `read`, whose generality would cost more than they do."""
+        fragments = self.fragments
+        if self._path is None and self._blender is None and _order_of(fragments[0].cells) is None:
+            if len(fragments) == 1 and (run := _run_of(fragments[0])):
+                return fragments[0].matrix[run]
+            if self._is_end_to_end:
+                return self._slice(0, len(self))
         return self.read(0, len(self))
 
     @cached_property
@@ -216,7 +220,7 @@ class Series:
     @cached_property
     def _is_end_to_end(self) -> bool:
         """The usual case: each fragment is one run of rows, and ends before the next begins."""
-        return all(p.rows[-1] - p.rows[0] == len(p.rows) - 1 for p in self.fragments) and all(
+        return all(map(_run_of, self.fragments)) and all(
             moment_at(early, -1) < moment_at(late, 0) for early, late in pairwise(self.fragments)
         )
 
@@ -273,9 +277,17 @@ class Series:
         return column if self._order is None else column[self._order]
 
 
+def _run_of(fragment: Fragment) -> slice | None:
+    """Its rows, if they follow each other."""
+    first, stop = fragment.rows.item(0), fragment.rows.item(-1) + 1
+    return slice(first, stop) if stop - first == len(fragment.rows) else None
+
+
 def _order_of(cells: Cells | None) -> Ints | None:
     """The columns in the order asked, unless they are in it already."""
-    return _reordering(cells.order, cells.count) if cells and cells.order else None
+    if not (cells and cells.order) or len(cells.order) == 8 * cells.count == 8:
+        return None
+    return _reordering(cells.order, cells.count)
 
 
 @lru_cache(maxsize=4)
@@ -294,7 +306,7 @@ def places_in(cells: Cells) -> int:
 def merge(fragments: Iterable[Fragment], path: "Trajectory | None" = None) -> list[Series]:
     """One Series for each variable, in key order."""
     fragments = list(fragments)
-    variables = [fragment.variable for fragment in fragments]
+    variables = list(map(attrgetter("variable"), fragments))
     places = ranks_at_once(variables)
     groups: dict[tuple, list[Fragment]] = {}
     labels: Iterable[tuple] = places or (variable.identity for variable in variables)
