@@ -1,5 +1,7 @@
 #!/bin/bash
-# trial.sh DIR RATE:SECONDS...   for example: trial.sh lake 50000:120 500000:60
+# trial.sh DIR RATE:SECONDS[:FAULT]...   for example: trial.sh lake 50000:120 500000:60:dead
+# A FAULT is dead (a node, killed midway), slow (a node that runs a hundredth of the time) or greedy
+# (an analyst with 8 full basins in flight). In place of a trial, `alone` times single requests.
 # Times the mix over join.sh's links. Each site has TLS, two gateways, three nodes, three etcd
 # members and a generator of its own, and ingests 40 fields a second.
 # The archive is loaded unless DIR has it. LOAD holds options for that, such as "--nside 32".
@@ -9,7 +11,8 @@ mkdir -p "${1:?a folder for the lake}"
 folder=$(realpath "$1")
 shift
 lake=$folder/federation
-servers=()
+declare -A servers
+victim=site2-node-10.9.0.2
 
 at() { ip netns exec "site$1" "${@:2}"; }
 
@@ -49,12 +52,34 @@ load() {
   at "$1" cubelake bench load "$lake" --site "site$1" --oracle "$folder/oracle" ${LOAD:-}
 }
 
+serve() {
+  ip netns exec "site$1" cubelake serve "$lake/lake.yaml" "$2" &>> "$folder/logs/$2" &
+  servers[$2]=$!
+}
+
 generate() {
-  at "$1" cubelake bench mix "$lake" --site "site$1" --oracle "$folder/oracle" --ingest 40 \
-    --generators 3 --generator $(($1 - 1)) --records "$folder/records/$1.json" "${@:2}" > /dev/null
+  local greedy=0
+  [[ $fault = greedy && $1 = 1 ]] && greedy=8
+  at "$1" cubelake bench mix "$lake" --site "site$1" --oracle "$folder/oracle" --ingest "${INGEST:-40}" \
+    --generators 3 --generator $(($1 - 1)) --records "$folder/records/$1.json" --greedy $greedy \
+    "${@:2}" > /dev/null
+}
+
+disturb() {
+  local node=${servers[$victim]}
+  case $fault in
+    dead) sleep $((lead + seconds / 2)) && kill -KILL "$node" ;;
+    slow)
+      sleep "$lead"
+      for _ in $(seq $((2 * seconds))); do
+        kill -STOP "$node" && sleep 0.5 && kill -CONT "$node" && sleep 0.005
+      done
+      ;;
+  esac
 }
 
 stop() {
+  kill -CONT "${servers[$victim]}" 2> /dev/null || true
   kill "${servers[@]}" 2> /dev/null && wait "${servers[@]}" || true
   kill "$links" && wait "$links" || true
 }
@@ -68,10 +93,7 @@ describe_hosts > "$folder/hosts.yaml"
 cubelake federation init "$folder/hosts.yaml" "$lake" > /dev/null
 mkdir -p "$folder"/{logs,records}
 for n in 1 2 3; do
-  for name in $(processes $n); do
-    ip netns exec site$n cubelake serve "$lake/lake.yaml" "$name" &> "$folder/logs/$name" &
-    servers+=($!)
-  done
+  for name in $(processes $n); do serve $n "$name"; done
 done
 everywhere await_health
 
@@ -82,11 +104,24 @@ fi
 # Warms the page cache. Expiry may delete a file meanwhile.
 find "$folder"/data/*-node-* -type f -print0 | xargs -0 -P 8 -n 16 cat &> /dev/null || true
 
-status=0
+status=0 lead=${LEAD:-15}
 for trial in "$@"; do
+  echo "== $trial"
+  IFS=: read -r rate seconds fault <<< "$trial"
+  if [ "$trial" = alone ]; then
+    for n in 1 4; do at $n python "${ALONE:-$(dirname "$0")/alone.py}" "$lake" "$folder/oracle" site$n; done
+    continue
+  fi
   rm -f "$folder"/records/*
-  everywhere generate --rate "${trial%:*}" --seconds "${trial#*:}" \
-    --seed $RANDOM --start-at $(($(date +%s) + ${LEAD:-15})) || status=1
+  disturb &
+  disturbing=$!
+  everywhere generate --rate "$rate" --seconds "$seconds" \
+    --seed $RANDOM --start-at $(($(date +%s) + lead)) || status=1
+  wait $disturbing
   cubelake bench report "$folder"/records/{1,2,3}.json || status=1
+  if [ "$fault" = dead ]; then
+    serve 2 $victim
+    await_health 2
+  fi
 done
 exit $status

@@ -75,8 +75,8 @@ def test_a_quick_refusal_counts_as_the_longest_wait():
 
 
 def test_the_table_s_column_follows_the_rate():
-    assert not summarise(run_of(points([0.5]), rate=50_000)).within_table
-    assert summarise(run_of(points([0.5]), rate=500_000)).within_table
+    assert not summarise(run_of(points([0.2]), rate=50_000)).within_table
+    assert summarise(run_of(points([0.2]), rate=500_000)).within_table
     assert not summarise(run_of([])).within_table
 
 

@@ -19,9 +19,9 @@ class RequestClass(NamedTuple):
 CLASSES = {
     kind.name: kind
     for kind in (
-        RequestClass("point", 1, 90, 0.25, 1),
-        RequestClass("small", 125, 9, 1, 2),
-        RequestClass("full", 1000, 1, 5, 10),
+        RequestClass("point", 1, 90, 0.15, 0.25),
+        RequestClass("small", 125, 9, 0.4, 0.6),
+        RequestClass("full", 1000, 1, 1, 2),
     )
 }
 SHARES = {name: kind.share for name, kind in CLASSES.items()}
