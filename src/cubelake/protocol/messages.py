@@ -20,8 +20,10 @@ class MessageKind(IntEnum):
     REPLY = 2
     PROBLEM = 3
     CANCEL = 4
-    FILLER = 5  # asks for, or is, bytes that only open the connection's window
+    FILLER = 5  # asks for, or is, bytes that only open the connection's window. Its head names it
     TRAILER = 6
+    SPREAD = 7  # before a call: the names of connections over which its reply may come in parts
+    PART = 8
 
 
 class Message(NamedTuple):

@@ -64,8 +64,12 @@ class Connection(asyncio.BufferedProtocol):
     def resume_writing(self) -> None:
         self._writable.set()
 
+    @property
+    def is_full(self) -> bool:
+        return bool(self._slicer) or not self._writable.is_set()
+
     async def drain(self) -> None:
-        while self._slicer or not self._writable.is_set():
+        while self.is_full:
             await (asyncio.shield(self._slicer) if self._slicer else self._writable.wait())
 
     def send(

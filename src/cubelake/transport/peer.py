@@ -12,9 +12,11 @@ import msgspec
 from cubelake.errors import CubelakeError, PeerBug, Problem, Unavailable
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.messages import MessageKind
+from cubelake.runtime import runtime
 from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Destination
 from cubelake.transport.call import Call, Credentials, Reply, encode_call, reply_decoder
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome
+from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering
 
 R = TypeVar("R")
 NOT_UNDERSTOOD = "ValidationError"  # begins the reply to a call that could not be decoded
@@ -22,21 +24,33 @@ NO_LIMIT = contextlib.nullcontext()
 _CALLS = attrgetter("calls")
 
 
+class Awaited(msgspec.Struct):
+    outcome: asyncio.Future[Outcome]
+    parts: Gathering | None = None
+
+
 class Asking(Connection):
     def __init__(self) -> None:
         super().__init__()
-        self.waiting: dict[int, asyncio.Future[Outcome]] = {}
+        self.name = b""  # if the server may spread replies over it
+        self.waiting: dict[int, Awaited] = {}
 
     def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
-        future = self.waiting.get(call_id)
-        if future and not future.done() and kind in (MessageKind.REPLY, MessageKind.PROBLEM):
-            future.set_result((kind, head, body))
+        awaited = self.waiting.get(call_id)
+        if not awaited or awaited.outcome.done():
+            return
+        if kind == MessageKind.PART:
+            awaited.parts = awaited.parts or Gathering()
+            if whole := awaited.parts.add(head, body):
+                awaited.outcome.set_result((MessageKind.REPLY, *whole))
+        elif kind in (MessageKind.REPLY, MessageKind.PROBLEM):
+            awaited.outcome.set_result((kind, head, body))
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
-        for future in self.waiting.values():
-            if not future.done():
-                future.set_result(None)
+        for awaited in self.waiting.values():
+            if not awaited.outcome.done():
+                awaited.outcome.set_result(None)
 
 
 class Line:
@@ -52,7 +66,7 @@ class Peer:
     """Each call takes the least busy of `lines` connections. Any failure is Unavailable.
 
     `distant`: it is across a long link. With `widen`, each line there gets through slow start
-    before its first reply.
+    before its first reply, and short replies are spread over several.
     """
 
     def __init__(
@@ -141,22 +155,31 @@ class Peer:
         connection = line.connection
         if not (connection and connection.transport):
             connection = await asyncio.shield(self._dial(line))
-        if connection:
+        if connection and connection.is_full:
             await connection.drain()
         if not (connection and connection.transport):
             return None
         call_id = next(self._ids) & 0xFFFFFFFF
-        future = connection.waiting[call_id] = asyncio.get_running_loop().create_future()
+        awaited, outcome = Awaited(asyncio.get_running_loop().create_future()), None
+        spread = self._to_spread_over(call_id) if connection.name else []
+        for one in (listening := [connection, *spread]):
+            one.waiting[call_id] = awaited
+        if spread:
+            connection.send(MessageKind.SPREAD, call_id, b"".join(one.name for one in spread))
         connection.send(MessageKind.CALL, call_id, head, body)
         if self._distant and connection.leaves_machine:
             connection.trail()
         try:
-            return await future
-        except asyncio.CancelledError:
-            connection.send(MessageKind.CANCEL, call_id, b"")
-            raise
+            return (outcome := await awaited.outcome)
         finally:
-            del connection.waiting[call_id]
+            if outcome is None:
+                connection.send(MessageKind.CANCEL, call_id, b"")
+            for one in listening:
+                one.waiting.pop(call_id, None)
+
+    def _to_spread_over(self, turn: int) -> list[Asking]:
+        live = [own for line in self._lines if (own := line.connection) and own.transport]
+        return (live * 2)[turn % len(live) :][:PARTS] if len(live) >= PARTS else []
 
     def _dial(self, line: Line) -> asyncio.Task[Asking | None]:
         if line.dialling is None or line.dialling.done():
@@ -180,6 +203,8 @@ class Peer:
         self.refused = False
         connection.send(MessageKind.GREETING, 0, self._credentials.greeting(self._destination.name))
         if self._widen:
-            connection.send(MessageKind.FILLER, 0, b"")
+            if connection.leaves_machine:
+                connection.name = runtime().random.randbytes(NAME_BYTES)
+            connection.send(MessageKind.FILLER, 0, connection.name)
         line.connection = connection
         return connection

@@ -1,10 +1,11 @@
 """Answers calls. A call ends when its caller cancels it or goes away."""
 
 import asyncio
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 import msgspec
 
+from cubelake.model.arrays import Buffer
 from cubelake.protocol.messages import MessageKind
 from cubelake.transport.admission import (
     GREETING_BYTES,
@@ -15,8 +16,9 @@ from cubelake.transport.admission import (
 )
 from cubelake.transport.bulk_server import Sorter
 from cubelake.transport.call import Credentials
-from cubelake.transport.congestion import FILLER_BYTES, LongLink
+from cubelake.transport.congestion import BURST_BYTES, FILLER_BYTES, LongLink
 from cubelake.transport.connection import Connection
+from cubelake.transport.spreading import NAME_BYTES, PARTS, spread
 
 Handlers = dict[type, Handler]  # by the type of call
 
@@ -41,6 +43,7 @@ class Server:
             admissions[greeting] = Admission({kind: handlers[kind] for kind in for_nodes})
         self.dispatcher = Dispatcher(name, handlers, admissions, admit_guest)
         self.connections: set[Connection] = set()
+        self.named: dict[bytes, Answering] = {}
         self._credentials = credentials
         self._listener: asyncio.Server | None = None
         self._sorter: Sorter | None = None
@@ -73,6 +76,7 @@ class Answering(Connection):
         self._distant = distant
         self._long_link: LongLink | None = None
         self._admission: Admission | None = None
+        self._name = self._spread_over = b""  # the latter for the next call
         self._running: dict[int, asyncio.Task[None]] = {}
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -85,6 +89,7 @@ class Answering(Connection):
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
         self._server.connections.discard(self)
+        self._server.named.pop(self._name, None)
         self._eviction.cancel()
         for task in self._running.values():
             task.cancel()
@@ -93,11 +98,17 @@ class Answering(Connection):
         if not self._admission:
             self._admit(kind, head)
         elif kind == MessageKind.CALL:
-            task = self._running[call_id] = asyncio.create_task(self._answer(call_id, head, body))
+            names, self._spread_over = self._spread_over, b""
+            task = asyncio.create_task(self._answer(call_id, head, body, names))
+            self._running[call_id] = task
             task.add_done_callback(lambda _: self._running.pop(call_id, None))
+        elif kind == MessageKind.SPREAD:
+            self._spread_over = bytes(head)
         elif kind == MessageKind.CANCEL and call_id in self._running:
             self._running[call_id].cancel()
         elif kind == MessageKind.FILLER and self._long_link:
+            self._name = bytes(head)
+            self._server.named[self._name] = self
             self._long_link.keep_wide()
             self.send(MessageKind.FILLER, 0, b"", [bytes(FILLER_BYTES)])
 
@@ -111,11 +122,29 @@ class Answering(Connection):
         else:
             self.abort()
 
-    async def _answer(self, call_id: int, head: memoryview, body: memoryview) -> None:
+    async def _answer(self, call_id: int, head: memoryview, body: memoryview, names: bytes) -> None:
         assert self._admission
         kind, reply = await self._server.dispatcher.answer(self._admission, head, body)
         await self.drain()
+        value, size = msgspec.msgpack.encode(reply.value), sum(map(len, reply.buffers))
+        if names and size in BURST_BYTES and (lines := self._lines(names)):
+            for line, (label, part) in zip(lines, spread(value, reply.buffers), strict=True):
+                line.send_burst(MessageKind.PART, call_id, label, [part], len(part))
+        else:
+            self.send_burst(kind, call_id, value, reply.buffers, size)
+            if self._long_link:
+                self.trail()
+
+    def send_burst(
+        self, kind: MessageKind, call_id: int, head: bytes, body: Sequence[Buffer], size: int
+    ) -> None:
         if self._long_link and self.transport:
-            self._long_link.before_sending(sum(map(len, reply.buffers)))
-            self.trail()
-        self.send(kind, call_id, msgspec.msgpack.encode(reply.value), reply.buffers)
+            self._long_link.before_sending(size)
+        self.send(kind, call_id, head, body)
+
+    def _lines(self, names: bytes) -> list["Answering"] | None:
+        """None unless all of them can take a part now."""
+        named = self._server.named
+        found = (named.get(names[at : at + NAME_BYTES]) for at in range(0, len(names), NAME_BYTES))
+        lines = [line for line in found if line and not line.is_full]
+        return lines if len(lines) == PARTS else None

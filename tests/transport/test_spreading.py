@@ -1,0 +1,70 @@
+import asyncio
+import contextlib
+import random
+
+import pytest
+import uvloop
+
+from cubelake.errors import Unavailable
+from cubelake.local.ports import reserve_port
+from cubelake.transport import Call, Credentials, Peer, Reply, Server
+from cubelake.transport.spreading import PARTS, Gathering, spread
+
+
+class Fetch(Call[int]):
+    size: int
+
+
+def body_of(size):
+    return random.Random(size).randbytes(size)
+
+
+@pytest.mark.parametrize("late", range(PARTS))
+@pytest.mark.parametrize("size", [1, 14_001, 75_003])
+def test_any_part_may_be_late(late, size):
+    parts, gathering = spread(b"head", [body_of(size)[:7], body_of(size)[7:]]), Gathering()
+    del parts[late]
+    *early, whole = [gathering.add(memoryview(head), body) for head, body in reversed(parts)]
+    assert early == [None] * (PARTS - 2)
+    assert tuple(map(bytes, whole)) == (b"head", body_of(size))
+
+
+def run_far_apart(scenario, monkeypatch):
+    async def fetch(call, body):
+        return Reply(call.size, [body_of(call.size)])
+
+    async def main():
+        credentials, port = Credentials(b"secret"), reserve_port()
+        server = Server("a", credentials, {Fetch: fetch})
+        await server.start("127.0.0.1", port, distant=True)
+        peer = Peer("a", "127.0.0.1", port, credentials, lines=PARTS, distant=True, widen=True)
+        with contextlib.closing(server), contextlib.closing(peer):
+            peer.warm()
+            while len(server.named) < PARTS:
+                await asyncio.sleep(0.001)
+            await scenario(peer, [line.connection.transport for line in peer._lines])
+
+    monkeypatch.setattr("cubelake.transport.congestion.LOOPBACK", "none")
+    uvloop.run(asyncio.wait_for(main(), 60))
+
+
+def test_replies_pass_a_connection_that_is_stalled(monkeypatch):
+    async def scenario(peer, transports):
+        transports[0].pause_reading()  # the one that the calls go over
+        for size in (20_000, 75_000, 900_000):
+            reply = await peer.call(Fetch(size))
+            assert (reply.value, bytes(reply.body)) == (size, body_of(size))
+
+    run_far_apart(scenario, monkeypatch)
+
+
+def test_a_call_fails_with_a_connection_that_has_one_of_its_parts(monkeypatch):
+    async def scenario(peer, transports):
+        transports[1].pause_reading()
+        transports[2].pause_reading()
+        asyncio.get_running_loop().call_soon(transports[2].abort)
+        with pytest.raises(Unavailable):
+            await peer.call(Fetch(75_000))
+        assert bytes((await peer.call(Fetch(75_000))).body) == body_of(75_000)
+
+    run_far_apart(scenario, monkeypatch)
