@@ -8,8 +8,8 @@ import math
 import time
 from datetime import datetime, timedelta
 from pathlib import Path
-from statistics import median
 from struct import pack_into
+from typing import NamedTuple
 
 import click
 import numpy as np
@@ -86,35 +86,59 @@ def cpu_seconds(cluster: LocalCluster, role: str) -> float:
     )
 
 
-def measure(cluster: LocalCluster, name: str, shape: dict, runs: int) -> None:
-    lake, rows = cluster.connect(), []
+class Timing(NamedTuple):
+    """In seconds. All but the first are of CPU."""
+
+    wall: float
+    node: float
+    gateway: float
+    client: float
+
+
+def ask(cluster: LocalCluster, lake, request: dict, feature: dict) -> tuple[Timing, object]:
+    roles = ("node", "gateway")
+    before = [cpu_seconds(cluster, role) for role in roles]
+    began, own = time.perf_counter(), time.process_time()
+    result = lake.extract(request, feature=feature)
+    [series] = result.series()
+    assert series.values.shape == (len(series), 1)
+    wall, client = time.perf_counter() - began, time.process_time() - own
+    cpu = [cpu_seconds(cluster, role) - t for role, t in zip(roles, before, strict=True)]
+    return Timing(wall, *cpu, client), result
+
+
+def check(lake, feature: dict, series) -> None:
+    """Against the definition, on the cells of a plain extraction."""
+    first = {"param": "2t", "date": f"20010101/to/2001010{DISTINCT}"}
+    [plain], weights = lake.extract(first, feature=feature).series(), series.region.weights
+    means = [math.fsum((own * weights).tolist()) / math.fsum(weights) for own in plain.values]
+    assert np.array_equal(series.values[:, 0], np.resize(means, len(series)))
+
+
+def measure(cluster: LocalCluster, name: str, shape: dict, runs: int, fields: int) -> None:
+    lake, rows, few = cluster.connect(), [], []
+    last = datetime(2001, 1, 1) + timedelta(fields // 4 - 1)
+    quarter = REQUEST | {"date": f"20010101/to/{last:%Y%m%d}"}
     for run in range(runs + 1):
         feature = moved(shape, 0.013 * run + time.time() % 1e-3)
-        before = [cpu_seconds(cluster, role) for role in ("node", "gateway")]
-        began, own = time.perf_counter(), time.process_time()
-        result = lake.extract(REQUEST, feature=feature)
-        [series] = result.series()
-        assert series.values.shape == (len(series), 1)
-        times = time.perf_counter() - began, time.process_time() - own
-        cpu = [
-            cpu_seconds(cluster, role) - t
-            for role, t in zip(("node", "gateway"), before, strict=True)
-        ]
-        rows.append((*times, *cpu))
-        if times[0] > 20:
+        timing, result = ask(cluster, lake, REQUEST, feature)
+        rows.append(timing)
+        few.append(ask(cluster, lake, quarter, moved(feature, 0.007))[0])
+        if name != "globe" or not run:
+            check(lake, feature, *result.series())
+        if timing.wall > 20:
             break
-    wall, client, node, gateway = zip(*(rows[1:] or rows), strict=True)
-    cells = lake.cost(REQUEST, feature=feature).total.values // len(series)
-    cpu_text = " | ".join(f"{median(own) * 1e3:.1f}" for own in (node, gateway, client))
+    walls = [own.wall for own in rows[1:] or rows]
+    whole, part = (Timing(*np.median(own[1:] or own, axis=0)) for own in (rows, few))
+    further = (sum(whole[1:]) - sum(part[1:])) / (fields - fields // 4)
+    cells = lake.cost(REQUEST, feature=feature).total.values // fields
+    cpu_text = " | ".join(f"{own * 1e3:.1f}" for own in whole[1:])
     print(
-        f"| {name} | {cells:,} | {median(wall):.4f} [{min(wall):.4f}-{max(wall):.4f}] | {cpu_text}"
-        f" | {result.read_bytes / 1e6:.1f} | {result.bytes_moved / 1e3:,.1f} |",
+        f"| {name} | {cells:,} | {whole.wall:.4f} [{min(walls):.4f}-{max(walls):.4f}] | {cpu_text}"
+        f" | {further * 1e3:.3f} | {result.read_bytes / 1e6:.1f}"
+        f" | {result.bytes_moved / 1e3:,.1f} |",
         flush=True,
     )
-    if cells < 1e6:
-        one = {"param": "2t", "date": 20010102}
-        [plain], weights = lake.extract(one, feature=feature).series(), series.region.weights
-        assert series.values[1, 0] == math.fsum(plain.values[0] * weights) / math.fsum(weights)
 
 
 @click.command(help=__doc__)
@@ -136,11 +160,10 @@ def main(
     with LocalCluster(folder).up(sites=["a"], nodes=1, gateways=1, copies=1) as cluster:
         if fresh:
             load(cluster, nside, fields)
-        print(
-            "| Area | Cells | Seconds | CPU, ms: node | gateway | client | Read, MB | Moved, kB |"
-        )
+        print("| Area | Cells | Seconds | CPU, ms: node | gateway | client", end=" ")
+        print("| all, for a further field | Read, MB | Moved, kB |")
         for name, shape in named.items() if runs else ():
-            measure(cluster, name, shape, runs)
+            measure(cluster, name, shape, runs, fields)
 
 
 if __name__ == "__main__":

@@ -5,16 +5,20 @@
 """
 
 import argparse
+import os
 import time
 import warnings
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from statistics import median
 
 import numpy as np
 
 DATES = "19900101/to/20191231"
-CHUNKS = {"large": (3653, 20, 20), "small": (43_828, 4, 4)}  # time, latitude, longitude
+# Time, latitude and longitude.
+CHUNKS = {"large": (3653, 20, 20), "small": (43_828, 4, 4), "tiny": (43_828, 2, 2)}
 
 
 def timed(name: str, work: Callable, runs: int, cpu: Callable[[], float] = time.process_time):
@@ -108,10 +112,12 @@ def peers(folder: Path, runs: int) -> None:
     import xagg
     import xarray as xr
     import xclim
+    import zarr
     from exactextract import exact_extract
     from exactextract.raster import NumPyRasterSource
 
     xagg.set_options(silent=True)
+    xr.set_options(use_flox=False)  # It is slower for so few groups.
     store = repository(folder).readonly_session("main").store
 
     def opened(group: str, chunks: dict | None) -> xr.DataArray:
@@ -122,18 +128,27 @@ def peers(folder: Path, runs: int) -> None:
         basins = geopandas.read_file(folder / "basins.geojson")
         west, south, east, north = basins.total_bounds + np.array([-0.5, -0.5, 0.5, 0.5])
         rain = opened(f"tp/{chunks}", None).sel(lat=slice(north, south), lon=slice(west, east))
-        return basins, rain.load().astype(float).resample(time="MS").sum()
+        return basins, rain.load().resample(time="MS").sum(skipna=False, dtype=float)
+
+    def rasters(rain: xr.DataArray) -> list:
+        """As plain arrays. Given the DataArray itself, exactextract takes minutes."""
+        edges = rain.lon[0] - 0.125, rain.lat[-1] - 0.125, rain.lon[-1] + 0.125, rain.lat[0] + 0.125
+        edges = list(map(float, edges))
+        return [NumPyRasterSource(own, *edges, name=str(at)) for at, own in enumerate(rain.values)]
 
     def by_exactextract(chunks: str) -> np.ndarray:
         basins, rain = monthly(chunks)
-        edges = rain.lon[0] - 0.125, rain.lat[-1] - 0.125, rain.lon[-1] + 0.125, rain.lat[0] + 0.125
-        # As plain arrays. Given the DataArray itself, it takes minutes.
-        raster = [
-            NumPyRasterSource(month, *map(float, edges), name=str(at))
-            for at, month in enumerate(rain.values)
-        ]
         operation = "mean(coverage_weight=area_spherical_m2)"
-        return exact_extract(raster, basins, operation, output="pandas").to_numpy().T
+        return exact_extract(rasters(rain), basins, operation, output="pandas").to_numpy().T
+
+    def by_weights(chunks: str) -> np.ndarray:
+        """Tuned by hand: exactextract gives only the weights, and NumPy applies them."""
+        basins, rain = monthly(chunks)
+        operations = ["cell_id", "coverage(coverage_weight=area_spherical_m2)"]
+        found = exact_extract(rasters(rain[:1]), basins, operations, output="pandas")
+        months = rain.values.reshape(len(rain), -1)
+        pairs = zip(found.cell_id, found.coverage, strict=True)
+        return np.stack([months[:, cells] @ own / own.sum() for cells, own in pairs], axis=1)
 
     def by_xagg(chunks: str) -> np.ndarray:
         basins, rain = monthly(chunks)
@@ -141,23 +156,40 @@ def peers(folder: Path, runs: int) -> None:
         found = xagg.aggregate(rain, xagg.pixel_overlaps(rain, basins), impl="numba")
         return found.to_dataset()["v"].transpose("time", ...).values
 
-    def by_xclim(chunks: str, dask: dict | None) -> np.ndarray:
-        north, east = np.loadtxt(folder / "cities.csv", delimiter=",", skiprows=1).T
-        cities = {"lat": xr.DataArray(north, dims="city"), "lon": xr.DataArray(east, dims="city")}
-        series = opened(f"2t/{chunks}", dask).sel(cities, method="nearest").load()
+    def tropical_nights(series: xr.DataArray) -> np.ndarray:
         coldest = series.coarsen(time=4, coord_func="min").min().assign_attrs(units="K")
         nights = xclim.atmos.tropical_nights(coldest, thresh="293.15 K", freq="YS")
         return nights["tropical_nights"].transpose("time", ...).values
 
+    def by_xclim(chunks: str) -> np.ndarray:
+        """Without Dask, xarray reads every chunk in the cities' rows and columns."""
+        north, east = np.loadtxt(folder / "cities.csv", delimiter=",", skiprows=1).T
+        cities = {"lat": xr.DataArray(north, dims="city"), "lon": xr.DataArray(east, dims="city")}
+        return tropical_nights(opened(f"2t/{chunks}", {}).sel(cities, method="nearest").load())
+
+    def by_threads(chunks: str) -> np.ndarray:
+        """Tuned by hand: threads read each city's series straight from Zarr."""
+        north, east = np.loadtxt(folder / "cities.csv", delimiter=",", skiprows=1).T
+        labels = opened(f"2t/{chunks}", None).indexes
+        places = (
+            labels["lat"].get_indexer(north, "nearest"),
+            labels["lon"].get_indexer(east, "nearest"),
+        )
+        array = zarr.open_array(store, path=f"2t/{chunks}/v", mode="r")
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+            series = np.stack(list(pool.map(lambda row, column: array[:, row, column], *places)))
+        return tropical_nights(xr.DataArray(series, {"time": labels["time"]}, ("city", "time")))
+
     for chunks in CHUNKS:
         ways = {
-            "rain: exactextract": lambda c=chunks: by_exactextract(c),
-            "rain: xagg": lambda c=chunks: by_xagg(c),
-            "nights: xclim": lambda c=chunks: by_xclim(c, None),
-            "nights: xclim and dask": lambda c=chunks: by_xclim(c, {}),
+            "rain: exactextract": by_exactextract,
+            "rain: xagg": by_xagg,
+            "rain: exactextract's weights and NumPy": by_weights,
+            "nights: xclim and Dask": by_xclim,
+            "nights: xclim and threads": by_threads,
         }
         for name, way in ways.items():
-            theirs = timed(f"{name}, {chunks} chunks", way, runs)
+            theirs = timed(f"{name}, {chunks} chunks", partial(way, chunks), runs)
             ours = np.load(folder / f"{name.partition(':')[0]}.npy")
             worst = np.abs(theirs - ours).max()
             print(f"  differs by at most {worst:.2g}, of {ours.mean():.3g} on average")
