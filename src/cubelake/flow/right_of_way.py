@@ -24,9 +24,9 @@ class RightOfWay:
             if not self._users:
                 self._free.set()
 
-    async def give_way(self, size: int) -> None:
-        """Returns when work on so many bytes may begin."""
+    async def give_way(self, size: int, haste: int = 1) -> None:
+        """Returns when work on so many bytes may begin. It gets `haste` times the least rate."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(LONGEST_WAIT), self._turn:
-                async with asyncio.timeout(size / LEAST_RATE):
+                async with asyncio.timeout(size / (haste * LEAST_RATE)):
                     await self._free.wait()

@@ -241,6 +241,7 @@ class BuildStripe(Call[ShardInfo]):
     targets: list[SourceNode]
     members: list[StripeMember]  # by slot
     bytes: int
+    same_as: tuple[Holders, int] | None = None  # a stripe of just these fields, and its mark
 
 
 class PutShard(Call[None]):
@@ -268,7 +269,7 @@ class ReadShards(Call[bytes]):
     index: int  # of the shard that the caller expects here
     ranges: bytes  # int64 rows of (stripe, offset, length)
     verify: bool  # Each range then lies in one block. Otherwise the caller has its own checksums.
-    can_wait: bool = False  # for users' reads to end
+    haste: int = 0  # if it is for upkeep, which gives way to users: see RightOfWay
 
 
 class FetchHead(Call[ShardInfo]):

@@ -239,8 +239,8 @@ class Node:
 
     async def _read_shards(self, call: calls.ReadShards) -> Reply[bytes]:
         size, readers = int(table_of(call.ranges, 3)[:, calls.LENGTH].sum()), self._peers.readers
-        if call.can_wait:
-            await readers.give_way(size)
+        if call.haste:
+            await readers.give_way(size, call.haste)
         pool = None if call.verify else self._bulk_readers if size >= BULK_BYTES else self._readers
         with readers.taken() if pool is self._readers else contextlib.nullcontext():
             return await asyncio.get_running_loop().run_in_executor(pool, self.shards.serve, call)

@@ -9,12 +9,14 @@ from cubelake.sealed.read.sums import sums
 from cubelake.sealed.read.values import values
 from cubelake.sealed.read.volume import Sealed, shard_of
 from cubelake.sealed.write.building import Built, build
+from cubelake.sealed.write.recoding import Recoding
 
 __all__ = [
     "BadHead",
     "Built",
     "Code",
     "Part",
+    "Recoding",
     "Sealed",
     "Served",
     "Task",

@@ -22,6 +22,7 @@ from cubelake.node import table
 from cubelake.node.calls import (
     BuildStripe,
     FinishShard,
+    Holders,
     PutShard,
     ShardInfo,
     SourceNode,
@@ -30,7 +31,7 @@ from cubelake.node.calls import (
 from cubelake.node.copies.repairing import batches, fetch_fields, read_verified
 from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.shards import file
-from cubelake.node.shards.gathering import Peers, code_of
+from cubelake.node.shards.gathering import Got, Peers, StripeGroup, code_of
 from cubelake.node.storage.disk import Disk, writing
 from cubelake.node.storage.files import PAGE, write_at
 from cubelake.node.table import AT_COLUMN, AT_POSITION, DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL
@@ -87,11 +88,10 @@ class _Job:
     async def run(self) -> ShardInfo:
         call = self._call
         await self._run(self._open_scratch)
-        for slot, member in enumerate(call.members):
-            await self._collect(slot, member)
-        built: sealed.Built = await self._run(self._build)
+        recoded = call.same_as and await self._recode(*call.same_as)
+        built, fields, size = recoded or await self._seal()
         code = code_of(call.data_shards, len(call.targets) - call.data_shards)
-        length, entries = code.shard_length(built.length), np.concatenate(self._entries)
+        length = code.shard_length(built.length)
         info = ShardInfo(
             stripe=call.stripe,
             index=0,
@@ -102,8 +102,8 @@ class _Job:
             cuts=list(built.cuts(length, call.data_shards)),
             volumes=[member.volume for member in call.members],
             family=call.family,
-            fields=len(entries),
-            bytes=int(entries[:, LENGTH].sum()),
+            fields=fields,
+            bytes=size,
         )
         infos = [replace(info, index=index) for index in range(len(call.targets))]
         body_at = len(file.header_of(info, built.head))
@@ -116,6 +116,34 @@ class _Job:
         await all_of([self._send(to, FinishShard(one), [built.head], length) for to, one in pairs])
         self._disk.counters["sealed_bytes"] += info.bytes
         return info
+
+    async def _seal(self) -> tuple[sealed.Built, int, int]:
+        """With its fields, and their bytes of GRIB."""
+        for slot, member in enumerate(self._call.members):
+            await self._collect(slot, member)
+        built, entries = await self._run(self._build), np.concatenate(self._entries)
+        return built, len(entries), int(entries[:, LENGTH].sum())
+
+    async def _recode(self, holders: Holders, mark: int) -> tuple[sealed.Built, int, int] | None:
+        """The same from a stripe's shards, in large reads. None if any block of them is lost."""
+        info, head = await self._peers.fetch_head(holders, mark)
+        group = StripeGroup(self._peers, holders, info, verify=True, upkeep=True)
+        body = await self._run(sealed.Recoding, head, self._files[1].fileno(), self._go_on)
+
+        def keep(offset: int, shards: list[Got]) -> None:
+            with writing():
+                for index, got in enumerate(shards):
+                    body.put(index * info.length + offset, got.data)
+
+        for blocks in file.in_batches(np.arange(file.count_blocks(info))):
+            shards = await group.data_shards(file.block_ranges(info, blocks))
+            if not all(got.sound.all() for got in shards):
+                if group.unreached:
+                    raise Unavailable(f"too few shards of stripe {info.stripe} answer")
+                return None
+            await self._run(keep, int(blocks[0]) * file.BLOCK, shards)
+        self._disk.counters["recoded_bytes"] += info.bytes
+        return body.built(), info.fields, info.bytes
 
     def _open_scratch(self) -> None:
         with writing():

@@ -1,6 +1,7 @@
 """Gets ranges of a stripe from the nodes that hold them, or rebuilds just those from the others."""
 
 import asyncio
+import contextlib
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping
 from functools import cache, cached_property
@@ -16,7 +17,16 @@ from cubelake.flow.right_of_way import RightOfWay
 from cubelake.flow.stragglers import Stragglers
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.model.arrays import Buffer, Flags, Ints, aranges
-from cubelake.node.calls import LENGTH, OFFSET, STRIPE, Holders, ReadShards, ShardInfo, SourceNode
+from cubelake.node.calls import (
+    LENGTH,
+    OFFSET,
+    STRIPE,
+    FetchHead,
+    Holders,
+    ReadShards,
+    ShardInfo,
+    SourceNode,
+)
 from cubelake.node.shards.file import BLOCK
 from cubelake.runtime import runtime
 from cubelake.sealed.read.fetching import FAILURES
@@ -53,6 +63,15 @@ class Peers:
             self._peers[key] = Peer(*key[:3], self._credentials)
         return self._peers[key]
 
+    async def fetch_head(self, holders: Holders, mark: int) -> tuple[ShardInfo, bytes]:
+        (stripe,) = holders.stripes
+        for source in filter(None, holders.sources):
+            with contextlib.suppress(Unavailable):
+                reply = await self.to(source, bulk=True).call(FetchHead(stripe), timeout=CALL_WAIT)
+                if reply.value.mark == mark:
+                    return reply.value, bytes(reply.body)
+        raise Unavailable(f"no node gives the head of stripe {stripe}")
+
     def expect(self, ranges: Ints) -> float:
         """The p90 of a read of these."""
         size = int(ranges[:, LENGTH].sum())
@@ -72,7 +91,7 @@ class Peers:
             raise
         finally:
             now, limit = runtime().monotonic(), hedge_delay(expected)
-            if not call.can_wait:
+            if not call.haste:
                 self.stragglers.note(source.name, began, now, limit, finished=bool(reply))
                 if reply:
                     self._paces[is_large].observe(late=now - began > expected)
@@ -90,15 +109,11 @@ class StripeGroup:
     """Stripes with the same code and holders."""
 
     def __init__(
-        self,
-        peers: Peers,
-        holders: Holders,
-        info: ShardInfo,
-        *,
-        verify: bool,
-        can_wait: bool = False,
+        self, peers: Peers, holders: Holders, info: ShardInfo, *, verify: bool, upkeep: bool = False
     ) -> None:
-        self.can_wait, self._misses = can_wait, Counter[int]()  # rebuilds, by shard
+        """Upkeep gives way to users, but less for each shard that the stripe has lost."""
+        self._haste = max(1, holders.sources.count(None)) ** 2 if upkeep else 0
+        self._misses = Counter[int]()  # rebuilds that each shard did not answer in time
         self.unreached = False  # A node did not answer, so what is lacking may yet exist.
         self._peers, self._holders, self._verify = peers, holders, verify
         self._needed, self._code = info.data_shards, code_of(info.data_shards, info.parity_shards)
@@ -127,7 +142,22 @@ class StripeGroup:
             return partial[0]
 
     async def rebuild(self, index: int, ranges: Ints) -> Got:
-        """Asks as few as will do, and one more whenever one is slow or falls short."""
+        answers = await self._gather(index, ranges)
+        if ranges[:, LENGTH].sum() < BULK_BYTES // 16:
+            return self._decode(index, ranges, answers)
+        return await asyncio.to_thread(self._decode, index, ranges, answers)
+
+    async def data_shards(self, ranges: Ints) -> list[Got]:
+        """These ranges of each, for the price of rebuilding one."""
+        answers = await self._gather(None, ranges)
+        return await asyncio.to_thread(
+            lambda: [self._decode(index, ranges, answers) for index in range(self._needed)]
+        )
+
+    async def _gather(self, index: int | None, ranges: Ints) -> dict[int, Got]:
+        """Asks as few others as will do, and one more whenever one is slow or falls short."""
+        if self._haste:
+            await self._peers.readers.give_way(int(ranges[:, LENGTH].sum()), self._haste)
         waiting, answers = self._helpers(index, int(ranges[0, STRIPE])), dict[int, Got]()
         running: dict[asyncio.Future[Got], int] = {}
         short, extra, asked, delay = self._needed, 0, list[int](), self._delay(ranges)
@@ -150,12 +180,10 @@ class StripeGroup:
         finally:
             abandon(running)
         self._misses.update(helper for helper in asked if helper not in answers)
-        if ranges[:, LENGTH].sum() < BULK_BYTES // 16:
-            return self._decode(index, ranges, answers)
-        return await asyncio.to_thread(self._decode, index, ranges, answers)
+        return answers
 
     def _delay(self, ranges: Ints) -> float:
-        return PATIENT_DELAY if self.can_wait else hedge_delay(self._peers.expect(ranges))
+        return PATIENT_DELAY if self._haste else hedge_delay(self._peers.expect(ranges))
 
     def _slow(self) -> list[int]:
         """Shards, as the gateway sees it or else as this node does."""
@@ -163,7 +191,7 @@ class StripeGroup:
             return self._holders.slow
         return [at for at, one in enumerate(self._holders.sources) if one and one.name == name]
 
-    def _helpers(self, index: int, stripe: int) -> list[int]:
+    def _helpers(self, index: int | None, stripe: int) -> list[int]:
         """This node first and slow ones last. The rest take turns, stripe by stripe."""
         sources, slow = self._holders.sources, self._slow()
 
@@ -176,7 +204,7 @@ class StripeGroup:
     async def _ask(self, index: int, ranges: Ints) -> Got:
         if (source := self._holders.sources[index]) is None:
             raise Unavailable("that shard's node is down")
-        call = ReadShards(index, ranges.tobytes(), self._verify, self.can_wait)
+        call = ReadShards(index, ranges.tobytes(), self._verify, self._haste)
         try:
             reply = await self._peers.read(source, call, ranges)
         except Unavailable:

@@ -13,10 +13,10 @@ from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.rate import Rate
 from cubelake.flow.tasks import all_of
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.node.calls import LENGTH, FetchHead, FillShard, InspectShard, ShardInfo, ShardReport
+from cubelake.node.calls import LENGTH, FillShard, InspectShard, ShardInfo, ShardReport
 from cubelake.node.shards import file
 from cubelake.node.shards.file import BLOCK, SUM_BYTES, Shard
-from cubelake.node.shards.gathering import CALL_WAIT, Got, Peers, StripeGroup
+from cubelake.node.shards.gathering import Got, Peers, StripeGroup
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk, writing
 
@@ -67,8 +67,12 @@ class ShardRepairer:
             return len(self._disk.damage.get(call.stripe, ()))
 
     async def _make(self, call: FillShard) -> None:
-        info, head = await self._fetch_head(call)
-        group, lost = self._group(call, info), set[int]()
+        info, head = await self._peers.fetch_head(call.holders, call.mark)
+        info = replace(info, index=call.index)
+        group, lost = (
+            StripeGroup(self._peers, call.holders, info, verify=True, upkeep=True),
+            set[int](),
+        )
         body_at = len(file.header_of(info, head))
 
         async def work_on(batches: Iterator[Ints]) -> None:
@@ -90,7 +94,7 @@ class ShardRepairer:
 
     async def _repair(self, call: FillShard, shard: Shard) -> None:
         info, damage = shard.info, self._disk.damage.get(call.stripe, set())
-        group = self._group(call, info)
+        group = StripeGroup(self._peers, call.holders, info, verify=True, upkeep=True)
         for batch in file.in_batches(np.array(sorted(damage), np.int64)):
             got = await self._get(group, info, batch)
             await asyncio.to_thread(self._overwrite, shard, batch, got)
@@ -104,24 +108,8 @@ class ShardRepairer:
         with writing():
             shard.mend(blocks[got.sound], b"".join(parts))
 
-    async def _fetch_head(self, call: FillShard) -> tuple[ShardInfo, bytes]:
-        for source in filter(None, call.holders.sources):
-            with contextlib.suppress(Unavailable):
-                peer = self._peers.to(source, bulk=True)
-                reply = await peer.call(FetchHead(call.stripe), timeout=CALL_WAIT)
-                if reply.value.mark == call.mark:
-                    return replace(reply.value, index=call.index), bytes(reply.body)
-        raise Unavailable(f"no node gives the head of stripe {call.stripe}")
-
-    def _group(self, call: FillShard, info: ShardInfo) -> StripeGroup:
-        """Repair gives way to readers, unless the stripe has lost more than one shard."""
-        can_wait = call.holders.sources.count(None) <= 1
-        return StripeGroup(self._peers, call.holders, info, verify=True, can_wait=can_wait)
-
     async def _get(self, group: StripeGroup, info: ShardInfo, blocks: Ints) -> Got:
-        async with self._turn(size := _size(info, blocks)):
-            if group.can_wait:
-                await self._peers.readers.give_way(size)
+        async with self._turn(_size(info, blocks)):
             got = await group.get(info.index, file.block_ranges(info, blocks))
         self._disk.counters["repaired_bytes"] += len(got.data)
         return got

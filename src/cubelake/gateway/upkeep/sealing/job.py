@@ -1,11 +1,12 @@
 """Seals some volumes into one stripe. Until its last record, nothing depends on it."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import BeginStripe, Seal
+from cubelake.catalog.state.tables import Volume
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.readers import RunningRequests
@@ -13,7 +14,8 @@ from cubelake.host.process import Pacer
 from cubelake.layout import SealedLayout
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
-from cubelake.node.calls import BuildStripe, Origin, StripeMember
+from cubelake.model.slices import COUNT, table_of
+from cubelake.node.calls import BuildStripe, Holders, Origin, StripeMember
 
 log = logging.getLogger(__name__)
 
@@ -49,6 +51,7 @@ async def run(
         raise Unavailable("a node went down")
     targets = [node.source for node in holders.values()]
     call = BuildStripe(job.stripe, job.family, layout.data_shards, targets, members, job.bytes)
+    call.same_as = _stripe_of_just(members, catalog.view.volumes, locator)
     info = await job.builder.control.ask(call)
     if has_expired:  # An older request may still read what the stripe leaves out.
         await requests.outlast(taken_at)
@@ -58,6 +61,20 @@ async def run(
         code = "+".join(map(str, layout.code))
         log.info("sealed %d volumes as stripe %d (%s)", len(info.volumes), job.stripe, code)
         on_sealed(replaced)
+
+
+def _stripe_of_just(
+    members: list[StripeMember], volumes: Mapping[int, Volume], locator: Locator
+) -> tuple[Holders, int] | None:
+    """If only the code or the disks are to change, its body can be used as it is."""
+    numbers = tuple(member.volume for member in members)
+    number = volumes[numbers[0]].sealed_in if numbers[0] in volumes else 0
+    if not ((old := volumes.get(number)) and old.stripe and old.stripe.volumes == numbers):
+        return None
+    fields = sum(int(table_of(member.slices)[:, COUNT].sum()) for member in members)
+    if fields != old.fields or any(volumes[member].disks for member in numbers):
+        return None
+    return locator.holders_of([number], old.disks), old.stripe.mark
 
 
 async def _members(
