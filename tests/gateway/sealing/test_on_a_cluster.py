@@ -118,6 +118,7 @@ def test_the_code_narrows_for_a_drain_and_widens_again(make_cluster):
     lake.drain(node(4), drain=False)
     eventually(lambda: len(files(cluster)) == 4 and stored(cluster) < 0.7 * narrow)
     check_all(lake)
+    eventually(lambda: total(lake, "recoded_bytes") >= 2 * len(RUN.steps(DAYS)))
 
 
 def test_a_drain_that_begins_while_a_stripe_is_built_still_ends(make_cluster, monkeypatch):
