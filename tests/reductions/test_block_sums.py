@@ -4,6 +4,7 @@ import math
 from datetime import datetime, timedelta
 from types import SimpleNamespace
 
+import eccodes
 import numpy as np
 import pytest
 
@@ -17,7 +18,7 @@ from cubelake.node.shards.summing import Summer
 from cubelake.reductions.blocks import split_segments
 from tests.kernel.fields import encode, with_holes
 from tests.node.bench import varied_fields
-from tests.reductions.definition import check
+from tests.reductions.definition import DEFINED, check
 from tests.sealed.volumes import NUMBER, Site
 
 CELLS = 5 * 4096 + 77
@@ -57,7 +58,14 @@ def test_a_continent_reads_only_its_outline(make_cluster):
         "shape": [[-35, 20], [5, 8], [15, -17], [37, 0], [30, 32], [11, 51]],
     }
     request = {"param": "2t", "date": "all", "feature": shape}
+    turned = eccodes.codes_new_from_message(climate_field("icon", "2t", days[0], nside=256))
+    eccodes.codes_set(turned, "paramId", 3031)
+    lake.ingest(eccodes.codes_get_message(turned), stream="wind")
     lake.seal()
+    # Block sums are no use for the mean of a direction.
+    [plain] = lake.extract(request | {"param": 3031}).series()
+    [mean] = lake.extract(request | {"param": 3031}, reduce="area-mean").series()
+    assert mean.values[0, 0] == DEFINED.mean_direction(plain.values[0], mean.region.weights)
     summed = check(lake, request, "area-mean/area-sum")
     assert summed.read_bytes < lake.extract(request, reduce="area-max").read_bytes / 2
     globe = lake.extract(request | {"feature": None, "area": "90/0/-90/360"}, reduce="area-mean")

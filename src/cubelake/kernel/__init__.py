@@ -7,7 +7,14 @@ except ImportError:  # A client does without it: see `portable`.
 
 from cubelake.kernel.extraction import DAMAGED, OK, OPAQUE, Extracted, StoredFields, extract
 from cubelake.kernel.index import build_index, seal
-from cubelake.kernel.tiles import compact_tile, decode_tile, float_tile, has_strips, join_tiles
+from cubelake.kernel.tiles import (
+    compact_tile,
+    decode_tile,
+    float_tile,
+    has_strips,
+    join_tiles,
+    values_of,
+)
 
 __all__ = [
     "DAMAGED",
@@ -23,4 +30,5 @@ __all__ = [
     "has_strips",
     "join_tiles",
     "seal",
+    "values_of",
 ]

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from cubelake.host import buffers
 from cubelake.kernel import _native
 from cubelake.kernel.extraction import StoredFields
+from cubelake.kernel.tiles import room_for_floats
 from cubelake.model.arrays import Buffer, Ints
 
 SLACK = 64  # bytes that the kernel may write past what it fills
@@ -150,7 +151,8 @@ def cut_tile(
 ) -> Outcome:
     """`patches` are ascending rows of volume, start, length and the address of those bytes."""
     own = _packed(slices), patches, _packed(ranges)
-    return _outcome(*_native.sealed_tile(volumes, *own, how, buffers.take))
+    take = room_for_floats if how.floats else buffers.take
+    return _outcome(*_native.sealed_tile(volumes, *own, how, take))
 
 
 def sum_regions(

@@ -21,6 +21,23 @@ def float_tile(values: NDArray[np.float64]) -> bytes:
     return b"".join((header, np.ascontiguousarray(values, "<f8").data))
 
 
+def room_for_floats(size: int) -> memoryview:
+    """For a tile whose values can then be used where they lie."""
+    skipped = -portable.HEADER.size % 8
+    return buffers.take(skipped + size)[skipped:]
+
+
+def values_of(tile: Buffer) -> NDArray[np.float64]:
+    """[row, cell]. It may share the tile's memory."""
+    encoding, rows, cells = portable.HEADER.unpack_from(tile)
+    if encoding == _FLOAT:
+        values = np.frombuffer(tile, "<f8", rows * cells, portable.HEADER.size)
+        return np.require(values.reshape(rows, cells), requirements="A")
+    values = np.frombuffer(buffers.take(8 * rows * cells)).reshape(rows, cells)
+    decode_tile(tile, values, [0, rows])
+    return values
+
+
 def compact_tile(tile: Buffer, newest: int) -> Buffer:
     """The same values in as few bytes as a reader of encodings up to `newest` can take."""
     encoding, rows, cells = portable.HEADER.unpack_from(tile)

@@ -7,7 +7,6 @@ import msgspec
 import numpy as np
 
 from cubelake import kernel
-from cubelake.host import buffers
 from cubelake.model.arrays import Ints, aranges
 from cubelake.model.ranges import as_ranges, count_cells, ranges_between
 from cubelake.model.regions import in_cells
@@ -118,7 +117,6 @@ class Reducing:
         # are not, since some packings can only be decoded whole.
         steps = min(len(rows), most, RUN_STEPS if self._call.holders else 1)
         band = min(cells, CHUNK_VALUES // max(steps, 1))
-        buffer = np.frombuffer(buffers.take(8 * min(CHUNK_VALUES, len(rows) * band)))
         for chunk in _chunks(slices, rows, min(most, CHUNK_VALUES // band)):
             for start, stop in pairwise([*range(0, cells, band), cells]):
                 part = ranges_between(ranges, start, stop).tobytes()
@@ -128,11 +126,8 @@ class Reducing:
                 if reply.value.lacking:
                     lacking.append(expand(table_of(reply.value.lacking)).row)
                 for tile, body in zip(reply.value.tiles, reply.buffers, strict=True):
-                    own = rows_of(tile.spans)
-                    values = buffer[: len(own) * (stop - start)].reshape(len(own), -1)
-                    kernel.decode_tile(body, values, [0, len(own)])
-                    inputs, which = self._inputs_of(own)
-                    states = {VALUES: values[which][None, :, None]}
+                    inputs, which = self._inputs_of(rows_of(tile.spans))
+                    states = {VALUES: kernel.values_of(body)[which][None, :, None]}
                     cascade.feed(inputs, (first + start, first + stop), states)
             if cascade.unsettled > CHUNK_VALUES // 8:
                 cascade.settle()

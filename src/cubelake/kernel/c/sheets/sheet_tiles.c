@@ -130,6 +130,12 @@ static void open_job(Reading *reading, const Job *job) {
     }
 }
 
+INLINE void write_transposed(const Lanes *square, uint8_t *to, size_t width) {
+    for (size_t i = 0; i < LANES; i++)
+        memcpy(to + i * width, &(Lanes){square[0][i], square[1][i], square[2][i], square[3][i]},
+               sizeof(Lanes));
+}
+
 /* Of the columns that were just cut, from `first` on. */
 VECTORISED static void add_floats(Tiling *tiling, size_t rows, size_t first) {
     const size_t count = tiling->column - first, width = tiling->cells * sizeof(double);
@@ -138,7 +144,15 @@ VECTORISED static void add_floats(Tiling *tiling, size_t rows, size_t first) {
     uint8_t *to = tiling->part + first * sizeof(double);
     for (size_t row = 0; row < rows; row += LANES, to += LANES * width) {
         RowFactors factors = factors_from(tiling, row);
-        for (size_t n = 0; n < count; n++) {
+        for (size_t n = 0; n < count;) {
+            if (!missing && n + LANES <= count && row + LANES <= rows) {
+                Lanes square[LANES];
+                for (size_t i = 0; i < LANES; i++)
+                    square[i] = SCALED(&factors, from_integers(integers + (n + i) * CUT_ROWS + row));
+                write_transposed(square, to + n * sizeof(double), width);
+                n += LANES;
+                continue;
+            }
             Lanes values = SCALED(&factors, from_integers(integers + n * CUT_ROWS + row));
             if (missing) {
                 Bits present = are_false(missing + n * CUT_ROWS + row);
@@ -147,6 +161,7 @@ VECTORISED static void add_floats(Tiling *tiling, size_t rows, size_t first) {
             for (size_t lane = 0; lane < LANES; lane++)
                 if (row + lane < rows)
                     memcpy(to + lane * width + n * sizeof(double), &(double){values[lane]}, 8);
+            n++;
         }
     }
 }
