@@ -1,9 +1,12 @@
 """Running several things at once, and leaving none behind."""
 
 import asyncio
-from collections.abc import Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
+from cubelake.errors import Unavailable
+
+K = TypeVar("K")
 T = TypeVar("T")
 
 
@@ -24,3 +27,16 @@ async def all_of(work: list[Coroutine[Any, Any, T]]) -> list[T]:
     except BaseException:
         abandon(tasks)
         raise
+
+
+async def answers_from(keys: Iterable[K], ask: Callable[[K], Awaitable[T]]) -> dict[K, T]:
+    """Asks all at once. Those that are Unavailable are left out, and the rest keep their order."""
+
+    async def answer(key: K) -> dict[K, T]:
+        try:
+            return {key: await ask(key)}
+        except Unavailable:
+            return {}
+
+    answers = await asyncio.gather(*map(answer, keys))
+    return {key: value for one in answers for key, value in one.items()}

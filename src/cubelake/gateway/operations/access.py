@@ -1,13 +1,13 @@
 """Who a token names, and revocations, which spread from site to site."""
 
-import asyncio
-import contextlib
 import functools
 import math
+from collections.abc import Collection
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Revoke
 from cubelake.errors import Unauthorized, Unavailable
+from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
@@ -75,26 +75,25 @@ class Access:
         when = await self._after_revocations([name], latest)
         await self._catalog.propose(Revoke({name: when}))
         sites = list(self._routes.sites)
-        told = await asyncio.gather(*[self._tell(site, {name: when}) for site in sites])
-        return [site for site, heard in zip(sites, told, strict=True) if not heard]
+        told = await self._tell(sites, {name: when})
+        return [site for site in sites if site not in told]
 
     async def spread_revocations(self) -> None:
         revoked = self._catalog.view.revoked
         for name in self._routes.sites if revoked and self._gateways.leads() else ():
             theirs = [link.presence for link in self._gateways.partners(name)]
             if any(p and p.revocations != self.fingerprint() for p in theirs):
-                await self._tell(name, dict(revoked))
+                await self._tell([name], dict(revoked))
 
     async def _after_revocations(self, names: list[str], when: float) -> float:
         """So that revoking, issuing and revoking again keep their order, however quick."""
         revoked = (await self._catalog.sync()).revoked
         return max(when, *(math.nextafter(revoked.get(name, 0.0), math.inf) for name in names))
 
-    async def _tell(self, name: str, revoked: dict[str, float]) -> bool:
-        with contextlib.suppress(Unavailable):
-            await self._routes.ask(name, MergeRevocations(revoked), expected=1.0)
-            return True
-        return False
+    async def _tell(self, sites: list[str], revoked: dict[str, float]) -> Collection[str]:
+        """Returns those that heard."""
+        call = MergeRevocations(revoked)
+        return await answers_from(sites, lambda site: self._routes.ask(site, call, expected=1.0))
 
     async def _merge(self, call: MergeRevocations, body: memoryview) -> None:
         known = self._catalog.view.revoked

@@ -7,10 +7,10 @@ so nothing that they could have given out is given out again.
 import asyncio
 import contextlib
 import os
-from collections.abc import AsyncIterator, Awaitable
+from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import BinaryIO, TypeVar
+from typing import BinaryIO
 
 import numpy as np
 
@@ -26,6 +26,7 @@ from cubelake.catalog.stores.base import LogStore
 from cubelake.catalog.view import View
 from cubelake.config import GatewayConfig, LakeConfig
 from cubelake.errors import BadRequest, Conflict, Unavailable
+from cubelake.flow.tasks import answers_from
 from cubelake.gateway.storage import open_storage
 from cubelake.gateway.upkeep.sealing.finding import FoundStripe, find_stripes, unrecorded_in
 from cubelake.host.process import Background
@@ -41,7 +42,6 @@ from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH, LENGTH
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials, Peer, Reply
 
-T = TypeVar("T")
 CALL_WAIT = 30.0
 FETCH_FIELDS = 4096
 # Past any entry or volume number that the lost catalog reached. A silent node that returned with a
@@ -105,8 +105,8 @@ async def survey(config: LakeConfig, gateway: str, catalog: Replica, nodes: Node
     if (await catalog.store.read(0)).generation:
         raise BadRequest(f"{site} has a catalog, and only an empty store can be rescued")
     gateways = config.sites[site].gateways
-    replies = await asyncio.gather(*[_or_none(_recollect(one, credentials)) for one in gateways])
-    memories = {one.name: reply for one, reply in zip(gateways, replies, strict=True) if reply}
+    by_name = {one.name: one for one in gateways}
+    memories = await answers_from(by_name, lambda name: _recollect(by_name[name], credentials))
     remembered = {(r.value.generation, r.value.index): bytes(r.body) for r in memories.values()}
     heard = await catalog.log_replicas.dumps()
     if not heard:
@@ -277,13 +277,6 @@ async def _recollect(gateway: GatewayConfig, credentials: Credentials) -> Reply[
     peer = Peer(gateway.name, gateway.host, gateway.peer_port, credentials)
     with contextlib.closing(peer):
         return await peer.call(Recollect(), timeout=CALL_WAIT)
-
-
-async def _or_none(work: Awaitable[T]) -> T | None:
-    try:
-        return await work
-    except Unavailable:
-        return None
 
 
 def _places(entries: Ints) -> list[tuple[int, int]]:

@@ -1,6 +1,5 @@
 """`extend` and `withdraw`: every site is asked what it holds, and then those that hold any act."""
 
-import asyncio
 from collections.abc import Callable
 
 from cubelake.catalog.log.replica import Replica
@@ -15,6 +14,7 @@ from cubelake.errors import (
     NotFound,
     Unavailable,
 )
+from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.simulations.calls import Amend, StepCounts, StepQuery
 from cubelake.gateway.simulations.selecting import count, is_foreign, is_whole, select
@@ -113,14 +113,8 @@ class Amender:
         return {name: one for name, one in found.items() if one.sources}, silent
 
     async def _ask(self, names: list[str], call: Amend) -> tuple[dict[str, StepCounts], list[str]]:
-        async def ask(name: str) -> StepCounts | None:
-            try:
-                return await self._routes.ask(name, call, expected=2.0)
-            except Unavailable:
-                return None
-
-        answers = dict(zip(names, await asyncio.gather(*map(ask, names)), strict=True))
-        return {n: a for n, a in answers.items() if a}, [n for n, a in answers.items() if not a]
+        answers = await answers_from(names, lambda name: self._routes.ask(name, call, expected=2.0))
+        return answers, [name for name in dict.fromkeys(names) if name not in answers]
 
     async def _amend(self, call: Amend, body: memoryview) -> StepCounts:
         catalog = self._catalog

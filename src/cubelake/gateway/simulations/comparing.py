@@ -16,6 +16,7 @@ from cubelake.catalog.simulations.numbering import latest_step
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
+from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import (
@@ -109,13 +110,11 @@ class Comparer:
     async def owners_elsewhere(self, names: list[str]) -> dict[str, list[Holder]]:
         """By default name, from the sites that can be asked."""
         found: dict[str, list[Holder]] = {}
-
-        async def ask(site: str) -> None:
-            with contextlib.suppress(Unavailable):
-                for name, holder in (await self.ask(site, FindOwners(names))).items():
-                    found.setdefault(name, []).append(holder)
-
-        await asyncio.gather(*map(ask, self.others if names else ()))
+        asked = self.others if names else ()
+        answers = await answers_from(asked, lambda site: self.ask(site, FindOwners(names)))
+        for holders in answers.values():
+            for name, holder in holders.items():
+                found.setdefault(name, []).append(holder)
         return found
 
     async def survey(self, name: str, spans: list[Span]) -> list[Held]:
@@ -134,10 +133,7 @@ class Comparer:
 
     async def tell_others(self, restarts: list[Restart]) -> None:
         """Those that cannot be told ask for themselves when they can."""
-        asked = (self.ask(name, Tell(restarts)) for name in self.others)
-        for outcome in await asyncio.gather(*asked, return_exceptions=True):
-            if isinstance(outcome, BaseException) and not isinstance(outcome, Unavailable):
-                raise outcome
+        await answers_from(self.others, lambda name: self.ask(name, Tell(restarts)))
 
     async def adopt(self, restarts: Sequence[Restart]) -> None:
         await self._propose([one for one in restarts if not self._catalog.view.knows_of(one)])

@@ -1,10 +1,9 @@
 """Asks nodes which shards they have, before anything is rebuilt or anything else is freed."""
 
-import asyncio
 from collections.abc import Iterable
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.errors import Unavailable
+from cubelake.flow.tasks import answers_from
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import InspectShard, ShardReport
 
@@ -15,17 +14,9 @@ async def inspect(
     nodes: Nodes, stripe: int, disks: Iterable[str], *, reread: bool = False
 ) -> dict[str, ShardReport]:
     """Of those that answer."""
-
-    async def ask(disk: str) -> ShardReport | None:
-        try:
-            call = InspectShard(stripe, reread)
-            return await holders[disk].control.ask(call, None if reread else CALL_WAIT)
-        except Unavailable:
-            return None
-
-    holders = nodes.answering(disks)
-    reports = await asyncio.gather(*map(ask, holders))
-    return {disk: report for disk, report in zip(holders, reports, strict=True) if report}
+    holders, call = nodes.answering(disks), InspectShard(stripe, reread)
+    timeout = None if reread else CALL_WAIT
+    return await answers_from(holders, lambda disk: holders[disk].control.ask(call, timeout))
 
 
 async def sound_shards(

@@ -1,12 +1,11 @@
 """`cubelake seal`: every gateway closes its volumes, and the janitor says what is left."""
 
 import asyncio
-import contextlib
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.errors import Unavailable
+from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.routes import Routes
-from cubelake.membership.gateways import GatewayLink, Gateways
+from cubelake.membership.gateways import Gateways
 from cubelake.protocol.status import SealProgress
 from cubelake.transport import Call
 
@@ -25,13 +24,13 @@ async def seal_now(
     """Safe to repeat, with the `before` of the first answer, until nothing is waiting."""
     await catalog.require_format(2, "sealing")
     call = SealNow(before or (await catalog.sync()).next_volume)
-
-    async def ask(link: GatewayLink) -> SealProgress | None:
-        with contextlib.suppress(Unavailable):
-            return await link.control.ask(call, CALL_WAIT)
-        return None
-
-    own = routes.handlers[SealNow](call, memoryview(b""))
-    answers = await asyncio.gather(own, *[ask(link) for link in gateways.siblings if link.up])
+    own, others = await asyncio.gather(
+        routes.handlers[SealNow](call, memoryview(b"")),
+        answers_from(
+            [link for link in gateways.siblings if link.up],
+            lambda link: link.control.ask(call, CALL_WAIT),
+        ),
+    )
+    answers = [own, *others.values()]
     unknown = SealProgress(call.before, 1, 0, "no gateway is looking after the site")
     return max(filter(None, answers), key=lambda one: one.waiting, default=unknown)
