@@ -16,6 +16,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Volumes](volumes.md) | A field's address is a volume, a column and a position, and is written once |
 | [Placement](placement.md) | A series keeps a home of three nodes, which moves a node at a time |
 | [Layouts](layouts.md) | A volume says where to read, what is lacking and how to repair, and upkeep decides in pure functions |
+| [A gateway's parts](gateway-parts.md) | Each part is handed what it uses, and each word has one meaning |
 | [Disk identity](disk-identity.md) | Data is placed on labelled disks, and a disk without a label is judged by its contents |
 | [Deletion rule](deletion-rule.md) | A copy goes only after the others are reread, and all but expiry is kept aside |
 | [Ingest latency](ingest-latency.md) | What a small step waits for, and why twice FDB's rate is missed |

@@ -25,6 +25,8 @@ Repeated lines and dead code were rare. The twins were short, and differed in sp
 
 ## Left
 
+`Site`, the table of calls, the shared names and `render.py` have since been [dealt with](gateway-parts.md).
+
 - **A catalog in etcd under another version's prefix looks empty, and is not refused.** Nodes'
   copies of the log carry a version too, but the next format should look for older prefixes.
 - Pieces, runs and table rows are int64 matrices with named columns, and widths appear as bare 5s
