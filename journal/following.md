@@ -47,11 +47,12 @@ a wrong clock or a silent site can cost order, but no step. A hidden step that i
 
 `tests/gateway/test_merging.py` drives three real catalogs with no servers. One job moves, restarts, backfills and withdraws
 through cuts, and three subscribers keep only their position's text. Then rival writers and mirrors do so with clocks 20 steps
-wrong. 600 seeds of each passed, and the suite runs 40. It showed two wrong guesses of mine:
+wrong. 3,000 seeds of each passed, and the suite runs 40. It showed three wrong guesses of mine:
 
 - That a hidden step is outdated once another log has gone past the time of its withdrawal. 17 of 300 late subscribers lost
   one, since a backfill behind a cut is told ahead of its time. Only restarts and withdrawals now count as going past.
 - That a step must wait for any withdrawal of its day. In 1 of 600 that was a later step's. It waits only for that of a step told.
+- That a hidden step may pass a silent holder like any other. In 2 of 600 it came after its own replacement. It now waits.
 
 Reading the code showed one more loss: a member that restarted at another site was dropped as a copy, since a withdrawal of some
 variables left the step standing with all. A cursor now keeps its event's sequence, in place of counting copies again.
@@ -67,7 +68,7 @@ Holding everything keeps the order, but one site's outage would stop every subsc
 the last summary fails when a run begins and moves behind the same cut. The rule kept is about room: if the
 step comes one spacing after the last, nothing fits between, and it is told. Otherwise it waits. A first
 step has nothing before it, so it needs the silent site to have been heard, without the run, after that step was
-saved. Naming a `site` gives the release's behaviour, where unrelated sites never matter.
+saved. A restart waits for a silent holder only if it takes back a step that was told. Naming a `site` gives the release's behaviour, where unrelated sites never matter.
 
 Five of 375 long simulator runs broke promise 4, and none was the crossing restart that was suspected.
 

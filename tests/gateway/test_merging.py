@@ -297,3 +297,15 @@ def test_a_second_site_does_not_begin_the_run_again_while_a_third_is_silent():
     position = Position.parse(subscriber.position)
     logs = [site.log(position, 9) for site in (orca, lynx)]
     assert not list(merge(logs, position, Doubt(silent=True, lacked_until=5.0)))
+
+
+@pytest.mark.parametrize(("start", "heard"), [(3, 3), (2, 2)])
+def test_a_restart_waits_for_a_lost_site_only_if_it_takes_back_a_step(start, heard):
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    orca.save(1, 1)
+    orca.save(2, 2)
+    subscriber = Subscriber()
+    subscriber.catch_up(sites)
+    lynx.save(start, 10, restart=True)
+    subscriber.poll(sites, [orca])
+    assert len(subscriber.events) == heard

@@ -230,6 +230,27 @@ def test_a_run_that_moves_away_and_back_during_a_cut_keeps_its_last_restart(make
     back.check_readable(lynx, [2])
 
 
+def test_a_cursor_resumes_after_each_event_of_two_restarts_made_during_one_cut(make_cluster):
+    cluster = make_cluster(sites=["orca", "lynx"])
+    orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+    first, away, back = (Simulation(seed=seed) for seed in range(3))
+    name = orca.ingest(first.steps(range(3))).steps[0].stream
+    cluster.links.cut("orca", "lynx")
+    lynx.ingest(away.steps([1, 2]), supersede=True)
+    orca.ingest(back.steps([2]), supersede=True)
+    cluster.links.heal("orca", "lynx")
+    eventually(lambda: not lynx.download(everything(first), partial=True).partial)
+    heard = []
+    for sequence in range(1, 10):
+        event = next([orca, lynx][sequence % 2].subscribe(name, cursor="files", timeout=60))
+        event.ack()
+        assert event.sequence == sequence
+        heard.append(f"{event.kind[0]}{int(event.key['date']) - 19900101} {event.site}")
+    assert ", ".join(heard) == (
+        "s0 orca, s1 orca, s2 orca, w1 orca, w2 orca, s1 lynx, s2 lynx, w2 lynx, s2 orca"
+    )
+
+
 def test_an_answer_across_a_restart_needs_the_silent_site_that_has_part_of_the_run(make_cluster):
     cluster = make_cluster(sites=["orca", "lynx"])
     orca, lynx = cluster.connect("orca"), cluster.connect("lynx")

@@ -57,7 +57,7 @@ class SiteSource(msgspec.Struct):
     entries: list[Entry] = []  # the first of the rest, in the order of their attempts
     default_names: list[str] = []
     sealed: bool = False
-    restarts: dict[str, list[float]] = {}  # by default name: when those applied here were issued
+    restarts: dict[str, dict[float, Moment]] = {}  # by default name and issue: where each starts
     began: float | None = None
     # Only if asked for in full. Moments are packed.
     standing: dict[str, bytes] = {}  # by stream: moments heard, and not heard to be withdrawn

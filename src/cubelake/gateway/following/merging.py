@@ -62,7 +62,7 @@ class Log:
         self.heard = self.heard.adding(entry.number)
         if entry.kind == "withdrawn":
             self.withdrawing[entry.moment] -= 1
-            self.withdrew_at = entry.saved_at or 0.0
+            self.withdrew_at = entry.attempt if entry.opens else entry.saved_at or 0.0
         else:
             self.attempt = entry.attempt
         if with_withdrawal and entry.undone_by and not self.heard.has(entry.undone_by):
@@ -233,7 +233,7 @@ def _is_due(log: Log, alone: bool, head: LatestStep | None, doubt: Doubt) -> boo
     entry, settled = log.entries[0], log.is_settled
     if settled and (not doubt.silent or doubt.spares(entry.saved_at)):
         return True
-    if doubt.holder and not (head and head.attempt == entry.attempt):
+    if doubt.holder and (head is None or entry.hidden or _takes_back(log, head)):
         return False
     is_step = entry.kind == "step" and entry.moment is not None
     if is_step and entry.moment and head and head.spacing:
@@ -243,6 +243,15 @@ def _is_due(log: Log, alone: bool, head: LatestStep | None, doubt: Doubt) -> boo
     if doubt.holder:
         return False
     return (settled or alone) if entry.follows else settled and not is_step
+
+
+def _takes_back(log: Log, head: LatestStep) -> bool:
+    """Whether a restart before the log's next change replaces steps that have been told."""
+    restarts = (one for own in log.source.restarts.values() for one in own.items())
+    attempt = log.entries[0].attempt
+    return attempt < head.attempt or any(
+        head.attempt < issued <= attempt and start <= head.moment for issued, start in restarts
+    )
 
 
 def _gap(earlier: Moment, later: Moment) -> Moment:

@@ -59,7 +59,10 @@ class SourceReader:
             view.last_change(name),
             default_names=defaults,
             sealed=view.is_sealed(name),
-            restarts={key: [one.restart.issued for one in own] for key, own in restarts.items()},
+            restarts={
+                key: {r.restart.issued: r.restart.start for r in own}
+                for key, own in restarts.items()
+            },
             began=stamps.first,
         )
         applied = [
@@ -162,16 +165,19 @@ class SourceReader:
 
 
 def _add_times(source: SiteSource, log: WholeLog, attempts: Attempts, stamps: Stamps) -> None:
+    def withdrawn_at(numbers: Ints) -> list[float | None]:
+        turns = zip(numbers.tolist(), attempts.of(numbers), strict=True)
+        return [turn.attempt if turn.opens else stamps.of(number)[0] for number, turn in turns]
+
     heard = slice(source.heard.after + 1)
     for turn in attempts.of(np.flatnonzero(log.saves[heard])[-1:]):
         source.attempt = turn.attempt
-    for number in np.flatnonzero(log.withdraws[heard])[-1:].tolist():
-        source.withdrew_at = stamps.of(number)[0] or 0.0
+    for at in withdrawn_at(np.flatnonzero(log.withdraws[heard])[-1:]):
+        source.withdrew_at = at or 0.0
     if hidden := [one for one in source.entries if one.hidden and one.kind != "withdrawn"]:
         numbers = log.next_among(log.whole)[[entry.number for entry in hidden]]
-        for entry, number, turn in zip(hidden, numbers.tolist(), attempts.of(numbers), strict=True):
-            entry.undone_by = number
-            entry.undone_at = turn.attempt if turn.opens else stamps.of(number)[0]
+        for entry, number, at in zip(hidden, numbers.tolist(), withdrawn_at(numbers), strict=True):
+            entry.undone_by, entry.undone_at = number, at
 
 
 def _place_in(stream: Stream, change: Change) -> int | None:
@@ -197,7 +203,8 @@ def _follows(change: Change, streams: list[Stream], is_run: bool) -> bool:
     if set(spacings) & set(MONTHS):
         spacings += MONTHS
     befores = {(moment[0] - base, moment[1] - lead) for base, lead in spacings}
-    return any(own.find(before) for before in befores for own in streams)
+    found = ((own, own.find(before)) for before in befores for own in streams)
+    return any(at and (change.hidden or not own.is_hidden(None, at)) for own, at in found)
 
 
 def _spacing(stream: Stream, first: int) -> Moment:
