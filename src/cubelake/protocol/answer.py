@@ -7,12 +7,15 @@ that was sent under it. A site that End does not list is withdrawn whole.
 A reduced answer has a Basis, and Partials for values. A later Basis replaces all before it.
 """
 
+import functools
 import struct
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
 
 from cubelake.errors import Missing, Problem
+from cubelake.model.arrays import Buffer
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.reduction import Reduction
 from cubelake.protocol.api import Sighting
@@ -95,6 +98,16 @@ class SiteResult(msgspec.Struct, tag="share"):
     off_grid: dict[str, str] = {}  # why the feature takes nothing from a grid
 
 
+class PackedResult(SiteResult, tag="share"):
+    """The same on the wire, but its series are left encoded, since they are often known."""
+
+    series: msgspec.Raw = msgspec.Raw(b"\x90")  # type: ignore[assignment]
+
+    def unpacked(self, decode: Callable[[bytes], list[SeriesRows]]) -> SiteResult:
+        site, series, *rest = msgspec.structs.astuple(self)
+        return SiteResult(site, decode(bytes(series)), *rest)
+
+
 class Values(msgspec.Struct, tag="values"):
     """The body is a tile, whose rows belong at `spans` of one grid's matrix."""
 
@@ -154,7 +167,20 @@ class Failure(msgspec.Struct, tag="failure"):
 
 
 Frame = SiteResult | Basis | Values | Partials | Messages | End | Failure
-decode_header = msgspec.msgpack.Decoder(Frame).decode
+decode_series = msgspec.msgpack.Decoder(list[SeriesRows]).decode
+_decode = msgspec.msgpack.Decoder(
+    PackedResult | Basis | Values | Partials | Messages | End | Failure
+).decode
+_decode_known = functools.lru_cache(16)(decode_series)
+KNOWN_BYTES = 1 << 19
+
+
+def decode_header(header: Buffer) -> Frame:
+    """A client asks for the same series at one place after another, so results share them."""
+    frame: Frame = _decode(header)
+    if isinstance(frame, PackedResult):
+        return frame.unpacked(_decode_known if len(header) < KNOWN_BYTES else decode_series)
+    return frame
 
 
 def frame_head(frame: Frame, body_length: int = 0) -> bytes:

@@ -78,7 +78,7 @@ class Series:
             self.cells, self.interpolation = cells.blend.places, self._blender.method
             name = f"{self.variable.long_name or self.name}, interpolated ({self.interpolation})"
             self.variable = msgspec.structs.replace(self.variable, long_name=name)
-        self.key = self.variable.key
+        self.key = self.variable.key.copy()  # Other results may share the variable.
 
     @cached_property
     def sites(self) -> list[str]:
@@ -149,9 +149,10 @@ class Series:
     def _read_all(self) -> Floats:
         """The usual cases skip `read`, whose generality would cost more than they do."""
         fragments = self.fragments
-        if self._path is None and self._blender is None and _order_of(fragments[0].cells) is None:
-            if len(fragments) == 1 and (run := _run_of(fragments[0])):
-                return fragments[0].matrix[run]
+        first = fragments[0]
+        if self._path is None and self._blender is None and _order_of(first.cells) is None:
+            if len(fragments) == 1 and (run := _run_of(first)):
+                return first.matrix[run]
             if self._is_end_to_end:
                 return self._slice(0, len(self))
         return self.read(0, len(self))

@@ -6,6 +6,7 @@ from cubelake.catalog.records import Restart
 from cubelake.catalog.simulations.hiding import is_among
 from cubelake.errors import Missing
 from cubelake.gateway.reading.calls import Opened, ResultHistory
+from cubelake.gateway.reading.packing import unpack
 from cubelake.grib.naming.streams import simulation_keys
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.protocol.answer import SiteResult
@@ -30,7 +31,7 @@ def unheard_restarts(opened: Mapping[str, Opened]) -> dict[str, list[Restart]]:
 def _concerns(restart: Restart, site: str, opened: Opened) -> bool:
     if restart.site == site:
         return int(opened.history.mark.partition(".")[0] or 0) < restart.entry
-    delivered = (series for series in opened.site_result.series if series.timeline)
+    delivered = (series for series in unpack(opened.site_result).series if series.timeline)
     return any(is_among(restart, series.variable) for series in delivered)
 
 

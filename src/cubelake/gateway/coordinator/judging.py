@@ -12,6 +12,7 @@ from cubelake.flow.threads import Threads
 from cubelake.gateway.coordinator.histories import doubts, seams
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.calls import ResultHistory
+from cubelake.gateway.reading.packing import pack
 from cubelake.gateway.reading.planning.plans import selection_key
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.reduction import UNCOVERED
@@ -116,7 +117,7 @@ class Judge:
 
 def _key(evidence: Evidence) -> bytes:
     results = [
-        msgspec.structs.replace(result, cells={}, reach={}, whole_bytes=0)
+        msgspec.structs.replace(pack(result), cells={}, reach={}, whole_bytes=0)
         for result in evidence.site_results
     ]
     return msgspec.msgpack.encode((selection_key(evidence.request), evidence.listing, results))

@@ -22,6 +22,7 @@ from cubelake.gateway.reading.calls import (
     ShortBatch,
     Want,
 )
+from cubelake.gateway.reading.packing import unpack
 from cubelake.host.process import request_id
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.answer import SiteResult, frame_head
@@ -33,6 +34,7 @@ from cubelake.security.tokens import Projects
 from cubelake.transport import Reply
 
 STALL = 0.5  # a client that takes nothing for this long loses what was read ahead for it
+WHOLE_FIELD = 30.0  # seconds that one may take to gather. Heartbeats find a hung gateway sooner
 Drawn = Reply[int | ShortBatch]
 
 
@@ -87,6 +89,7 @@ class SiteStream:
         self._batches: deque[asyncio.Task[Drawn]] = deque()
         self._hold: list[asyncio.Task[Reply[None]]] = []
         self._opened: Reply[Opened]
+        self.site_result: SiteResult
 
     @classmethod
     async def open(
@@ -117,7 +120,9 @@ class SiteStream:
 
         winner = None
         try:
-            winner = await routes.through_any(name, attempt)
+            winner = await routes.through_any(
+                name, attempt, WHOLE_FIELD if order.want == "messages" else 0.0
+            )
             return winner
         finally:
             for stream in streams:
@@ -127,10 +132,6 @@ class SiteStream:
     @property
     def opened(self) -> Opened:
         return self._opened.value
-
-    @property
-    def site_result(self) -> SiteResult:
-        return self.opened.site_result
 
     def start_round(self, brief: Brief, batches: int) -> None:
         """Before each `relay` of a reduction."""
@@ -194,6 +195,7 @@ class SiteStream:
             order.newest_tiles,
         )
         self._opened = await self._route.call(call)
+        self.site_result = unpack(self.opened.site_result)
         self.gaps += self.opened.gaps
         self._count = self.opened.batches
         plain = order.want == "values" and not order.request.reduce
@@ -205,7 +207,7 @@ class SiteStream:
 
     def _share_once(self) -> list[Buffer]:
         announced, self._announced = self._announced, True
-        return [] if announced else [frame_head(self.site_result)]
+        return [] if announced else [frame_head(self.opened.site_result)]
 
     def _ask_ahead(self, window: int) -> None:
         while len(self._batches) < window and (

@@ -7,7 +7,7 @@ import msgspec
 from cubelake.catalog.records import Restart
 from cubelake.errors import Missing
 from cubelake.model.field import Variable
-from cubelake.protocol.answer import SiteResult
+from cubelake.protocol.answer import PackedResult
 from cubelake.protocol.api import SiteCost
 from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.query import Request
@@ -30,7 +30,7 @@ class ResultHistory(msgspec.Struct):
 
 
 class Opened(msgspec.Struct):
-    site_result: SiteResult = msgspec.field(name="share")
+    site_result: PackedResult = msgspec.field(name="share")
     cost: SiteCost
     batches: int  # still to be read; if none, the body has all the frames. 1 for a reduction
     read_bytes: int = 0

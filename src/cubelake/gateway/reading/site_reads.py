@@ -29,6 +29,7 @@ from cubelake.gateway.reading.calls import (
     ShortBatch,
 )
 from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.reading.packing import pack
 from cubelake.gateway.reading.planning.history import history_of
 from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.gateway.reading.planning.plans import Plans
@@ -111,19 +112,20 @@ class SiteReads:
                     1,
                 )
             if call.want == "cost" or not count:
-                return Reply(Opened(plan.site_result, cost, 0, 0, batches.gaps, history))
+                return Reply(Opened(pack(plan.site_result), cost, 0, 0, batches.gaps, history))
             if len(batches.row_ranges) == 1:
                 batch = await self._read(snapshot, 0)
                 gaps = batches.gaps + batch.gaps
                 return Reply(
-                    Opened(plan.site_result, cost, 0, batch.read_bytes, gaps, history), batch.frames
+                    Opened(pack(plan.site_result), cost, 0, batch.read_bytes, gaps, history),
+                    batch.frames,
                 )
             snapshot.pin = pin.pop_all()
         snapshot.lapse = asyncio.get_running_loop().call_later(HOLD_WAIT, self._drop, call.ticket)
         self._held[call.ticket] = snapshot
         self._opened.set()
         self._opened = asyncio.Event()
-        return Reply(Opened(plan.site_result, cost, count, 0, batches.gaps, history))
+        return Reply(Opened(pack(plan.site_result), cost, count, 0, batches.gaps, history))
 
     async def _view(self, as_of: str | None) -> View:
         view = await self._catalog.current()

@@ -8,6 +8,7 @@ from cachetools import LRUCache
 
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest
+from cubelake.gateway.reading.packing import keep_packed
 from cubelake.gateway.reading.planning.plan import Plan, Planner
 from cubelake.gateway.reading.planning.undated import refuse_passing_over
 from cubelake.query import Request
@@ -70,6 +71,7 @@ class Plans:
             planner = Planner(view, self._site, request, self._most_fields)
             sources = Sources(view, planner.variables)
             plan = await planner.plan_in_turns()
+            plan.site_result.series = keep_packed(plan.site_result.series)
             size = sum(slices.nbytes for slices in plan.slices.values()) + len(key) + LEAST_BYTES
             size += sum(map(len, plan.site_result.timelines))
             kept = _Kept(

@@ -1,0 +1,36 @@
+"""A result's series, encoded once. One place after another is asked of the same thousands."""
+
+import msgspec
+from cachetools import LRUCache
+from msgspec.structs import astuple
+
+from cubelake.protocol.answer import PackedResult, SeriesRows, SiteResult, decode_series
+
+KEPT_BYTES = 4 << 20  # encoded; a tenth of what they take in memory
+
+
+class _Series(list[SeriesRows]):
+    """Shared between requests, and so never changed."""
+
+    packed: bytes
+
+
+_kept = LRUCache[bytes, _Series](KEPT_BYTES, lambda series: len(series.packed))
+
+
+def keep_packed(series: list[SeriesRows], packed: bytes = b"") -> list[SeriesRows]:
+    kept = _Series(series)
+    kept.packed = packed or msgspec.msgpack.encode(series)
+    if len(kept.packed) < KEPT_BYTES // 2:
+        _kept[kept.packed] = kept
+    return kept
+
+
+def pack(result: SiteResult) -> PackedResult:
+    site, series, *rest = astuple(result)
+    packed = series.packed if isinstance(series, _Series) else msgspec.msgpack.encode(series)
+    return PackedResult(site, msgspec.Raw(packed), *rest)
+
+
+def unpack(result: PackedResult) -> SiteResult:
+    return result.unpacked(lambda raw: _kept.get(raw) or keep_packed(decode_series(raw), raw))
