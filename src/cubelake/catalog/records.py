@@ -13,7 +13,7 @@ from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
 from cubelake.node.calls import ShardInfo
 
-# Rows of `StagePart.fields` and of `Append.runs`. A run is as in state/runs.py.
+# Rows of `StagePart.fields` and of `Append.extents`. See state/extents.py.
 STAGED_FIELD = np.dtype([(n, "<i8") for n in ("variable", "volume", "column", "position", "size")])
 APPENDED_EXTENT = np.dtype([("variable", "<i8"), ("extent", "<i8", 6)])
 

@@ -8,11 +8,15 @@ from typing import Literal
 import msgspec
 import xxhash
 
-from cubelake.node.table import Summary
+from cubelake.model.arrays import Ints
+from cubelake.model.slices import table_of
+from cubelake.node.table import FieldSummary
 from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.protocol.job import Job
 from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.transport import Call
+
+# Heartbeats
 
 
 def digest_volumes(numbers: Iterable[int]) -> int:
@@ -66,6 +70,9 @@ class Pulse(Call[Vitals]):
         return self.format
 
 
+# Writing and reading fields
+
+
 class AppendFields(Call[None], tag="Append"):
     """Save and sync fields. The body is each message followed by its index."""
 
@@ -74,7 +81,7 @@ class AppendFields(Call[None], tag="Append"):
 
 
 class Restore(Call[None]):
-    """As Append, for a lost field at its old address, though the volume may have closed."""
+    """As AppendFields, for a lost field at its old address, though the volume may have closed."""
 
     volume: int
     entries: bytes
@@ -122,7 +129,7 @@ class Read(Call[Tiles]):
 
 
 class Fetch(Call[bytes]):
-    """Verified fields for another node, as the entries and body of an Append. May stop short."""
+    """Verified fields for a node, as the entries and body of an AppendFields. May stop short."""
 
     slices: bytes = msgspec.field(name="pieces")
     holders: bytes = b""  # as in Read
@@ -137,6 +144,9 @@ class SourceNode(msgspec.Struct, array_like=True):
     port: int
 
 
+# Deposits: large fields that a writer sends straight to a node
+
+
 class ExpectDeposit(Call[bytes]):
     """Once it has room in memory, replies with a ticket by which a writer may send one field."""
 
@@ -149,7 +159,7 @@ class ReadDepositHeader(Call[bytes]):
     ticket: bytes
 
 
-class IndexDeposit(Call[Summary]):
+class IndexDeposit(Call[FieldSummary]):
     ticket: bytes
     cells: int  # of its grid
 
@@ -177,6 +187,9 @@ class AppendDeposit(Call[None]):
 
 class DropDeposit(Call[None]):
     ticket: bytes
+
+
+# Repair of copies
 
 
 class Holders(msgspec.Struct, array_like=True):
@@ -208,6 +221,9 @@ class Fill(Call[int]):
 
     def needs_format(self) -> int:
         return 2 if self.sealed else 1
+
+
+# Stripes
 
 
 class ShardInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -271,6 +287,10 @@ class ReadShards(Call[bytes]):
     verify: bool  # Each range then lies in one block. Otherwise the caller has its own checksums.
     haste: int = 0  # if it is for upkeep, which gives way to users: see RightOfWay
 
+    @property
+    def table(self) -> Ints:
+        return table_of(self.ranges, LENGTH + 1)
+
 
 class FetchHead(Call[ShardInfo]):
     """The body is the stripe's head."""
@@ -300,6 +320,9 @@ class FillShard(Call[int]):
     index: int
     mark: int
     holders: Holders
+
+
+# Freeing space, and checking what is left
 
 
 class Release(Call[None]):
@@ -363,6 +386,9 @@ class Contents(Call[bytes]):
     """The entry of every field that the node has of a volume."""
 
     volume: int
+
+
+# The catalog's log
 
 
 class SaveLog(Call[None], tag="Witness"):

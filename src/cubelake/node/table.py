@@ -31,7 +31,7 @@ def checks(message_digest: bytes, index: Buffer) -> tuple[int, ...]:
     return struct.unpack("<3q", xxhash.xxh3_64_digest(index) + message_digest)
 
 
-class Summary(NamedTuple):
+class FieldSummary(NamedTuple):
     """What a gateway needs of a field in order to place it."""
 
     digest: bytes
@@ -42,12 +42,14 @@ class Summary(NamedTuple):
         return self.columns[0]
 
 
-def index_field(message: Buffer, packing: Packing) -> tuple[bytes, Summary]:
+def index_field(message: Buffer, packing: Packing) -> tuple[bytes, FieldSummary]:
     """Raises BadGrib unless its values can be read."""
     if packing.kind == "other":
         grib.validate(message)
     index, own = kernel.build_index(message, packing), digest(message)
-    return index, Summary(own, [len(message), len(index), kernel.seal(index), *checks(own, index)])
+    return index, FieldSummary(
+        own, [len(message), len(index), kernel.seal(index), *checks(own, index)]
+    )
 
 
 def is_intact(entry: Ints, record: memoryview) -> bool:

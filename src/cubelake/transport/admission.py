@@ -22,7 +22,7 @@ GREETING_BYTES = 64
 GREETING_WAIT = 30.0
 
 
-class Admission(NamedTuple):
+class Grant(NamedTuple):
     """What a greeting opens."""
 
     handlers: Mapping[type, Handler]
@@ -35,14 +35,14 @@ class Dispatcher:
         self,
         name: str,
         calls: Iterable[type],
-        admissions: Mapping[bytes, Admission],
-        admit_guest: Callable[[bytes], Admission | None],
+        admissions: Mapping[bytes, Grant],
+        admit_guest: Callable[[bytes], Grant | None],
     ) -> None:
         self.name, self._admissions, self._admit_guest = name, admissions, admit_guest
         any_call = functools.reduce(operator.or_, calls)
         self._decode: Callable[[memoryview], object] = msgspec.msgpack.Decoder(any_call).decode
 
-    def admit(self, kind: int, greeting: memoryview) -> Admission | None:
+    def admit(self, kind: int, greeting: memoryview) -> Grant | None:
         for known, admission in self._admissions.items():
             if kind == MessageKind.GREETING and hmac.compare_digest(bytes(greeting), known):
                 return admission
@@ -52,7 +52,7 @@ class Dispatcher:
         return None
 
     async def answer(
-        self, admission: Admission, head: memoryview, body: memoryview
+        self, admission: Grant, head: memoryview, body: memoryview
     ) -> tuple[MessageKind, Reply[Any]]:
         call = None
         try:

@@ -10,8 +10,8 @@ from cubelake.protocol.messages import MessageKind
 from cubelake.transport.admission import (
     GREETING_BYTES,
     GREETING_WAIT,
-    Admission,
     Dispatcher,
+    Grant,
     Handler,
 )
 from cubelake.transport.bulk_server import Sorter
@@ -31,16 +31,16 @@ class Server:
         handlers: Mapping[type, Handler],
         *aliases: str,
         for_nodes: Collection[type] = (),
-        admit_guest: Callable[[bytes], Admission | None] = lambda greeting: None,
+        admit_guest: Callable[[bytes], Grant | None] = lambda greeting: None,
     ):
         """`for_nodes` are the calls that the site's storage nodes may make."""
         admissions = {
-            greeting: Admission(handlers)
+            greeting: Grant(handlers)
             for addressee in (name, *aliases)
             for greeting in credentials.full_greetings(addressee)
         }
         for greeting in filter(None, map(credentials.storage_greeting, aliases)):
-            admissions[greeting] = Admission({kind: handlers[kind] for kind in for_nodes})
+            admissions[greeting] = Grant({kind: handlers[kind] for kind in for_nodes})
         self.dispatcher = Dispatcher(name, handlers, admissions, admit_guest)
         self.connections: set[Connection] = set()
         self.named: dict[bytes, Answering] = {}
@@ -75,7 +75,7 @@ class Answering(Connection):
         self._server = server
         self._distant = distant
         self._long_link: LongLink | None = None
-        self._admission: Admission | None = None
+        self._admission: Grant | None = None
         self._name = self._spread_over = b""  # the latter for the next call
         self._running: dict[int, asyncio.Task[None]] = {}
 

@@ -59,7 +59,7 @@ class Deposited:
         self._upload_threads, self._background = upload_threads, background
         self._first = self.holders[0]
 
-    async def examine(self, overrides: dict[str, str]) -> tuple[FieldHeader, table.Summary]:
+    async def examine(self, overrides: dict[str, str]) -> tuple[FieldHeader, table.FieldSummary]:
         """From the bytes that the node has, whatever the writer said of them before."""
         node = self._first.writes
         start = await node.ask(calls.ReadDepositHeader(self.ticket), ROOM_WAIT)

@@ -41,7 +41,7 @@ APPEND_WAIT = 20.0  # plus a second for each 5 MB
 @dataclass(slots=True)
 class Prepared:
     header: FieldHeader
-    summary: table.Summary
+    summary: table.FieldSummary
     record: list[Buffer]  # the message and its index, unless a node has them
 
 

@@ -20,7 +20,7 @@ from cubelake.node.shards.gathering import Peers
 from cubelake.protocol.deposits import Deposit
 from cubelake.runtime import runtime
 from cubelake.transport import Reply
-from cubelake.transport.admission import GREETING_BYTES, Admission, Handler
+from cubelake.transport.admission import GREETING_BYTES, Grant, Handler
 
 T = TypeVar("T")
 MOST_BYTES = 1 << 30  # beyond which permits wait
@@ -55,12 +55,12 @@ class Deposits:
             calls.DropDeposit: self._forget,
         }
 
-    def admit(self, ticket: bytes) -> Admission | None:
+    def admit(self, ticket: bytes) -> Grant | None:
         if not ((held := self._held.get(ticket)) and held.awaits_writer):
             return None
         held.awaits_writer = False
         taking: dict[type, Handler] = {Deposit: functools.partial(self._take, ticket=ticket)}
-        return Admission(taking, held.size + GREETING_BYTES, self._prolong(ticket, held))
+        return Grant(taking, held.size + GREETING_BYTES, self._prolong(ticket, held))
 
     @contextlib.contextmanager
     def last_use(self, ticket: bytes) -> Iterator[tuple[memoryview, Buffer]]:
@@ -90,7 +90,7 @@ class Deposits:
     async def _read_header(self, call: calls.ReadDepositHeader, _: memoryview) -> bytes:
         return header_of(self._use(call.ticket)[1])
 
-    async def _index(self, call: calls.IndexDeposit, _: memoryview) -> table.Summary:
+    async def _index(self, call: calls.IndexDeposit, _: memoryview) -> table.FieldSummary:
         held, message = self._use(call.ticket)
         packing = await self._run(read_packing, only_field(message), call.cells)
         held.index, summary = await self._run(table.index_field, message, packing)

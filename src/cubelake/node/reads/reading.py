@@ -25,15 +25,15 @@ SKIMMED_FROM = 1 << 18  # bytes of a message
 
 
 @dataclass(slots=True)
-class Located:
+class FoundFields:
     """Fields, and a table entry for each."""
 
     volumes: dict[int, VolumeCopy]  # in ascending order
     fields: FieldList
     entries: Ints
 
-    def where(self, which: Flags) -> "Located":
-        return Located(self.volumes, self.fields[which], self.entries[which])
+    def where(self, which: Flags) -> "FoundFields":
+        return FoundFields(self.volumes, self.fields[which], self.entries[which])
 
     def stored(self) -> kernel.StoredFields:
         fds = np.array([volume.fd for volume in self.volumes.values()])
@@ -78,7 +78,7 @@ class Reading:
         for part in served.parts:
             self._add_tile(*part)
 
-    def _find(self, slices: Ints) -> Iterator[Located]:
+    def _find(self, slices: Ints) -> Iterator[FoundFields]:
         """Those that are held here, of many volumes at a time."""
         if not len(slices):
             return
@@ -94,7 +94,7 @@ class Reading:
                     volumes[volume.number] = volume
                 entries.append((volume or FieldTable()).look_up(own))
             fields = expand(slices[bounds[first] : bounds[last]])
-            found = Located(volumes, fields, np.concatenate(entries))
+            found = FoundFields(volumes, fields, np.concatenate(entries))
             held = found.entries[:, LENGTH] > 0
             if not held.all():
                 self._lacking.append(gather(fields[~held]))
@@ -109,7 +109,7 @@ class Reading:
             self._disk.damage.setdefault(number, set())
             raise
 
-    def _values(self, found: Located) -> None:
+    def _values(self, found: FoundFields) -> None:
         entries, ranges = found.entries, as_ranges(self._call.ranges)
         try:
             result = kernel.extract(*found.stored(), ranges)
@@ -124,7 +124,7 @@ class Reading:
             self._damaged(found.where(result.status == kernel.DAMAGED))
             self._decode_whole(found.where(result.status == kernel.OPAQUE), ranges)
 
-    def _decode_whole(self, found: Located, ranges: Ints) -> None:
+    def _decode_whole(self, found: FoundFields, ranges: Ints) -> None:
         if not len(found.entries):
             return
         from cubelake.grib import decode  # ecCodes is slow to load, and most nodes never need it.
@@ -134,12 +134,12 @@ class Reading:
         if cut:
             self._add(np.array(list(cut)), [kernel.float_tile(np.array(list(cut.values())))])
 
-    def _messages(self, found: Located) -> None:
+    def _messages(self, found: FoundFields) -> None:
         if messages := dict(self._whole(found)):
             lengths = np.array([len(message) for message in messages.values()], np.int64)
             self._add(np.array(list(messages)), list(messages.values()), lengths.tobytes())
 
-    def _headers(self, found: Located) -> None:
+    def _headers(self, found: FoundFields) -> None:
         """Messages without their values. Large ones are checked only with `verify`."""
         from cubelake.grib.messages.skimming import header_of, skim
 
@@ -157,13 +157,13 @@ class Reading:
             lengths = np.array([len(header) for header in headers.values()], np.int64)
             self._add(np.array(list(headers)), list(headers.values()), lengths.tobytes())
 
-    def _digests(self, found: Located) -> None:
+    def _digests(self, found: FoundFields) -> None:
         if self._call.verify:
             found = found.where(np.isin(found.fields.row, [row for row, _ in self._whole(found)]))
         if len(found.entries):
             self._add(found.fields.row, [found.entries[:, DIGEST:].tobytes()])
 
-    def _whole(self, found: Located) -> Iterator[tuple[int, memoryview]]:
+    def _whole(self, found: FoundFields) -> Iterator[tuple[int, memoryview]]:
         damaged = np.zeros(len(found.entries), bool)
         for at, entry in enumerate(found.entries):
             record = found.volumes[found.fields.volume[at]].read_record(entry)
@@ -173,7 +173,7 @@ class Reading:
                 yield int(found.fields.row[at]), record[: entry[LENGTH]]
         self._damaged(found.where(damaged))
 
-    def _damaged(self, found: Located) -> None:
+    def _damaged(self, found: FoundFields) -> None:
         if len(found.entries):
             for number in set(found.fields.volume.tolist()):
                 entries = found.entries[found.fields.volume == number]

@@ -13,7 +13,6 @@ import numpy as np
 from cubelake import sealed
 from cubelake.errors import Conflict, StorageFull, Unavailable
 from cubelake.model.arrays import Buffer, Flags, Ints
-from cubelake.model.slices import table_of
 from cubelake.node.calls import OFFSET, STRIPE, ReadShards, ShardInfo, ShardReport
 from cubelake.node.shards import file
 from cubelake.node.shards.file import BLOCK, DamagedShard, Shard
@@ -83,11 +82,11 @@ class ShardStore:
         return ShardReport(found[0].info if found else None, damaged)
 
     def serve(self, call: ReadShards) -> Reply[bytes]:
-        ranges = table_of(call.ranges, 3)
-        runs = [(stripe, len([*own])) for stripe, own in groupby(ranges[:, STRIPE].tolist())]
-        shards = self.open_all(stripe for stripe, _ in runs)
+        ranges = call.table
+        groups = [(stripe, len([*own])) for stripe, own in groupby(ranges[:, STRIPE].tolist())]
+        shards = self.open_all(stripe for stripe, _ in groups)
         sound, parts, start = np.ones(len(ranges), bool), [], 0
-        for stripe, count in runs:
+        for stripe, count in groups:
             own, start = slice(start, start + count), start + count
             parts.append(self._read(shards.get(stripe), ranges[own], call, sound[own]))
         self._disk.counters["shard_read_bytes"] += sum(map(len, parts))
