@@ -88,9 +88,9 @@ def _off_grid(verdict: query.Verdict, results: list[SiteResult]) -> list[str]:
 class Judge:
     """Remembers which evidence made a whole answer, since the next place asked for has the same."""
 
-    def __init__(self, threads: Threads, federation: Summaries) -> None:
+    def __init__(self, threads: Threads, summaries: Summaries) -> None:
         self._threads = threads
-        self._federation = federation
+        self._summaries = summaries
         self._whole: LRUCache[bytes, int] = LRUCache(KEPT_BYTES, int)
 
     async def rule(self, evidence: Evidence) -> Ruling:
@@ -100,13 +100,13 @@ class Judge:
             return WHOLE
         request = evidence.request
         sighted = {
-            name: await self._federation.sightings(name, request, evidence.projects)
+            name: await self._summaries.sightings(name, request, evidence.projects)
             for name in evidence.silent
         }
         count = sum(len(result.series) for result in evidence.site_results) + sum(
             map(len, sighted.values())
         )
-        heard = {name: self._federation.last_heard(name) for name in evidence.silent}
+        heard = {name: self._summaries.last_heard(name) for name in evidence.silent}
         work = partial(rule, evidence, sighted, heard)
         slow = count > SERIES_JUDGED_ON_THE_LOOP
         ruling = await self._threads.run(work) if slow else work()
