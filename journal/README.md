@@ -25,6 +25,8 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Catalog as a log](catalog-as-a-log.md) | One log a site, folded into every gateway's memory and synced on nodes |
 | [Catalog at scale](catalog-at-scale.md) | The layout that holds 100 million fields |
 | [Scaling out](scaling-out.md) | What power loss, long links and 300 nodes showed on separate machines |
+| [Separate machines](separate-machines.md) | Sealed storage on VMs: cold disks, lost nodes, long links and true-size ingest, and what limited each |
+| [Earlier capacity trials](earlier-capacity.md) | The catalog at scale, and runs on separate machines before sealing |
 | [Long links](long-links.md) | BBR starts afresh before each small answer, which saves a round trip |
 | [etcd reads](etcd-reads.md) | Reads of etcd go through its Raft log, so none is stale |
 | [etcd supervisor](etcd-supervisor.md) | Every member's directory is doubted at start |

@@ -16,7 +16,7 @@ sites of 100 nodes, a point then called 229 nodes, and the lake refused much of 
 | CPU a request there: gateways; nodes | 80-90; 296-341 ms | 33-44; 57-72 ms |
 | At 200,000 an hour | 29 to 48% refused | None refused; point p99 0.15-0.30 s |
 
-The method is in [capacity](../docs/capacity.md#the-layout-of-true-size-fields). The later commit also has the
+The method is in [the earlier trials](earlier-capacity.md#the-layout-of-true-size-fields). The later commit also has the
 changes to reading below, and others to the verdict and the transport.
 
 ## Where a volume goes

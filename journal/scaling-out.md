@@ -1,7 +1,7 @@
 # Scaling out
 
-What separate machines showed that one machine had not. Today's figures and the hardware are in
-[capacity](../docs/capacity.md). The sections before [the second series](#the-second-series) are of the first release.
+What separate machines showed that one machine had not. The figures and the hardware are in
+[the earlier trials](earlier-capacity.md). The sections before [the second series](#the-second-series) are of the first release.
 
 ## A client waited 120 s for a gateway that had lost power
 

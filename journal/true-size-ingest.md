@@ -43,7 +43,7 @@ column of 320 steps is still built at 128 and at its end, which is 1.4 builds a 
 ## Result
 
 Commit 304b76e and these changes in turn, three times each, with TLS, on eight cores at load averages of 10 to 67.
-Every value that was read back was exact. Runs on separate machines are in [capacity](../docs/capacity.md).
+Every value that was read back was exact. Runs on separate machines are in [the earlier trials](earlier-capacity.md).
 
 **As fast as it goes:** one gateway and three nodes in tmpfs, without the series copy.
 `true_size.py LAKE --writers 2 --levels 2 --seconds 24 --window 10 --reads 10`
