@@ -5,7 +5,7 @@ import os
 import pytest
 
 from checks.simulation.machine.disks import SECTOR, Disk
-from checks.simulation.machine.scheduler import Process, Thread, world
+from checks.simulation.machine.scheduler import Process, Thread, current, world
 
 
 def sync(disk, path):
@@ -45,6 +45,24 @@ def test_synced_bytes_stay_and_later_ones_are_kept_dropped_or_torn(outcomes):
     assert all(content.startswith(old) for content in contents)
     assert {old, old + new} < contents
     assert any(b"\0n" in content for content in contents)
+
+
+def test_a_slow_sync_does_not_undo_a_later_one(outcomes):
+    def append_side_by_side(disk, folder):
+        def append():
+            with (folder / "file").open("ab", 0) as file:
+                file.write(b"x" * SECTOR)
+                disk.sync(file.fileno())
+
+        def both():
+            Thread(process, append)
+            append()
+            current().sleep(1)
+
+        world.run(Thread(process := Process("node"), both))
+        sync(disk, folder)
+
+    assert {found["file"] for found in outcomes(append_side_by_side)} == {b"x" * 2 * SECTOR}
 
 
 def test_a_synced_file_may_vanish_if_its_folder_was_not_synced(outcomes):

@@ -6,6 +6,7 @@ they keep all that they held.
 """
 
 import errno
+import itertools
 import os
 import shutil
 import stat
@@ -29,6 +30,8 @@ class Disk:
         self._waiters: list[Thread] = []
         self._contents: dict[int, bytes] = {}  # as last synced, by inode
         self._names: dict[int, dict[str, tuple[int, bool]]] = {}  # inode, and if it is a folder
+        self._sync_numbers = itertools.count()
+        self._latest_syncs: dict[int, int] = {}  # by inode
 
     def hang(self, hung: bool) -> None:
         self._hung = hung
@@ -53,14 +56,18 @@ class Disk:
         """It covers what was written before the call, and only once it returns."""
         path, status = Path(f"/proc/self/fd/{fd}"), os.fstat(fd)
         held = _listing(path) if stat.S_ISDIR(status.st_mode) else path.read_bytes()
+        inode, number = status.st_ino, next(self._sync_numbers)
         self.touch()
+        if not isinstance(held, dict):
+            self.take_room(min(1, len(held)) * (held != self._contents.get(inode)))
+        current().sleep(world.jitter(SYNC_TIME))
+        if number < self._latest_syncs.get(inode, 0):  # One that began later has overtaken it.
+            return
+        self._latest_syncs[inode] = number
         if isinstance(held, dict):
-            current().sleep(world.jitter(SYNC_TIME))
-            self._names[status.st_ino] = held
+            self._names[inode] = held
         else:
-            self.take_room(min(1, len(held)) * (held != self._contents.get(status.st_ino)))
-            current().sleep(world.jitter(SYNC_TIME))
-            self._contents[status.st_ino] = held
+            self._contents[inode] = held
 
     def settle(self) -> None:
         """All that it holds now is safe, as after a clean shutdown or an operator's copy."""
