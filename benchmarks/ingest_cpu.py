@@ -33,7 +33,8 @@ def cpu_seconds(folder: Path) -> Counter[str]:
         words = process.info["cmdline"] or []
         if "serve" in words and any(word.startswith(str(folder)) for word in words):
             role = "gateways" if "gateway" in words[-1] else "nodes"
-            spent, loop = family_seconds(process), process.threads()[0]
+            spent = family_seconds(process)
+            (loop,) = (thread for thread in process.threads() if thread.id == process.pid)
             seconds["site"] += spent
             seconds[role] += spent
             seconds[f"{role}' loops"] += loop.user_time + loop.system_time

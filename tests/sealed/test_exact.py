@@ -175,3 +175,9 @@ def test_many_steps_of_one_coding(tmp_path, bits):
     site = Site(tmp_path, fields)
     for ranges in [[0, 7013], [7012, 7013], *(random_ranges(rng, 7013) for _ in range(30))]:
         site.check_values(list(fields), ranges)
+
+
+def test_large_fields_come_back_though_their_source_is_read_past_the_cache(tmp_path, monkeypatch):
+    monkeypatch.setattr(writing, "SLAB_BYTES", 4 << 20)
+    fields = days(2, nside=1024)
+    Site(tmp_path, fields).check_messages(list(fields))

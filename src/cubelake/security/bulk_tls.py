@@ -77,6 +77,9 @@ class BulkTls:
         context.load_verify_locations(files.authority)
         context.use_certificate_chain_file(files.certificate)
         context.use_privatekey_file(files.key)
+        # Where AES has no wide instructions, its 128-bit key saves about a fifth.
+        context.set_tls13_ciphersuites(b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384")
+        context.set_options(SSL.OP_CIPHER_SERVER_PREFERENCE)
         context.clear_mode(_lib.SSL_MODE_ENABLE_PARTIAL_WRITE)
 
     def connect(self, sock: socket.socket, host: str) -> TlsSocket:

@@ -37,8 +37,9 @@ class OutgoingUpload:
         return self._gateways.upload(endpoint, self._target, self._key)
 
     def send(self, endpoint: Endpoint, exchange: Exchange, parts: Iterable[Kept]) -> None:
-        for is_large, own in groupby(parts, _is_large):
-            for chunk in (self._place(endpoint, part) for part in own) if is_large else chunks(own):
+        for is_direct, own in groupby(parts, self._goes_direct):
+            places = (self._place(endpoint, whole(part)) for part in own)
+            for chunk in places if is_direct else chunks(own):
                 exchange.send_chunk(chunk)
 
     def finish(self, exchange: Exchange) -> Receipt:
@@ -48,23 +49,24 @@ class OutgoingUpload:
             self._rest.forget()
         return receipt
 
-    def _place(self, endpoint: Endpoint, part: Kept) -> Buffer:
-        """What the gateway gets: a stand-in, or else the part. It then says if that is bad."""
+    def _goes_direct(self, part: Kept) -> bool:
+        is_large = deposits.SMALLEST <= size_of(part) <= deposits.LARGEST
+        return is_large and self._may_deposit and self._rest.is_over()
+
+    def _place(self, endpoint: Endpoint, message: Buffer) -> Buffer:
+        """What the gateway gets: a stand-in, or else the message. It then says if that is bad."""
         from cubelake.grib.messages.skimming import header_of
 
-        message = whole(part)
-        if self._may_deposit and self._rest.is_over():
-            try:
-                permit = self._ask_permit(endpoint, header_of(message), len(message))
-                self._deposit(permit, message, endpoint.url.startswith("https"))
-            except BadGrib:  # or several fields
-                pass
-            except (CubelakeError, OSError):
-                self._rest.begin()
-            else:
-                self._deposited = True
-                return permit.stand_in
-        return message
+        try:
+            permit = self._ask_permit(endpoint, header_of(message), len(message))
+            self._deposit(permit, message, endpoint.url.startswith("https"))
+        except BadGrib:  # or several fields
+            return message
+        except (CubelakeError, OSError):
+            self._rest.begin()
+            return message
+        self._deposited = True
+        return permit.stand_in
 
     def _ask_permit(self, endpoint: Endpoint, header: bytes, size: int) -> deposits.Permit:
         path, _, query = self._target.partition("?")
@@ -91,7 +93,3 @@ class OutgoingUpload:
             messages.send(sock, MessageKind.CALL, msgspec.msgpack.encode(deposits.Deposit()), body)
             if messages.receive(sock, REPLY_BYTES).kind != MessageKind.REPLY:
                 raise ConnectionRefusedError("the node did not take the field")
-
-
-def _is_large(part: Kept) -> bool:
-    return deposits.SMALLEST <= size_of(part) <= deposits.LARGEST
