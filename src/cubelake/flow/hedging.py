@@ -25,6 +25,7 @@ class Hedging(msgspec.Struct, frozen=True):
     delay: float  # without an answer, before another attempt joins in
     growth: float = 1.0  # of that delay, each time
     retry_pause: float = 0.0  # after a failure
+    is_useful: Callable[[], bool] | None = None  # asked before each hedge is paid for
 
     def due(self, progress: Progress) -> float:
         """When the next attempt should start."""
@@ -131,7 +132,8 @@ class _Race(msgspec.Struct, Generic[T]):
     def _start_next(self) -> None:
         assert self.following
         running, waits = self.progress.running, self.progress.waits + (not self.progress.failed)
-        if not (running and self.budget) or self.budget.spend():
+        is_useful = self.hedging.is_useful or (lambda: True)
+        if not (running and self.budget) or (is_useful() and self.budget.spend()):
             self.hedges.append(hedge := asyncio.ensure_future(self.following()))
             hedge.add_done_callback(self._ended)
             self.following, running = next(self.attempts, None), running + 1

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping
 from functools import cache, cached_property
@@ -14,7 +15,7 @@ from cubelake import sealed
 from cubelake.errors import Unavailable
 from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Hedging, Pace, first_of, hedge_delay
 from cubelake.flow.right_of_way import RightOfWay
-from cubelake.flow.stragglers import Stragglers
+from cubelake.flow.stragglers import LATE_IN_A_ROW, Stragglers
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.model.arrays import Buffer, Flags, Ints, aranges
 from cubelake.node.calls import (
@@ -34,7 +35,7 @@ from cubelake.transport import Credentials, Peer, Reply
 
 CALL_COST, RANGE_COST, BYTE_COST = 5e-3, 1e-4, 1e-8  # seconds, which a Pace corrects
 PATIENT_DELAY = 2.0  # before a call that can wait is made of another node too
-CALL_WAIT, LEAST_RATE = 10.0, 5e6
+CALL_WAIT, RANGE_WAIT, LEAST_RATE = 10.0, 3e-3, 5e6
 BULK_BYTES = 1 << 20  # from which a call takes a connection that small ones do not wait on
 MOST_SHARDS = 256
 code_of = cache(sealed.Code)
@@ -82,7 +83,8 @@ class Peers:
         if source.name == self.own_name:
             return await self._read_own(call)
         size, expected = int(ranges[:, LENGTH].sum()), self.expect(ranges)
-        is_large, timeout = size >= BULK_BYTES, CALL_WAIT + size / LEAST_RATE
+        is_large = size >= BULK_BYTES
+        timeout = CALL_WAIT + RANGE_WAIT * len(ranges) + size / LEAST_RATE
         peer, began, reply = self.to(source, bulk=is_large), runtime().monotonic(), None
         try:
             reply = await peer.call(call, timeout=timeout, large_reply=is_large)
@@ -113,7 +115,8 @@ class StripeGroup:
     ) -> None:
         """Upkeep gives way to users, but less for each shard that the stripe has lost."""
         self._haste = max(1, holders.sources.count(None)) ** 2 if upkeep else 0
-        self._misses = Counter[int]()  # rebuilds that each shard did not answer in time
+        self._misses = Counter[int]()  # calls that each shard did not answer in time
+        self._getting, self._last_got = 0, -math.inf
         self.unreached = False  # A node did not answer, so what is lacking may yet exist.
         self._peers, self._holders, self._verify = peers, holders, verify
         self._needed, self._code = info.data_shards, code_of(info.data_shards, info.parity_shards)
@@ -134,12 +137,23 @@ class StripeGroup:
                 raise Unavailable("too few shards answer")
             return partial[0]
 
-        ways = [from_others, directly] if index in self._slow() else [directly, from_others]
-        hedging = Hedging(self._delay(ranges), growth=2)
+        def lags_behind() -> bool:
+            """If the other shards of the read are as slow, rebuilding would only slow them more."""
+            waited, others_took = runtime().monotonic() - began, self._last_got - began
+            return self._getting <= self._code.spare and waited > 2 * others_took
+
+        is_slow = index in self._slow() or self._misses[index] >= LATE_IN_A_ROW
+        ways = [from_others, directly] if is_slow else [directly, from_others]
+        hedging = Hedging(self._delay(ranges), growth=2, is_useful=lags_behind)
+        began = runtime().monotonic()
+        self._getting += 1
         try:
             return await first_of(ways, hedging, self._peers.hedges)
         except Unavailable:
             return partial[0]
+        finally:
+            self._getting, self._last_got = self._getting - 1, runtime().monotonic()
+            self._misses[index] += bool(partial)
 
     async def rebuild(self, index: int, ranges: Ints) -> Got:
         answers = await self._gather(index, ranges)
