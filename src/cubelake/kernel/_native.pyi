@@ -73,6 +73,17 @@ def read_headers(*fields_status_and_headers: NDArray[Any]) -> None: ...
 def new_workspace() -> object: ...
 def write_fields(*arguments: object) -> memoryview | None: ...
 def write_plane(*arguments: NDArray[np.uint32] | bytes | int | _Take) -> memoryview: ...
+def toggle_groups(
+    bits: memoryview,
+    values: NDArray[np.float64],
+    groups: NDArray[np.int64],
+    reference: float,
+    decimal: float,
+    binary: float,
+    least: int,
+    order: int,
+    /,
+) -> bool: ...
 def open_volume(
     fd: int,
     seed: int,

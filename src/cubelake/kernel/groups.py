@@ -28,4 +28,4 @@ def toggle(
         raise ValueError("the groups do not fit the values")
     scales = reference, 10.0**decimal_scale, math.ldexp(1, -binary_scale)
     values = np.ascontiguousarray(values, np.float64)
-    return _native.toggle_groups(bits, values, groups, *scales, *differences)  # type: ignore
+    return _native.toggle_groups(bits, values, groups, *scales, *differences)

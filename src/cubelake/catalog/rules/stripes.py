@@ -35,7 +35,7 @@ def seal(state: State, record: r.Seal) -> bool:
         if volume and slots[-1]:
             leave(state, volume, successor=record.stripe)
             inside = replace(volume, disks=(), sealed_in=record.stripe, slot=slot)
-            state.put_volume(number, replace(inside, placed=state.index))
+            state.put_volume(number, replace(inside, placed=state.index, replaced=volume.disks))
     stripe = replace(
         draft.stripe,
         volumes=tuple(slots),

@@ -58,6 +58,7 @@ def unpack(packed: bytes) -> Tables:
     spans: dict[tuple[Span, ...], tuple[Span, ...]] = {}  # A step's volumes have the same.
     for number, volume in _join(sections.volumes, list[tuple[int, Volume]]):
         force_setattr(volume, "disks", (*map(sys.intern, volume.disks),))
+        force_setattr(volume, "replaced", (*map(sys.intern, volume.replaced),))
         force_setattr(volume, "spans", spans.setdefault(volume.spans, volume.spans))
         tables.volumes[number] = volume
     return tables

@@ -1,6 +1,7 @@
 """Reads slices from nodes: one call a node, and another copy if that is slow or lacks some."""
 
 import asyncio
+import contextlib
 import functools
 from typing import NamedTuple
 
@@ -17,13 +18,14 @@ from cubelake.gateway.reading.fetching.routing import into_stripes, route
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
-from cubelake.model.slices import COUNT, VOLUME, table_of
+from cubelake.model.slices import COUNT, POSITION, SLOT_POSITIONS, VOLUME, table_of
 from cubelake.node.calls import Read, Tiles
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.runtime import runtime
 from cubelake.transport import Reply
 
 SEALED_MESSAGE_COST = 10  # times that of a copy: it is gathered from every piece of its grid
+COLD_MESSAGE_PACE = 3.0  # Gathering it twice would only make slow disks slower.
 
 
 class Fetched(msgspec.Struct):
@@ -109,9 +111,36 @@ class Fanout:
         is_sealed = moved[:, VOLUME] != slices[:, VOLUME]
         fetched = await self.read(moved[is_sealed]) if is_sealed.any() else Fetched()
         fetched.gaps = [(reason if why == LOST else why, own) for why, own in fetched.gaps]
-        if not is_sealed.all():
-            fetched.gaps.append((reason, slices[~is_sealed]))
+        left = slices[~is_sealed]
+        if reason == LOST:
+            left = await self._from_replaced(left, fetched)
+        if len(left):
+            fetched.gaps.append((reason, left))
         return fetched
+
+    async def _from_replaced(self, slices: Ints, fetched: Fetched) -> Ints:
+        """What stripes have lost, from the copies that they replaced, if those are not freed yet.
+
+        Returns what is lost even so.
+        """
+        volumes, lost = self._catalog.view.volumes, [slices[:0]]
+        places = np.column_stack([slices[:, VOLUME], slices[:, POSITION] // SLOT_POSITIONS])
+        for place in np.unique(places, axis=0):
+            own, (number, slot) = slices[(places == place).all(axis=1)], place.tolist()
+            stripe = volumes[number].stripe if number in volumes else None
+            if stripe and (volume := volumes.get(stripe.volumes[slot])):
+                own[:, VOLUME], own[:, POSITION] = (
+                    stripe.volumes[slot],
+                    own[:, POSITION] % SLOT_POSITIONS,
+                )
+                for node in self._nodes.answering(volume.replaced).values():
+                    call = msgspec.structs.replace(self._call, slices=own.tobytes())
+                    with contextlib.suppress(Unavailable):
+                        if len(own):
+                            fetched.replies.append(reply := await node.bulk.call(call))
+                            own = table_of(reply.value.lacking)
+            lost.append(own)
+        return np.concatenate(lost)
 
     def _set_gaps_aside(self, slices: Ints, asked: Asked) -> tuple[Ints, list[tuple[str, Ints]]]:
         reasons: dict[str, list[int]] = {}
@@ -134,9 +163,9 @@ class Fanout:
         cost = self._cost * sum(slices[:, COUNT].tolist())
         asked = Asked(asked.tried | {node}, asked.lacking)
         volume = self._catalog.view.volumes.get(int(slices[0, VOLUME]))
-        stripe = volume.stripe if volume else None
+        stripe, pace = volume.stripe if volume else None, self._pace.ratio
         if self._call.want == "messages" and stripe:
-            cost *= SEALED_MESSAGE_COST
+            cost, pace = cost * SEALED_MESSAGE_COST, max(pace, COLD_MESSAGE_PACE)
         short: list[Fetched] = []
 
         async def elsewhere() -> Fetched:
@@ -145,7 +174,7 @@ class Fanout:
             return fetched.insist()
 
         ask = functools.partial(self._ask, node, slices, asked, cost)
-        delay = hedge_delay(self._pace.ratio * (cost + node.reading))
+        delay = hedge_delay(pace * (cost + node.reading))
         hedging, budget = Hedging(delay), self._nodes.hedges
         if stripe and stripe.data_shards > 1:
             hedging, budget = Hedging(delay, growth=2), self._nodes.rebuilds
