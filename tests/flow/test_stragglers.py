@@ -11,8 +11,8 @@ def test_one_queue_of_late_calls_is_not_enough():
     late(stragglers, "a", 1, 1.01, 1.02, 1.03, 2)
     assert stragglers.worst(2.3) is None
     stragglers.note("a", 2.3, 2.31, 0.1, finished=True)
-    late(stragglers, "a", 3, 4)
-    assert stragglers.worst(4.3) is None
+    late(stragglers, "a", 3)
+    assert stragglers.worst(3.3) is None
 
 
 def test_a_slow_node_is_tried_again_ever_more_seldom():

@@ -8,19 +8,19 @@ from collections.abc import Hashable
 from typing import Generic, NamedTuple, TypeVar
 
 K = TypeVar("K", bound=Hashable)
-LATE_IN_A_ROW = 3
+LATE_CALLS = 3
 MOST_LATE = 2  # nodes. With more, the site is busy.
 LONGEST_REST = 32.0
 
 
 class Streak(NamedTuple):
-    late: int = 0  # calls, each of which began after the last had ended
+    late: int = 0  # calls, each begun after the last had ended. One that is on time halves it.
     ended: float = 0.0
 
     def holds(self, now: float) -> bool:
         """For a second, and twice as long each time that another try is late too."""
-        rest = min(LONGEST_REST, 2.0 ** min(self.late - LATE_IN_A_ROW, 8))
-        return self.late >= LATE_IN_A_ROW and now < self.ended + rest
+        rest = min(LONGEST_REST, 2.0 ** min(self.late - LATE_CALLS, 8))
+        return self.late >= LATE_CALLS and now < self.ended + rest
 
 
 class Stragglers(Generic[K]):
@@ -28,13 +28,13 @@ class Stragglers(Generic[K]):
         self._streaks: dict[K, Streak] = {}
 
     def note(self, node: K, began: float, now: float, limit: float, *, finished: bool) -> None:
-        """A call that was given up within its limit says nothing."""
+        """A call that was given up within its limit says nothing, nor one that came close."""
+        streak = self._streaks.get(node, Streak())
         if now - began > limit:
-            streak = self._streaks.get(node, Streak())
             if began >= streak.ended:
                 self._streaks[node] = Streak(streak.late + 1, now)
-        elif finished:
-            self._streaks.pop(node, None)
+        elif finished and now - began < limit / 3 and streak.late:
+            self._streaks[node] = Streak(streak.late // 2, streak.ended)
 
     def worst(self, now: float) -> K | None:
         late = [node for node, streak in self._streaks.items() if streak.holds(now)]

@@ -15,7 +15,7 @@ from cubelake import sealed
 from cubelake.errors import Unavailable
 from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Hedging, Pace, first_of, hedge_delay
 from cubelake.flow.right_of_way import RightOfWay
-from cubelake.flow.stragglers import LATE_IN_A_ROW, Stragglers
+from cubelake.flow.stragglers import LATE_CALLS, Stragglers
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.model.arrays import Buffer, Flags, Ints, aranges
 from cubelake.node.calls import (
@@ -142,7 +142,7 @@ class StripeGroup:
             waited, others_took = runtime().monotonic() - began, self._last_got - began
             return self._getting <= self._code.spare and waited > 2 * others_took
 
-        is_slow = index in self._slow() or self._misses[index] >= LATE_IN_A_ROW
+        is_slow = index in self._slow() or self._misses[index] >= LATE_CALLS
         ways = [from_others, directly] if is_slow else [directly, from_others]
         hedging = Hedging(self._delay(ranges), growth=2, is_useful=lags_behind)
         began = runtime().monotonic()
