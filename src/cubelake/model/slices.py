@@ -77,6 +77,8 @@ def slices_at(addresses: list[Address]) -> Ints:
 
 def cut(slices: Ints, start: int, stop: int) -> Ints:
     """The part that fills rows [start, stop), of slices in row order with no gaps."""
+    if start == slices.item(0, ROW) and stop == slices.item(-1, ROW) + slices.item(-1, COUNT):
+        return slices.copy()
     first, last = np.searchsorted(slices[:, ROW], [start + 1, stop])
     part = slices[first - 1 : last].copy()
     skipped = start - part[0, ROW]

@@ -71,7 +71,8 @@ class Answer:
             self._place = self._admission.large_answers.take_if_free(self._order.analyst)
         try:
             try:
-                await all_of([self._open_stream(name) for name in self._names])
+                far_first = sorted(self._names, key=self._routes.here.__eq__)
+                await all_of(list(map(self._open_stream, far_first)))
             except BadRequest:
                 await self._refuse_if_ambiguous()
                 raise
