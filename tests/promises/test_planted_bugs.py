@@ -34,7 +34,7 @@ def check_with(make_cluster, tmp_path):
         if census:
             sweep(target, tmp_path)
             disks = {name: cluster.data(name) for name in cluster.names(role="node")}
-            add_censuses(tmp_path, disks, time_limit=0)
+            add_censuses(tmp_path, disks, patience=0)
         verdict = judge(History(record.load(tmp_path)))
         print(verdict)
         return {(finding.promise, finding.rule) for finding in verdict.findings}

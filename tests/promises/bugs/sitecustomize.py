@@ -24,22 +24,19 @@ def misround_decoded_fields():
 
 
 def spoil_large_fields():
-    """One bit of the reference value, before any checksum, in a buffer of the recycled size."""
-    from cubelake.gateway.writing import upload
-    from cubelake.host.buffers import GRAIN
+    """One bit of the reference value, before any checksum, in a field sent straight to a node."""
+    from cubelake.node.copies.deposits import Deposits
 
-    prepare = upload.prepare
+    take = Deposits._take
 
-    def spoil(message):
-        if len(message) < GRAIN:
-            return message
+    async def spoil(self, call, message, ticket=b""):
         spoilt, at = bytearray(message), 16
         while spoilt[at + 4] != 5:
             at += int.from_bytes(spoilt[at : at + 4])
         spoilt[at + 14] ^= 1
-        return bytes(spoilt)
+        await take(self, call, memoryview(spoilt), ticket)
 
-    upload.prepare = lambda messages, overrides: prepare([*map(spoil, messages)], overrides)
+    Deposits._take = spoil
 
 
 def read_a_stale_catalog():
