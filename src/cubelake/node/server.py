@@ -19,6 +19,7 @@ from cubelake.node import calls
 from cubelake.node.copies.deposits import Deposits
 from cubelake.node.copies.repairing import CopyRepairer, restore, serve_fetch
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
+from cubelake.node.reads.at_once import AtOnce
 from cubelake.node.reads.reading import Reading
 from cubelake.node.reads.reducing import Reducing
 from cubelake.node.shards.building import Builder
@@ -88,6 +89,7 @@ class Node:
         self.other_work = watchdog.pool(None, "call", SYNC_SILENCES * silence)
         self.background = Background()
         self.addressee = calls.addressee(section.name, self.label.serial)
+        self._at_once = AtOnce(self.disk)
         self.shards = ShardStore(self.disk)
         self._peers = Peers(self.credentials, self.addressee, self._read_shards)
         self.deposits = Deposits(self._peers, threads)
@@ -225,6 +227,8 @@ class Node:
                 await asyncio.to_thread(self.label.write, call.lake)
 
     async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
+        if reply := self._at_once.read(call):
+            return reply
         reading = (Reducing if call.reduce else Reading)(self.disk, call)
         pool = self._reducers if call.reduce else self._bulk_readers if call.bulk else self._readers
         gatherer = Gatherer(self._peers, call.holders)

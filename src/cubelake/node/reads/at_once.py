@@ -13,19 +13,20 @@ from cubelake.sealed.read.fetching import NO_PATCHES
 from cubelake.transport import Reply
 
 AT_ONCE = sheets.Cutting(at_once=6 << 20)  # bytes, which take the event loop about 3 ms
-COLD_PAUSE = 1.0  # seconds. Even asking for bytes that are not cached can wait on a busy disk.
+PAUSE = 20  # times as long as a vain try took. Even asking can wait on a disk that is busy.
 
 
 class AtOnce:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
-        self._cold_until = 0.0
+        self._next_try = 0.0
 
     def read(self, call: Read) -> Reply[Tiles] | None:
         """None if it needs a thread."""
         if call.want != "values" or call.bulk or call.reduce or call.shards or not call.holders:
             return None
-        if not runtime().shows_cache or runtime().monotonic() < self._cold_until:
+        began = runtime().monotonic()
+        if not runtime().shows_cache or began < self._next_try:
             return None
         slices = table_of(call.slices)
         shards = map(self._disk.peek_shard, set(slices[:, VOLUME].tolist()))
@@ -33,8 +34,9 @@ class AtOnce:
         cut = sheets.cut_tile(forms, slices, NO_PATCHES, table_of(call.ranges, 2), AT_ONCE)
         if len(cut.others) or cut.tile is None:
             if cut.read_bytes:
-                self._cold_until = runtime().monotonic() + COLD_PAUSE
+                self._next_try = began + PAUSE * (runtime().monotonic() - began)
             return None
+        self._disk.counters["reads"] += 1
         self._disk.counters["read_bytes"] += cut.read_bytes
         self._disk.counters["sealed_fields"] += sum(slices[:, COUNT].tolist())
         tile = kernel.compact_tile(cut.tile, call.newest_tiles)

@@ -11,6 +11,7 @@ import numpy as np
 import xxhash
 
 from cubelake import sealed
+from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer, Ints, aranges
 from cubelake.node.calls import LENGTH, OFFSET, ShardInfo
 from cubelake.node.copies.uncached import read_range, write_range
@@ -102,6 +103,12 @@ class Shard:
         """Unchecked. Raises OSError."""
         return sealed.read_ranges(self.fd, ranges[:, OFFSET:] + (self._body_at, 0))
 
+    def forget(self, blocks: Ints) -> None:
+        """Drops them from the page cache, where they may have gone bad."""
+        for block in blocks.tolist() if hasattr(os, "posix_fadvise") else ():
+            start = (self._body_at + block * BLOCK) // PAGE * PAGE
+            os.posix_fadvise(self.fd, start, BLOCK + PAGE, os.POSIX_FADV_DONTNEED)
+
     def reread(self, blocks: Ints) -> Iterator[tuple[int, Buffer | None]]:
         """Each of these ascending blocks, and its bytes if they pass their checksum."""
         for batch in in_batches(blocks):
@@ -121,16 +128,13 @@ class Shard:
     def _reread(self, first: int, count: int) -> list[Buffer | None]:
         offset = self._body_at + first * BLOCK
         size = min(count * BLOCK, self.info.length - first * BLOCK)
-        is_large = self.info.length >= UNCACHED_FROM
-        data = read_range(self.fd, offset, size, direct=is_large)
+        data = read_range(self.fd, offset, size, direct=self.info.length >= UNCACHED_FROM)
         sums = memoryview(bytearray(count * SUM_BYTES))
         sums_at = self._body_at + self.info.length + first * SUM_BYTES
         if data is None or not read_into(self.fd, sums, sums_at):
             if count == 1:
                 return [None]
             return [self._reread(first + at, 1)[0] for at in range(count)]
-        if is_large:  # Reads must then get what was checked, not a cached page that has gone bad.
-            os.posix_fadvise(self.fd, offset, len(data), os.POSIX_FADV_DONTNEED)
         sound = np.frombuffer(checksums(self.info, first, data), "<i8") == sums.cast("q")
         return [data[at * BLOCK :][:BLOCK] if ok else None for at, ok in enumerate(sound.tolist())]
 

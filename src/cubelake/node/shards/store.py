@@ -142,7 +142,10 @@ class ShardStore:
             if not call.verify:
                 with contextlib.suppress(OSError):
                     return shard.read(ranges)
-            checked = self.check(shard, file.blocks_of(ranges))
+            doubted = file.blocks_of(ranges)
+            if not call.haste:  # A reader found them bad.
+                shard.forget(doubted)
+            checked = self.check(shard, doubted)
             blocks = checked if call.verify else {}
         sound[:] = [block in blocks for block in (ranges[:, OFFSET] // BLOCK).tolist()]
         return b"".join(

@@ -329,8 +329,14 @@ static void plan(Reading *reading, Job *job, const Taker *taker) {
     (job->by_table ? plan_runs : plan_chunks)(reading, job, reading->pieces.at, count);
     job->stop_extent = COUNT_OF(reading->extents, Extent);
     if (job->waiting) return;
+    const Extent *extents = reading->extents.at;
     for (size_t i = job->first_extent; i < job->stop_extent; i++)
-        require(reading, job, ((Extent *)reading->extents.at)[i]);
+        require(reading, job, extents[i]);
+    /* If it has many of its own too, they are read while the other nodes read theirs. */
+    if (!job->waiting || job->stop_extent - job->first_extent <= MANY_RANGES) return;
+    for (size_t i = job->first_extent; i < job->stop_extent; i++)
+        if (is_local(job->held, extents[i]) && !find_patch(reading, job, extents[i]))
+            want(reading, job, extents[i], false);
 }
 
 typedef struct {
