@@ -42,12 +42,12 @@ def test_scrub_speeds_up_to_fit_the_window_and_heads_are_opened_early(node, monk
     stripes = list(filter(node.disk.has_shard, numbers))
     assert 8 < len(stripes) < len(numbers)
     assert node.disk.open_shards(stripes)[1] == sorted(stripes)
-    asyncio.run(node.open_shards())
+    asyncio.run(node.upkeep.open_shards())
     assert not node.disk.open_shards(stripes)[1]
 
     monkeypatch.setattr(Runtime, "monotonic", staticmethod(lambda: now[0]))
     monkeypatch.setattr(asyncio, "sleep", sleep)
     monkeypatch.setattr(asyncio, "to_thread", slowly)
-    asyncio.run(node.scrub())
+    asyncio.run(node.upkeep.scrub())
     assert node.disk.counters["scrubbed_bytes"] > 0.85 * node.disk.field_bytes
     assert 14 * DAY < now[0] < 23 * DAY  # though the reads themselves take a third of that

@@ -11,7 +11,6 @@ from typing import Any
 
 from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import Unavailable
-from cubelake.flow.rate import Rate
 from cubelake.host.process import Background, halt, log_as, until_stopped
 from cubelake.model.arrays import Buffer
 from cubelake.model.slices import COUNT, VOLUME, table_of
@@ -32,6 +31,7 @@ from cubelake.node.storage.label import DiskLabel
 from cubelake.node.storage.removal import Remover
 from cubelake.node.storage.watchdog import PROBE_PAUSE, Watchdog
 from cubelake.node.table import ENTRY_WIDTH
+from cubelake.node.upkeep import DiskUpkeep
 from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.security import tls
@@ -41,8 +41,6 @@ from cubelake.transport.tracing import traced
 
 log = logging.getLogger(__name__)
 SLOW_READ = 0.25  # seconds, from which a read is logged
-ASIDE_PAUSE = 10.0  # between looks at what has been kept aside for long enough
-SCRUB_WITHIN = 21 * 86400.0  # A node with more than `scrub_rate` reads in this time goes faster.
 # The disk's deadlines, in units of `silence`. One sync may rightly take many seconds.
 READ_SILENCES, SYNC_SILENCES = 2, 4
 # What one node may ask of another. None of it changes or removes what a disk holds.
@@ -95,7 +93,14 @@ class Node:
         self.deposits = Deposits(self._peers, threads)
         self._builder = Builder(self.disk, self._peers, config.settings)
         self._shard_repairer = ShardRepairer(self.disk, self.shards, self._peers, config.settings)
-        self._drafts_seen: set[tuple[Path, int]] = set()
+        self.upkeep = DiskUpkeep(
+            self.disk,
+            self.remover,
+            self.copy_repairer,
+            self._shard_repairer,
+            lambda: self.journal,
+            config.settings,
+        )
 
     @property
     def journal(self) -> Journal:
@@ -143,40 +148,11 @@ class Node:
     async def look_after_disk(self) -> None:
         """Not before it is accepted, so that another lake's disk stays as it is."""
         await self.accepted.wait()
-        self.background.repeat(self.discard_drafts, self._settings.abandon_after)
-        self.background.repeat(self.scrub, self._settings.scrub_pause)
-        self.background.spawn(asyncio.to_thread(self.remover.clear_series_copy))
-        self.background.spawn(self.open_shards())
+        self.upkeep.start(self.background)
         self.background.repeat(self.probe_disk, PROBE_PAUSE)
-        self.background.repeat(self.free_aside, min(ASIDE_PAUSE, self._settings.scrub_pause))
-
-    async def open_shards(self) -> None:
-        """So that no read waits for a head. The newest first, and in half of a thread's time."""
-        for number in sorted(filter(self.disk.has_shard, self.disk.numbers()), reverse=True):
-            if self.disk.has_room_for_heads:
-                began = runtime().monotonic()
-                await asyncio.to_thread(self.shards.get, number)
-                await asyncio.sleep(runtime().monotonic() - began)
 
     async def probe_disk(self) -> None:
         await asyncio.to_thread(self.watchdog.probe, self.disk.root)
-
-    async def free_aside(self) -> None:
-        await asyncio.to_thread(self.remover.free)
-
-    async def discard_drafts(self) -> None:
-        """Those that a builder or a repair left behind, and that no Delete has reached."""
-        discard = self.shards.discard_idle_drafts
-        self._drafts_seen = await asyncio.to_thread(discard, self._drafts_seen)
-
-    async def scrub(self) -> None:
-        await asyncio.to_thread(self.journal.verify)
-        numbers = sorted(self.disk.numbers())
-        start = runtime().random.randrange(len(numbers) + 1)  # or restarts would starve the last
-        rate = Rate(max(self._settings.scrub_rate, self.disk.field_bytes / SCRUB_WITHIN))
-        for number in numbers[start:] + numbers[:start]:
-            scrubber = self._shard_repairer if self.disk.has_shard(number) else self.copy_repairer
-            await scrubber.scrub(number, rate)
 
     async def _pulse(self, call: calls.Pulse, body: memoryview) -> calls.Vitals:
         self.watchdog.check()
@@ -242,7 +218,7 @@ class Node:
         return reply
 
     async def _read_shards(self, call: calls.ReadShards) -> Reply[bytes]:
-        size, readers = int(table_of(call.ranges, 3)[:, calls.LENGTH].sum()), self._peers.readers
+        size, readers = int(call.table[:, calls.LENGTH].sum()), self._peers.readers
         if call.haste:
             await readers.give_way(size, call.haste)
         pool = None if call.verify else self._bulk_readers if size >= BULK_BYTES else self._readers
@@ -308,9 +284,7 @@ class Node:
             try:
                 remover.restore()
             finally:
-                self._restorations += (
-                    1  # The janitor looks at its disk as it would after a restart.
-                )
+                self._restorations += 1  # so that the janitor looks, as after a restart
         if call.free:
             remover.free(early=True)
         if call.go_on:
