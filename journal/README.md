@@ -9,6 +9,9 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Earlier figures](earlier-figures.md) | Timings of version 0.1, and of sealing when it was new |
 | [Byte index](byte-index.md) | A decoder that resumes at a checksummed mark every 256 values |
 | [Sealing](sealing.md) | A stripe is a volume of shards that other volumes point into, so merging, widening and freeing dead bytes are one operation |
+| [Repair](repair.md) | Why a lost node would have taken up to two days, and what brought that to two or three hours |
+| [Slow nodes](slow-nodes.md) | A rebuild costs ten reads, so only a lone straggler is gone round |
+| [Other packings](other-packings.md) | A complex message is predicted from its values, so it is kept once |
 | [Series copy](series-copy.md) | Replaced by sealing. Each node derived its own time-ordered copy, in strips of 16 cells |
 | [Sealed form](sealed-form.md) | One copy in time order, of the messages' own coded bits, decoded 32 steps at a time |
 | [What a read costs the nodes](cutting.md) | Steps are decoded side by side with AVX2 too, warm points need no thread, and each shard's node cuts its own cells |

@@ -85,7 +85,7 @@ At nside 2048 a shard has five million cells, so a basin should seldom span two.
 
 - A stripe was destroyed in the seconds between its entry and the freeing of its copies, while a long request ran. Reads called
   the fields lost though the copies were still there, because adopting them waited behind that request. Repair now adopts them at once.
-  For about a second a read can still say `lost`.
+  For about a second a read could still say `lost`, [until reads tried the copies too](repair.md#two-wrong-reports).
 - Nothing else of sealing in the first 25 seeds. Cluster tests found three more: an argument evaluated after the `pop` that it
   depended on, a count of lost fields that outlived its stripe, and a stripe that was sealed again because one pass of repair had
   fallen short. That would have rewritten a site for a swapped disk, so it now takes `repair_after` of failing.
@@ -94,3 +94,30 @@ At nside 2048 a shard has five million cells, so a basin should seldom span two.
 The census gives a stripe the number of copies that would survive the same losses, and counts a shard only if it equals the
 encoding of the decoded body. With the sync of a draft taken out, power cuts broke five rules in the first seed. With shard repair
 taken out, emptied disks broke two in each of two seeds.
+
+## The first measurements
+
+By `benchmarks/sealing.py`, with all processes on one busy 32-vCPU AMD EPYC machine, one run each.
+
+| Disk per byte ingested | 3 nodes | 6 | 14 |
+| --- | --- | --- | --- |
+| 237 MB of ECMWF's CCSDS fields, varied, as 64 daily runs | 3.34 | 1.69 | 1.47 |
+| 583 MB of synthetic fields | 3.26 | 1.63 | 1.42 |
+| A rolling window of 90 s and 12 volumes, per live byte: mean, and most | | | 1.66, 1.90 |
+
+That counts every file, less the 8.5 MB that each node has when empty. In the window 5.5% was not yet sealed, and 10% at most.
+
+Eight series in volumes of 340 steps, as with 100 MB fields: the median in ms, then the first release's. The machine's load makes each uncertain by a third.
+
+| Site, fields | Point, warm | Cold | A node dead | 125 cells, warm | 1,000 cells, warm | Cold |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 nodes, 32,768 of nside 64 | 10 / 12 | 13 / 21 | 10 / 12 | 20 / 25 | 86 / 92 | 202 / 274 |
+| 6 nodes, the same | 8 / 9 | 15 / 15 | 18 / 9 | 39 / 24 | 195 / 98 | 289 / 131 |
+| 14 nodes, 93,504 of nside 32 | 11 / 13 | 19 / 18 | 25 / 16 | 118 / 58 | 878 / 268 | 1,218 / 301 |
+
+On these small grids the boxes span several shards, which makes them slower than before. On three nodes nothing does,
+but basins still cost nodes twice the CPU: see the [steadier timings](../docs/performance.md).
+
+A lost node's 626 MB were rebuilt in 2.1 s by 11 of 14 nodes, the busiest at 78 MB/s. Extrapolated to 10 PB on 100 nodes,
+that pace takes 5.2 hours. Two hours needs 200 MB/s of each node, which then reads 2 GB/s from the others.
+[That was too kind.](repair.md)

@@ -92,7 +92,15 @@ also draws the speed of repair.
 
 Once sealing was on, neither bug of repair showed in 96 seeds: copies now last only seconds. Those two and the last-copy
 deletion are therefore planted with sealing off. Then overlapping repairs showed in 9 of 16 seeds, and dropped repairs in 1 of 43.
-The rollback was not run again. No bug is yet planted in the repair of shards.
+
+With sealing on:
+
+| Bug | Faults | Seeds that showed it |
+| --- | --- | --- |
+| Rollback | `old-machine`, 100 s | 4 of 4 |
+| Copies freed before their stripe is synced | `power-cut-site`, 40 s | 3 of 3 |
+| Every tenth repair of a stripe dropped | `empty-disk`, 40 s | 0 of 3: an emptied disk's stripes are queued more than once |
+| Every repair of one stripe in ten dropped | The same | 3 of 3 |
 
 ## The longest run so far, and what is open
 
@@ -105,7 +113,7 @@ simulated seconds a CPU second with all cores busy. One seed alone on a quiet ma
 | --- | --- | --- |
 | 142, 195, 360, 521, 530 | A subscriber hears a simulation's changes out of order, twice, or from the wrong site | [Three causes](following.md#while-a-site-is-silent), since fixed |
 | 173, 622, 631 | An expired step is back, or a step is saved twice | Probably a retry that arrives after its step expired, which is now saved and announced again. In 622 the values were right for the key asked, and the sequence was one too high |
-| 567 | After `old-disk`, the status showed nothing to repair while a 2+2 stripe could bear only one more loss | Not diagnosed. Nothing was lost. Seeds 567 and 622 gave the same findings on a second machine |
+| 567 | After `old-disk`, the status showed nothing to repair while a 2+2 stripe could bear only one more loss | [Since fixed](repair.md#two-wrong-reports). Nothing was lost. Seeds 567 and 622 gave the same findings on a second machine |
 
 ## Real power loss
 
