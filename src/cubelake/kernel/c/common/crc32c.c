@@ -33,11 +33,14 @@ void crc32c_init(void) {
     }
 }
 
+INLINE uint64_t word_at(const uint8_t *data) {
+    uint64_t word;
+    return memcpy(&word, data, sizeof word), word;
+}
+
 static uint32_t with_tables(uint32_t crc, const uint8_t *data, size_t length) {
     for (; length >= 8; data += 8, length -= 8) {
-        uint64_t word;
-        memcpy(&word, data, 8);
-        word ^= crc;
+        uint64_t word = word_at(data) ^ crc;
         crc = 0;
         for (int i = 0; i < 8; i++) crc ^= after_zeros[7 - i][word >> 8 * i & 255];
     }
@@ -48,11 +51,7 @@ static uint32_t with_tables(uint32_t crc, const uint8_t *data, size_t length) {
 #ifdef X86_DISPATCH
 __attribute__((target("sse4.2")))
 static uint32_t with_instructions(uint64_t crc, const uint8_t *data, size_t length) {
-    for (; length >= 8; data += 8, length -= 8) {
-        uint64_t word;
-        memcpy(&word, data, 8);
-        crc = _mm_crc32_u64(crc, word);
-    }
+    for (; length >= 8; data += 8, length -= 8) crc = _mm_crc32_u64(crc, word_at(data));
     while (length--) crc = _mm_crc32_u8(crc, *data++);
     return crc;
 }
@@ -62,10 +61,10 @@ static uint32_t with_instructions(uint64_t crc, const uint8_t *data, size_t leng
 /* One checksum waits three cycles for each word, so three thirds are taken side by side. */
 AVX2 static uint32_t by_thirds(uint64_t crc, const uint8_t *data, size_t length) {
     for (size_t words; (words = MIN(length / 24, MOST_THIRD)) > 1;) {
-        uint64_t crcs[] = {crc, 0, 0}, word;
+        uint64_t crcs[] = {crc, 0, 0};
         for (size_t at = 0; at < words; at++)
             for (size_t i = 0; i < 3; i++)
-                memcpy(&word, data + 8 * (i * words + at), 8), crcs[i] = _mm_crc32_u64(crcs[i], word);
+                crcs[i] = _mm_crc32_u64(crcs[i], word_at(data + 8 * (i * words + at)));
         __m128i both = {crcs[0], crcs[1]}, by = {over_words[2 * words], over_words[words]};
         both = _mm_clmulepi64_si128(both, by, 0x00) ^ _mm_clmulepi64_si128(both, by, 0x11);
         crc = _mm_crc32_u64(0, both[0]) ^ crcs[2];

@@ -4,95 +4,116 @@
  * The records passed their checksums and were decoded when sealed, so only bounds are checked.
  *
  * This is compiled once for each size of vector. The file that includes it gives ROWS, TARGET,
- * Vector, V(instruction), IF_GREATER, CUT_BATCH, list_ends(), join_parts() and eights_of(). */
+ * Vector, V(instruction), IF_GREATER, SIGNS, CUT_BATCH, list_ends(), join_parts(), eights_of(). */
 
 #define KEPT_VALUES (2 * USUAL_BLOCK) /* A strip's values lie in at most two blocks. */
 
 typedef uint16_t Words __attribute__((vector_size(2 * ROWS))); /* one for each row */
 
+typedef uint32_t Half __attribute__((vector_size(2 * ROWS))); /* for each of half the rows */
+
+typedef union {
+    uint32_t of[ROWS];
+    Half halves[2];
+} Numbers;
+
 typedef struct {
     uint16_t samples[ROWS][USUAL_BLOCK] __attribute__((aligned(64)));
-    uint16_t last[ROWS], zero_blocks[ROWS];
     const uint8_t *data[ROWS];
-    uint32_t bit[ROWS], limit[ROWS];
-    uint32_t all, in_runs; /* a bit for each row, and for each that is owed zero blocks */
+    Numbers bit, length, zero_blocks;
+    uint16_t last[ROWS];
+    size_t count;
     unsigned block;
     CcsdsOptions options;
 } Batch;
 
-/* Takes rows for as long as they are alike, and returns how many. */
-TARGET INLINE size_t open_batch(const PieceCut *cut, size_t first, Opening opening, Batch *batch) {
-    const unsigned bits = batch->options.bits;
-    size_t count = 0, most = MIN(ROWS, cut->row_count - first);
-    uint32_t states[ROWS] = {0}, any_run = 0;
-    for (; count < most && are_alike(cut, first, first + count, opening); count++) {
-        Bytes record = cut->records[cut->rows[first + count]];
-        __builtin_prefetch(cut->table + cut->rows[first + count] + cut->row_count); /* the next job */
-        batch->data[count] = record.at, batch->limit[count] = 8 * record.length;
-        states[count] = read_bits(record.at, opening.bit, 32);
-    }
-    for (size_t row = 0; row < ROWS; row++) { /* as in take_state() */
-        uint32_t in_run = (int32_t)(states[row] << bits) >> 31;
-        batch->last[row] = states[row] >> (32 - bits);
-        batch->zero_blocks[row] = in_run & states[row] << (bits + 1) >> (32 - CCSDS_RUN_BITS);
-        batch->bit[row] = opening.bit + bits + 1 + (in_run & CCSDS_RUN_BITS);
-        any_run |= in_run;
-    }
-    batch->all = _bzhi_u32(-1, count), batch->in_runs = 0, batch->block = opening.block;
-    for (size_t row = 0; any_run && row < count; row++)
-        batch->in_runs |= (uint32_t)(batch->zero_blocks[row] > 0) << row;
-    for (size_t row = count; row < ROWS; row++) memset(batch->samples[row], 0, 2 * USUAL_BLOCK);
-    return count;
+INLINE uint32_t big_endian(const uint8_t *bytes) {
+    uint32_t word;
+    return memcpy(&word, bytes, sizeof word), __builtin_bswap32(word);
 }
 
-TARGET static bool take_unusual(Batch *batch, unsigned row) {
+/* Takes rows for as long as they are alike. */
+TARGET INLINE void open_batch(const PieceCut *cut, size_t first, Opening opening, Batch *batch) {
+    const unsigned bits = batch->options.bits;
+    const Bytes *records = cut->records;
+    const uint16_t *rows = cut->rows + first;
+    size_t count = MIN(ROWS, cut->row_count - first);
+    for (size_t row = 1; (cut->mixed || opening.bit) && row < count; row++)
+        if (!are_alike(cut, first, first + row, opening)) count = row;
+    Numbers states;
+#pragma GCC unroll 4
+    for (size_t row = 0; row < ROWS; row++) {
+        Bytes record = records[rows[MIN(row, count - 1)]];
+        batch->data[row] = record.at, batch->length.of[row] = record.length;
+        states.of[row] = big_endian(record.at + opening.bit / 8);
+    }
+    /* The next job's scalings, which are needed before any work that could hide the wait. */
+    for (size_t row = 0; row < ROWS; row += 2)
+        __builtin_prefetch(cut->table + *rows + cut->row_count + row);
+    for (size_t i = 0; i < 2; i++) { /* as in take_state() */
+        Half state = states.halves[i] << opening.bit % 8, in_run = -(state << bits >> 31);
+        states.halves[i] = state >> (32 - bits);
+        batch->zero_blocks.halves[i] = in_run & state << (bits + 1) >> (32 - CCSDS_RUN_BITS);
+        batch->bit.halves[i] = opening.bit + bits + 1 + (in_run & CCSDS_RUN_BITS);
+    }
+    for (size_t row = 0; row < ROWS; row++) batch->last[row] = states.of[row];
+    batch->count = count, batch->block = opening.block;
+}
+
+TARGET static bool take_unusual(Batch *batch, size_t row) {
+    if (batch->zero_blocks.of[row]) {
+        memset(batch->samples[row], 0, 2 * USUAL_BLOCK), batch->zero_blocks.of[row]--;
+        return true;
+    }
     uint32_t samples[USUAL_BLOCK + SLACK / 4];
-    CcsdsState state = {batch->bit[row], batch->last[row], 0, batch->block};
-    if (!ccsds_take_samples(&batch->options, &state, batch->data[row], batch->limit[row] / 8,
+    CcsdsState state = {batch->bit.of[row], batch->last[row], 0, batch->block};
+    if (!ccsds_take_samples(&batch->options, &state, batch->data[row], batch->length.of[row],
                             samples))
         return false;
-    batch->bit[row] = state.bit, batch->last[row] = state.last_value;
-    batch->zero_blocks[row] = state.zero_blocks;
-    batch->in_runs |= (uint32_t)(state.zero_blocks > 0) << row;
+    batch->bit.of[row] = state.bit, batch->last[row] = state.last_value;
+    batch->zero_blocks.of[row] = state.zero_blocks;
     for (size_t i = 0; i < USUAL_BLOCK; i++) batch->samples[row][i] = samples[i];
     return true;
 }
 
-#define EACH_ROW(row, set) \
-    for (size_t left = set, row; row = _tzcnt_u64(left), left; left &= left - 1)
-
-/* Nearly every block is split: 32 high parts in unary, then 32 low parts of one width. Two short
- * loops, since the processor overlaps their turns far better than those of a long one. */
-TARGET __attribute__((noinline)) static bool take_samples(Batch *batch) {
+/* Nearly every block is split: 32 high parts in unary, then 32 low parts of one width. So each is
+ * first taken for one, in short loops without branches, whose turns the processor overlaps. */
+TARGET __attribute__((noinline)) static bool take_samples(Batch *restrict batch) {
     const unsigned option_bits = batch->options.option_bits;
     const unsigned splits = batch->block ? split_options(&batch->options) : 0;
-    uint32_t coded = batch->all & ~batch->in_runs, unusual = 0;
     /* From byte 32 on, the bit after each unary code. Before them is the first one's start. */
     uint8_t all_ends[ROWS][128] __attribute__((aligned(64)));
-    EACH_ROW(row, batch->in_runs) {
-        memset(batch->samples[row], 0, 2 * USUAL_BLOCK);
-        batch->in_runs ^= (uint32_t)!--batch->zero_blocks[row] << row;
-    }
-    EACH_ROW(row, coded) {
-        unsigned start = batch->bit[row] + option_bits;
+    Numbers options, lows, widths;
+    uint64_t usual = 0;
+#pragma GCC unroll 2
+    for (size_t row = 0; row < ROWS; row++) {
+        size_t bit = batch->bit.of[row], start = bit + option_bits;
+        options.of[row] = big_endian(batch->data[row] + bit / 8);
         all_ends[row][31] = start % 8;
         list_ends(batch->data[row] + start / 8, start % 8, all_ends[row] + 32);
     }
-    EACH_ROW(row, coded) {
-        const uint8_t *ends = all_ends[row] + 32, *data = batch->data[row];
-        unsigned bit = batch->bit[row], width = (bits_from(data, bit) >> (64 - option_bits)) - 1;
-        unsigned end = ends[USUAL_BLOCK - 1], lows = ((bit + option_bits) & ~7u) + end;
-        unsigned stop = lows + USUAL_BLOCK * width;
-        if (__builtin_expect(width >= splits || end == NO_END || stop > batch->limit[row], 0)) {
-            unusual |= 1u << row;
-            continue;
-        }
-        batch->bit[row] = stop;
-        __m256i before = _mm256_loadu_si256((const __m256i *)(ends - 1));
-        join_parts(_mm256_add_epi8(*(const __m256i *)ends, ~before), data + lows / 8, lows % 8,
-                   width, batch->samples[row]);
+#pragma GCC unroll 32
+    for (size_t row = 0; row < ROWS; row++) lows.of[row] = all_ends[row][31 + USUAL_BLOCK];
+    for (size_t i = 0; i < 2; i++) {
+        Half bit = batch->bit.halves[i], first = ((bit + option_bits) & ~7u) + lows.halves[i];
+        Half width = (options.halves[i] << bit % 8 >> (32 - option_bits)) - 1;
+        Half stop = first + USUAL_BLOCK * width;
+        Half fits = (Half)((width < splits) & (lows.halves[i] != NO_END) &
+                           (stop <= 8 * batch->length.halves[i]) &
+                           (batch->zero_blocks.halves[i] == 0));
+        lows.halves[i] = first & fits, widths.halves[i] = width & fits;
+        batch->bit.halves[i] = (stop & fits) | (bit & ~fits);
+        usual |= (uint64_t)SIGNS(fits) << i * ROWS / 2;
     }
-    EACH_ROW(row, unusual) if (!take_unusual(batch, row)) return false;
+#pragma GCC unroll 2
+    for (size_t row = 0; row < ROWS; row++) {
+        const __m256i *ends = (const __m256i *)(all_ends[row] + 32);
+        __m256i before = _mm256_loadu_si256((const __m256i *)(all_ends[row] + 31));
+        join_parts(_mm256_add_epi8(*ends, ~before), batch->data[row] + lows.of[row] / 8,
+                   lows.of[row] % 8, widths.of[row], batch->samples[row]);
+    }
+    for (uint64_t left = _bzhi_u64(~usual, batch->count); left; left &= left - 1)
+        if (!take_unusual(batch, _tzcnt_u64(left))) return false;
     if (++batch->block == batch->options.interval) batch->block = 0;
     return true;
 }
@@ -104,6 +125,7 @@ TARGET __attribute__((noinline)) static bool take_samples(Batch *batch) {
 /* Gives at least the first `count` values of the block. */
 TARGET INLINE void undo_prediction(Batch *batch, size_t count, Words *values) {
     const uint16_t largest = (1 << batch->options.bits) - 1, half = 0x8000;
+    const uint16_t top = largest ^ half;
     Words value; /* less a half, since only signed words can be compared in one step */
     memcpy(&value, batch->last, sizeof value), value ^= half;
     for (size_t first = 0; first < count; first += 8) {
@@ -122,7 +144,7 @@ TARGET INLINE void undo_prediction(Batch *batch, size_t count, Words *values) {
         for (unsigned cell = 0; cell < 8; cell++) {
             /* A step that would have no room on one side counts from that end of the range. */
             Words sample = (Words)eight[cell], step = sample >> 1 ^ -(sample & 1);
-            Words size = (Words)V(abs_epi16)((Vector)step), top = (Words){0} + (uint16_t)(largest ^ half);
+            Words size = (Words)V(abs_epi16)((Vector)step);
             Words next = IF_GREATER(size ^ half, value, sample ^ half, value + step);
             value = IF_GREATER(value, size ^ top, sample ^ top, next);
             values[first + cell] = value ^ half;
@@ -178,7 +200,8 @@ write_records(const Words *values, CellSet present, unsigned cells, size_t count
     Vector least = (Vector)values[0], most = least, packed[2][8];
 #pragma GCC unroll 16
     for (unsigned i = 1; i < STRIP_CELLS; i++)
-        least = V(min_epu16)(least, (Vector)values[i]), most = V(max_epu16)(most, (Vector)values[i]);
+        least = V(min_epu16)(least, (Vector)values[i]),
+        most = V(max_epu16)(most, (Vector)values[i]);
     uint16_t kept = __builtin_popcount(present), masked = kept < cells;
     Words width = bit_lengths((Words)most - (Words)least), rounded = (Words)least & 0xFF00;
     /* The base's low byte can go if that widens no offset. */
@@ -198,6 +221,7 @@ write_records(const Words *values, CellSet present, unsigned cells, size_t count
                        start + ((width * kept + 7) >> 3)};
     memcpy(&own, columns, sizeof own);
     const uint64_t mask = (uint64_t)__builtin_bswap16(present) << 16;
+#pragma GCC unroll 2
     for (size_t row = 0; row < count; to += own.end[row++]) {
         const uint8_t *offsets = (const uint8_t *)(packed[0] + row % 8) + row / 8 * 16;
         *to = own.first[row];
@@ -213,7 +237,8 @@ TARGET size_t CUT_BATCH(PieceCut *cut, size_t first, Opening opening) {
     Words values[KEPT_VALUES], chosen[STRIP_CELLS];
     Batch batch;
     batch.options = cut->decoder->ccsds;
-    size_t count = open_batch(cut, first, opening, &batch), rank = opening.skipped;
+    open_batch(cut, first, opening, &batch);
+    size_t count = batch.count, rank = opening.skipped;
     size_t needed = rank + (mask ? count_present(mask, cut->needed) : cut->needed);
     for (size_t n = 0, decoded = 0, cell = 0, column = first; n < cut->count; n++) {
         size_t passed = cut->places[n] - cell;

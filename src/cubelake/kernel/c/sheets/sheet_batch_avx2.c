@@ -9,6 +9,7 @@
 #define V(instruction) _mm256_##instruction
 #define IF_GREATER(a, b, yes, no) \
     (Words) V(blendv_epi8)((Vector)(no), (Vector)(yes), V(cmpgt_epi16)((Vector)(a), (Vector)(b)))
+#define SIGNS(numbers) V(movemask_ps)((__m256)(numbers))
 typedef __m256i Vector;
 
 #define USUAL_UNARY_BYTES 11
@@ -57,7 +58,8 @@ AVX2 INLINE void list_ends(const uint8_t *data, unsigned phase, uint8_t *ends) {
 AVX2 INLINE void join_parts(__m256i highs, const uint8_t *lows, unsigned phase, size_t width,
                             uint16_t *samples) {
 #define TWICE(table) V(broadcastsi128_si256)(*(const __m128i *)unpackers[width][phase].table)
-    Vector pairs = TWICE(pairs), thirds = TWICE(thirds), lifts = TWICE(lifts), scale = TWICE(scales);
+    Vector pairs = TWICE(pairs), thirds = TWICE(thirds);
+    Vector lifts = TWICE(lifts), scale = TWICE(scales);
 #pragma GCC unroll 2
     for (size_t half = 0; half < 2; half++, lows += 2 * width) {
         Vector bytes = V(loadu2_m128i)((const __m128i *)(lows + width), (const __m128i *)lows);

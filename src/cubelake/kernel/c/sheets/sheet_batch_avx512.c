@@ -10,6 +10,7 @@
 #define IF_GREATER(a, b, yes, no)                                                          \
     (Words) V(mask_mov_epi16)((Vector)(no), V(cmpgt_epi16_mask)((Vector)(a), (Vector)(b)), \
                               (Vector)(yes))
+#define SIGNS(numbers) V(movepi32_mask)((Vector)(numbers))
 typedef __m512i Vector;
 
 /* For a width and a first bit: how to bring each sample's low bits to the top of its word. */
@@ -43,8 +44,8 @@ WIDE INLINE void join_parts(__m256i highs, const uint8_t *lows, unsigned phase, 
                             uint16_t *samples) {
     const Vector *unpacker = (const Vector *)&unpackers[width][phase];
     Vector words = V(permutexvar_epi8)(unpacker[0], V(loadu_si512)(lows));
-    *(Vector *)samples = V(shldv_epi16)(
-        V(cvtepu8_epi16)(highs), V(multishift_epi64_epi8)(unpacker[1], words), V(set1_epi16)(width));
+    Vector low = V(multishift_epi64_epi8)(unpacker[1], words);
+    *(Vector *)samples = V(shldv_epi16)(V(cvtepu8_epi16)(highs), low, V(set1_epi16)(width));
 }
 
 /* Eight samples of a row, and those of every eighth row after it. */

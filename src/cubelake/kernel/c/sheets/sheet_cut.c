@@ -3,7 +3,7 @@
 #include "common/ccsds_wide.h"
 #include "tiles/record_wide.h"
 
-#define WORTH_A_BATCH 4 /* rows */
+#define WORTH_A_BATCH 6 /* rows */
 
 INLINE void add_integers(PieceCut *cut, size_t to, const uint32_t *integers, const uint8_t *mask) {
     for (size_t n = 0, rank = 0, counted = 0; n < cut->count; n++) {
@@ -13,7 +13,8 @@ INLINE void add_integers(PieceCut *cut, size_t to, const uint32_t *integers, con
         for (CellSet left = cut->wanted[n]; left; to += CUT_ROWS) {
             unsigned cell = take_cell(&left);
             if (has_cell(present, cell))
-                cut->integers[to] = integers[rank + __builtin_popcount(present & first_cells(cell))];
+                cut->integers[to] =
+                    integers[rank + __builtin_popcount(present & first_cells(cell))];
             else
                 cut->missing[to] = true;
         }
@@ -88,7 +89,8 @@ VECTORISED bool cut_piece(PieceCut *cut) {
 #ifdef X86_DISPATCH
         Opening opening;
         if (starts_batch(cut, i, &opening)) {
-            taken = (has_wide() ? cut_batch_avx512 : cut_batch_avx2)(cut, i, opening);
+            bool is_wide = has_wide() && cut->row_count - i > 16;
+            taken = (is_wide ? cut_batch_avx512 : cut_batch_avx2)(cut, i, opening);
             if (!taken) return false;
             continue;
         }

@@ -10,6 +10,7 @@ typedef struct {
     const SheetRow *table;
     const uint16_t *rows;
     size_t row_count, row_step; /* a step of 0 gives every row the table's first coding */
+    bool mixed;                 /* The rows' codings differ. */
     size_t needed;              /* of the piece's cells, from its first on */
     size_t count;               /* of the strips that are wanted */
     uint16_t places[MOST_PIECE_CELLS / STRIP_CELLS]; /* their first cells in the piece */

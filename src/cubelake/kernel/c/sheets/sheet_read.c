@@ -375,7 +375,8 @@ static bool open_chunk(const Job *job, size_t piece, Bytes chunk, const bool *ne
             if (header.checksum !=
                 sealed_run_checksum(job->held->seed, sheet, piece, run, chunk.at, header.length))
                 return false;
-            runs[open] = (OpenRun){chunk.at + sizeof header, chunk.at + length, records + run * each};
+            const uint8_t *start = chunk.at + sizeof header;
+            runs[open] = (OpenRun){start, chunk.at + length, records + run * each};
             if (rows < each) {
                 if (!find_records(runs + open, 1, rows)) return false;
             } else if (++open == RUNS_AT_ONCE) {
@@ -394,9 +395,12 @@ static void list_rows(Reading *reading, const Job *job, bool *needed) {
     memset(needed, 0, job->stop_run);
     for (const Part *part = job->parts; part < job->parts + job->part_count; part++) {
         size_t first = part->first_field - part->sheet->first_row, stride = part->stride;
-        for (int64_t i = 0, count = part->count; i < count; i++) *row++ = first + i * stride;
+        size_t last = first + (part->count - 1) * stride;
+        for (uint16_t i = 0, count = part->count; i < count; i++) *row++ = first + i * stride;
+        for (size_t at = first; at < last; at += MAX(stride, 1u << shift) / stride * stride)
+            needed[at >> shift] = true;
+        needed[last >> shift] = true;
     }
-    for (size_t i = 0; i < job->row_count; i++) needed[reading->rows[i] >> shift] = true;
 }
 
 /* Goes on past damage, so that all of it is wanted at once. */

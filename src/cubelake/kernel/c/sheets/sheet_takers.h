@@ -21,6 +21,7 @@ typedef struct {
     uint8_t *part, *lengths; /* where the job's rows start, and its strips' lengths */
     size_t strip, column;    /* the next ones */
     uint32_t rows;
+    bool mixed; /* The codings of the job's rows differ. */
 
     /* For columns: the job's scalings, whether any row has a bitmap, and what PieceCut gives. */
     double binary[CUT_ROWS], reference[CUT_ROWS], decimal[CUT_ROWS];

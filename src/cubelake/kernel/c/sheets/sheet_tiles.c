@@ -57,27 +57,37 @@ size_t next_wanted_piece(Reading *reading, const Sheet *sheet, size_t piece, siz
     return *hint < strip_count(tiling) ? strips[*hint].number / each : SIZE_MAX;
 }
 
+INLINE uint64_t coding_of(const SheetRow *row) {
+    uint64_t bits;
+    return memcpy(&bits, &row->coding, sizeof bits), bits;
+}
+
 void open_columns(Tiling *tiling, const Job *job) {
-    int decimal_scale = 0;
-    double decimal = 1;
-    bool masked = false;
+    const SheetRow *table = table_of(&tiling->reading, job);
+    const uint16_t *rows = tiling->reading.rows;
+    const size_t step = !tiling->reading.plane;
+    const SheetRow *known = table + rows[0] * step; /* whose decimal factor is at hand */
+    Scaling scaling = row_scaling(known);
+    double decimal = factors_of(&scaling).decimal;
+    tiling->masked = known->coding.has_bitmap, tiling->mixed = false;
     for (size_t i = 0, count = job->row_count; i < count; i++) {
-        const SheetRow *row = row_of_job(&tiling->reading, job, i);
+        const SheetRow *row = table + rows[i] * step;
         /* The binary scale may change at every step, so its factor is made without a call. */
         uint64_t biased = row->binary_scale + 1023, power = biased << 52;
         Factors factors = {0, row->reference, decimal};
         memcpy(&factors.binary, &power, sizeof power);
-        if (__builtin_expect((row->decimal_scale != decimal_scale) | !row->coding.bits |
-                                 (biased - 1 > 2045),
+        if (__builtin_expect(coding_of(row) != coding_of(known) || !row->coding.bits ||
+                                 row->decimal_scale != known->decimal_scale || biased - 1 > 2045,
                              0)) {
-            Scaling scaling = row_scaling(row);
-            factors = factors_of(&scaling);
-            if (!scaling.constant) decimal_scale = row->decimal_scale, decimal = factors.decimal;
+            tiling->mixed |= coding_of(row) != coding_of(known);
+            tiling->masked |= row->coding.has_bitmap;
+            scaling = row_scaling(known = row), factors = factors_of(&scaling);
+            decimal = factors.decimal;
         }
         tiling->binary[i] = factors.binary, tiling->reference[i] = factors.reference;
-        tiling->decimal[i] = factors.decimal, masked |= row->coding.has_bitmap;
+        tiling->decimal[i] = factors.decimal;
     }
-    tiling->masked = masked, tiling->strip = tiling->column = 0;
+    tiling->strip = tiling->column = 0;
 }
 
 /* Takes the strips that are wanted of this piece. */
@@ -91,6 +101,7 @@ static void start_cut(Tiling *tiling, const Job *job, size_t piece, const Bytes 
         tiling->strip++, count++;
     cut->decoder = reading->decoder, cut->records = records, cut->table = table_of(reading, job);
     cut->rows = reading->rows, cut->row_count = job->row_count, cut->row_step = !reading->plane;
+    cut->mixed = tiling->mixed;
     cut->needed = stop_of(strips + count - 1) - cut->decoder->first_cell, cut->count = count;
     for (size_t n = 0; n < count; n++) {
         cut->wanted[n] = strips[n].cells;
@@ -124,10 +135,16 @@ static void open_job(Reading *reading, const Job *job) {
     tiling->lengths = append(tiling->at, &(uint32_t){job->row_count}, sizeof(uint32_t));
     tiling->at = tiling->lengths + strip_count(tiling) * sizeof(uint32_t);
     memset(tiling->lengths, 0, tiling->at - tiling->lengths);
-    for (size_t i = 0; i < job->row_count; i++) {
-        Scaling scaling = row_scaling(row_of_job(reading, job, i));
-        tiling->at = add_scaling(tiling->at, &scaling);
+    const SheetRow *table = table_of(reading, job);
+    const size_t step = !reading->plane;
+    uint64_t first = coding_of(table + reading->rows[0] * step), differences = 0;
+    uint8_t *at = tiling->at;
+    for (size_t i = 0, count = job->row_count; i < count; i++) {
+        const SheetRow *row = table + reading->rows[i] * step;
+        Scaling scaling = row_scaling(row);
+        at = add_scaling(at, &scaling), differences |= coding_of(row) ^ first;
     }
+    tiling->at = at, tiling->mixed = differences;
 }
 
 INLINE void write_transposed(const Lanes *square, uint8_t *to, size_t width) {
@@ -148,7 +165,8 @@ VECTORISED static void add_floats(Tiling *tiling, size_t rows, size_t first) {
             if (!missing && n + LANES <= count && row + LANES <= rows) {
                 Lanes square[LANES];
                 for (size_t i = 0; i < LANES; i++)
-                    square[i] = SCALED(&factors, from_integers(integers + (n + i) * CUT_ROWS + row));
+                    square[i] =
+                        SCALED(&factors, from_integers(integers + (n + i) * CUT_ROWS + row));
                 write_transposed(square, to + n * sizeof(double), width);
                 n += LANES;
                 continue;
@@ -157,6 +175,10 @@ VECTORISED static void add_floats(Tiling *tiling, size_t rows, size_t first) {
             if (missing) {
                 Bits present = are_false(missing + n * CUT_ROWS + row);
                 values = (Lanes)(((Bits)values & present) | (NAN_BITS & ~present));
+            }
+            if (width == sizeof(double) && row + LANES <= rows) { /* a point */
+                memcpy(to, &values, sizeof values);
+                break;
             }
             for (size_t lane = 0; lane < LANES; lane++)
                 if (row + lane < rows)
@@ -177,7 +199,7 @@ static bool add_strips(Tiling *tiling, PieceCut *cut) {
     for (size_t n = 0; n < count; n++) {
         uint32_t length = cut->ends[n] - (lanes + n * lane);
         tiling->at = append(tiling->at, lanes + n * lane, length);
-        memcpy(tiling->lengths + (tiling->strip - count + n) * sizeof length, &length, sizeof length);
+        memcpy(tiling->lengths + (tiling->strip - count + n) * sizeof length, &length, 4);
     }
     return true;
 }

@@ -51,7 +51,15 @@ void tile_add(TileWriter *tile, const Row *row);
 size_t tile_finish(TileWriter *tile);
 
 /* Writes a row's header and reference, and returns where they end. */
-uint8_t *add_scaling(uint8_t *start, const Scaling *scaling);
+INLINE uint8_t *add_scaling(uint8_t *start, const Scaling *scaling) {
+    float narrow = scaling->reference;
+    bool is_wide = narrow != scaling->reference;
+    RowHeader header = {is_wide * ROW_WIDE_REFERENCE | scaling->constant * ROW_CONSTANT, 0,
+                        scaling->binary_scale, scaling->decimal_scale};
+    uint8_t *at = append(start, &header, sizeof header);
+    return is_wide ? append(at, &scaling->reference, sizeof scaling->reference)
+                   : append(at, &narrow, sizeof narrow);
+}
 
 /* Makes a tile of series from a whole tile of floats, and returns its length. */
 size_t series_capacity(const TileHeader *header);

@@ -116,7 +116,8 @@ size_t write_series(const uint8_t *floats, uint8_t *tile) {
             if (header.cells == 1)
                 memcpy(values, from, 8 * count);
             else
-                for (size_t i = 0; i < count; i++) memcpy(values + i, from + i * header.cells * 8, 8);
+                for (size_t i = 0; i < count; i++)
+                    memcpy(values + i, from + i * header.cells * 8, 8);
             to = add_block(values, count, to);
         }
     return (uint8_t *)memset(to, 0, PADDING) + PADDING - tile;
@@ -134,7 +135,8 @@ VECTORISED static bool take_block(Input *input, size_t count, double *values) {
     if (header.width <= WIDEST_IN_LANE && input->end - input->at >= SLACK) {
         uint32_t integers[BLOCK_ROWS + SLACK / 4];
         unpack_bits(offsets, 0, width, count, integers);
-        for (size_t i = 0; i < count; i++) values[i] = SCALED(&factors, (double)(int32_t)integers[i]);
+        for (size_t i = 0; i < count; i++)
+            values[i] = SCALED(&factors, (double)(int32_t)integers[i]);
         return true;
     }
     int64_t absent = header.width & HAS_MISSING ? (1ll << width) - 1 : -1;

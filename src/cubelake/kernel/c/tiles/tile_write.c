@@ -52,16 +52,6 @@ static uint8_t *add_missing(uint8_t *at, const Row *row, size_t cells, RowHeader
     return at;
 }
 
-uint8_t *add_scaling(uint8_t *start, const Scaling *scaling) {
-    float narrow = scaling->reference;
-    bool is_wide = narrow != scaling->reference;
-    RowHeader header = {is_wide * ROW_WIDE_REFERENCE | scaling->constant * ROW_CONSTANT, 0,
-                        scaling->binary_scale, scaling->decimal_scale};
-    uint8_t *at = append(start, &header, sizeof header);
-    return is_wide ? append(at, &scaling->reference, sizeof scaling->reference)
-                   : append(at, &narrow, sizeof narrow);
-}
-
 static uint8_t *add_packed(uint8_t *start, const Row *row, size_t cells) {
     uint8_t *at = add_scaling(start, &row->scaling);
     RowHeader header;
