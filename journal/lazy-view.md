@@ -32,7 +32,7 @@ that covers whole chunks, if it comes before the point.
 Without `chunks`, or with `.chunk` after selecting, every selection is exact.
 
 Two views of one simulation at different snapshots had the same Dask names, since xarray derives those from the
-arguments. `lake.open_dataset` therefore takes its snapshot first. Through `engine="cubelake"` give `as_of` to tell
-two such views apart.
+arguments. `lake.open_dataset` therefore takes its snapshot first. That left `engine="cubelake"`, where the difference of
+two such views was zero, so each variable now adds a digest of its view to the name.
 
 xclim walks `Dataset.indexes`, which fails for an index that has no pandas form, so the index of cells offers a range.

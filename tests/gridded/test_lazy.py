@@ -62,6 +62,22 @@ def test_a_selection_is_one_small_request(lake, answers):
     assert answers == [730, 768, 6, box.size]
 
 
+@pytest.mark.parametrize("chunks", [None, {"time": 365}])
+def test_a_place_that_is_selected_twice_has_its_values_twice(lake, chunks):
+    view = lake.open_dataset(ICON, chunks=chunks)["2t"]
+    hours = ["1990-01-04T00", "1990-01-04T06", "1990-01-05T00"]
+    twice = view.sel(time=hours, method="nearest").isel(cell=[7, 7, 9])
+    assert np.array_equal(
+        twice, [grib.decode(daily("icon", "2t", day))[[7, 7, 9]] for day in (3, 3, 4)]
+    )
+
+
+@pytest.mark.parametrize("cell", [768, [0, 768]])
+def test_a_place_past_the_end_is_an_error(lake, cell):
+    with pytest.raises(IndexError):
+        lake.open_dataset(ICON)["2t"].isel(time=0, cell=cell).load()
+
+
 @pytest.mark.parametrize("name", EVERY)
 def test_every_kind_of_grid_reads_whole_by_point_and_within_a_feature(lake, name):
     view, stored = lake.open_dataset(request(name))["2t"], grib.decode(field(name, step=6))
@@ -196,12 +212,18 @@ def test_a_view_stays_on_its_snapshot(lake):
     def fields(seed, days):
         return [climate_field("ifs-fesom", "msl", DAYS[d], nside=4, seed=seed) for d in days]
 
+    def views():
+        selector = {"model": "ifs-fesom", "expver": 1}
+        by_engine = xr.open_dataset(lake, engine="cubelake", selector=selector, chunks={})
+        return lake.open_dataset(selector, chunks={}), by_engine
+
     lake.ingest(fields(1, range(3)))
-    before = lake.open_dataset({"model": "ifs-fesom", "expver": 1}, chunks={})
+    before, earlier = views()
     lake.ingest(fields(2, range(3)), supersede=True)
-    after = lake.open_dataset({"model": "ifs-fesom", "expver": 1}, chunks={})
+    after, later = views()
     old, new = (np.array(list(map(grib.decode, fields(seed, range(3))))) for seed in (1, 2))
     assert np.array_equal(after.msl - before.msl, new - old) and (new != old).any()
+    assert np.array_equal(later.msl - earlier.msl, new - old)
     again = lake.open_dataset({"model": "ifs-fesom", "expver": 1}, as_of=before.attrs["snapshot"])
     assert np.array_equal(again.msl, old)
 

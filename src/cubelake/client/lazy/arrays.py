@@ -13,7 +13,7 @@ class LazyArray(BackendArray):
     dtype: np.dtype
 
     def read(self, taken: list[Ints]) -> NDArray:
-        """The cross product of these places, which ascend, along each axis."""
+        """The cross product of these places, which ascend strictly, along each axis."""
         raise NotImplementedError
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray:
@@ -21,12 +21,23 @@ class LazyArray(BackendArray):
         return indexing.explicit_indexing_adapter(key, self.shape, outer, self._outer)
 
     def _outer(self, key: tuple) -> NDArray:
-        taken = [
-            np.arange(*own.indices(size)) if isinstance(own, slice) else np.atleast_1d(own) % size
-            for own, size in zip(key, self.shape, strict=True)
-        ]
+        """xarray has sorted the places and counted them from the start. It leaves repeats in."""
+        taken, repeats = [], {}
+        for axis, (own, size) in enumerate(zip(key, self.shape, strict=True)):
+            if isinstance(own, slice):
+                taken.append(np.arange(*own.indices(size)))
+                continue
+            places, counts = np.unique(own, return_counts=True)
+            if ((places < 0) | (places >= size)).any():
+                raise IndexError(f"an index is out of bounds for axis {axis} with size {size}")
+            taken.append(places)
+            if (counts > 1).any():
+                repeats[axis] = counts
+        values = self.read(taken)
+        for axis, counts in repeats.items():
+            values = values.repeat(counts, axis)
         dropped = (axis for axis, own in enumerate(key) if isinstance(own, int | np.integer))
-        return self.read(taken).squeeze(tuple(dropped))
+        return values.squeeze(tuple(dropped))
 
 
 def flattened(taken: list[Ints], shape: tuple[int, ...]) -> Ints:

@@ -28,6 +28,10 @@ class Selectable(xr.Variable):
     __slots__ = ()
 
     def chunk(self, *arguments: Any, **options: Any) -> Self:
+        """Dask takes arrays of one name for equal, and xarray's names omit the snapshot."""
+        if (given := options.get("from_array_kwargs")) and given.get("name"):
+            name = f"{given['name']}{self.encoding.get('source', '')}"
+            options["from_array_kwargs"] = given | {"name": name}
         lazy = self._data if isinstance(self._data, ExplicitlyIndexed) else self._origin()
         return super().chunk(*arguments, **options)._made_of(lazy)
 

@@ -1,6 +1,7 @@
 """Lists a selector's fields once, and labels them as `to_xarray` would."""
 
 from collections.abc import Mapping
+from hashlib import sha256
 from typing import Any
 
 import msgspec
@@ -51,7 +52,6 @@ class LazyView:
         return self._query, self._source.always, self._source.lake.sites
 
     def opened(self, chunks: Any) -> xr.Dataset:
-        """Dask's names for the chunks then follow from the snapshot."""
         if chunks is not None:
             with naming_extras():
                 import dask  # noqa: F401
@@ -92,8 +92,9 @@ class LazyView:
             return LazilyIndexedArray(Fields(self._source, ground, tracks, keys, cube.time.shape))
 
         dataset = labelled(result, cube, places, fill)
+        source = {"source": sha256(repr(self.__dask_tokenize__()).encode()).hexdigest()[:32]}
         lazy = {
-            name: Selectable(own.dims, own._data, own.attrs, own.encoding)
+            name: Selectable(own.dims, own._data, own.attrs, own.encoding | source)
             for name, own in dataset.variables.items()
             if isinstance(own._data, LazilyIndexedArray)
         }
