@@ -41,6 +41,12 @@ def test_a_compressed_file_gives_its_messages(tmp_path, suffix, monkeypatch):
     assert sent(tmp_path) == b"".join(MESSAGES)
 
 
+def test_zstd_may_have_a_long_window(tmp_path):
+    packer = zstd.ZstdCompressor(options={zstd.CompressionParameter.window_log: 28})
+    (tmp_path / "t2m.grib2.zst").write_bytes(packer.compress(MESSAGES[0]) + packer.flush())
+    assert sent(tmp_path) == MESSAGES[0]
+
+
 @pytest.mark.parametrize("suffix", DECOMPRESSORS)
 def test_a_cut_or_misnamed_one_is_refused_by_name(tmp_path, suffix):
     path = compressed(tmp_path, suffix)

@@ -45,8 +45,10 @@ def _unzstd(file: BinaryIO) -> Iterator[bytes]:
         from compression import zstd
     else:
         from backports import zstd
+    window = zstd.DecompressionParameter.window_log_max  # By default it refuses `zstd --long=28`.
+    new = partial(zstd.ZstdDecompressor, options={window: window.bounds()[1]})
     try:
-        yield from _members(zstd.ZstdDecompressor, file)
+        yield from _members(new, file)
     except zstd.ZstdError as error:
         raise OSError(str(error)) from error
 
