@@ -85,6 +85,7 @@ small lake reread itself every 90 s, and that was most of its idle CPU.
 
 **Seed 567.** A node failed to write its shard, and was shunned for five seconds. The retry came after two, found no disk that takes writes,
 and so had nothing to do, which it reported as done. A shard with no taker now counts as missing, and stays in the queue.
+With that change alone the seed keeps every promise.
 The write had failed because repair waited for its rate after the last block, and the idle draft was cleared away. It now waits before each.
 
 **`lost` while copies exist.** The catalog forgot a volume's disks when it was sealed, so only the janitor knew of copies that were not yet freed.

@@ -93,11 +93,13 @@ also draws the speed of repair.
 Once sealing was on, neither bug of repair showed in 96 seeds: copies now last only seconds. Those two and the last-copy
 deletion are therefore planted with sealing off. Then overlapping repairs showed in 9 of 16 seeds, and dropped repairs in 1 of 43.
 
-With sealing on:
+Later runs:
 
 | Bug | Faults | Seeds that showed it |
 | --- | --- | --- |
 | Rollback | `old-machine`, 100 s | 4 of 4 |
+| Last-copy deletion, sealing off | `rename-nodes`, 60 s | 2 of 2 |
+| Overlapping repairs, sealing off | Four kinds, 80 s | 1 of 4 |
 | Copies freed before their stripe is synced | `power-cut-site`, 40 s | 3 of 3 |
 | Every tenth repair of a stripe dropped | `empty-disk`, 40 s | 0 of 3: an emptied disk's stripes are queued more than once |
 | Every repair of one stripe in ten dropped | The same | 3 of 3 |

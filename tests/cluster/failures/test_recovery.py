@@ -72,7 +72,7 @@ def test_ingest_carries_on_with_two_copies_but_never_one(make_cluster):
 
 @pytest.mark.parametrize("how", ["dead", "drained"])
 def test_copies_move_to_a_new_node(make_cluster, how):
-    cluster = make_cluster()
+    cluster = make_cluster(settings={"sealing": False})  # One shard of 2+2 is no whole copy.
     lake = cluster.connect()
     lake.ingest(RUN.steps(range(10)))
     cluster.up(nodes=4)
