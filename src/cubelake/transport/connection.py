@@ -18,7 +18,10 @@ NO_CALL = 0xFFFFFFFF
 TRAILER_DELAY = 0.015  # so that it leaves in a packet of its own
 STAGING_BYTES = 1 << 16
 WRITE_BUFFER_BYTES = 4 << 20
-SLICE_BYTES = 512 << 10  # of a large message, sent or received in one turn of the event loop
+SLICE_BYTES = 256 << 10  # of a large message, sent or received in one turn of the event loop
+BATCH_FROM = (
+    1 << 20
+)  # A point needs a dozen turns, and each would decrypt every batch that had come.
 
 
 class Connection(asyncio.BufferedProtocol):
@@ -123,7 +126,7 @@ class Connection(asyncio.BufferedProtocol):
             return
         self._large_filled += nbytes
         if self._large_filled < len(self._large):
-            if len(self._large) > WRITE_BUFFER_BYTES:
+            if len(self._large) > (BATCH_FROM if self._is_encrypted() else WRITE_BUFFER_BYTES):
                 self._give_way(nbytes)
         else:
             message, self._large = self._large, None
