@@ -63,7 +63,6 @@ class Reading:
             is_sealed = np.isin(slices[:, VOLUME], list(shards)) if numbers - shards.keys() else ...
             yield from self._sealed(shards, slices[is_sealed])
             slices = slices[:0] if is_sealed is ... else slices[~is_sealed]
-        self._disk.announce(filter(self._disk.holds, set(slices[:, VOLUME].tolist())))
         for found in self._find(slices):
             read[self._call.want](found)
         self._answer.lacking = b"".join(slices.tobytes() for slices in self._lacking)
@@ -74,7 +73,7 @@ class Reading:
         served = yield from read_sealed(shards, slices, self._call)
         self._answer.read_bytes += served.read_bytes
         self._lacking += [served.absent, served.damaged]
-        self._disk.counters["sealed_fields"] += int(slices[:, COUNT].sum())
+        self._disk.counters["sealed_fields"] += sum(slices[:, COUNT].tolist())
         for part in served.parts:
             self._add_tile(*part)
 
@@ -82,6 +81,7 @@ class Reading:
         """Those that are held here, of many volumes at a time."""
         if not len(slices):
             return
+        self._disk.announce(filter(self._disk.holds, set(slices[:, VOLUME].tolist())))
         slices = slices[slices[:, VOLUME].argsort(kind="stable")]
         starts = np.flatnonzero(np.diff(slices[:, VOLUME], prepend=-1))
         numbers, bounds = slices[starts, VOLUME].tolist(), [*starts.tolist(), len(slices)]

@@ -31,7 +31,10 @@ class ShardStore:
 
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
-        self._drafts = disk.root / "drafts"
+
+    @property
+    def _drafts(self) -> Path:
+        return self._disk.root / "drafts"
 
     def get(self, stripe: int) -> Shard | None:
         return self.open_all([stripe]).get(stripe)
