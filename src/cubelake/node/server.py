@@ -91,7 +91,9 @@ class Node:
         self.shards = ShardStore(self.disk)
         self._peers = Peers(self.credentials, self.addressee, self._read_shards)
         self.deposits = Deposits(self._peers, threads)
-        self._builder = Builder(self.disk, self._peers, config.settings)
+        self._builder = Builder(
+            self.disk, self._peers, threaded(self._put_shard, None), config.settings
+        )
         self._shard_repairer = ShardRepairer(self.disk, self.shards, self._peers, config.settings)
         self.upkeep = DiskUpkeep(
             self.disk,

@@ -37,6 +37,7 @@ from cubelake.node.storage.files import PAGE, write_at
 from cubelake.node.table import AT_COLUMN, AT_POSITION, DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL
 from cubelake.runtime import runtime
 from cubelake.transport import Call
+from cubelake.transport.admission import Handler
 
 T = TypeVar("T")
 SEND_BYTES = 8 << 20  # of each shard at a time; whole blocks
@@ -52,8 +53,9 @@ def _yield_to_others() -> None:
 
 
 class Builder:
-    def __init__(self, disk: Disk, peers: Peers, settings: Settings) -> None:
-        self._disk, self._peers = disk, peers
+    def __init__(self, disk: Disk, peers: Peers, put_own: Handler, settings: Settings) -> None:
+        """`put_own` is this node's handler of PutShard."""
+        self._disk, self._peers, self._put_own = disk, peers, put_own
         self.pool = runtime().thread_pool(settings.threads, "seal", _yield_to_others)
 
     async def build(self, call: BuildStripe) -> ShardInfo:
@@ -61,7 +63,7 @@ class Builder:
         scratch = int(SCRATCH_A_BYTE * call.bytes)
         if scratch > self._disk.spare():
             raise StorageFull("the node has no room to seal in")
-        job = _Job(self._disk, self._peers, call, self._run)
+        job = _Job(self._disk, self._peers, self._put_own, call, self._run)
         try:
             return await job.run()
         finally:
@@ -75,9 +77,14 @@ class _Job:
     """Its files have no names, and close with the last thread that uses them."""
 
     def __init__(
-        self, disk: Disk, peers: Peers, call: BuildStripe, run: Callable[..., asyncio.Future[Any]]
+        self,
+        disk: Disk,
+        peers: Peers,
+        put_own: Handler,
+        call: BuildStripe,
+        run: Callable[..., asyncio.Future[Any]],
     ) -> None:
-        self.abandoned = False
+        self.abandoned, self._put_own = False, put_own
         self._disk, self._peers, self._call, self._run = disk, peers, call, run
         self._entries: list[Ints] = []  # at their addresses in the stripe
         self._fds: list[Ints] = []
@@ -239,6 +246,8 @@ class _Job:
     async def _send(
         self, target: SourceNode, call: Call[None], body: list[Buffer], reread: int = 0
     ) -> None:
+        if isinstance(call, PutShard) and target.name == self._peers.own_name:
+            return await self._put_own(replace(call, padding=0), memoryview(body[-1]))
         peer = self._peers.to(target, bulk=True)
         try:
             await peer.call(call, body, CALL_WAIT + reread / LEAST_RATE)

@@ -21,6 +21,7 @@ from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk, writing
 
 BATCHES_AT_ONCE = 3
+READ_BACK_BLOCKS = 512  # in one turn of a thread
 
 
 class ShardRepairer:
@@ -49,9 +50,10 @@ class ShardRepairer:
     async def finish(self, info: ShardInfo, head: Buffer, lost: set[int] | None = None) -> None:
         """A draft becomes the shard once it is synced, and all of it has been read back."""
         draft = await asyncio.to_thread(self._store.sync_draft, info, head)
-        for batch in _all_blocks(info):
-            blocks = await asyncio.to_thread(list, draft.reread(batch))
-            if {block for block, data in blocks if data is None}.difference(lost or ()):
+        blocks = np.arange(file.count_blocks(info))
+        for some in np.split(blocks, blocks[READ_BACK_BLOCKS::READ_BACK_BLOCKS]):
+            damaged = (block for block, data in draft.reread(some) if data is None)
+            if await asyncio.to_thread(set, damaged) - (lost or set()):
                 raise Unavailable("a shard was damaged as it was written")
         await asyncio.to_thread(self._store.install, draft, lost or set())
 

@@ -64,16 +64,18 @@ def _read_directly(fd: int, ranges: Ints) -> memoryview:
         return read_pages(fd, *ranges[0].tolist())
     _, lengths = ranges.T
     out, done = buffers.take(int(lengths.sum())), 0
+    room = take_pages(int(lengths.max(initial=0)) + 2 * PAGE)
     for offset, length in ranges.tolist():
-        out[done : done + length], done = read_pages(fd, offset, length), done + length
+        out[done : done + length], done = read_pages(fd, offset, length, room), done + length
     return out
 
 
-def read_pages(fd: int, offset: int, length: int) -> memoryview:
+def read_pages(fd: int, offset: int, length: int, room: memoryview | None = None) -> memoryview:
     """Any range of a file that is open for direct reads. Raises OSError."""
     skipped = offset % PAGE
     stop = skipped + length
-    pages = take_pages(stop + -stop % PAGE)
+    size = stop + -stop % PAGE
+    pages = room[:size] if room else take_pages(size)
     if runtime().preadv(fd, [pages], offset - skipped) < stop:
         raise OSError("the read fell short")
     return pages[skipped:stop]
