@@ -38,7 +38,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Missing keys](missing-keys.md) | An answer is compared with its request once for each distinct timeline |
 | [Geometry](geometry.md) | Areas are spans on parallels, found without the grid's coordinates |
 | [Reductions](reductions.md) | Exact sums, so the bits do not depend on where the fields lie |
-| [One aggregator](one-aggregator.md) | Nodes, sites and the client run one cascade over one plan, at the price of a round trip |
+| [One aggregator](one-aggregator.md) | Nodes, sites and the client run one cascade over one plan, which is kept for the next place |
 | [Statistics that make sense](statistics-that-make-sense.md) | Running totals are known by their periods, and dates mean days only where runs cut them |
 | [Regions](regions.md) | Areas as runs of cells, and fractions from the outline alone |
 | [Block sums](block-sums.md) | Sums of packed integers, used only where they provably give the defined bits |
@@ -78,5 +78,5 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Following](following.md) | A subscriber holds a number for each site's log, and its gateway merges them |
 | [Projects](projects.md) | The holding site narrows its view, so that a hidden run is as if never saved |
 | [A light install](light-install.md) | NumPy and little else, with a second tile reader where there is no compiler |
-| [The lazy view](lazy-view.md) | One listing, then a request for each read, with tiles to bound what Dask wastes |
+| [The lazy view](lazy-view.md) | One listing, then a request for each read, also under Dask |
 | [Interpolation](interpolation.md) | The site picks cells and weights, and the client applies them |

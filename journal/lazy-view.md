@@ -28,8 +28,22 @@ that covers whole chunks, if it comes before the point.
 | A subclass of Dask's array that selects first | xarray refuses to mix array types in one computation |
 | A wrapper that turns into a Dask array when used | The Dataset would have no `chunks` |
 | **Tiles of 1,024 cells or more, at most 768 a grid, as preferred chunks** | The waste is bounded by a tile, and a whole map is that many requests |
+| **A subclass of xarray's Variable, whose data are plain Dask arrays** | Added later: see below |
 
-Without `chunks`, or with `.chunk` after selecting, every selection is exact.
+With tiles alone, a point in chunks of 365 was 30 requests, and took 160 ms where `extract` took 10.
+Now a Dask array that is nothing but the view remembers so. A selection is applied to the view itself,
+and fills the chunks that Dask would have made: from one request, up to 4 million values.
+
+| A point of two models, 30 years, on a busy machine | ms | Times `extract` |
+| --- | --- | --- |
+| One chunk, then `rechunk`: 64 tasks | 37 | 2.7 |
+| A graph made by hand, and scalar coordinates left out of Dask: `.compute()` | 26 | 2.4 |
+| `.values`, which then needs no Dask at all | 15 | 1.4 |
+
+On an idle VM `.values` takes 12.7 ms, the view without chunks 12.1, and `extract` 9.7. Leaving the
+result as one chunk would spare `.compute()` most of its tasks. But a Dataset's variables would then
+disagree on their chunks, which `to_zarr` and `map_blocks` refuse. After arithmetic the tiles still
+bound the waste.
 
 Two views of one simulation at different snapshots had the same Dask names, since xarray derives those from the
 arguments. `lake.open_dataset` therefore takes its snapshot first. That left `engine="cubelake"`, where the difference of

@@ -18,10 +18,29 @@ from its own fields: another site may hold the rest of the day, or twins of all 
 | Sites finish all but each series' first and last group, and redo it if the verdict disagrees | One round trip, usually | Members or steps dealt over sites always redo it. Two ways to number inputs |
 | **Sites wait for the judged shares, and all plan from those** | One plan, no guess. Twins and lost fields are just omitted rows | A second round trip to each other site, and the plan is made at each |
 
-None but the last was built. Its price is one round trip, 60 ms on the design's links, and about
-10 ms of planning at the entry and again at a site for 44,000 fields. A reduction of a small area
-is therefore slower than it was: over 87,656 fields and 1,001 cells, 0.11 to 0.14 s against 0.07 to
-0.09, for the same CPU on the nodes. The plain extraction, which is the main job, is untouched.
+None but the last was built. Its price was one round trip, 60 ms on the design's links, and the same
+plan made three times in a row. That made small reductions slower than in the first release.
+
+| Change | Why it is safe |
+| --- | --- |
+| Every process keeps recent plans, by the shares without their cells | A plan does not depend on the place |
+| The entry gateway sends its last plan for those keys along with the request | A site checks that its share is in the plan. The entry keeps the results only if the real plan has the same bytes |
+| The estimate for sealed fields was up to eight times too high, and was fitted anew | It only sizes calls. Reductions have their own record of real against estimated time |
+
+87,656 fields, 1,001 cells, three sites on an idle 32-core VM. Medians in ms, of 5 or 7:
+
+| | First release | Before | Now | The first time | With 60 ms links: first release | Now | The first time |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `area-mean` | 74 | 110 to 140 | 51 | 79 | 147 | 127 | 210 |
+| `area-mean/monthly-mean` | 90 | | 51 | 88 | 156 | 121 | 246 |
+| `area-min/area-max` | 68 | | 94 | 136 | 139 | 166 | 279 |
+| `monthly-mean` | 201 | | 157 | 176 | 287 | 260 | 339 |
+| `yearly-max` | 81 | | 77 | 123 | 164 | 158 | 260 |
+| `monthly-mean` of a point | 31 | | 22 | 59 | 85 | 82 | 177 |
+
+The first time that a gateway sees those keys and stages is still slower than the first release was.
+Extremes over an area summed every cell, only to learn that none was missing. Now a NaN in the
+extreme itself tells, which took a node's call from 13.4 ms to 8.2, after this table was made.
 
 If the verdict changes in the middle, every site starts again with the new plan. That replaced the
 client's spool, its check for half-omitted runs and its retry.
@@ -65,24 +84,36 @@ the time-ordered runs for each step.
   node's CPU where four calls take 90.
 - *Fair turns at the gateway would protect others.* With eight heavy statistics in flight, small
   basins' p99 went from 0.11 s to 3.07 s: they queued on the nodes behind slices that ran many times
-  their estimate. With turns and threads of their own, and an estimate for each statistic, it was
-  0.10 s, and points' 0.082 s against 0.038 (one run of 25 s each, on a shared machine at a load of
-  15, with 20 to 36 basins, so these are maxima). `benchmarks/heavy_statistics.py` makes the load.
+  their estimate. With turns and threads of their own, and an estimate for each statistic, they are
+  within the table. On an idle VM with 60 ms links, at 100,000 requests an hour, in one run each:
+
+  | p99, ms | Alone, 30 s | Beside `benchmarks/heavy_statistics.py`, 45 s | Allowed at 50,000 an hour, with a greedy analyst |
+  | --- | --- | --- | --- |
+  | Points (724 and 1,155) | 88 | 137 | 300 |
+  | Small basins (90 and 112) | 150 | 221 | 800 |
+  | Full basins (11 and 14) | 406 | 604 | 2,000 |
 
 ## Beside the usual tools
 
-The aim was ten times faster than exactextract, xagg and xclim on a rechunked Icechunk copy. On 8
-cores of an idle VM it is five times for the sub-basins, and three for the tropical nights.
+The aim was ten times faster than exactextract, xagg and xclim on a rechunked Icechunk copy. Both
+sides had 8 cores of an idle VM. Medians of 3 for the peers, and of 9 here.
 
-| Seconds (CPU) | Chunks of 10 years × 20 × 20 | 30 years × 4 × 4 | cubelake |
-| --- | --- | --- | --- |
-| exactextract | 1.32 (1.65) | 1.44 (1.90) | 0.25 (0.86) |
-| xagg | 1.29 (1.85) | 1.55 (2.27) | |
-| xclim | 1.76 (5.2) | 1.90 (2.7) | 0.26 (1.43) |
-| xclim with dask | 2.09 (5.2) | 0.83 (1.5) | |
+| Seconds (CPU) | Chunks of 10 years × 20 × 20 | 30 years × 4 × 4 | 30 years × 2 × 2 | cubelake |
+| --- | --- | --- | --- | --- |
+| Rain: exactextract | **1.30** (1.6) | 1.36 (1.8) | 1.76 (2.8) | 0.110 (0.36) |
+| xagg | **1.31** (1.9) | 1.62 (2.3) | 1.68 (3.0) | |
+| exactextract's weights, applied with NumPy | **0.58** (0.9) | 0.59 (1.0) | 0.93 (1.9) | |
+| Nights: xclim and Dask | 2.35 (5.6) | 0.65 (1.3) | **0.63** (1.0) | 0.090 (0.51) |
+| xclim, on series that threads read from Zarr | 4.35 (23) | 0.49 (1.1) | **0.39** (0.7) | |
+
+So rain is 12 times faster than the tools as they are meant to be used, and 5 times faster than a
+script tuned by hand. The nights are 7 and 4 times faster, which misses the aim. Rain agrees to
+0.013 mm of 95, and the nights exactly. Between sites go 585 kB for 864 kB of results, and 51 for 48.
 
 The peers got their best order: months first, only the basin's box, and plain arrays for
-exactextract, which had not finished after two minutes when given the DataArray. More than half of
-the sub-basins' time is the polygons: parsed from JSON in the client and in the gateway, and cut
-against the grid at each site, one after the other. Half of the nights' is decoding sealed pieces
-up to each city's cell.
+exactextract, which had not finished after two minutes when given the DataArray.
+
+Both took 0.25 s here before the kept plans, [sums from integers](block-sums.md#from-integers-to-sums)
+and [quicker outlines](regions.md#long-outlines). Over half of the rain's time is still the polygons.
+The nights read 530 MB for 9 million values: 200 cities touch four fifths of the pieces of so small a
+grid, and a piece is decoded from its start. Only smaller pieces would change that, at a cost in disk.

@@ -42,3 +42,17 @@ along a cell's edge may touch the neighbour by rounding, so shares below 1e-9 ar
 
 Monthly rain for 300 sub-basins agrees with exactextract and xagg to 0.013 mm, of 95 on average.
 Each cell's fraction agrees with shapely's intersection to 1e-5 of a cell.
+
+## Long outlines
+
+Once the nodes were quick, the vertices were most of a request. In ms, on a busy machine:
+
+| Step | Before | After | How |
+| --- | --- | --- | --- |
+| The client sends a file of 41,000 vertices | 27 | 5 | Its features are passed on unread, unless a `crs` asks for more |
+| 19,000 vertices from lists to an array | 8 | 1 to 2 | Nine passes in Python checked their types. MessagePack gives each pair of floats the same 19 bytes, so one pass in C checks and packs them. Anything else goes the old way |
+| Fractions of 300 polygons | 37 | 22 | Only legs that leave their cell are cut, and neighbours in one cell are added before the sort |
+| Nested ranges of a continent | 4.0 | 1.9 | Shifts for divisions, and `sort` of packed keys for `argsort` |
+
+Rings as base64 would save about 8 ms more for the Nile. That was not built: the request is kept in
+every file as its provenance, and should stay readable.

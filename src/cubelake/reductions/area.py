@@ -8,7 +8,7 @@ from cubelake.model.regions import SEGMENT, Segments
 from cubelake.reductions.aggregator import Aggregator, States, component
 from cubelake.reductions.exact import sum_terms
 
-_EXTREMES = {"min": np.fmin, "max": np.fmax}
+_EXTREMES = {"min": (np.minimum, np.fmin), "max": (np.maximum, np.fmax)}
 
 
 def within(segments: Segments, start: int, stop: int) -> Segments:
@@ -35,12 +35,20 @@ def fold_cells(aggregator: Aggregator, values: Floats, entries: Entries) -> Stat
     """From values[row, branch, column]. Missing cells are left out."""
     flat, wanted = values.reshape(-1, values.shape[2]), aggregator.ingredients
     found: States = {}
+    if extremes := sorted(wanted & _EXTREMES.keys()):
+        taken = _taken(flat, entries)
+        for name in extremes:  # NaN spreads here, which shows at no cost whether a cell is missing.
+            found[name] = _by_region(_EXTREMES[name][0], taken, entries.bounds)[None]
+        if np.isnan(found[extremes[0]]).any():
+            for name in extremes:
+                found[name] = _by_region(_EXTREMES[name][1], taken, entries.bounds)[None]
+        else:
+            whole = _sums(np.ones((1, flat.shape[1])), entries)[1]
+            found["weight"] = whole.repeat(len(flat), axis=1)
     for name in wanted & {"sine", "cosine"}:
         found[name], found["weight"] = _sums(component(name, flat), entries)
-    if not found:
+    if wanted - found.keys():
         found["weighted"], found["weight"] = _sums(flat, entries)
-    for name in wanted & _EXTREMES.keys():
-        found[name] = _by_region(_EXTREMES[name], _taken(flat, entries), entries.bounds)[None]
     regions = len(entries.bounds) - 1
     return {name: found[name].reshape(-1, *values.shape[:2], regions) for name in wanted}
 

@@ -43,7 +43,7 @@ A_FIELD, A_RANGE, A_CELL, A_MESSAGE_BYTE = 4e-6, 1e-6, 1e-8, 2e-9
 A_HEADER = 3e-5
 # And for many steps of sealed fields that it reduces.
 A_SEALED_FIELD, A_SEALED_RANGE, A_SEALED_CELL, A_REGION = 1e-7, 3e-8, 5e-10, 2e-8
-A_SUMMED_VALUE = 3e-9  # on an outline or in a block
+A_SUMMED_VALUE = 4.5e-9  # on an outline or in a block
 
 
 class GridRead(msgspec.Struct, frozen=True):
