@@ -22,8 +22,9 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [A gateway's parts](gateway-parts.md) | Each part is handed what it uses, and each word has one meaning |
 | [Disk identity](disk-identity.md) | Data is placed on labelled disks, and a disk without a label is judged by its contents |
 | [Deletion rule](deletion-rule.md) | A copy goes only after the others are reread, and all but expiry is kept aside |
-| [Ingest latency](ingest-latency.md) | What a small step waits for, and why twice FDB's rate is missed |
-| [The CPU of a GB](ingest-cpu.md) | Where saving and sealing spend it, what was taken off, and why 10 s is missed |
+| [Ingest latency](ingest-latency.md) | What a small step waits for, and how it compares with FDB |
+| [The CPU of a GB](ingest-cpu.md) | Where saving and sealing spend it, and what was taken off |
+| [Direct writes](direct-writes.md) | A writer leaves a large field on a node, and the gateway places it afterwards |
 | [True-size ingest](true-size-ingest.md) | Large fields go by threads, in recycled memory, and past the page cache |
 | [Catalog as a log](catalog-as-a-log.md) | One log a site, folded into every gateway's memory and synced on nodes |
 | [Catalog at scale](catalog-at-scale.md) | The layout that holds 100 million fields |
@@ -53,7 +54,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Forgetting](forgetting.md) | All but the last thousand expired streams leave 16 bytes each |
 | [Lost fields](lost-fields.md) | Loss is found by reading, and a disk is hung when its reader uses no processor |
 | [Tail latency](tail-latency.md) | The release's p99 under load, and long answers that give way on a full link |
-| [Tokens](tokens.md) | Signed tokens that a site can check while it is cut off |
+| [Tokens](tokens.md) | Signed tokens that a site can check while it is cut off, and that no storage machine can make |
 | [Front ends](front-ends.md) | Other formats are written by worker processes that are ordinary clients |
 | [Valid times](valid-times.md) | A request key, judged like any other, in place of EDR's own judge |
 | [Simulation listing](simulation-listing.md) | Summaries gain extents only where a stream is uneven |

@@ -30,6 +30,22 @@ Nothing dominates. Each hand-over to a thread or a process costs 0.3 to 0.8 ms, 
 
 What is left is spread thinly over the gateway, the node and the store, and the target is still missed.
 
+## With sealing, on a quiet machine
+
+Every figure above is from a busy machine. There the ratio is still 1.7: 516 fields a second, while earlier volumes were being sealed,
+against 307. On a quiet 32-vCPU Zen 3 VM, in alternating runs, it is met. Nothing was changed for it.
+
+| Fields a second, one copy | | | |
+| --- | --- | --- | --- |
+| FDB, with a flush a step | 451 | 517 | 510 |
+| with GribJump's indexing added as CPU time | 289 | 324 | 313 |
+| `cubelake bench ingest --steps 1095` | 752 | 647 | 694 |
+| Times faster | 2.6 | 2.0 | 2.2 |
+
+FDB took 365 steps of instant variables. The lake's time includes 0.9 s to start ecCodes. Its volume is sealed after the clock stops,
+so sealing is on, but is not in the figure. A step takes 6.8 ms of the gateway's CPU, in 3,600 Python calls. The largest parts are
+applying the commit (14%), naming (8%) and indexing (7%), so no single change would give a margin.
+
 ## Not tried
 
 - Leaving SQLite's entry unsynced too, since nodes have it. Every power loss would then be a rebuild.
