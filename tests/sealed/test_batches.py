@@ -12,10 +12,13 @@ from tests.sealed.volumes import Site
 
 
 @pytest.mark.parametrize("has_bitmap", [False, True])
-@pytest.mark.parametrize("bits", [1, 8, 12, 16, 22])
-def test_a_column_with_one_packing(tmp_path, bits, has_bitmap):
+@pytest.mark.parametrize(
+    ("bits", "simple"), [(1, 0), (8, 0), (12, 0), (16, 0), (22, 0), (3, 1), (16, 1)]
+)
+def test_a_column_with_one_packing(tmp_path, bits, simple, has_bitmap):
     rng = np.random.default_rng([bits, has_bitmap])
     cells, ccsds = int(rng.integers(2000, 9000)), (14, 32, int(rng.choice([3, 128])))
+    ccsds = None if simple else ccsds
     lands = [with_holes(rng, np.zeros(cells)) if has_bitmap else 0 for _ in range(2)]
     steps = [patchwork(rng, cells, bits) + lands[at in (20, 21) or at > 60] for at in range(75)]
     steps[9] = np.full(cells, 2.5) + lands[0]

@@ -29,8 +29,11 @@ class AtOnce:
         if not runtime().shows_cache or began < self._next_try:
             return None
         slices = table_of(call.slices)
-        shards = map(self._disk.peek_shard, set(slices[:, VOLUME].tolist()))
-        forms = {shard.info.stripe: shard.sealed for shard in shards if shard}
+        forms = {}
+        for number in dict.fromkeys(slices[:, VOLUME].tolist()):
+            if not (shard := self._disk.peek_shard(number)):
+                return None
+            forms[number] = shard.sealed
         cut = sheets.cut_tile(forms, slices, NO_PATCHES, table_of(call.ranges, 2), AT_ONCE)
         if len(cut.others) or cut.tile is None:
             if cut.read_bytes:

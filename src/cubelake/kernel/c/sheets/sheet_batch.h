@@ -1,4 +1,4 @@
-/* Cutting a batch of rows at once. Each row's CCSDS block is unpacked into samples, and those are
+/* Cutting a batch of rows at once. Each row's block is unpacked into samples, and those are
  * transposed so that a vector has one cell of every row. Undoing the prediction, which is a chain
  * along the cells, and making each row's record then take one instruction for all.
  * The records passed their checksums and were decoded when sealed, so only bounds are checked.
@@ -34,7 +34,7 @@ INLINE uint32_t big_endian(const uint8_t *bytes) {
 
 /* Takes rows for as long as they are alike. */
 TARGET INLINE void open_batch(const PieceCut *cut, size_t first, Opening opening, Batch *batch) {
-    const unsigned bits = batch->options.bits;
+    const unsigned bits = cut->decoder->coding.bits;
     const Bytes *records = cut->records;
     const uint16_t *rows = cut->rows + first;
     size_t count = MIN(ROWS, cut->row_count - first);
@@ -55,6 +55,7 @@ TARGET INLINE void open_batch(const PieceCut *cut, size_t first, Opening opening
         states.halves[i] = state >> (32 - bits);
         batch->zero_blocks.halves[i] = in_run & state << (bits + 1) >> (32 - CCSDS_RUN_BITS);
         batch->bit.halves[i] = opening.bit + bits + 1 + (in_run & CCSDS_RUN_BITS);
+        if (cut->decoder->coding.kind != KIND_CCSDS) batch->bit.halves[i] = (Half){0} + opening.bit;
     }
     for (size_t row = 0; row < ROWS; row++) batch->last[row] = states.of[row];
     batch->count = count, batch->block = opening.block;
@@ -122,6 +123,34 @@ TARGET __attribute__((noinline)) static bool take_samples(Batch *restrict batch)
     (upper ? V(unpackhi_epi##bits)((Vector)(a), (Vector)(b)) \
            : V(unpacklo_epi##bits)((Vector)(a), (Vector)(b)))
 
+/* The samples of 8 cells, from `first` on. */
+TARGET INLINE void transpose(const Batch *batch, size_t first, Vector *eight) {
+#pragma GCC unroll 8
+    for (unsigned row = 0; row < 8; row++) eight[row] = eights_of(batch->samples[row] + first);
+#pragma GCC unroll 3
+    for (unsigned round = 0; round < 3; round++) {
+        Vector next[8];
+#pragma GCC unroll 8
+        for (unsigned i = 0; i < 8; i++)
+            next[i] = UNPACK(16, i % 2, eight[i / 2], eight[i / 2 + 4]);
+#pragma GCC unroll 8
+        for (unsigned i = 0; i < 8; i++) eight[i] = next[i];
+    }
+}
+
+/* The next `count` values of simple records. */
+TARGET static bool take_simple(Batch *batch, unsigned bits, size_t count, Words *values) {
+    uint32_t group[GROUP_VALUES + SLACK / 4] = {0};
+    for (size_t row = 0; row < batch->count; row++) {
+        Bytes record = {batch->data[row], batch->length.of[row]};
+        if (!take_group(record, batch->bit.of + row, bits, count, group)) return false;
+        for (size_t i = 0; i < GROUP_VALUES; i++) batch->samples[row][i] = group[i];
+    }
+    for (size_t first = 0; first < count; first += 8)
+        transpose(batch, first, (Vector *)values + first);
+    return true;
+}
+
 /* Gives at least the first `count` values of the block. */
 TARGET INLINE void undo_prediction(Batch *batch, size_t count, Words *values) {
     const uint16_t largest = (1 << batch->options.bits) - 1, half = 0x8000;
@@ -129,17 +158,8 @@ TARGET INLINE void undo_prediction(Batch *batch, size_t count, Words *values) {
     Words value; /* less a half, since only signed words can be compared in one step */
     memcpy(&value, batch->last, sizeof value), value ^= half;
     for (size_t first = 0; first < count; first += 8) {
-        Vector eight[8], next[8];
-#pragma GCC unroll 8
-        for (unsigned row = 0; row < 8; row++) eight[row] = eights_of(batch->samples[row] + first);
-#pragma GCC unroll 3
-        for (unsigned round = 0; round < 3; round++) { /* transposes each 128-bit lane */
-#pragma GCC unroll 8
-            for (unsigned i = 0; i < 8; i++)
-                next[i] = UNPACK(16, i % 2, eight[i / 2], eight[i / 2 + 4]);
-#pragma GCC unroll 8
-            for (unsigned i = 0; i < 8; i++) eight[i] = next[i];
-        }
+        Vector eight[8];
+        transpose(batch, first, eight);
 #pragma GCC unroll 8
         for (unsigned cell = 0; cell < 8; cell++) {
             /* A step that would have no room on one side counts from that end of the range. */
@@ -234,6 +254,8 @@ write_records(const Words *values, CellSet present, unsigned cells, size_t count
 
 TARGET size_t CUT_BATCH(PieceCut *cut, size_t first, Opening opening) {
     const uint8_t *mask = cut->decoder->mask;
+    const Coding coding = cut->decoder->coding;
+    const bool is_ccsds = coding.kind == KIND_CCSDS;
     Words values[KEPT_VALUES], chosen[STRIP_CELLS];
     Batch batch;
     batch.options = cut->decoder->ccsds;
@@ -245,9 +267,11 @@ TARGET size_t CUT_BATCH(PieceCut *cut, size_t first, Opening opening) {
         rank += mask ? count_present(mask + cell / 8, passed) : passed, cell += passed;
         CellSet present = mask ? mask[cell / 8] << 8 | mask[cell / 8 + 1] : UINT16_MAX;
         for (; decoded < MIN(needed, rank + __builtin_popcount(present)); decoded += USUAL_BLOCK) {
-            if (!take_samples(&batch)) return 0;
-            undo_prediction(&batch, MIN(USUAL_BLOCK, needed - decoded),
-                            values + decoded % KEPT_VALUES);
+            Words *block = values + decoded % KEPT_VALUES;
+            size_t now = MIN(USUAL_BLOCK, needed - decoded);
+            if (!(is_ccsds ? take_samples(&batch) : take_simple(&batch, coding.bits, now, block)))
+                return 0;
+            if (is_ccsds) undo_prediction(&batch, now, block);
         }
         const Words *own = values + rank % KEPT_VALUES;
         CellSet wanted = cut->wanted[n], kept = UINT16_MAX;

@@ -57,7 +57,10 @@ INLINE bool is_usual(const Decoder *decoder, unsigned most_bits) {
 }
 
 INLINE bool starts_batch(const PieceCut *cut, size_t i, Opening *opening) {
-    if (i + WORTH_A_BATCH > cut->row_count || !is_usual(cut->decoder, 16) || !has_avx2() ||
+    Coding coding = cut->decoder->coding;
+    bool suits = coding.kind == KIND_CCSDS ? is_usual(cut->decoder, 16)
+                                           : coding.bits && coding.bits <= 16 && !cut->integers;
+    if (i + WORTH_A_BATCH > cut->row_count || !suits || !has_avx2() ||
         !open_record_of(cut->decoder, cut->records[cut->rows[i]], opening))
         return false;
     for (size_t next = i + 1; next < i + WORTH_A_BATCH; next++)

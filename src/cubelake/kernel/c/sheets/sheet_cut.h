@@ -46,7 +46,8 @@ INLINE bool are_alike(const PieceCut *cut, size_t first, size_t other, Opening o
 #define MOST_LOW_BITS 13
 #define NO_END 255 /* for a unary code that ends too far on */
 
-/* Predicted CCSDS of at most 16 bits, in usual blocks. Returns the rows taken, or 0 as above. */
+/* At most 16 bits: simple, or predicted CCSDS in usual blocks.
+ * Returns the rows taken, or 0 for a record that makes no sense. */
 size_t cut_batch_avx2(PieceCut *cut, size_t first, Opening opening);
 size_t cut_batch_avx512(PieceCut *cut, size_t first, Opening opening);
 #endif

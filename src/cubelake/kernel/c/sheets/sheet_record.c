@@ -52,7 +52,9 @@ INLINE bool open_blocks(const Decoder *decoder, Bytes record, Opening *opening) 
 
 bool open_record_of(Decoder *decoder, Bytes record, Opening *opening) {
     Bytes rest = record;
-    if (!take_mask(decoder, &rest) || !rest.length || !open_blocks(decoder, rest, opening))
+    *opening = (Opening){0};
+    if (!take_mask(decoder, &rest) || !rest.length ||
+        (decoder->coding.kind == KIND_CCSDS && !open_blocks(decoder, rest, opening)))
         return false;
     opening->bit += 8 * (rest.at - record.at);
     return opening->bit < 8 * record.length;
@@ -60,19 +62,10 @@ bool open_record_of(Decoder *decoder, Bytes record, Opening *opening) {
 
 /* `wanted` of the record's `count` values. */
 static bool take_groups(Bytes record, unsigned bits, size_t count, size_t wanted, uint32_t *out) {
-    unsigned size = bit_length(bits);
-    uint64_t bit = 0;
-    for (size_t done = 0; done < wanted; done += GROUP_VALUES, out += GROUP_VALUES) {
-        unsigned width = read_bits(record.at, bit, size);
-        unsigned base_bits = read_bits(record.at, bit + size, size);
-        uint64_t start = bit + 2 * size + base_bits, now = MIN(GROUP_VALUES, count - done);
-        if (width > bits || base_bits > bits || start + now * width > 8 * record.length)
+    uint32_t bit = 0;
+    for (size_t done = 0; done < wanted; done += GROUP_VALUES)
+        if (!take_group(record, &bit, bits, MIN(GROUP_VALUES, count - done), out + done))
             return false;
-        uint32_t base = read_bits(record.at, bit + 2 * size, base_bits);
-        unpack_bits(record.at, start, width, now, out);
-        for (size_t i = 0; i < GROUP_VALUES; i++) out[i] += base;
-        bit = start + now * width;
-    }
     return true;
 }
 

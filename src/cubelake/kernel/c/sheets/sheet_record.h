@@ -31,7 +31,7 @@ bool decode_piece(Decoder *decoder, Bytes record, size_t needed);
 /* Sets the mask, and appends the bits that the message has for this piece, up to `limit`. */
 bool restore_piece(Decoder *decoder, Bytes record, BitWriter *writer, const uint8_t *limit);
 
-/* What a CCSDS record has before its state, which starts at `bit`. */
+/* What a record has before its state or its groups, which start at `bit`. */
 typedef struct {
     unsigned bit, block;
     unsigned skipped; /* values of its first block that belong to earlier pieces */
@@ -53,4 +53,17 @@ INLINE CcsdsState take_state(const uint8_t *record, uint64_t bit, unsigned bits,
     bool in_run = word >> (63 - bits) & 1;
     return (CcsdsState){bit + bits + 1 + in_run * CCSDS_RUN_BITS, word >> (64 - bits),
                         in_run ? word << (bits + 1) >> (64 - CCSDS_RUN_BITS) : 0, block};
+}
+
+/* The next `count` values of a simple record. `out` has room for a whole group. */
+INLINE bool take_group(Bytes record, uint32_t *bit, unsigned bits, size_t count, uint32_t *out) {
+    unsigned size = bit_length(bits), width = read_bits(record.at, *bit, size);
+    unsigned base_bits = read_bits(record.at, *bit + size, size);
+    uint32_t start = *bit + 2 * size + base_bits;
+    if (width > bits || base_bits > bits || start + count * width > 8 * record.length) return false;
+    uint32_t base = read_bits(record.at, *bit + 2 * size, base_bits);
+    unpack_bits(record.at, start, width, count, out);
+    for (size_t i = 0; i < GROUP_VALUES; i++) out[i] += base;
+    *bit = start + count * width;
+    return true;
 }
