@@ -124,3 +124,14 @@ def test_a_node_is_down_while_its_disk_gives_errors(tmp_path, monkeypatch, code,
         watchdog.check()
     watchdog.probe(tmp_path)
     watchdog.check()
+
+
+def test_a_journal_that_has_lost_rows_starts_again(tmp_path):
+    journal = Journal(tmp_path)
+    journal.take(1, 5, ENTRY, b"first", era=7)
+    journal.take(1, 9, ENTRY, b"second", era=8)
+    assert len(journal.verify()) == 4
+    with sqlite3.connect(tmp_path / "journal.sqlite") as other:
+        other.execute("DELETE FROM records WHERE generation = 8")
+    other.close()
+    assert journal.verify() == [] and (journal.resets, journal.era) == (1, (0, 0))

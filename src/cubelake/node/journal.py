@@ -41,6 +41,15 @@ def _checksum(number: int, generation: int, kind: str, body: bytes) -> int:
     return zlib.crc32(body, zlib.crc32(f"{number} {generation} {kind}".encode()))
 
 
+def _reach(rows: list[Any]) -> tuple[int, int, tuple[int, int]]:
+    """The highest index, the floor and the latest era."""
+    return (
+        max((number for number, _, kind, *_ in rows if kind != FENCE), default=0),
+        max((number for number, _, kind, *_ in rows if kind == FLOOR), default=0),
+        max(((number, name) for number, name, kind, *_ in rows if kind == ERA), default=(0, 0)),
+    )
+
+
 class Journal:
     """Thread-safe. A damaged file is replaced by an empty one, which is a blank log replica."""
 
@@ -133,6 +142,9 @@ class Journal:
                 query = "SELECT number, generation, kind, body, checksum FROM records"
                 rows = self._database.execute(query).fetchall()
                 intact = all(_checksum(*row[:4]) == row[4] for row in rows)
+                # Damage to the write-ahead log can bring back old pages, whose rows are all sound.
+                highest, floor, era = _reach(rows)
+                intact &= highest >= self.highest and floor >= self.floor and era >= self.era
             except (sqlite3.DatabaseError, TypeError, ValueError) as error:
                 if self._made_room(error):
                     return self.verify()
@@ -144,9 +156,7 @@ class Journal:
             if not intact:
                 self._reset()
                 return []
-            self.highest = max((row[0] for row in rows if row[2] != FENCE), default=0)
-            self.floor = max((row[0] for row in rows if row[2] == FLOOR), default=0)
-            self.era = max((r[:2] for r in rows if r[2] == ERA), default=(0, 0))
+            self.highest, self.floor, self.era = highest, floor, era
             return [row[:4] for row in rows]
 
     def _note_era(self, index: int, era: int) -> None:
