@@ -309,6 +309,8 @@ def test_a_replaced_job_that_is_level_with_the_new_one_elsewhere_is_refused(lake
     with pytest.raises(cubelake.Conflict, match="would continue steps"):
         send(lake, old, 4)
     send(lake, new, 4, supersede=True)
+    lake.withdraw(new.request([4]), reason="a slip")
+    send(lake, new, 4)
     send(lake, new, 5)
     new.check_readable(lake, [3, 4, 5])
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.records import Restart
 from cubelake.catalog.simulations.hiding import MEMBER_KEY, end_of
+from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
 from cubelake.gateway.simulations.calls import Run
@@ -67,8 +68,7 @@ def _check_in_order(
 
     Yet they may be a third run's. Hiding or keeping the later steps could each be wrong.
     """
-    streams = view.streams_by_default_name(run.name)
-    streams = [s for s in streams if run.base is None or s.begins[0] == run.base]
+    streams = _streams_of(view, run)
     beginnings = [(one.start, one.issued) for one in known if not one.only_elsewhere][-1:]
     beginnings += sorted((s.begins, view.stamps(s.source).first) for s in streams)[:1]
     head = max(filter(None, [head_of(view, run), elsewhere.heads.get(run)]), default=None)
@@ -85,11 +85,14 @@ def check_continues(view: View, run: Run, first: Key, elsewhere: Elsewhere) -> N
     It would leap over the new run, or go on from where another site has just got to.
     """
     known = [one for one in view.restarts_of(run.name, run.project) if one.restart.run == run.base]
-    variable = view.variable(first[0])
+    variable, streams = view.variable(first[0]), _streams_of(view, run)
     for one in known:
         restart, members = one.restart, one.restart.members
         if not (one.replaced and first[1] > one.replaced):
             continue
+        since = min(later.entry for later in known if later.restart.issued >= restart.issued)
+        if any(s.ends >= one.replaced and s.last > s.last_at(since - 1) for s in streams):
+            continue  # The new run has been this far here, even if those steps were withdrawn.
         here, there = head_of(view, run) or restart.start, elsewhere.heads.get(run, restart.start)
         is_member = members is None or variable.key.get(MEMBER_KEY) in members
         if is_member and here < one.replaced and there <= one.replaced:
@@ -97,6 +100,11 @@ def check_continues(view: View, run: Run, first: Key, elsewhere: Elsewhere) -> N
                 f"{key_text(variable.key_at(*first[1]))} would continue steps that a restart at"
                 f" {restart.site} has superseded. If it belongs to the new run, pass `supersede`"
             )
+
+
+def _streams_of(view: View, run: Run) -> list[Stream]:
+    streams = view.streams_by_default_name(run.name)
+    return [stream for stream in streams if run.base is None or stream.begins[0] == run.base]
 
 
 def superseded_copies(view: View, run: Run, keys: list[Key]) -> list[Address]:
