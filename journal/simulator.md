@@ -130,3 +130,16 @@ Seed 1013 of 513f95f had an upload that took 15.3 s, against a bound of 15. Its 
 second site who owned its simulation and what it held of it, and waited 4 s for each, because that site's commits were
 stuck behind a hung disk too. Two changes came of it. A log entry that lags on one node goes to a stand-in, so a hung disk holds up a site's
 commits for 0.25 s and not 8. And a site that has just timed out is not asked again by the same upload.
+
+## 577 seeds of fe4e499
+
+19 broke a rule, of which these were the lake's faults.
+
+| Seeds | Finding | Cause | Fix |
+| --- | --- | --- | --- |
+| Ten | A sound step was refused for good | The guard against a replaced job came back to life when the new run's own steps were withdrawn | It ends once the new run has come that far at the site |
+| 2841 | Steps 110 and 111 came after 112 | A site that held steps 106, 109 and 112 took three days for the run's spacing, and vouched for 112 | The subscriber's own spacing decides, if it has one |
+| 2749 | A withdrawn step came after its replacement | Variables' hashes were cached by their numbers, for the whole process. Only a rescue changes those in a real gateway | One cache a catalog |
+| 2384 | A node with flipped bits was refused for good, as of another history | A damaged write-ahead log brought back old pages. Every row passed its checksum, but the latest era was gone | A journal that reaches less far than it did is damaged |
+
+A print that reads the clock changes a seed's history, since each reading moves virtual time on.

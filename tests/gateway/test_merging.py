@@ -38,11 +38,11 @@ def date(day):
 class Site:
     """A real catalog, with no servers."""
 
-    def __init__(self, name, skew=0.0):
+    def __init__(self, name, skew=0.0, variables=VARIABLES):
         self.name, self.skew, self.state = name, skew, State()
         self.view = View(self.state)
         self.apply(records.Upgrade(2))
-        self.apply(records.Define(VARIABLES, [GridSpec("g", "healpix", 12)]))
+        self.apply(records.Define(variables, [GridSpec("g", "healpix", 12)]))
         self.volume = self.apply(records.Open(["n"], "g", 0))
 
     def apply(self, record):
@@ -309,3 +309,24 @@ def test_a_restart_waits_for_a_lost_site_only_if_it_takes_back_a_step(start, hea
     lynx.save(start, 10, restart=True)
     subscriber.poll(sites, [orca])
     assert len(subscriber.events) == heard
+
+
+def test_a_site_with_every_third_step_does_not_leap_over_a_silent_one():
+    sites = orca, lynx, kestrel = Site("orca"), Site("lynx"), Site("kestrel")
+    for day, site in enumerate([orca, orca, lynx, lynx, orca], 1):
+        site.save(day, day)
+    subscriber = Subscriber()
+    subscriber.catch_up(sites)
+    for day, site in enumerate([kestrel, kestrel, orca], 6):
+        site.save(day, day)
+    subscriber.poll(sites, [kestrel])
+    assert [event[:2] for event in subscriber.catch_up(sites)] == [
+        ("step", date(day)) for day in range(1, 9)
+    ]
+
+
+def test_two_catalogs_that_number_variables_differently_are_not_confused():
+    orca, lynx = Site("orca"), Site("lynx", variables=VARIABLES[::-1])
+    for site in orca, lynx:
+        site.save(1, 1, members=[0])
+    assert [kind for kind, *_ in Subscriber().catch_up([orca, lynx])] == ["step", "backfill"]

@@ -58,6 +58,7 @@ class SiteSource(msgspec.Struct):
     default_names: list[str] = []
     sealed: bool = False
     restarts: dict[str, dict[float, Moment]] = {}  # by default name and issue: where each starts
+    restarted_at: list[str] = []  # sites
     began: float | None = None
     # Only if asked for in full. Moments are packed.
     standing: dict[str, bytes] = {}  # by stream: moments heard, and not heard to be withdrawn

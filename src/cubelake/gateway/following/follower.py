@@ -239,7 +239,9 @@ class Follower:
 
     async def _may_hold(self, site: str) -> bool:
         followed, projects = self._followed, self._reader.sees
-        sources = (source for looked in self._looks.values() for source in looked.sources)
+        sources = [source for looked in self._looks.values() for source in looked.sources]
+        if any(site in source.restarted_at for source in sources):
+            return True
         defaults = {name for source in sources for name in source.default_names}
         if any(self._catalog.view.is_written_at(name, site) for name in defaults):
             return True

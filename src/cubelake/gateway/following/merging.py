@@ -236,10 +236,10 @@ def _is_due(log: Log, alone: bool, head: LatestStep | None, doubt: Doubt) -> boo
     if doubt.holder and (head is None or entry.hidden or _takes_back(log, head)):
         return False
     is_step = entry.kind == "step" and entry.moment is not None
-    if is_step and entry.moment and head and head.spacing:
-        gap = _gap(head.moment, entry.moment)
-        if gap > (0, 0) and all(a <= UNEVEN * b for a, b in zip(gap, head.spacing, strict=True)):
-            return settled or alone
+    if is_step and entry.moment and head and head.spacing and entry.moment > head.moment:
+        # Not by `follows`: a site that has every third step takes that for the run's spacing.
+        gap = zip(_gap(head.moment, entry.moment), head.spacing, strict=True)
+        return (settled or alone) and all(a <= UNEVEN * b for a, b in gap)
     if doubt.holder:
         return False
     return (settled or alone) if entry.follows else settled and not is_step

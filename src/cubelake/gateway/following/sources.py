@@ -21,7 +21,8 @@ from cubelake.query import Timing
 
 SPACING_CHECKED = 16  # entries of a source, unless in full: it only spares a round trip
 MONTHS = [(days * DAY, 0) for days in (28, 29, 30, 31)]
-_hashes: weakref.WeakKeyDictionary[Roster, bytes] = weakref.WeakKeyDictionary()
+# By catalog, since a roster's numbers name other variables in another one.
+_hashes = weakref.WeakKeyDictionary[View, weakref.WeakKeyDictionary[Roster, bytes]]()
 
 
 def names_of(view: View, followed: Followed) -> list[str]:
@@ -63,6 +64,7 @@ class SourceReader:
                 key: {r.restart.issued: r.restart.start for r in own}
                 for key, own in restarts.items()
             },
+            restarted_at=sorted({one.restart.site for own in restarts.values() for one in own}),
             began=stamps.first,
         )
         applied = [
@@ -117,11 +119,12 @@ class SourceReader:
                 source.standing[stream.name] = stream.moments(steps).pack()
 
     def _variable_hashes(self, stream: Stream) -> bytes:
-        if stream.roster not in _hashes:
+        known = _hashes.setdefault(self._view.whole, weakref.WeakKeyDictionary())
+        if stream.roster not in known:
             variables = map(self._view.variable, stream.roster.variables.tolist())
             names = (msgspec.msgpack.encode(one.identity) for one in variables)
-            _hashes[stream.roster] = b"".join(map(xxhash.xxh3_64_digest, names))
-        hashes = np.frombuffer(_hashes[stream.roster], "<u8")
+            known[stream.roster] = b"".join(map(xxhash.xxh3_64_digest, names))
+        hashes = np.frombuffer(known[stream.roster], "<u8")
         if self._request:
             hashes = hashes[np.isin(stream.roster.variables, list(self._selected))]
         return hashes.tobytes()
