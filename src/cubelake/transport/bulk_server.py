@@ -112,7 +112,8 @@ async def _peek(sock: socket.socket) -> bytes:
     loop, readable = asyncio.get_running_loop(), asyncio.Event()
     loop.add_reader(sock.fileno(), readable.set)
     try:
-        await asyncio.wait_for(readable.wait(), GREETING_WAIT)
+        async with asyncio.timeout(GREETING_WAIT):
+            await readable.wait()
     finally:
         loop.remove_reader(sock.fileno())
     return sock.recv(HELLO_BYTES, socket.MSG_PEEK)
