@@ -76,3 +76,50 @@ By reading, unless a test is named.
 - **Files:** new volumes sync their folder, offsets are never reused, and the lock is not inherited.
 
 Not reviewed: the C kernel, geometry, reductions, the front ends and the parser of etcd's log.
+
+# The second review: what was new after the first release
+
+Each new library and system call was again read by someone who had not written its caller. We expected the faults
+where the code is most daring: raw pointers into OpenSSL, ISA-L through `ctypes`, direct writes. None was there. The
+wrong answers were in the lazy view, which believed what xarray seems to promise a backend.
+
+## Faults found
+
+| Assumed | True | Harm | Test |
+| --- | --- | --- | --- |
+| xarray hands a backend distinct places | Only if they were out of order. The old test had `[700, 3, 3]`. | `sel(time=..., method="nearest")` that met a step twice gave NaN for all but the last | `gridded/test_lazy.py` |
+| xarray checks bounds | Not along a dimension without an index | `isel(cell=768)` of 768 gave cell 0 | same |
+| A note can excuse equal Dask names | Dask merges such arrays | Through `engine="cubelake"`, views at two snapshots gave the same values in one computation | same |
+| zstd reads whatever zstd writes | Not windows over 128 MiB, by default | A sound file was refused as damaged | `client/test_sources.py` |
+
+One `wait_for` had come back, in the node's listener, and was replaced from reading alone.
+
+## Found sound
+
+| Subject | How |
+| --- | --- |
+| ISA-L's parity | Equal to a separate GF(256) for 2, 3 and 10 data shards, at every length to 269 bytes, with each buffer against a forbidden page at either end. Repeated on emulated Haswell and Sandy Bridge. |
+| Its inverses | Every lost shard from every set of survivors, for all codes from 1+1 to 10+3: 3,635 rebuilds |
+| Finding it | pyeclib's wheels for aarch64 and musl hold it under the same name. They were not run. There is none for macOS or POWER. |
+| Bulk TLS | Refuses an expired certificate, another name or address, and TLS 1.1. On eight threads, all 320 cut or changed bodies were refused, also with pyOpenSSL 26.0. `security/test_bulk_tls.py` keeps watch. |
+| The kernel | Its tests and the sealed form's pass under ASan and UBSan, with and without AVX-512. Of 93,000 corrupted CCSDS streams under them, without AVX-512, the 24,000 that still decode were sealed and read back as ecCodes reads them. |
+| Older processors | 137 of those tests pass on an emulated Sandy Bridge, which has no AVX2 |
+| Keys and permits | By reading. Labels cannot collide, an empty greeting opens nothing, and a ticket is spent at the greeting. |
+| Direct and short transfers | By reading. Each is continued or falls back, and a large field shares no page with a cached write. |
+| Reads that skip etcd | By reading. They use no lease. A read's start is timed before the store is asked, so a paused process errs on the safe side. |
+| cachetools | By reading. The one cache that threads share has a lock. The others stay on the event loop. |
+| h5py, pyproj, SciPy, Shapely, GeoPackage | By reading, and 4,500 points interpolated at the edges of meshes along the equator, the prime meridian and elsewhere |
+
+Nine sealing tests failed on QEMU 7.2's Haswell. It miscomputes NumPy's AVX2 `argsort`, as a program of a few lines
+showed. Three of them were rerun under Valgrind, and passed.
+
+## Left open
+
+- libaec reads on past a stream's last value, and the kernel does not. So about one in 10,000 corrupted streams that the kernel
+  takes is refused by ecCodes, for junk at its end. Refusing unused bytes would refuse padded files.
+- xarray itself folds an index below `-size` back into range, for NetCDF too.
+- A bulk connection takes the next message for its reply, and a gateway follows replies to other machines with a trailer.
+  Only nodes get bulk calls. Whoever sends a gateway a body of 1 MiB must first make the carrier skip trailers.
+- A shard under 256 MiB is read back from the page cache, so that checks the bytes that arrived, and not the disk.
+
+Not reviewed: greenlet, which only the simulator uses. xxhash and msgspec were only run at their lowest versions, in some tests.
