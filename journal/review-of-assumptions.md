@@ -90,7 +90,12 @@ wrong answers were in the lazy view, which believed what xarray seems to promise
 | xarray hands a backend distinct places | Only if they were out of order. The old test had `[700, 3, 3]`. | `sel(time=..., method="nearest")` that met a step twice gave NaN for all but the last | `gridded/test_lazy.py` |
 | xarray checks bounds | Not along a dimension without an index | `isel(cell=768)` of 768 gave cell 0 | same |
 | A note can excuse equal Dask names | Dask merges such arrays | Through `engine="cubelake"`, views at two snapshots gave the same values in one computation | same |
+| Any grid can place no cells | pyproj raised | An empty selection of a projected grid failed to load | same |
 | zstd reads whatever zstd writes | Not windows over 128 MiB, by default | A sound file was refused as damaged | `client/test_sources.py` |
+
+After the first three fixes, 744 random selections of lazy views were compared with the loaded arrays. None gave a wrong
+value, and 34 raised. Five were the empty selections above. The rest seem to be xarray's and Dask's own trouble with empty
+or overshooting slices and with transposed arrays, and were not traced.
 
 One `wait_for` had come back, in the node's listener, and was replaced from reading alone.
 

@@ -86,6 +86,7 @@ def test_every_kind_of_grid_reads_whole_by_point_and_within_a_feature(lake, name
         point, lake.extract(request(name), feature=POINT).series()[0].values[:, 0]
     )
     assert np.array_equal(view[1], stored[view.cell_index.values])
+    assert not view[:, :0].load().size
     for more in (BOX, BOX | {"grid": "1/1"}):
         eager = lake.extract(request(name) | more).to_xarray()["2t"]
         xr.testing.assert_equal(

@@ -33,7 +33,8 @@ class LazyArray(BackendArray):
             taken.append(places)
             if (counts > 1).any():
                 repeats[axis] = counts
-        values = self.read(taken)
+        shape = list(map(len, taken))
+        values = self.read(taken) if all(shape) else np.empty(shape, self.dtype)
         for axis, counts in repeats.items():
             values = values.repeat(counts, axis)
         dropped = (axis for axis, own in enumerate(key) if isinstance(own, int | np.integer))

@@ -90,7 +90,7 @@ class Fields(LazyArray):
         out.fill(np.nan)
         planes = out.reshape(*map(len, keys), len(times), len(places))
         alike: dict[tuple, list[_Wanted]] = {}
-        for own in self._wanted(keys, times, planes) if count else ():
+        for own in self._wanted(keys, times, planes):
             alike.setdefault((*sorted(own.variable.key), own.variable.axes), []).append(own)
         for group in alike.values():
             self._fill(group, places)
