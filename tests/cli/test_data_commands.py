@@ -75,6 +75,8 @@ def test_ls_shows_streams_and_keys(lake, run_cli):
     assert all(text in table for text in ("orca", STREAM, "param=2t", "3 fields", "in 28 days"))
     name = json.loads(run_cli("ls", lake, "expver=cli1", "--json").stdout)["simulations"][0]["name"]
     assert name in table and "2 metre temperature (K)" in run_cli("ls", lake, name).stdout
+    assert name in run_cli("ls", lake, "temperature").stdout
+    assert "no simulation named" in run_cli("ls", lake, "salinity", check=False).stderr
     sites = json.loads(run_cli("ls", lake, "expver=cli1", "--json").stdout)["sites"]
     assert [(site["site"], s["name"]) for site in sites for s in site["streams"]] == [
         ("orca", STREAM)

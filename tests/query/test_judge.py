@@ -81,6 +81,13 @@ def test_a_netcdf_name_is_told_its_short_name(models, typed, name):
     assert models.ask(f"model=icon, param={typed}")[1].hints[0].endswith(f"ecCodes' is {name}.")
 
 
+def test_a_long_name_is_not_taken_for_a_slip():
+    lake = Lake()
+    for param in ["tprate", *map(str, range(130, 140))]:
+        lake.add(variable(param=param), JANUARY[:1])
+    assert "cubelake ls" in lake.ask({"param": "temperature"})[1].hints[0]
+
+
 def test_an_expver_from_grib_is_found_in_any_case():
     lake = Lake().add(variable(expver="hz9a"), JANUARY[:1]).add(variable(expver="0001"), JANUARY)
     for typed in ("hz9a", "hZ9a", "HZ9A/hZ9a"):

@@ -12,11 +12,13 @@ from rich.text import Text
 from cubelake.cli.access import lake_options, open_lake
 from cubelake.cli.display import counted, print_table, printable, size_text, time_text, warn_missing
 from cubelake.cli.options import json_option, partial_option, request_text
+from cubelake.errors import Incomplete, NotFound
 from cubelake.model.field import key_text
 from cubelake.protocol.simulations import Parameter, Simulation, Simulations
 from cubelake.query.window import time_text as valid_text
 
 if TYPE_CHECKING:
+    from cubelake.client.lake import Lake
     from cubelake.client.read.listing import Keys
 
 VALUES_SHOWN = 8
@@ -47,7 +49,8 @@ def ls(
     """List what exists, where, and until when.
 
     SELECTOR, such as model=icon,param=2t, keeps the simulations that hold such fields.
-    A simulation's name instead lists its parameters, with the keys that each is stored under.
+    So does a word, such as icon or temperature. A simulation's name instead lists its
+    parameters, with the keys that each is stored under.
     """
     with open_lake(lake, site) as connected:
         if keys:
@@ -57,7 +60,7 @@ def ls(
             warn_missing(found.missing)
             return
         name = selector if selector and NAME.fullmatch(selector) else None
-        listed = connected.simulations(name=name)
+        listed = _named_or_found(connected, name) if name else connected.simulations()
         sites = connected.ls().sites if as_json else []
         if selector:
             streams = (
@@ -73,6 +76,15 @@ def ls(
         click.echo(msgspec.json.encode(document))
     else:
         _print_listing(listed)
+
+
+def _named_or_found(lake: "Lake", word: str) -> Simulations:
+    try:
+        return lake.simulations(name=word)
+    except (NotFound, Incomplete):
+        if (found := lake.simulations(word)).simulations:
+            return found
+        raise
 
 
 def _streams(listed: Simulations) -> set[tuple[str, str]]:

@@ -150,7 +150,7 @@ def _summary(seen: SiteStatus) -> list[str]:
         ),
         *([f"sealing: {seen.unsealed_share:.0%} not yet sealed; {code}"] if seen.code else []),
         f"copies:  {seen.missing_copies:,} missing,"
-        f" {counted(seen.repairs_waiting - seen.repairs_sweeping, 'volume')} waiting for repair"
+        f" {seen.repairs_waiting - seen.repairs_sweeping:,} checks or repairs waiting"
         + (f", {seen.repairs_sweeping:,} for a routine check" if seen.repairs_sweeping else ""),
         *([f"LOST:    {lost}"] if seen.lost_fields else []),
         *(f"FAILING: {one.job} on {one.process}: {one.error}" for one in seen.failing_jobs),

@@ -11,6 +11,7 @@ import msgspec
 
 from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
+from cubelake.query.parse.spelling import A_POINT
 
 _WITH_LAYER = re.compile(r"(?is)(.*\.(?:gpkg|zip))(?::|\|layername=)(.+)")
 
@@ -83,7 +84,7 @@ def _read_file(name: str, columns: Sequence[str]) -> Any:
         return _document(read_text(path), str(path))
     raise BadRequest(
         f"cannot read a feature from {str(path)[:200]!r}: "
-        "give a .geojson, .csv, .gpkg, .shp or .zip"
+        f"give a .geojson, .csv, .gpkg, .shp or .zip, or JSON such as {A_POINT}"
     )
 
 

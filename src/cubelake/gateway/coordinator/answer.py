@@ -31,6 +31,7 @@ from cubelake.protocol.api import Cost, SiteCost
 from cubelake.protocol.delivery import Delivery, deliveries
 from cubelake.protocol.snapshot import NOT_HEARD
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
+from cubelake.query.parse.spelling import A_POINT
 
 log = logging.getLogger(__name__)
 CELLS_A_LARGE_ANSWER = 100_000  # whose coordinates take as much memory as a batch
@@ -48,8 +49,8 @@ class Answer:
         request = order.request
         if order.want == "values" and request.feature is None:
             raise BadRequest(
-                'the request has no feature. Add one, such as {"type": "timeseries", "points":'
-                " [[48.86, 2.35]]}, or area=north/west/south/east. `download` gives whole fields"
+                f"the request has no feature. Add one, such as {A_POINT},"
+                " or area=north/west/south/east. `download` gives whole fields"
             )
         if order.want == "messages" and request.feature is not None:
             raise BadRequest("a download gives whole fields; `extract` takes a feature")

@@ -66,10 +66,13 @@ def near_misses(request: Request, results: list[SiteResult]) -> list[str]:
         listed = zip(values.listed, values.spelled_as_in(stored), strict=True)
         unmet = [value for value, spelled in listed if stored and spelled not in stored]
         for value in unmet[:3]:
-            near = get_close_matches(value[:80], stored, 1)
+            as_long = [one for one in stored if len(value) - len(one) <= len(one) // 2]
+            near = get_close_matches(value[:80], as_long, 1)  # temperature is no slip for tprate
             advice = f"did you mean {near[0]}?" if near else f"stored: {_listing(list(stored))}."
             if name == "param" and (parts := _NETCDF_NAME.fullmatch(value)):
                 advice = f"if that is a NetCDF name, ecCodes' is {parts[2]}{parts[1]}."
+            elif name == "param" and not near and len(stored) > _MOST_SHOWN:
+                advice = "`cubelake ls LAKE SIMULATION` lists each short name and what it means."
             hints.append(f"Nothing has {name}={shorten(value)}; {advice}")
     return hints
 

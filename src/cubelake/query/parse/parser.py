@@ -25,7 +25,7 @@ from cubelake.query.parse.lists import (
 )
 from cubelake.query.parse.native import plain_times, plain_value
 from cubelake.query.parse.reduce import read_stages, reduction_of, regions_by
-from cubelake.query.parse.spelling import bad_value, canonical_key, shorten, timespan_text
+from cubelake.query.parse.spelling import A_POINT, bad_value, canonical_key, shorten, timespan_text
 from cubelake.query.parse.text import read_structure, read_text
 from cubelake.query.parse.valid import read_window
 from cubelake.query.request import Request, StepPart
@@ -162,7 +162,7 @@ def _take_feature(given: dict[str, Any], by: str | None) -> Feature | None:
         raw = read_structure("feature", raw)
     raw = as_mapping(raw)
     if not isinstance(raw, Mapping):
-        raise bad_value("feature", raw, "expected a mapping with a `type`")
+        raise bad_value("feature", raw, f"expected a mapping with a `type`, as in {A_POINT}")
     if by:  # Polytope's polygon may hold the GeoJSON.
         return read_regions(raw.get("shape") or raw.get("geojson") or raw, by)
     feature, implied = parse_feature(

@@ -15,6 +15,7 @@ from cubelake.query.parse.synonyms import SYNONYMS
 EPOCH_DAY = date(1970, 1, 1).toordinal()
 FIRST_DAY, LAST_DAY = date.min.toordinal() - EPOCH_DAY, date.max.toordinal() - EPOCH_DAY
 LONGEST_STEP = 2**36  # seconds; keeps all arithmetic on moments inside int64
+A_POINT = '{"type": "timeseries", "points": [[48.86, 2.35]]}'  # shown in refusals
 
 KEY_ALIASES = {
     "level": "levelist",
@@ -116,7 +117,10 @@ def parse_date(text: str, today: date | None = None) -> int:
         elif re.fullmatch(r"0|-[0-9]{1,6}", text):
             day = (today or datetime.now(UTC).date()) + timedelta(int(text))
         else:
-            raise ValueError("write 20200131, 2020-01-31, 2020-031, 0 (today) or -1 (yesterday)")
+            raise ValueError(
+                "write 20200131, 2020-01-31, 2020-031, 0 (today) or -1 (yesterday),"
+                " and a month or a year as a range: 20200101/to/20200131"
+            )
     except (ValueError, OverflowError) as error:
         raise bad_value("date", text, f"not a date: {error}") from None
     return day.toordinal() - EPOCH_DAY
