@@ -62,20 +62,25 @@ def test_a_disk_lost_between_an_append_and_its_commit_is_refilled(make_cluster):
     run.check_readable(lake, [0], ["2t"])
 
 
-def test_a_resend_that_its_lost_attempt_overtakes_is_a_replay(make_cluster, monkeypatch):
+@pytest.mark.parametrize(("running", "days"), [(False, [0, 1]), (True, [1])])
+def test_a_resend_that_its_lost_attempt_overtakes_is_a_replay(
+    make_cluster, monkeypatch, running, days
+):
     async def main():
         async with gateway_here(make_cluster()) as gateway:
-            save, terms, read = gateway.ingest.save, Terms(stream="s"), gateway.reader.digests
+            save, read = gateway.ingest.save, gateway.reader.digests
+            terms = Terms(stream="s", running=running)
             await save(body(RUN.steps([0])), terms)
 
-            async def be_overtaken(addresses, **options):
-                monkeypatch.undo()
-                await save(body(RUN.steps([0, 1])), terms)
-                return await read(addresses, **options)
+            async def be_overtaken(addresses, verify=False):
+                if not verify:  # The commit's read, after it has found day 1 new.
+                    monkeypatch.undo()
+                    await save(body(RUN.steps(days)), terms)
+                return await read(addresses, verify=verify)
 
             monkeypatch.setattr(gateway.reader, "digests", be_overtaken)
-            receipt = await save(body(RUN.steps([0, 1])), terms)
-            assert [step.status for step in receipt.steps] == ["replayed", "replayed"]
+            receipt = await save(body(RUN.steps(days)), terms)
+            assert [step.status for step in receipt.steps] == ["replayed"] * len(days)
 
     asyncio.run(main())
 
