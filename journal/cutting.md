@@ -64,3 +64,63 @@ The kernel's ms a request, through `cubelake.sealed` on the lake's own shards, r
 | 16 bits and a bitmap | 512 | 107; 169 | 240; 380 |
 | 22 bits, a row at a time | 32 | 48; 74 | 507; 913 |
 | Simple packing, a row at a time | 32 | 30; 30 | 558; 566 |
+
+Two later steps, each alternated with the one before:
+
+- The batch was bound by the scalar instructions round each row, not by its vectors. We left the parsing of block headers to the compiler's
+  vectoriser, which declined, and lost 4%. With explicit vectors the mix gained 11% with AVX-512 and 8% with AVX2.
+- Simple packing of up to 16 bits now shares the transposition and the records. 125 cells went from 794 ns a field to 303, and from 801 to 328 with AVX2.
+
+## Round the kernel
+
+The nodes' ms a request, from their clocks, in a closed loop with every answer checked. Three nodes a site, two rounds, switched without a restart.
+
+| | Point | 125 cells | 1,000 cells |
+| --- | --- | --- | --- |
+| Every read on a thread | 7.0, 7.5 | 55, 55 | 345, 354 |
+| **Small reads on the event loop** | **5.2, 5.9** | 55, 58 | 348, 354 |
+| Batches there too | 5.5, 5.8 | 51, 51 | 344, 361 |
+
+A point asks the page cache with `RWF_NOWAIT`, and goes to a thread if anything is lacking. Even that can wait on a disk whose queue is full,
+so after a vain try the node uses threads for twenty times as long as it took. Batches gained too little to hold a node to one core.
+
+At first a third of the points still went to threads, on a lake that had just been read through. **Scrub was emptying the page cache.** It dropped each
+block of a large shard after checking it, so that no page that had gone bad could stay. A small lake was thus never warm for long. Pages are now dropped only where a
+reader found bad bytes. Pages that come back one by one also cost more for good: finding them was 4% of the nodes' time, against 0.4% for a file that was read in order.
+
+## Areas that span shards
+
+One node used to cut the whole area, and fetched the other shards' chunks. Now the gateway asks each shard's node for the same rows, and joins the strips.
+Shards that no call names fall to the first, so any choice of nodes makes the whole, and each call is hedged and rebuilt as any other is. If the tiles do not join, the
+area is read the old way. Clients and links see no change.
+
+| 14 nodes, one site: the nodes' CPU; the wait, ms | 125 cells | 1,000 cells |
+| --- | --- | --- |
+| One node gathers | 150; 103 | 1,443; 649 |
+| **Each cuts its own** | 68; 43 | 600; 240 |
+| With batches of 4 MiB, two rounds | 50, 60; 29, 50 | 439, 472; 206, 224 |
+| With 8 MiB | 52, 54; 44, 40 | 347, 384; 188, 200 |
+| Three nodes a site, where nothing spans | 60; 37 | 351; 148 |
+
+The gateways' CPU did not change. What is left is calls: a full basin makes 265, where on three nodes it makes 87. Larger batches would help, but a batch is also the unit of
+the windows on long links and of a gateway's memory, and on three nodes 8 MiB doubled a small basin's wait. They stay at 2 MiB. Reading 8 MiB and relaying 2 was not built.
+
+## Cold reads
+
+In the layout of true-size fields, on six nodes a site, counted by the `block_getrq` tracepoint. The first release had one copy and its series copy. Two rounds.
+
+| | Disk reads | Wait, ms | The first release's |
+| --- | --- | --- | --- |
+| Point, 266 stripes | 266 | 12, 13 | 617, 552; 17, 17 |
+| 125 cells | 970, 876 | 77, 80 | 2,203, 2,181; 68, 70 |
+
+One round of points counted 332, with its three warm-up requests and probably a scrub. With scrub held back, three more counted 266 for each request sent.
+
+A basin's chunks lie in a few clusters along the nested order. Reading across gaps of two chunks takes 125 cells from 4.4 reads a volume to 2.6, for 30% more bytes. Gaps of eight
+would give 1.9, for 70% more. So gaps of up to 48 kB are read, and the system's own reading ahead is turned off.
+
+## Not improved
+
+- Fields that are not sealed still take two reads and about 3 µs each.
+- CCSDS of over 16 bits, or in blocks of another size than 32, goes a row at a time. So does everything without AVX2.
+- With many nodes a point makes a call for each series, which is about 0.6 ms of the nodes' time on the busy machine.

@@ -132,7 +132,7 @@ unsealed bytes, or no backlog of the series copy. Single requests are medians of
 | 1,000 cells, cold | 243, 273, 239 | 277, 294, 303 | **1.21** |
 
 Nodes read 4.8 MB for a point against 2.3, 44 against 32 for a small basin, and 242 against 215 for a full one. A point sends 155 kB
-between sites against 473. So bytes read do not explain why a basin's CPU doubled. The cause was not profiled, and is the next thing to look at.
+between sites against 473. So bytes read do not explain why a basin's CPU doubled. [The cause](cutting.md) was found later.
 
 The VM ran nothing else, but its host did. Its CPUs waited for the host's for 20, 51 and 31 s in all in the release's rounds, and 24, 22
 and 3 s in the others, which favours the sealed figures. The CPU figures include whatever the nodes scrub after a start.

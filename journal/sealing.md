@@ -79,6 +79,7 @@ Doing the splitting for all stripes at once took their CPU from 2.1 to 1.7 s a r
 | Shard small grids by column, not by region | A popular series would lie on one node. It needs the form to know the code |
 | Larger batches for sealed reads | Fewer calls, the same bytes |
 
+[Later](cutting.md#areas-that-span-shards) the gateway came to ask each shard's node, and join the tiles.
 At nside 2048 a shard has five million cells, so a basin should seldom span two. That was not measured.
 
 ## What the simulator found

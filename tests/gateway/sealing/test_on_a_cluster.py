@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import time
 
+import eccodes
 import pytest
 
 from cubelake.catalog.records import Drain
@@ -17,6 +18,21 @@ from tests.lake import Simulation, eventually, is_mended
 
 ON_DEMAND = {"sealing": True, "seal_after": 3600, "scrub_pause": 0.5}
 RUN, DAYS = Simulation(nside=32), range(48)
+WIDE = {"type": "boundingbox", "points": [[60, -100], [-60, 100]]}
+
+
+class WithFloats(Simulation):
+    def field(self, day, param="2t"):
+        message = super().field(day, param)
+        if day:
+            return message
+        handle = eccodes.codes_new_from_message(message)
+        values = eccodes.codes_get_values(handle)
+        eccodes.codes_set(handle, "packingType", "grid_ieee")
+        eccodes.codes_set_values(handle, values)
+        message = eccodes.codes_get_message(handle)
+        eccodes.codes_release(handle)
+        return message
 
 
 def node(number):
@@ -43,8 +59,7 @@ def check_all(lake, run=RUN, days=DAYS):
     for latitude in (80, 20, -20, -80):
         point = {"type": "timeseries", "points": [[latitude, 2 * latitude]]}
         run.check(lake.extract(run.request(days, feature=point)), days)
-    wide = {"type": "boundingbox", "points": [[60, -100], [-60, 100]]}
-    run.check(lake.extract(run.request(days, feature=wide)), days)
+    run.check(lake.extract(run.request(days, feature=WIDE)), days)
     whole = lake.download(run.request(days[:3], ["2t"])).messages()
     assert list(map(bytes, whole)) == [run.field(day) for day in days[:3]]
 
@@ -76,6 +91,16 @@ def test_six_nodes_hold_under_two_bytes_a_byte_and_any_two_may_fail(make_cluster
     assert {step.status for step in lake.ingest(RUN.steps(DAYS[:2])).steps} == {"replayed"}
     with pytest.raises(Conflict):
         lake.ingest(Simulation(nside=32, seed=1).steps(DAYS[:1]))
+
+
+def test_each_node_cuts_its_own_part_of_an_area(make_cluster):
+    """Beside fields that only ecCodes decodes, and some that are not sealed."""
+    cluster, run, days = make_cluster(nodes=6, settings=ON_DEMAND), WithFloats(nside=32), range(40)
+    lake = cluster.connect()
+    lake.ingest(run.steps(days[:36]))
+    lake.seal()
+    lake.ingest(run.steps(days[36:]))
+    run.check(lake.extract(run.request(days, feature=WIDE)), days)
 
 
 def test_shards_that_are_lost_or_damaged_come_back_the_same(make_cluster):

@@ -4,8 +4,8 @@ Otherwise one node would fetch the others' chunks, which are twice the size of t
 """
 
 import bisect
-from collections.abc import Callable, Iterator, Mapping
-from functools import lru_cache
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from itertools import pairwise
 
 import msgspec
 import numpy as np
@@ -16,7 +16,7 @@ from cubelake.flow.tasks import all_of
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
 from cubelake.gateway.reading.fetching.routing import locate
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.model.slices import COUNT, table_of
+from cubelake.model.slices import COUNT
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.sealed.head import WHOLE_GRID
 from cubelake.transport import Reply
@@ -28,11 +28,11 @@ async def read_across(
     volumes: Mapping[int, Volume], slices: Ints, call: Read, fanout_of: Callable[[Read], Fanout]
 ) -> Fetched:
     """As `fanout_of(call).read(slices)`."""
-    places = _places(call.ranges, call.grid_cells)
-    if not places:
+    edges = memoryview(call.ranges).cast("q")
+    if sum(edges[1::2]) - sum(edges[::2]) < FEWEST_CELLS:
         return await fanout_of(call).read(slices)
     located = locate(volumes, slices)
-    spread = [_shards(volume, places) for volume in located.volumes[: len(located.numbers)]]
+    spread = [_shards(volume, edges, call) for volume in located.volumes[: len(located.numbers)]]
     shards = sorted(set[int]().union(*spread))
     if len(shards) < 2:
         return await fanout_of(call).read(slices)
@@ -50,21 +50,17 @@ async def read_across(
     return fetched
 
 
-@lru_cache(16)  # Every batch of a request asks.
-def _places(ranges: bytes, grid_cells: int) -> tuple[int, ...]:
-    """Where the ranges start and end, on the scale of a stripe's cuts."""
-    edges = memoryview(ranges).cast("q") if ranges else ()
-    if sum(edges[1::2]) - sum(edges[::2]) < FEWEST_CELLS:
-        return ()
-    return tuple(((table_of(ranges, 2) - (0, 1)) * WHOLE_GRID // grid_cells).ravel().tolist())
-
-
-def _shards(volume: Volume | None, places: tuple[int, ...]) -> list[int]:
+def _shards(volume: Volume | None, edges: Sequence[int], call: Read) -> list[int]:
     """Those that have any of the ranges, if it is a stripe of several data shards."""
     if not (volume and volume.stripe and volume.stripe.cuts):
         return []
-    passed = [0, *(bisect.bisect_left(places, cut) for cut in volume.stripe.cuts), len(places)]
-    return [n for n, edges in enumerate(passed[:-1]) if edges % 2 or passed[n + 1] > edges]
+    firsts = [0, *(-(-cut * call.grid_cells // WHOLE_GRID) for cut in volume.stripe.cuts)]
+    shards = []
+    for shard, (start, stop) in enumerate(pairwise([*firsts, call.grid_cells])):
+        at = bisect.bisect_right(edges, start)  # odd inside a range
+        if at % 2 or (at < len(edges) and edges[at] < stop):
+            shards.append(shard)
+    return shards
 
 
 def _joined(parts: list[Fetched], slices: Ints) -> Fetched | None:
