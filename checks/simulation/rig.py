@@ -63,6 +63,8 @@ class SimulatedRig(Rig):
             if folder in self._handled:
                 self._handled.remove(folder)
                 self.servers.disk(folder).settle()
+        for name in names:
+            self._hand_out_keys(name)
         self.cluster.start(*names, wait=False)
 
     def disk(self, name: str) -> Path:

@@ -37,10 +37,12 @@ from checks.simulation.servers import Logs
 from cubelake.catalog.stores.sqlite import SqliteStore
 from cubelake.local import LocalCluster
 from cubelake.protocol import deposits
+from cubelake.transport import server
 
 SLOWNESS = 4.0  # of the workload, beside the promise check's
 ANALYSTS = 2
 SITE_REST = 3.0  # Here a restart takes no time, so with less a site is seldom up.
+SPREAD_BYTES = range(100, 1 << 20)  # Answers are small too, and most should go in parts.
 TRACEBACK = re.compile(rb'"traceback": .*')  # which says where the code lies
 COLLECT_EVERY = 20.0  # seconds between collections of garbage
 
@@ -63,6 +65,7 @@ def simulate(seed: int, seconds: float, kinds: Sequence[str], folder: Path) -> O
     SqliteStore.is_remote = seed % 3 != 1  # Reads then ask sibling gateways, as they do with etcd.
     if seed % 2:  # The workload's fields are small. These runs send them as large ones go.
         deposits.SMALLEST = 1
+    vars(server).update(BURST_BYTES=SPREAD_BYTES, FILLER_BYTES=1)
     tempfile.tempdir = str(folder)
     logs, began = Logs(), world.now
     logging.basicConfig(level=logging.INFO, handlers=[logs], force=True)

@@ -20,9 +20,11 @@ from checks.promises.faults.preloads import Preload
 from checks.promises.health import site_complaint
 from cubelake.catalog.supervisor import GetStatus
 from cubelake.config import MemberConfig, save_config
+from cubelake.host.files import write_private
 from cubelake.local import LocalCluster
 from cubelake.local.control import call_gateway
 from cubelake.security.certificates import issue_federation
+from cubelake.security.keys import encode_keys, keys_file
 from cubelake.transport import Credentials, Peer
 
 
@@ -68,6 +70,7 @@ class Rig:
 
     def start(self, *names: str) -> None:
         for name in names:
+            self._hand_out_keys(name)
             if self.network and not self.disk(name).is_mount():
                 disks.mount(self.disk(name))
             clock = self._clocks.environment(name)
@@ -80,6 +83,13 @@ class Rig:
             }
             with self.network.spawning(name) if self.network else contextlib.nullcontext():
                 self.cluster.start(name, env=environment, wait=False)
+
+    def _hand_out_keys(self, name: str) -> None:
+        """As `deploy` does. A process that finds its keys does not read the secret."""
+        config = self.cluster.config
+        if config.locate(name)[1] != "gateway":
+            keys = encode_keys(config, config.secret(), name)
+            write_private(keys_file(self.cluster.folder, name), keys)
 
     def add_node(self, site: str) -> str:
         with self._configuring:

@@ -7,7 +7,7 @@ import functools
 from collections.abc import Iterable
 from typing import Any
 
-from checks.simulation.machine.network import HOST, WINDOW, End, network
+from checks.simulation.machine.network import DISTANT_HOST, HOST, WINDOW, End, network
 from checks.simulation.machine.scheduler import current, numbered_hash, world
 from checks.simulation.machine.threads import ThreadPool
 
@@ -102,11 +102,15 @@ class Options:
     def setsockopt(self, *_: object) -> None:
         pass
 
+    def fileno(self) -> int:
+        return -1
+
 
 class Transport(asyncio.Transport):
     def __init__(self, loop: Loop, end: End, protocol: Any) -> None:
         address = HOST, end.port
-        super().__init__({"peername": address, "sockname": address, "socket": Options()})
+        peer = (DISTANT_HOST, end.port) if end.crosses_sites else address
+        super().__init__({"peername": peer, "sockname": address, "socket": Options()})
         self._loop, self._end, self._protocol = loop, end, protocol
         self._high_water = 64 << 10
         self._reading = True

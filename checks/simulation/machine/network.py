@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from checks.simulation.machine.scheduler import Process, current, world
 
 HOST = "127.0.0.1"
+DISTANT_HOST = "192.0.2.1"  # what a server takes the address of another site's to be
 WINDOW = 256 << 10  # bytes that may be sent and not yet read
 LOCAL_DELAY = 1e-4
 RETRANSMIT = 0.2  # the wait after a first loss, which doubles with each further one
@@ -91,6 +92,11 @@ class End:
         process.at_death[self] = self._die
         if self.calling:
             self._send(b"")
+
+    @property
+    def crosses_sites(self) -> bool:
+        here, there = self.process.site, self.peer and self.peer.process.site
+        return bool(here and there and here != there)
 
     def send(self, data: bytes) -> None:
         if data and not self.closed and not self.error:
