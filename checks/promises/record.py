@@ -120,6 +120,7 @@ class Write(Call, kw_only=True):
     lifetime: float
     part: int = 0
     parts: int = 1
+    upload: str | None = None  # an idempotency key. The Python client makes one for each call.
     receipt: list[Saved] = []
 
 
@@ -360,6 +361,7 @@ class Fault(Entry):
     targets: list[str]  # a site, then its victims. Empty if they are unknown.
     start: float
     end: float
+    outage: bool = False  # It cuts a link, or stops more of a site than the site can do without.
 
     def may_be_inside(self, site: str) -> bool:
         return "link" not in self.kind.split("-") and self.targets[:1] in ([], [site])

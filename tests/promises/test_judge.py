@@ -304,6 +304,53 @@ def test_a_site_needs_no_other(kind, targets, excused):
     )
 
 
+@pytest.mark.parametrize(
+    ("kind", "targets", "outage", "broken"),
+    [
+        ("cut-link", ["orca", "lynx"], True, set()),
+        ("kill-site", ["lynx"], True, set()),
+        ("kill", ["lynx", "lynx-node-1"], False, {"too few"}),
+        ("cut-link", ["kestrel", "lynx"], True, {"too few", "a site "}),
+    ],
+)
+def test_only_an_outage_of_that_site_excuses_many_refusals(sent, kind, targets, outage, broken):
+    run = r.Run(seed=0, expver="test", sites=[], start=0, seconds=60, wall_offset=0)
+    fault = r.Fault(kind=kind, targets=targets, start=25, end=50, outage=outage)
+    reads = [download(5), *(download(at, gap="unreachable", site="lynx") for at in (30, 40))]
+    findings = judge(History([run, STREAM, fault, *reads])).findings
+    of_reads = (f for f in findings if f.promise == Promise.PROGRESS and "download" in f.detail)
+    assert {finding.rule[:7] for finding in of_reads} == broken
+
+
+@pytest.mark.parametrize(
+    ("at", "upload", "error", "excused"),
+    [
+        (120, None, "unavailable", True),
+        (120, "another", None, True),
+        (120, "first", None, False),
+        (50, None, "unavailable", False),
+    ],
+)
+def test_a_step_is_saved_again_only_by_a_new_upload_after_its_expiry(
+    sent, at, upload, error, excused
+):
+    first, second = write(10, "saved"), write(at, "saved", expires=at + 100)
+    first.upload, first.error = upload and "first", error
+    first.receipt = [] if error else first.receipt
+    second.upload, second.receipt[0].sequence = upload, 2
+    reads = download(20, sent[:2]), download(115, gap="expired"), download(130, sent[:2])
+    run = r.Run(seed=0, expver="test", sites=["orca"], start=0, seconds=60, wall_offset=0)
+    broken = judge(History([run, STREAM, *sent, first, second, *reads])).broken
+    assert (broken == {Promise.PROGRESS}) == excused
+    assert (Promise.EXACTLY_ONCE in broken) != excused
+
+
+def test_a_step_that_one_call_saves_twice_is_found(rules):
+    slow = write(10, "saved", expires=220.0)
+    slow.end, slow.sequences, slow.receipt = 120, [2], [r.Saved("run", 1, "saved", 3, 220.0)]
+    assert rules(slow) == {"a step has the wrong sequence"}
+
+
 def test_missing_ranges_are_expanded():
     gap = Gap.of(Missing({"param": "all", "date": "20000101/to/20000105/by/2/20000110"}, "absent"))
     assert [day for day in range(12) if gap.covers(r.Key(7, 7, 167, day))] == [0, 2, 4, 9]

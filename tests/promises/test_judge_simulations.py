@@ -27,9 +27,11 @@ def rules_broken_by(heard, *faults):
         Told(10.0, sequence, kind, int(day), site, False, None, "")
         for sequence, (kind, day, site) in enumerate(map(str.split, heard.split(",")), 1)
     ]
-    who = {"simulation": 0, "subscriber": "one", "entry": "orca", "name": None, "after": None}
+    who = {"simulation": 0, "subscriber": "one", "entry": "lynx", "name": None, "after": None}
     life = Follow(start=9.0, end=11.0, final=True, events=events, **who)
-    run = Run(seed=0, expver="test", sites=[], start=0, seconds=60, wall_offset=0)
+    run = Run(
+        seed=0, expver="test", sites=["kestrel", "orca", "lynx"], start=0, seconds=60, wall_offset=0
+    )
     return [finding.rule for finding in judge_subscriber(History([run, *faults]), timeline, [life])]
 
 
@@ -52,10 +54,12 @@ def test_a_breach_is_found(right, wrong, rule):
     assert rules_broken_by(RIGHT.replace(right, wrong)) == [rule]
 
 
-def test_a_replaced_step_is_left_out_only_near_a_fault():
+def test_a_replaced_step_is_left_out_only_if_its_site_may_have_been_silent():
     heard = "step 1 kestrel, step 2 kestrel, backfill 0 orca"
     assert rules_broken_by(heard) == ["a step is announced at the wrong site"]
-    cut = Fault(kind="cut-link", targets=["orca", "kestrel"], start=0.0, end=9.0)
+    elsewhere = Fault(kind="cut-link", targets=["kestrel", "lynx"], start=0.0, end=9.0)
+    assert rules_broken_by(heard, elsewhere) == ["a step is announced at the wrong site"]
+    cut = Fault(kind="cut-link", targets=["orca", "lynx"], start=0.0, end=9.0)
     assert not rules_broken_by(heard, cut)
     for lacking in "step 2 kestrel, backfill 0 orca", "step 1 kestrel, step 2 kestrel":
         assert "is never announced" in rules_broken_by(lacking, cut)[0]

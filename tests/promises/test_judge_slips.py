@@ -106,7 +106,10 @@ def test_absence_beside_unreachable_fields_needs_a_fault_inside_their_site():
     gaps += [gap(key, "absent") for key in STREAM.keys(2)]
     read = download(20, [], *gaps, selection=r.Selection(1, [1], [167, 151], [0, 1]))
     assert not rules(read, fault("kill-two-nodes"))
-    assert rules(read, fault("cut-link")) == {"absence is claimed while a site is silent"}
+    assert rules(read, fault("cut-link")) == {
+        "absence is claimed while a site is silent",
+        "a site is called unreachable though no fault is near",
+    }
 
 
 def test_a_subscriber_is_refused_past_the_head_and_nowhere_else():

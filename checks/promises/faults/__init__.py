@@ -89,9 +89,15 @@ class Schedule:
         try:
             kind.cause(blow)
         finally:
-            targets = [site, *blow.victims]
+            targets, end = [site, *blow.victims], time.monotonic()
             self._recorder.add(
-                Fault(kind=kind.name, targets=targets, start=start, end=time.monotonic())
+                Fault(
+                    kind=kind.name,
+                    targets=targets,
+                    start=start,
+                    end=end,
+                    outage=kind.is_outage(aim),
+                )
             )
         return f"{kind.name} of {', '.join(blow.victims)}"
 

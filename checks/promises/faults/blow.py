@@ -81,3 +81,8 @@ class Kind:
     needs_processes: bool = False  # real ones: it runs a command, or relies on a preloaded library
     needs_isolation: bool = False
     needs_another_lake: bool = False
+    mild: bool = False  # Its victims can still be read from, however many they are.
+
+    def is_outage(self, aim: Aim) -> bool:
+        too_many = None in aim.values() or aim.get("catalog") == 2 or "site" in aim
+        return self.stops_site or (too_many and not self.mild)

@@ -224,10 +224,10 @@ SITE_FAULTS = [
     Kind("old-disk", old_disk, [NODE, MEMBER], destroys=True),
     Kind("flip-bytes", flip_bytes, [NODE, NODE, MEMBER], destroys=True),
     Kind("spoil-shards", spoil_shards, [NODE, TWO_NODES], destroys=True),
-    Kind("clock-skew", clock_skew, ANY_ONE, needs_processes=True),
+    Kind("clock-skew", clock_skew, ANY_ONE, needs_processes=True, mild=True),
     Kind("add-node", add_node, [NODE], destroys=True),
     Kind("drain", drain, [NODE], destroys=True),
-    Kind("full-disk", full_disk, [*ANY_ONE, TWO_NODES, NODES], needs_isolation=True),
+    Kind("full-disk", full_disk, [*ANY_ONE, TWO_NODES, NODES], needs_isolation=True, mild=True),
     Kind("partition", partition, [*ANY_ONE, ONE_OF_EACH, CATALOG, TWO_NODES], needs_isolation=True),
     Kind("one-way-partition", one_way_partition, [*ANY_ONE, ONE_OF_EACH], needs_isolation=True),
     Kind("packet-loss", packet_loss, [*ANY_ONE, NODES, CATALOG], needs_isolation=True),
@@ -284,5 +284,5 @@ LAST_FAULTS = [Kind("old-site", disasters.old_site, [SITE])]
 LINK_FAULTS = [
     Kind("cut-link", cut_link, OTHER_SITES),
     Kind("cut-link-one-way", cut_link_one_way, OTHER_SITES),
-    Kind("lossy-link", lossy_link, OTHER_SITES),
+    Kind("lossy-link", lossy_link, OTHER_SITES, mild=True),
 ]

@@ -25,6 +25,7 @@ class Step:
     kept_until: float = -math.inf  # the latest expiry that was promised
     longest_lifetime: float = 0.0  # that was ever asked for, whether or not it was granted
     seen_expired: float = math.inf
+    sent_anew: float = math.inf  # in another upload, though the first may have come and gone
     promises: list[tuple[float, float]] = field(default_factory=list)  # when, and which expiry
 
     def may_have_expired(self, at: float) -> bool:
@@ -60,13 +61,17 @@ class History:
             stream = self.streams[message.stream]
             self.step_of[key] = self.step(stream.id, key.day - stream.first_day + 1)
             self.generations[key.generation].append(key)
+        self._first_uploads: dict[tuple[Step, int], record.Write] = {}  # by step and part
         # All sends first: the part that commits a step can be answered before the other parts.
         for write in sorted(self.all(record.Write), key=lambda write: write.start):
             self._note_send(write)
-        # Streams in which a step expired before its retry, and so was saved and announced again.
+        # Streams in which a step expired before it was sent anew, and so was announced again.
         self.saved_twice: set[int] = set()
         for write in self.all(record.Write):
+            self._note_resend(write)
             self._note_receipt(write)
+        unanswered = (step for step in self.steps.values() if step.visible == math.inf)
+        self.saved_twice |= {step.stream.id for step in unanswered if step.sent_anew < math.inf}
         for extension in self.all(record.Extend):
             self._note_extension(extension)
         for listen in self.all(record.Listen):
@@ -123,6 +128,10 @@ class History:
                 return write.end, write.receipt[0].status
         return math.inf, None
 
+    def may_be_back(self, step: Step, at: float) -> bool:
+        """New bytes for expired keys are saved, and so are the same bytes in a new upload."""
+        return step.sent_anew < at and step.stream.id in self.saved_twice
+
     def has_rivals(self, selection: record.Selection) -> bool:
         return selection.generation in self._generations_of_pairs
 
@@ -158,9 +167,18 @@ class History:
             step.longest_lifetime = max(step.longest_lifetime, write.lifetime)
             if write.intent == "save" and write.part not in step.parts_sent:
                 step.parts_sent[write.part] = write.start
+                self._first_uploads[step, write.part] = write
                 if len(step.parts_sent) == write.parts:
                     step.sent = max(step.parts_sent.values())
                     step.kept_until = min(step.parts_sent.values()) + write.lifetime
+
+    def _note_resend(self, write: record.Write) -> None:
+        for sequence in write.sequences if write.intent == "save" else []:
+            step = self.step(write.stream, sequence)
+            first = self._first_uploads[step, write.part]
+            is_same = write is first or (write.upload and write.upload == first.upload)
+            if not is_same and step.may_have_expired(write.end):
+                step.sent_anew = min(step.sent_anew, write.start)
 
     def _note_receipt(self, write: record.Write) -> None:
         first_day = self.streams[write.stream].first_day
@@ -169,7 +187,7 @@ class History:
             if saved.status != "pending":
                 self._note_sighting(step, write.end)
             renumbered = saved.sequence not in (None, step.sequence)
-            if renumbered and step.may_have_expired(write.end):
+            if renumbered and step.sent_anew < write.end:
                 self.saved_twice.add(write.stream)
                 continue
             if saved.status == "expired":

@@ -1,9 +1,10 @@
 """A lake that refuses everything breaks no promise. This is what it fails instead."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.gaps import Gap
 from checks.promises.judge.history import AFTERSHOCK, History
 from checks.promises.judge.rivals import REFUSALS
 from checks.promises.record import (
@@ -23,7 +24,7 @@ from checks.promises.record import (
 )
 
 LONGEST_WAIT = 120.0  # for one call, and for a step that is sent again and again
-LEAST_SHARE = 0.5  # of each sort of call, that must be served in spite of the faults
+LEAST_SHARE = 0.5  # of each sort of call, that must be served unless an outage forbids it
 
 
 def judge_progress(history: History) -> Iterator[Finding]:
@@ -33,8 +34,13 @@ def judge_progress(history: History) -> Iterator[Finding]:
         yield Finding(Promise.PROGRESS, "the record has no sweep", "")
 
     outcomes: dict[str, list[bool]] = defaultdict(list)
+    forbidden: Counter[str] = Counter()
     for call in history.calls():
-        outcomes[sort_of(history, call)].append(is_served(history, call))
+        outcomes[sort := sort_of(history, call)].append(is_served(history, call))
+        forbidden[sort] += not outcomes[sort][-1] and _meets_outages(history, call)
+        if _blames_a_sound_site(history, call):
+            rule = "a site is called unreachable though no fault is near"
+            yield Finding(Promise.PROGRESS, rule, str(call), call.start)
         if call.error and not _is_excused(history, call):
             rule = f"an unexpected {call.error} error"
             yield Finding(Promise.PROGRESS, rule, str(call), call.start)
@@ -46,8 +52,9 @@ def judge_progress(history: History) -> Iterator[Finding]:
     needed = {"Listen", "extract", "download", "keys", *(f"Write {s}" for s in history.run.sites)}
     for sort in needed | set(outcomes):
         served = outcomes[sort]
-        if not served or sum(served) < LEAST_SHARE * len(served):
-            detail = f"{sum(served)} of {len(served)}: {sort}"
+        never = sort in needed and not any(served)
+        if never or sum(served) + forbidden[sort] < LEAST_SHARE * len(served):
+            detail = f"{sum(served)} of {len(served)}, {forbidden[sort]} in outages: {sort}"
             yield Finding(Promise.PROGRESS, "too few calls are served", detail)
 
     stop = history.run.start + history.run.seconds
@@ -94,6 +101,29 @@ def is_served(history: History, call: Call) -> bool:
             missing.reason != "unreachable" for missing in call.missing
         )
     return call.error in (None, "conflict")
+
+
+def _silent_sites(read: Read) -> set[str]:
+    gaps = map(Gap.of, read.missing)
+    return {site for gap in gaps if gap.reason == "unreachable" for site in gap.sites if site}
+
+
+def _meets_outages(history: History, call: Call) -> bool:
+    """Each site that it calls unreachable was so, and promise 5 allows no other answer."""
+    if not isinstance(call, Read) or not (sites := _silent_sites(call)):
+        return False
+    outages = [fault for fault in history.faults_near(call, 0) if fault.outage]
+    return all(any(fault.may_part(call.entry, site) for fault in outages) for site in sites)
+
+
+def _blames_a_sound_site(history: History, call: Call) -> bool:
+    """The lake's start counts as a fault, since its sites may not have met yet."""
+    if not isinstance(call, Read) or call.start < history.run.start + AFTERSHOCK:
+        return False
+    return any(
+        not any(fault.may_part(call.entry, site) for fault in history.faults_near(call, AFTERSHOCK))
+        for site in _silent_sites(call)
+    )
 
 
 def _needs_only_a_sound_site(history: History, call: Call) -> bool:

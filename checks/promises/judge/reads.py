@@ -149,7 +149,7 @@ class _Answer:
                 yield Promise.EXACT, "a field is delivered that was not sent or not asked for", key
             elif step.sent > read.end:
                 yield Promise.SNAPSHOT, "a step is visible before all of it was sent", step
-            elif step.seen_expired < read.start:
+            elif step.seen_expired < read.start and not history.may_be_back(step, read.end):
                 yield Promise.EXPIRY, "an expired step is back", step
             else:
                 known.append((key, found))

@@ -51,17 +51,18 @@ def _receipt_breaches(history: History, write: Write) -> Iterator[tuple[Promise,
         elif write.intent == "conflict":
             yield Promise.EXACT, "different bytes for a saved key are accepted"
         elif saved.status == "pending":
-            if write.parts == 1 or step.visible < write.start:
+            if write.parts == 1 or (step.visible < write.start and write.end < step.sent_anew):
                 yield Promise.SAVED, "a committed or whole step is called pending"
         else:
             restores = any(history.may_be_lost(key, write) for key in stream.keys(sequence))
-            if saved.status == "saved" and step.visible < write.start and not restores:
+            anew = history.may_be_back(step, write.end)
+            if saved.status == "saved" and step.visible < write.start and not (restores or anew):
                 yield Promise.EXACTLY_ONCE, "a step is saved a second time"
             if step.sent > write.end:
                 yield Promise.SNAPSHOT, "a step is committed before all of it was sent"
             if saved.sequence != sequence and write.stream not in history.saved_twice:
                 yield Promise.EXACTLY_ONCE, "a step has the wrong sequence"
-            if step.seen_expired < write.start:
+            if step.seen_expired < write.start and not anew:
                 yield Promise.EXPIRY, "a replay revives an expired step"
             yield from _expiry_breaches(history, write, sequence, saved)
 
@@ -111,7 +112,8 @@ def _commits(history: History) -> Iterator[Finding]:
         if [saved.status for saved in write.receipt] == ["pending"]:
             pending[write.stream, write.sequences[0]].append(write)
     for place, writes in pending.items():
-        prompt = [write for write in writes if write.end < writes[0].start + PARTS_WAIT]
+        until = min(writes[0].start + PARTS_WAIT, history.step(*place).sent_anew)
+        prompt = [write for write in writes if write.end < until]
         if len({write.part for write in prompt}) == writes[0].parts:
             rule = "every part of a step is called pending"
             yield Finding(Promise.SAVED, rule, f"{history.step(*place)}: {prompt}", writes[0].start)

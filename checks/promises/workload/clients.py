@@ -7,7 +7,7 @@ import ssl
 import threading
 import time
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from pathlib import Path
@@ -161,6 +161,18 @@ class Clients:
 
     def pick_entry(self, dice: random.Random) -> str:
         return dice.choice(list(self.lakes))
+
+    def at_any_gateway(
+        self, dice: random.Random, entry: str, attempt: Callable[[str], bytes]
+    ) -> bytes:
+        """Of the entry site, for as long as the Python client would try them."""
+        deadline = time.monotonic() + cubelake.Timeouts().retry
+        while True:
+            try:
+                return attempt(dice.choice(self.lakes[entry].sites[entry]))
+            except cubelake.Unavailable:
+                if time.monotonic() > deadline or not self.rest(dice, 0.3):
+                    raise
 
     def rest(self, dice: random.Random, mean: float) -> bool:
         """False once it is time to stop."""

@@ -3,8 +3,6 @@
 import json
 import random
 import re
-import time
-from collections.abc import Callable
 from datetime import timedelta
 from typing import Any
 from urllib.parse import urlencode, urljoin, urlsplit
@@ -24,7 +22,7 @@ from checks.promises.record import (
 )
 from checks.promises.workload.clients import Clients
 from checks.promises.workload.readers import NO_KEY, spell, whole_stream
-from cubelake import Timeouts, Unavailable
+from cubelake import Unavailable
 from cubelake.errors import Missing, NotFound
 
 PATIENCE = 100.0  # for one answer
@@ -118,7 +116,7 @@ def _retrieve(clients: Clients, dice: random.Random, selection: Selection) -> No
     asked = call.request | ({"partial": True} if call.allow_partial else {})
     body = json.dumps({"verb": "retrieve", "request": json.dumps(asked)}).encode()
     with clients.calling(call):
-        result = _at_any_gateway(clients, dice, call.entry, lambda url: _job(clients, url, body))
+        result = clients.at_any_gateway(dice, call.entry, lambda url: _job(clients, url, body))
         if whole:
             call.fields = [(NO_KEY, found.digest) for found in messages_in(result)]
             return
@@ -167,17 +165,4 @@ def _get(clients: Clients, dice: random.Random, entry: str, path: str) -> Any:
         with clients.target.get(url, path, {}, PATIENCE) as response:
             return response.read()
 
-    return json.loads(_at_any_gateway(clients, dice, entry, get))
-
-
-def _at_any_gateway(
-    clients: Clients, dice: random.Random, entry: str, attempt: Callable[[str], bytes]
-) -> bytes:
-    """Of the entry site, for as long as the Python client would try them."""
-    deadline = time.monotonic() + Timeouts().retry
-    while True:
-        try:
-            return attempt(dice.choice(clients.lakes[entry].sites[entry]))
-        except Unavailable:
-            if time.monotonic() > deadline or not clients.rest(dice, 0.3):
-                raise
+    return json.loads(clients.at_any_gateway(dice, entry, get))

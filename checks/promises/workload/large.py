@@ -2,6 +2,7 @@
 
 import itertools
 import random
+from functools import partial
 
 from checks.promises.record import LARGE_GENERATION
 from checks.promises.workload.clients import Clients
@@ -14,7 +15,10 @@ STEPS = 2
 
 
 def write_large(clients: Clients, dice: random.Random, pace: float) -> None:
-    """Each site keeps its first stream, for repair to copy. The rest expire."""
+    """Each site keeps its first stream, for repair to copy. The rest expire.
+
+    The Python client leaves such fields on nodes, so every other stream goes over bare HTTP.
+    """
     for number, site in zip(range(REALIZATIONS), itertools.cycle(clients.lakes)):
         params = list(PARAMS[: dice.randint(1, 2)])
         progress = clients.open_stream(
@@ -22,7 +26,8 @@ def write_large(clients: Clients, dice: random.Random, pace: float) -> None:
         )
         lifetime = KEPT if number < len(clients.lakes) else LONGEST_BRIEF
         writer, parts = Writer(clients, progress, dice, lifetime), dice.randint(1, len(params))
-        if not all(writer.save(sequence, parts) for sequence in range(1, STEPS + 1)):
+        save = writer.save_by_post if number % 2 else partial(writer.save, parts=parts)
+        if not all(map(save, range(1, STEPS + 1))):
             return
         progress.finished = True
         if not clients.rest(dice, 50 * pace):

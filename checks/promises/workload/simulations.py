@@ -60,6 +60,18 @@ def simulate_bulky(clients: Clients, dice: random.Random, pace: float) -> None:
         progress.finished = True
 
 
+def retry_late(clients: Clients, dice: random.Random, pace: float) -> None:
+    """Repeats uploads with their idempotency keys, also once their steps have expired."""
+    while clients.rest(dice, pace):
+        progress = clients.open_stream(clients.pick_entry(dice), list(PARAMS))
+        writer = Writer(clients, progress, dice, dice.randint(2, 4))
+        for sequence in range(1, 9):
+            if not writer.save_by_post(sequence) or not clients.rest(dice, 2 * pace):
+                return
+            writer.post(dice.randint(1, sequence))
+        progress.finished = True
+
+
 def _next_stream(clients: Clients, dice: random.Random, site: str) -> Progress:
     """A new simulation, or the continuation of one that another site ran."""
     with clients.lock:

@@ -8,17 +8,20 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Literal
+from urllib.parse import urlencode
 
+import msgspec
 import numpy as np
 
 from checks.promises.record import Extend, Key, Message, Saved, Write, day_of
 from checks.promises.workload import fields
 from checks.promises.workload.clients import Clients, Progress
-from cubelake.protocol.api import Receipt
+from cubelake.protocol.api import IDEMPOTENCY_KEY, Receipt
 
 KEPT = 2 * 3600  # outlasts the run, but not a clock that is hours fast
 LONGEST_BRIEF = 12  # seconds; every lifetime other than KEPT is at most this
 RETRY_PAUSE = 0.3
+POST_WAIT = 20.0  # for one gateway, over bare HTTP
 
 
 class _Abort(Exception):
@@ -61,6 +64,25 @@ class Writer:
             return f"{call.error}: {call.message}"
         self.progress.saved = max(self.progress.saved, sequence)
         return None
+
+    def save_by_post(self, sequence: int) -> bool:
+        return self._insist(sequence, lambda: [self.post(sequence)])
+
+    def post(self, sequence: int) -> Write:
+        """Over bare HTTP, so all bytes pass a gateway. A step always has one idempotency key."""
+        body, call = b"".join(self.messages(sequence)), self._write("save", [sequence])
+        call.upload = key = f"{self.progress.name}/{sequence}"
+        query = {"mode": "step", "stream": self.progress.name, "expires": f"{self.lifetime}s"}
+
+        def attempt(url: str) -> bytes:
+            path, headers = f"/v1/ingest?{urlencode(query)}", {IDEMPOTENCY_KEY: key}
+            with self.clients.target.get(url, path, headers, POST_WAIT, body) as response:
+                return response.read()
+
+        with self.clients.calling(call):
+            answer = self.clients.at_any_gateway(self.dice, self.stream.site, attempt)
+            call.receipt = _steps(msgspec.json.decode(answer, type=Receipt))
+        return call
 
     def save_files(self, sequences: list[int]) -> bool:
         messages = [message for sequence in sequences for message in self.messages(sequence)]

@@ -1,8 +1,8 @@
 """Judges all that one subscriber heard, over its lives, against its simulation's changes."""
 
 import math
-from collections import defaultdict, deque
-from collections.abc import Iterator
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from checks.promises.judge.findings import Finding, Promise
@@ -33,21 +33,22 @@ def _breaches(
 ) -> Iterator[tuple[str, float]]:
     due = _due(timeline)
     standing: dict[int, _Step] = {}  # by day
-    passed = 0  # the latest change that it heard near a fault
+    passed: Counter[str] = Counter()  # by site: the latest change heard while it may be silent
     for life in lives:
+        faults = history.faults_near(life, AFTERSHOCK)
+        silent = [s for s in history.run.sites if any(f.may_part(life.entry, s) for f in faults)]
         if life.error == "conflict":
             yield "a subscriber is refused, though no step was lost", life.start
         for event in life.events:
             heard.append(event)
             if event.sequence != len(heard):
                 yield "a simulation's events are not counted from 1", event.at
-            disturbed = not history.is_undisturbed(life, AFTERSHOCK)
             if event.day not in standing:
-                _pass_over(due[event.day], event, math.inf if disturbed else passed)
+                _pass_over(due[event.day], event, {**passed, **dict.fromkeys(silent, math.inf)})
             if not due[event.day] or event.at < due[event.day][0][0].at:
                 yield "a change is announced again, or before it is made", event.at
             change, hides = due[event.day].popleft()
-            passed = max(passed, change.number * disturbed)
+            passed |= Counter(dict.fromkeys(silent, change.number))
             ahead = [step for day, step in standing.items() if day >= event.day]
             if rule := _wrong(timeline, event, change, hides):
                 yield rule, event.at
@@ -59,7 +60,7 @@ def _breaches(
             if hides:
                 standing.pop(event.day, None)
             else:
-                standing.setdefault(event.day, _Step(change, disturbed))
+                standing.setdefault(event.day, _Step(change, bool(faults)))
         if life.final and not life.error:
             for day in due.keys() - standing.keys():
                 _pass_over(due[day], None, passed)
@@ -80,13 +81,16 @@ def _due(timeline: Timeline) -> dict[int, deque[tuple[Change, bool]]]:
     return due
 
 
-def _pass_over(due: deque[tuple[Change, bool]], event: Told | None, passed: float) -> None:
+def _pass_over(
+    due: deque[tuple[Change, bool]], event: Told | None, passed: Mapping[str, float]
+) -> None:
     """A silent site's step is not told once the subscriber has gone on past what hid it."""
     while due and not (event and due[0][0].site == event.site):
+        last = passed.get(due[0][0].site, 0)
         gone = [
             place
             for place, (change, hides) in enumerate(due)
-            if hides and change.number <= passed and not (event and event.at <= change.at)
+            if hides and change.number <= last and not (event and event.at <= change.at)
         ]
         if not gone:
             return
