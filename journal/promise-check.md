@@ -401,3 +401,53 @@ reads everything back.
 | Servers meet no internal error | It reads no logs, only errors and the status's failing jobs. |
 
 The seed fixes the faults and what each client draws, but not how they interleave. In the simulator it fixes that too.
+
+## The paths of the second release
+
+Read afresh against the design and the docs. Each path was then broken on purpose, in a copy, and run for 30
+simulated seconds on seed 2.
+
+| Path | Was it under faults? | Now | With the path broken |
+| --- | --- | --- | --- |
+| Replies in parts, with parity | Never. Only a connection that leaves the machine spreads, and both checks used loopback | Simulated sites see each other at another address, and spread from 100 bytes | OR for XOR: 13 rules fail |
+| Nodes without the secret | Never. In a local lake every process reads it | Both rigs hand out key files, as `deploy` does | No storage key: copies are not restored |
+| Idempotency keys | By chance, in 3 of 375 seeds, and the judge excused any step saved again after its expiry | A writer repeats its uploads late. In 12 seeds, 136 repeats came after the expiry | No key is kept: 9 rules fail |
+| Large fields through a gateway | Only when a deposit had failed, since the client now goes to nodes | Every other large stream goes over bare HTTP | |
+| Deposits | Yes: every field in odd seeds, and under 20 in a real run | As before | The planted bug is found |
+| Reads that skip etcd | Yes, in two seeds of three and with etcd | As before. No fault adds a gateway; a cluster test does | Siblings are not asked: 6 rules fail |
+| Shards asked for their own cells | Yes: 66 joins in that run | As before | |
+| A stand-in for a lagging log replica | Seldom: twice in that run, with only `hung-disk` and `pause` | As before. Nothing counts an entry's copies | |
+
+### Too few calls are served
+
+Seed 1041 of 513f95f failed on 27 of 57 listings in 120 s. Each of the 1,355 times that an answer named a silent site, it had been
+asked during a fault that could part the two sites, or within 1 s of its end. The lake was right, and the rule measured the
+schedule. Another seed came to 57% of one site's writes, because a full site refuses at once and its writers try again.
+
+| Option | Verdict |
+| --- | --- |
+| A lower share, or longer rests | Still luck, and weaker |
+| Excuse any refusal near any fault | Passes a lake that goes down with each node, as some fault is always near |
+| Count a refusal as right only during an outage of the very site or link, or while its disks are full (chosen) | The loss of one process excuses nothing |
+
+The chosen rule alone is weaker, by the refusals that the promises demand. So a new one judges each call: a site must not be called
+unreachable with no fault in it, in the entry site or on their link for 20 s.
+
+### A step that is sent anew
+
+A writer's call fails though its step was saved, the step expires, and the writer sends it in a new call. The lake saves and announces it
+again. That is right: it cannot tell this from a rerun, and dropping the bytes would lose them. The judge had this both too loose and too tight.
+It excused a second save within one call, which the idempotency key now forbids. And it would have failed the new call if a reader had seen
+the first save. Now a step may come back only after a second upload that ended after its expiry.
+
+### Other changes to the checks
+
+| Change | As strict as before? |
+| --- | --- |
+| A subscriber may miss a replaced step after it has gone past what hid it | No. The docs allow it only for a silent site's step, and the judge took any fault anywhere. Now the fault must be able to part that site from the subscriber's. The same commit began to follow roaming runs, which is stricter |
+| Overlapping simulated syncs | Corrected. An older sync that returned last took back synced bytes, which no disk does |
+| The planted bug of large fields moved to deposits | Right, but it showed that the gateway's path had left the workload. It is back |
+| The tests of merging were replaced | Wider: 80 random histories on real catalogs. Of the three old cases, none survives as a fixed example |
+| A month of fewer hours is now refused in `test_each_month_is_judged_by_its_own_cadence` | It follows a documented change to the safe side. Every old assertion still stands, once five more days are there |
+| Simulated sites rested 3 s between faults, not 1 | No: it served the rule on progress. Seeds now draw either |
+| A sealing test waits for the space of a stripe that was sealed again | The bound is the same. `seal` promises to wait for copies; expired bytes go once no request needs them |

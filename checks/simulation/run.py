@@ -41,7 +41,7 @@ from cubelake.transport import server
 
 SLOWNESS = 4.0  # of the workload, beside the promise check's
 ANALYSTS = 2
-SITE_REST = 3.0  # Here a restart takes no time, so with less a site is seldom up.
+SITE_RESTS = 1.0, 3.0  # With the first, faults meet recoveries. With the second, more is served.
 SPREAD_BYTES = range(100, 1 << 20)  # Answers are small too, and most should go in parts.
 TRACEBACK = re.compile(rb'"traceback": .*')  # which says where the code lies
 COLLECT_EVERY = 20.0  # seconds between collections of garbage
@@ -108,7 +108,7 @@ def _operate(rig: SimulatedRig, seed: int, seconds: float, kinds: Sequence[str])
     workload.start()
     time.sleep(HEAD_START)
     schedule = Schedule(rig, record.Recorder(records, "faults"), seed, kinds)
-    schedule.run(seconds - 2 * HEAD_START, SITE_REST)
+    schedule.run(seconds - 2 * HEAD_START, dice.choice(SITE_RESTS))
     workload.join()
     sweep(target, records)
     nodes = rig.cluster.names(role="node")

@@ -24,7 +24,7 @@ from checks.promises.record import (
 )
 
 LONGEST_WAIT = 120.0  # for one call, and for a step that is sent again and again
-LEAST_SHARE = 0.5  # of each sort of call, that must be served unless an outage forbids it
+LEAST_SHARE = 0.5  # of each sort of call, that must be served, or refused as a fault demands
 
 
 def judge_progress(history: History) -> Iterator[Finding]:
@@ -37,7 +37,7 @@ def judge_progress(history: History) -> Iterator[Finding]:
     forbidden: Counter[str] = Counter()
     for call in history.calls():
         outcomes[sort := sort_of(history, call)].append(is_served(history, call))
-        forbidden[sort] += not outcomes[sort][-1] and _meets_outages(history, call)
+        forbidden[sort] += not outcomes[sort][-1] and _had_to_be_refused(history, call)
         if _blames_a_sound_site(history, call):
             rule = "a site is called unreachable though no fault is near"
             yield Finding(Promise.PROGRESS, rule, str(call), call.start)
@@ -54,7 +54,7 @@ def judge_progress(history: History) -> Iterator[Finding]:
         served = outcomes[sort]
         never = sort in needed and not any(served)
         if never or sum(served) + forbidden[sort] < LEAST_SHARE * len(served):
-            detail = f"{sum(served)} of {len(served)}, {forbidden[sort]} in outages: {sort}"
+            detail = f"{sum(served)} of {len(served)}, {forbidden[sort]} rightly refused: {sort}"
             yield Finding(Promise.PROGRESS, "too few calls are served", detail)
 
     stop = history.run.start + history.run.seconds
@@ -108,12 +108,16 @@ def _silent_sites(read: Read) -> set[str]:
     return {site for gap in gaps if gap.reason == "unreachable" for site in gap.sites if site}
 
 
-def _meets_outages(history: History, call: Call) -> bool:
-    """Each site that it calls unreachable was so, and promise 5 allows no other answer."""
+def _had_to_be_refused(history: History, call: Call) -> bool:
+    """Its site was down or full, or each site that it calls unreachable was so."""
+    faults = history.faults_near(call, 0)
+    if isinstance(call, Write):
+        site, full = history.streams[call.stream].site, call.error == "storage_full"
+        own = (fault for fault in faults if fault.may_be_inside(site))
+        return any(fault.kind == "full-disk" if full else fault.outage for fault in own)
     if not isinstance(call, Read) or not (sites := _silent_sites(call)):
         return False
-    outages = [fault for fault in history.faults_near(call, 0) if fault.outage]
-    return all(any(fault.may_part(call.entry, site) for fault in outages) for site in sites)
+    return all(any(f.outage and f.may_part(call.entry, site) for f in faults) for site in sites)
 
 
 def _blames_a_sound_site(history: History, call: Call) -> bool:
