@@ -145,7 +145,7 @@ against 2.5 for one of 16, in 280 MB of memory. A full one was not timed.
 We expected the quiet VM to give about 7. In three alternating runs it gave 14.8 (14.2 to 15.5), against 20.9 (20.1 to 26.6) for the first round.
 We blamed fresh pages, and then wake-ups of idle cores. Both guesses were wrong: large buffers are made only in the warm-up, and
 eight pinned cores gave the same. The profile showed the older processor. There AES takes 2.9 where the Zen 5 takes 0.8, decoding 1.8 for 0.9, and copies in memory
-2.1 for 1.1. AES-128 was chosen for that reason.
+2.1 for 1.1. AES-128 was chosen for that reason. The Zen 3 was not timed again after it, or after the change that followed.
 
 | Not built | What it should give |
 | --- | --- |

@@ -101,6 +101,8 @@ def test_a_storage_machines_keys_open_only_what_nodes_ask_of_each_other(tmp_path
         on_own_machine, ["kestrel-node-1", "kestrel-node-2", "orca-node-1"]
     )
     assert not (own.secret or neighbour.secret)
+    keys_file(tmp_path, "kestrel-node-1").rename(keys_file(tmp_path, "kestrel-gateway-1"))
+    assert Credentials.of(config, "kestrel-gateway-1").secret == gateway.secret
     name, disk, port = "kestrel-node-1", "kestrel-node-1 serial", reserve_port()
 
     async def done(call, body):

@@ -76,7 +76,8 @@ class Credentials:
 
     @classmethod
     def of(cls, config: LakeConfig, name: str) -> "Credentials":
-        (site, role, _), keys = config.locate(name), load_keys(config, name)
+        site, role, _ = config.locate(name)
+        keys = {} if role == "gateway" else load_keys(config, name)
         return cls(
             b"" if keys else config.secret(),
             tls.client_context(config, name),
