@@ -20,7 +20,7 @@ from cubelake.geometry.selection import (
 )
 from cubelake.geometry.sphere import fold
 from cubelake.geometry.targets import Interpolation, count_about, target_grid
-from cubelake.model.arrays import Floats, Ints
+from cubelake.model.arrays import Floats, Ints, distinct
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.meaning import meaning_of
 from cubelake.protocol.answer import Blend, Cells
@@ -66,7 +66,7 @@ def select_to_interpolate(
     grid = grids.get(spec, coordinates)
     places, target = _places(grid, spec.name, feature, how)
     nearest, corners, weights = stencil_of(grid, places, how.method)
-    index = np.unique(np.concatenate([nearest, corners.ravel()]))
+    index = distinct(np.concatenate([nearest, corners.ravel()]))
     if not len(index := index[index >= 0]):
         raise nothing_inside(grid, spec.name, feature)
     selection = Selection(*grid.at(index), to_ranges(index), None, grid)

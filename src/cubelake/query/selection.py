@@ -6,7 +6,7 @@ from functools import cached_property
 import msgspec
 import numpy as np
 
-from cubelake.model.arrays import Flags, Ints, ramps
+from cubelake.model.arrays import Flags, Ints, distinct, ramps
 from cubelake.model.moments import Moments
 from cubelake.query.parse.spelling import DAY, axis_text, parse_number
 
@@ -110,14 +110,6 @@ def range_text(axis: str, first: int, last: int, stride: int) -> str:
 
 def stride_text(axis: str, stride: int) -> str:
     return axis_text(axis, stride) if axis in ("time", "step") else str(stride)
-
-
-def distinct(values: Ints) -> Ints:
-    """Ascending. Much quicker than np.unique on values that are nearly in order."""
-    if len(values) < 2:
-        return values
-    values = np.sort(values, kind="stable")
-    return values[np.concatenate([[True], values[1:] != values[:-1]])]
 
 
 def joined_spans(spans: list[tuple[int, int]]) -> tuple[tuple[int, int], ...]:

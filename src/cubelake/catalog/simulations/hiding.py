@@ -18,7 +18,7 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Hiding, Stream, ranges_of, sequences_in
 from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Restarted
 from cubelake.grib.naming.streams import run_name, simulation_name
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Ints, distinct, without
 from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
 from cubelake.model.moments import Moment, time_key
 from cubelake.query import Cadence
@@ -132,7 +132,7 @@ def _hide(
         stream = state.tables.streams[name]
         if hidings := _hidings(stream, own, Hiding((), None, state.index, kind, reason)):
             stream.hidings += hidings
-            steps = np.unique(np.concatenate([sequences_in(one.steps) for one in hidings]))
+            steps = distinct(np.concatenate([sequences_in(one.steps) for one in hidings]))
             hidden[stream.simulation].append((stream, steps))
             touched.update(stream.roster.variables.tolist())
             state.note_change(stream)
@@ -152,13 +152,13 @@ def _hidings(stream: Stream, selections: list[FieldSelection], blank: Hiding) ->
         chosen = frozenset(everything) if selection.variables is None else selection.variables
         asked = sequences_in(selection.steps)
         shown = [stream.readable(alike[0], asked) for alike in stream.alike(chosen)]
-        partial.append((np.unique(np.concatenate([none, *shown])), chosen))
-    steps = np.unique(np.concatenate([own for own, _ in partial]))
+        partial.append((distinct(np.concatenate([none, *shown])), chosen))
+    steps = distinct(np.concatenate([own for own, _ in partial]))
     tried = [replace(blank, steps=ranges_of(own), variables=chosen) for own, chosen in partial]
     after = replace(stream, hidings=(*stream.hidings, *tried))
     left = [after.readable(alike[0], steps) for alike in after.alike(everything)]
-    whole = np.setdiff1d(steps, np.concatenate([none, *left]))
-    rest = [(np.setdiff1d(own, whole), chosen) for own, chosen in partial]
+    whole = without(steps, np.concatenate([none, *left]))
+    rest = [(without(own, whole), chosen) for own, chosen in partial]
     kinds = [(whole, None), *rest]
     return tuple(replace(blank, steps=ranges_of(s), variables=v) for s, v in kinds if len(s))
 

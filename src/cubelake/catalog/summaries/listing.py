@@ -7,6 +7,7 @@ import numpy as np
 
 from cubelake.catalog.state.stream import STRETCH_ROW, Stream
 from cubelake.catalog.view import View
+from cubelake.model.arrays import distinct, without
 from cubelake.model.moments import time_key
 from cubelake.protocol.api import StreamListing
 
@@ -44,9 +45,9 @@ def list_streams(name: str, last: int, streams: list[Stream], shape: Shape) -> S
         streams[0].last - int(np.count_nonzero(streams[0].expiry_array())),
     )
     if len(streams) > 1:
-        shown = np.unique(np.concatenate([s.moments(own).sortable() for s, own in pairs]))
+        shown = distinct(np.concatenate([s.moments(own).sortable() for s, own in pairs]))
         gone = np.concatenate([_expired_moments(stream) for stream in streams])
-        steps, expired = len(shown), len(np.setdiff1d(gone, shown))
+        steps, expired = len(shown), len(without(gone, shown))
     axes = tuple(axis for axis in streams[0].axes if all(axis in s.axes for s in streams))
     fields = [_readable_fields(stream) for stream in streams]
     sizes = (s.live_bytes * n // s.live_fields for s, n in zip(streams, fields, strict=True) if n)

@@ -10,7 +10,7 @@ from cubelake.client.export.labels import ABSENT, by_quantity, is_forecast, vary
 from cubelake.client.results.ordering import natural
 from cubelake.client.results.series import Series
 from cubelake.errors import BadRequest
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Ints, distinct
 
 # These are always dimensions when they vary, in this order. Any other key that
 # follows from one of the dimensions, as `activity` does from `experiment`, only labels it.
@@ -36,7 +36,7 @@ class TimeAxes:
         self.forecast = is_forecast(series)
         bases = np.concatenate([each.forecast.base for each in series])
         leads = np.concatenate([each.forecast.lead for each in series])
-        self.bases, self.leads = np.unique(bases), np.unique(leads)
+        self.bases, self.leads = distinct(bases), distinct(leads)
         self._times, first, position = np.unique(bases + leads, True, True)
         # Monthly means have steps of 28 to 31 days, and yet one each.
         one_run_a_time = bool((bases[first][position] == bases).all())
@@ -121,7 +121,7 @@ class Cube:
         if regridded and any(self.overlap(own, *told, "gridspec") for own in self.variables):
             names.add("gridspec")
         for each in (each for own in self.variables for each in own if "hdate" in each.key):
-            if len(np.unique(self.time.positions(each))) < len(each):
+            if len(distinct(self.time.positions(each))) < len(each):
                 raise BadRequest(
                     f"several values of `date` have a hindcast of {each.key['hdate']}, and a cube "
                     "has one place for it; ask for one date at a time"
@@ -168,7 +168,7 @@ class Cube:
             rest = frozenset((each.key | dict.fromkeys(keys, ABSENT)).items())
             moments.setdefault(rest, []).append(self.time.positions(each))
         joined = (np.concatenate(own) for own in moments.values() if len(own) > 1)
-        return any(len(np.unique(positions)) < len(positions) for positions in joined)
+        return any(len(distinct(positions)) < len(positions) for positions in joined)
 
 
 def _runs_share_no_time(variable: list[Series]) -> bool:

@@ -23,7 +23,7 @@ from cubelake.client.results.ordering import natural
 from cubelake.client.results.series import Series
 from cubelake.errors import TooLarge
 from cubelake.geometry import is_points
-from cubelake.model.arrays import Floats
+from cubelake.model.arrays import Floats, distinct
 
 WHILE_SAVING = 128 << 20  # bytes of values that may be rearranged in memory
 SPARSEST, MOST_PADDING = 100, 1 << 26  # a cube that is both this sparse and this large is refused
@@ -294,6 +294,6 @@ def _time_coordinates(cube: Cube) -> Coordinates:
         ):
             along = name if name in time.dimensions else "time"
             values = seconds.astype(dtype)
-            placed = (along, values) if len(np.unique(values)) > 1 else ((), values[0])
+            placed = (along, values) if len(distinct(values)) > 1 else ((), values[0])
             coordinates[name] = (*placed, {"standard_name": standard_name} | more)
     return coordinates

@@ -7,6 +7,7 @@ import numpy as np
 from cubelake.client.read.frames import ByteSource, FrameReader
 from cubelake.client.results.ledger import Ledger
 from cubelake.client.results.series import merge
+from cubelake.model.arrays import distinct
 from cubelake.protocol.answer import End, SiteResult
 
 
@@ -33,7 +34,7 @@ class Keys(Iterator[dict[str, str]]):
         found = set()
         for series in self._series:
             bases = series.moments.base
-            for base in np.unique(bases).tolist() if "date" in names else bases[:1].tolist():
+            for base in distinct(bases).tolist() if "date" in names else bases[:1].tolist():
                 found.add(tuple(map(series.variable.key_at(base, 0).get, names)))
         return found
 

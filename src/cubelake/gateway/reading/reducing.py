@@ -21,13 +21,12 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.masks import unpack_ranges
 from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.geometry.regions.selection import in_columns, only_within
-from cubelake.model.arrays import Buffer, Ints
+from cubelake.model.arrays import Buffer, Ints, distinct
 from cubelake.model.ranges import as_ranges, ranges_between
 from cubelake.model.slices import picked, rows_of
 from cubelake.node.calls import Read
 from cubelake.protocol.answer import Partials, frame_head
 from cubelake.protocol.job import PartialHead
-from cubelake.query.selection import distinct
 from cubelake.reductions import wire
 from cubelake.reductions.cascade import RUN_STEPS, Cascade, Ground, Program
 from cubelake.reductions.planning.kept import is_among, plan_from

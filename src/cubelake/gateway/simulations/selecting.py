@@ -13,7 +13,7 @@ from cubelake.catalog.view import View, is_asked
 from cubelake.errors import BadRequest
 from cubelake.gateway.simulations.calls import StepCounts, StepQuery
 from cubelake.grib.naming.streams import run_name, simulation_keys, simulation_name
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Ints, distinct, without
 from cubelake.query import Request, Timing
 from cubelake.security.tokens import Projects, is_member
 
@@ -48,7 +48,7 @@ def count(view: View, chosen: list[Chosen]) -> StepCounts:
 
     def moments(steps: Callable[[Chosen], Ints]) -> np.ndarray:
         own = (one.stream.moments(steps(one)).sortable() for one in chosen)
-        return np.unique(np.concatenate([np.zeros(0, complex), *own]))
+        return distinct(np.concatenate([np.zeros(0, complex), *own]))
 
     def unexpired(one: Chosen) -> Ints:
         superseded = tuple(hiding for hiding in one.stream.hidings if hiding.kind == "superseded")
@@ -63,8 +63,8 @@ def count(view: View, chosen: list[Chosen]) -> StepCounts:
     variables = map(view.variable, sorted(numbers))
     return StepCounts(
         live=len(live),
-        expired=len(np.setdiff1d(moments(expired), live)),
-        withdrawn=len(moments(lambda one: np.setdiff1d(unexpired(one), one.readable))),
+        expired=len(without(moments(expired), live)),
+        withdrawn=len(moments(lambda one: without(unexpired(one), one.readable))),
         first_expiry=min((float(own.min()) for own in expiries if len(own)), default=None),
         sources=sorted({one.stream.source for one in chosen}),
         keys={simulation_name(variable): simulation_keys(variable) for variable in variables},
@@ -102,7 +102,7 @@ def _by_name(view: View, name: str) -> list[Chosen]:
         ends = (run_name(without_run, base) for base, _ in (stream.begins, stream.ends))
         if stream.name not in whole and next(ends) <= name <= next(ends):
             bases = stream.moments(steps := _every_step(stream)).base
-            runs = [b for b in np.unique(bases).tolist() if run_name(without_run, b) == name]
+            runs = [b for b in distinct(bases).tolist() if run_name(without_run, b) == name]
             chosen += [Chosen(stream, None, steps[bases == base]) for base in runs]
     return chosen
 

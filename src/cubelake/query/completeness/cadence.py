@@ -7,13 +7,13 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Ints, distinct
 from cubelake.model.dating import STEP_YEAR, Dating
 from cubelake.model.moments import Moments
 from cubelake.query.completeness.schedule import Schedule
 from cubelake.query.limits import MAX_MOMENTS, check_limit
 from cubelake.query.parse.spelling import DAY
-from cubelake.query.selection import distinct, first_days, months_of
+from cubelake.query.selection import first_days, months_of
 
 SHORTEST_MONTH, LONGEST_MONTH = 28 * DAY, 31 * DAY
 FIRST_REPEATS = 4  # intervals, after which the cadence that a series starts with counts

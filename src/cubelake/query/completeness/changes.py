@@ -6,7 +6,7 @@ later output can make an answer whole, and cannot take that back.
 
 import numpy as np
 
-from cubelake.model.arrays import Flags, Ints
+from cubelake.model.arrays import Flags, Ints, distinct, without
 from cubelake.model.moments import DAY
 from cubelake.query.completeness.cadence import (
     FIRST_REPEATS,
@@ -15,7 +15,6 @@ from cubelake.query.completeness.cadence import (
     due_leads,
 )
 from cubelake.query.completeness.history import History
-from cubelake.query.selection import distinct
 
 # Both, for a cadence that follows a finer. Files hold up to a month, and one may have been lost.
 LATER_REPEATS, LATER_SPAN = 8, LONGEST_MONTH + DAY
@@ -48,7 +47,7 @@ def _intervals(history: History) -> tuple[Ints, Flags]:
     asked = np.where(bases[starts] < history.stored.base[-1], strides, strides.max())
     returns = np.minimum.accumulate(asked[::-1])[::-1] < strides
     returns &= bases[starts] > history.stored.base[0]
-    others = np.setdiff1d(history.beside.base, bases)
+    others = without(history.beside.base, bases)
     others = others[(others > bases[0]) & (others < bases[-1])]
     others = others[(others - bases[0]) % strides.min() == 0]
     kept = np.isin(np.arange(len(starts)), np.searchsorted(bases[starts], others) - 1)

@@ -9,11 +9,11 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from cubelake.errors import Missing
-from cubelake.model.arrays import Ints, stride_starts
+from cubelake.model.arrays import Ints, distinct, stride_starts
 from cubelake.model.moments import TIME_AXES
 from cubelake.query.limits import MAX_VALUES
 from cubelake.query.parse.spelling import axis_text
-from cubelake.query.selection import ALL, day_column, distinct, first_days, months_of, stride_text
+from cubelake.query.selection import ALL, day_column, first_days, months_of, stride_text
 
 _LONGEST_LIST = MAX_VALUES // 2  # values, so that an entry is never too long to be a request
 _SHORTEST_RANGE = 3

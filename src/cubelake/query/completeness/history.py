@@ -3,13 +3,13 @@
 from collections.abc import Sequence
 from functools import cached_property
 
+from cubelake.model.arrays import distinct
 from cubelake.model.dating import Dating
 from cubelake.model.moments import DAY, Moments
 from cubelake.query.completeness.cadence import Cadence
 from cubelake.query.completeness.schedule import Expected, Undeclared
 from cubelake.query.match.table import Stock
 from cubelake.query.match.timelines import Timelines
-from cubelake.query.selection import distinct
 
 
 class History:

@@ -4,7 +4,7 @@ from math import gcd
 
 import numpy as np
 
-from cubelake.model.arrays import Ints, aranges
+from cubelake.model.arrays import Ints, aranges, distinct
 from cubelake.model.moments import DAY, Moments
 from cubelake.query.completeness.changes import due_steps, in_a_pause, leads_so_far
 from cubelake.query.completeness.history import History
@@ -38,7 +38,7 @@ def instants_due(history: History, moments: Moments, starts: Ints, stops: Ints) 
     undeclared = np.cumsum(np.append(0, ~expected.gives_bases))
     declared = undeclared[lasts + 1 - expected.low] == undeclared[firsts - expected.low]
     return np.where(
-        declared, _count(np.unique(expected.moments.base) + leads[0], starts, stops), counts
+        declared, _count(distinct(expected.moments.base) + leads[0], starts, stops), counts
     )
 
 

@@ -5,12 +5,12 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from cubelake.model.arrays import Flags, Ints
+from cubelake.model.arrays import Flags, Ints, distinct
 from cubelake.model.dating import add_months
 from cubelake.model.moments import DAY, Moments
 from cubelake.query.limits import MAX_MOMENTS, check_limit
 from cubelake.query.parse.spelling import FIRST_DAY, LAST_DAY
-from cubelake.query.selection import Axis, distinct, months_of
+from cubelake.query.selection import Axis, months_of
 
 MOST_DECLARATIONS = 64  # that a variable keeps; the oldest dates go back to being inferred
 
@@ -129,7 +129,7 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True):
                 leads = output.step.listed if output.step else stored.leads[:1]
                 check_limit(len(bases) * len(leads), MAX_MOMENTS, "times for each variable")
                 parts.append(np.add.outer(bases, 1j * leads).ravel())
-        pairs = parts[1] if len(parts) == 2 else np.unique(np.concatenate(parts))
+        pairs = parts[1] if len(parts) == 2 else distinct(np.concatenate(parts))
         moments = Moments(pairs.real.astype(np.int64), pairs.imag.astype(np.int64))
         bases = np.array([*(all(o.gives_bases for o in own) for own in self.declarations), False])
         steps = np.array([*(all(o.step for o in own) for own in self.declarations), False])

@@ -7,12 +7,12 @@ them as it does any range. Of that cross product, only what is valid in the wind
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.model.arrays import Flags, Ints
+from cubelake.model.arrays import Flags, Ints, distinct
 from cubelake.model.moments import Moments
 from cubelake.query.completeness.changes import leads_so_far
 from cubelake.query.completeness.history import History
 from cubelake.query.parse.spelling import DAY
-from cubelake.query.selection import Axis, distinct, joined_spans
+from cubelake.query.selection import Axis, joined_spans
 from cubelake.query.window import CALENDAR_SLACK, EARLIEST, LATEST, Window
 
 LAST_MINUTE = DAY - 60

@@ -4,12 +4,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Ints, distinct
 from cubelake.protocol.answer import Omission
 from cubelake.query.match.candidates import VariableStock
 from cubelake.query.match.table import SeriesTable
 from cubelake.query.match.timelines import Timelines
-from cubelake.query.selection import distinct
 
 
 @dataclass(frozen=True, slots=True, eq=False)

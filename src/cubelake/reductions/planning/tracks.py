@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from cubelake.model.arrays import Flags, Ints
+from cubelake.model.arrays import Flags, Ints, distinct
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import SOFT_KEYS, Identity, Variable
 from cubelake.model.meaning import Meaning, meaning_of
@@ -158,5 +158,5 @@ def _share_cadences(
     for family in filter(lambda family: len(family) > 1, families.values()):
         held = [part for member in family for part in parts.get(member, [])]
         valid = [dating_of(part.series.variable).valid_times(part.moments) for part in held]
-        if valid and len(np.unique(np.concatenate(valid))) == sum(map(len, valid)):
+        if valid and len(distinct(np.concatenate(valid))) == sum(map(len, valid)):
             stocks |= dict.fromkeys(family, set().union(*map(stocks.__getitem__, family)))

@@ -6,6 +6,7 @@ import numpy as np
 
 from cubelake.catalog.state.extents import LENGTH, around, sequences_of
 from cubelake.catalog.state.stream import STRETCH, STRETCH_ROW, Stream, sequences_in, timeline_rows
+from cubelake.model.arrays import without
 from cubelake.model.moments import ROW
 from cubelake.model.slices import table_of
 from cubelake.protocol.answer import Context
@@ -54,10 +55,8 @@ class Contexts:
         if superseded:  # The run that replaced those steps may have another cadence.
             every = np.arange(start, stop)
             for hiding in superseded:
-                every = (
-                    every if hiding.variables else np.setdiff1d(every, sequences_in(hiding.steps))
-                )
-            own = np.intersect1d(every, sequences_of(table_of(around(packed, start, stop - 1))))
+                every = every if hiding.variables else without(every, sequences_in(hiding.steps))
+            own = every[np.isin(every, sequences_of(table_of(around(packed, start, stop - 1))))]
             others = stream.moments(every).pack() * (len(own) < len(every))
             return Context(stream.moments(own).pack(), others)
         if (steps := _steps(stream, start, stop)) is None or has_all:
