@@ -440,6 +440,13 @@ again. That is right: it cannot tell this from a rerun, and dropping the bytes w
 It excused a second save within one call, which the idempotency key now forbids. And it would have failed the new call if a reader had seen
 the first save. Now a step may come back only after a second upload that ended after its expiry.
 
+### Pairing events with changes
+
+Six of 577 seeds of fe4e499 failed on a subscriber's events. In each, a silent site's step had been left out with its withdrawal, as the docs allow,
+and the same site saved that day again later. The judge paired the later event with the earlier step. It now tries both readings, but only where the
+subscriber had already heard a change as late as the one that hid the step, while that site may have been silent. Rebuilt from the reports, all six pass with
+a fault and fail without one.
+
 ### Other changes to the checks
 
 | Change | As strict as before? |

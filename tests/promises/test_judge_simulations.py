@@ -16,10 +16,10 @@ CHANGES = [
 RIGHT = "step 1 kestrel, step 2 orca, backfill 0 orca, withdrawn 2 orca, step 2 kestrel"
 
 
-def rules_broken_by(heard, *faults):
+def rules_broken_by(heard, *faults, changes=CHANGES):
     own = {"expver": "q001", "generation": 1, "realization": 1, "name": None, "project": None}
     timeline = Timeline(Simulation(id=0, moves=True, restarts=True, roams=False, **own))
-    for number, (kind, site, day) in enumerate(CHANGES):
+    for number, (kind, site, day) in enumerate(changes):
         what = {"kind": kind, "site": site, "days": [day], "messages": {167: b""}}
         timeline.add(Change(simulation=0, number=number, at=number, **what))
         timeline.sends[number].append(Send(simulation=0, change=number, end=number + 0.5))
@@ -63,3 +63,14 @@ def test_a_replaced_step_is_left_out_only_if_its_site_may_have_been_silent():
     assert not rules_broken_by(heard, cut)
     for lacking in "step 2 kestrel, backfill 0 orca", "step 1 kestrel, step 2 kestrel":
         assert "is never announced" in rules_broken_by(lacking, cut)[0]
+
+
+def test_a_site_may_save_a_day_again_that_was_left_out():
+    changes = [("step", "kestrel", 1), ("step", "orca", 2), ("restart", "kestrel", 1)]
+    changes.append(("step", "orca", 2))
+    heard = "step 1 kestrel, withdrawn 1 kestrel, step 1 kestrel, step 2 orca"
+    cut = Fault(kind="cut-link", targets=["orca", "lynx"], start=0.0, end=9.0)
+    assert not rules_broken_by(heard, cut, changes=changes)
+    assert rules_broken_by(heard, changes=changes)
+    early = "step 1 kestrel, step 2 orca, withdrawn 1 kestrel, step 1 kestrel"
+    assert rules_broken_by(early, cut, changes=changes)

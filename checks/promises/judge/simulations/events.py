@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from checks.promises.judge.findings import Finding, Promise
@@ -16,20 +17,41 @@ class _Step(NamedTuple):
     near_a_fault: bool  # when it was heard
 
 
+@dataclass
+class _Reading:
+    """One way to pair events with changes. A site may save a day again that was left out."""
+
+    guesses: list[bool]  # whether each doubtful step was left out. Further ones were not.
+    doubts: int = 0
+    heard: list[Told] = field(default_factory=list)
+
+    def is_left_out(self) -> bool:
+        self.doubts += 1
+        return self.doubts <= len(self.guesses) and self.guesses[self.doubts - 1]
+
+    def others(self) -> Iterator["_Reading"]:
+        for more in range(self.doubts - len(self.guesses)):
+            yield _Reading([*self.guesses, *[False] * more, True])
+
+
 def judge_subscriber(
     history: History, timeline: Timeline, lives: list[Follow]
 ) -> Iterator[Finding]:
-    """Only its first breach, from which others would follow."""
-    heard: list[Told] = []
-    for rule, at in _breaches(history, timeline, lives, heard):
-        events = ", ".join(f"{event.kind} {event.day} {event.site}" for event in heard)
-        detail = f"{lives[0].subscriber} of {lives[0].name} heard {events}; {timeline}"
-        yield Finding(Promise.EXACTLY_ONCE, rule, detail, at)
-        return
+    """Only if no reading fits, and only its first breach, from which others would follow."""
+    readings, breaches = [_Reading([])], []
+    for reading in readings:
+        if not (breach := next(_breaches(history, timeline, lives, reading), None)):
+            return
+        breaches.append(breach)
+        readings += reading.others()
+    rule, at = breaches[0]
+    events = ", ".join(f"{event.kind} {event.day} {event.site}" for event in readings[0].heard)
+    detail = f"{lives[0].subscriber} of {lives[0].name} heard {events}; {timeline}"
+    yield Finding(Promise.EXACTLY_ONCE, rule, detail, at)
 
 
 def _breaches(
-    history: History, timeline: Timeline, lives: list[Follow], heard: list[Told]
+    history: History, timeline: Timeline, lives: list[Follow], reading: _Reading
 ) -> Iterator[tuple[str, float]]:
     due = _due(timeline)
     standing: dict[int, _Step] = {}  # by day
@@ -40,11 +62,12 @@ def _breaches(
         if life.error == "conflict":
             yield "a subscriber is refused, though no step was lost", life.start
         for event in life.events:
-            heard.append(event)
-            if event.sequence != len(heard):
+            reading.heard.append(event)
+            if event.sequence != len(reading.heard):
                 yield "a simulation's events are not counted from 1", event.at
             if event.day not in standing:
-                _pass_over(due[event.day], event, {**passed, **dict.fromkeys(silent, math.inf)})
+                replaced = {site: math.inf for site in silent if site != event.site}
+                _pass_over(due[event.day], event, {**passed, **replaced}, reading)
             if not due[event.day] or event.at < due[event.day][0][0].at:
                 yield "a change is announced again, or before it is made", event.at
             change, hides = due[event.day].popleft()
@@ -63,7 +86,7 @@ def _breaches(
                 standing.setdefault(event.day, _Step(change, bool(faults)))
         if life.final and not life.error:
             for day in due.keys() - standing.keys():
-                _pass_over(due[day], None, passed)
+                _pass_over(due[day], None, passed, reading)
             for change, hides in (left[0] for left in due.values() if left):
                 if timeline.acknowledged(change) < life.start:
                     what = "withdrawal" if hides else change.kind
@@ -82,19 +105,19 @@ def _due(timeline: Timeline) -> dict[int, deque[tuple[Change, bool]]]:
 
 
 def _pass_over(
-    due: deque[tuple[Change, bool]], event: Told | None, passed: Mapping[str, float]
+    due: deque[tuple[Change, bool]],
+    event: Told | None,
+    passed: Mapping[str, float],
+    reading: _Reading,
 ) -> None:
     """A silent site's step is not told once the subscriber has gone on past what hid it."""
-    while due and not (event and due[0][0].site == event.site):
-        last = passed.get(due[0][0].site, 0)
-        gone = [
-            place
-            for place, (change, hides) in enumerate(due)
-            if hides and change.number <= last and not (event and event.at <= change.at)
-        ]
-        if not gone:
+    while hidings := [place for place, (_, hides) in enumerate(due) if hides]:
+        site, hider = due[0][0].site, due[hidings[0]][0]
+        if hider.number > passed.get(site, 0) or (event and event.at <= hider.at):
             return
-        for _ in range(gone[0] + 1):
+        if event and event.site == site and not reading.is_left_out():
+            return
+        for _ in range(hidings[0] + 1):
             due.popleft()
 
 
