@@ -10,7 +10,7 @@ import contextlib
 import logging
 import math
 import zlib
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Iterator
 from typing import NoReturn, Protocol
 
@@ -40,14 +40,15 @@ FRESH_FOR = 1.0
 PRELOAD_WAIT = 0.5
 PROPOSAL_WAIT = 20.0
 BATCH_RECORDS = 64
-RECENT_ENTRIES, RECENT_ENTRY_BYTES = 128, 64 << 10  # kept for siblings, with generation and index
 Proposal = tuple[Record, asyncio.Future[int]]
 
 
 class Shortcut(Protocol):
-    """Round the store, for reads. See siblings.py."""
+    """A way to bring reads up to date without asking the store. See siblings.py."""
 
     async def catch_up(self) -> View: ...
+
+    def note_applied(self, generation: int, index: int, entry: bytes) -> None: ...
 
     def hold_for(self) -> float: ...
 
@@ -67,7 +68,6 @@ class Replica:
         self.log_replicas = log_replicas
         self.store_read_at = -math.inf  # when the last read of it that succeeded began
         self.shortcut: Shortcut | None = None
-        self._recent: deque[tuple[int, int, bytes]] = deque(maxlen=RECENT_ENTRIES)
         self._read_wait = read_wait
         self._trusted = False  # until the store has been compared with the nodes
         self._owes_era = True  # since it last came to be trusted
@@ -129,7 +129,7 @@ class Replica:
         return self.view
 
     async def current(self) -> View:
-        """As `sync`, at less cost."""
+        """As `sync`, but it asks the store only if there is no cheaper proof."""
         began = runtime().monotonic()
         if self.shortcut:
             await self.shortcut.catch_up()
@@ -139,21 +139,9 @@ class Replica:
         return self.view
 
     async def until_visible(self) -> None:
-        """Until `current` gives what is applied here, at every gateway."""
+        """Waits until `current` at every gateway of the site includes what is applied here."""
         if self.shortcut and (seconds := self.shortcut.hold_for()) > 0:
             await asyncio.sleep(seconds)
-
-    def is_known_to_lag(self) -> bool:
-        """Nodes may hold one more entry, which is on its way."""
-        return max(self.log_replicas.highest() - 1, self.committed_elsewhere) > self.state.index
-
-    def applied_after(self, index: int) -> list[bytes] | None:
-        """None if some are no longer at hand."""
-        state = self.state
-        if index >= state.index:
-            return []
-        later = [e for own, at, e in self._recent if at > index and own == state.generation]
-        return later if len(later) == state.index - index else None
 
     def apply_committed(self, first: int, entries: list[bytes]) -> None:
         """Entries that a sibling has applied."""
@@ -371,8 +359,8 @@ class Replica:
                     halt(f"{error}, so the gateway stops")
                 self.replay_seconds += clock() - began
                 self.logged_bytes += len(entry)
-                if self.shortcut and len(entry) <= RECENT_ENTRY_BYTES:
-                    self._recent.append((state.generation, index, entry))
+                if self.shortcut:
+                    self.shortcut.note_applied(state.generation, index, entry)
                 self.trouble = "it did not answer in time"  # Earlier reasons no longer hold.
                 if state.appended == index:
                     self.last_step = runtime().monotonic()

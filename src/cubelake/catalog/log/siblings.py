@@ -2,10 +2,12 @@
 
 A change is acknowledged only by a gateway that has applied it. The catalog lists the site's
 gateways, so whoever has all that those have applied has every change that they acknowledged.
-Any other gateway holds its acknowledgements back until every reader must have read the store.
+A reader relies on the list only for STORE_READ_WITHIN after it last read the store. So a gateway
+that is not listed, or only just, delays its acknowledgements for longer than that.
 """
 
 import asyncio
+from collections import deque
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
@@ -22,6 +24,7 @@ from cubelake.transport.server import Handlers
 STORE_READ_WITHIN = 3.0  # seconds, or the list is not relied on
 HELD_BACK = 4.0  # longer, for clocks that run at different rates
 STORE_AFTER = Hedging(0.02)  # a sibling that is paused or busy costs a read this much
+RECENT_ENTRIES, RECENT_ENTRY_BYTES = 128, 64 << 10  # kept to answer AskNews
 
 
 class AskNews(Call[list[bytes] | None]):
@@ -38,10 +41,14 @@ class Siblings:
         self._begun = self._finished = 0  # rounds
         self._listed_config: int | None = None  # the fingerprint of the last one
         self._listing = (0, 0.0)  # the entry that added this gateway, and when that was seen
+        self._recent: deque[tuple[int, int, bytes]] = deque(maxlen=RECENT_ENTRIES)
         self.handlers: Handlers = {AskNews: self._tell}
 
     async def keep_listed(self) -> None:
-        """Only a config that is new here takes others off, or two gateways could do so for ever."""
+        """Adds this gateway to the list. It removes others only once for each new config.
+
+        Otherwise two gateways whose configs differ would keep removing each other.
+        """
         catalog, gateways = self._catalog, self._gateways
         if not (catalog.ready and catalog.format >= 2):
             return
@@ -52,6 +59,10 @@ class Siblings:
         if wanted != listed:
             await catalog.propose(ListGateways(sorted(wanted)))
         self._listed_config = config
+
+    def note_applied(self, generation: int, index: int, entry: bytes) -> None:
+        if len(entry) <= RECENT_ENTRY_BYTES:
+            self._recent.append((generation, index, entry))
 
     def hold_for(self) -> float:
         """The seconds until every read will see what this gateway has applied by now."""
@@ -90,7 +101,8 @@ class Siblings:
                 if (links := self._to_ask()) is None:
                     raise Unavailable("the list of gateways cannot be relied on")
                 await all_of(list(map(self._ask, links)))
-                if catalog.is_known_to_lag():
+                logged = catalog.log_replicas.highest() - 1  # The last may not be committed yet.
+                if max(logged, catalog.committed_elsewhere) > catalog.state.index:
                     raise Unavailable("others have heard of later entries")
                 self._finished = own
         return catalog.view
@@ -107,6 +119,9 @@ class Siblings:
         """A gateway is ready only once it has read the store, and so all that it knew before."""
         catalog, state = self._catalog, self._catalog.state
         parted = call.mark.entry <= state.index and not state.has_passed(call.mark)
-        if catalog.ready and call.generation == state.generation and not parted:
-            return catalog.applied_after(call.mark.entry)
-        return None
+        if parted or not catalog.ready or call.generation != state.generation:
+            return None
+        if (after := call.mark.entry) >= state.index:
+            return []
+        later = [e for own, at, e in self._recent if at > after and own == state.generation]
+        return later if len(later) == state.index - after else None
