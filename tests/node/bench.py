@@ -1,6 +1,7 @@
 """One node's disk, driven without a process or a clock."""
 
 import numpy as np
+import pytest
 
 from cubelake import kernel
 from cubelake.model.slices import rows_of, table_of
@@ -12,6 +13,13 @@ from tests.kernel.fields import cut, decode_by_both, encode, patchwork, with_hol
 
 VOLUME = 7
 CELLS = 1003  # the last strip is not whole
+
+
+def read_alone(disk, call):
+    """A read that needs no other node."""
+    with pytest.raises(StopIteration) as stop:
+        next(Reading(disk, call).steps())
+    return stop.value.value
 
 
 def varied_fields(rng, count, cells=CELLS):
@@ -56,7 +64,7 @@ class Bench:
         """Asserts ecCodes' bytes for all held fields."""
         ranges = np.array(ranges)
         piece = np.array([VOLUME, column, first, count, stride, 0])
-        reply = Reading(self.disk, Read("values", piece.tobytes(), ranges.tobytes())).run()
+        reply = read_alone(self.disk, Read("values", piece.tobytes(), ranges.tobytes()))
         values = np.full((count, int(np.diff(ranges).sum())), -1.0)
         expected = values.copy()
         for tile, body in zip(reply.value.tiles, reply.buffers, strict=True):

@@ -1,5 +1,6 @@
 """A sealed volume gives ecCodes' values and the original messages, whatever its shape."""
 
+import bisect
 from datetime import datetime, timedelta
 
 import numpy as np
@@ -10,6 +11,7 @@ from cubelake import sealed
 from cubelake.grib.messages.skimming import header_of
 from cubelake.grib.synthetic import climate_field
 from cubelake.model.slices import expand
+from cubelake.sealed.head import WHOLE_GRID
 from cubelake.sealed.write import building, planning, scratch
 from cubelake.sealed.write import sheets as writing
 from tests import gribs
@@ -82,7 +84,7 @@ def test_a_series_at_a_point_is_one_range_of_the_shard_that_the_cuts_name(tmp_pa
     site = Site(tmp_path, days(200), sealed.Code(5, 2))
     elsewhere = 0
     for cell in range(0, 3072, 31):
-        site.hold(sealed.shard_of(site.cuts, cell, 3072))
+        site.hold(bisect.bisect_right(site.cuts, cell * WHOLE_GRID // 3072))
         site.asked.clear()
         site.check_values(list(site.fields), [cell, cell + 1])
         elsewhere += bool(site.asked)

@@ -109,7 +109,7 @@ class Read(Call[Tiles]):
     request: str = ""
     bulk: bool = False  # part of a large answer, which small reads must not wait behind
     reduce: Job | None = None  # Each tile is then partial results, which `spans` describes.
-    weights: bytes = b""  # Only the first release sends this, and `cuts`.
+    weights: bytes = b""  # Unused, like `cuts`. Reads from gateways yet to be upgraded name both.
     cuts: bytes = b""
     verify: bool = False  # give a digest only of a message that has just been read and matches it
     holders: bytes = b""  # a list of Holders, for the volumes that are stripes

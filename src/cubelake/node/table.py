@@ -41,15 +41,22 @@ class FieldSummary(NamedTuple):
     def size(self) -> int:
         return self.columns[0]
 
+    def entry(self, column: int, position: int) -> tuple[int, ...]:
+        """With no OFFSET: the node that saves the field sets that."""
+        return column, position, 0, *self.columns
+
+
+def summarize(message: Buffer, index: Buffer) -> FieldSummary:
+    own = digest(message)
+    return FieldSummary(own, [len(message), len(index), kernel.seal(index), *checks(own, index)])
+
 
 def index_field(message: Buffer, packing: Packing) -> tuple[bytes, FieldSummary]:
     """Raises BadGrib unless its values can be read."""
     if packing.kind == "other":
         grib.validate(message)
-    index, own = kernel.build_index(message, packing), digest(message)
-    return index, FieldSummary(
-        own, [len(message), len(index), kernel.seal(index), *checks(own, index)]
-    )
+    index = kernel.build_index(message, packing)
+    return index, summarize(message, index)
 
 
 def is_intact(entry: Ints, record: memoryview) -> bool:

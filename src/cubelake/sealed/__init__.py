@@ -7,7 +7,7 @@ from cubelake.sealed.read.fetching import Part, Served, Task, run
 from cubelake.sealed.read.messages import digests, headers, messages
 from cubelake.sealed.read.sums import sums
 from cubelake.sealed.read.values import values
-from cubelake.sealed.read.volume import Sealed, shard_of
+from cubelake.sealed.read.volume import Sealed
 from cubelake.sealed.write.building import Built, build
 from cubelake.sealed.write.recoding import Recoding
 
@@ -27,7 +27,6 @@ __all__ = [
     "messages",
     "read_ranges",
     "run",
-    "shard_of",
     "split",
     "sums",
     "values",

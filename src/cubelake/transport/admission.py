@@ -35,29 +35,29 @@ class Dispatcher:
         self,
         name: str,
         calls: Iterable[type],
-        admissions: Mapping[bytes, Grant],
+        grants: Mapping[bytes, Grant],
         admit_guest: Callable[[bytes], Grant | None],
     ) -> None:
-        self.name, self._admissions, self._admit_guest = name, admissions, admit_guest
+        self.name, self._grants, self._admit_guest = name, grants, admit_guest
         any_call = functools.reduce(operator.or_, calls)
         self._decode: Callable[[memoryview], object] = msgspec.msgpack.Decoder(any_call).decode
 
     def admit(self, kind: int, greeting: memoryview) -> Grant | None:
-        for known, admission in self._admissions.items():
+        for known, grant in self._grants.items():
             if kind == MessageKind.GREETING and hmac.compare_digest(bytes(greeting), known):
-                return admission
+                return grant
         if kind == MessageKind.GREETING and (guest := self._admit_guest(bytes(greeting))):
             return guest
         log.warning("refused a peer with another secret, version, address list or disk in mind")
         return None
 
     async def answer(
-        self, admission: Grant, head: memoryview, body: memoryview
+        self, grant: Grant, head: memoryview, body: memoryview
     ) -> tuple[MessageKind, Reply[Any]]:
         call = None
         try:
             call = self._decode(without_format(head))
-            if not (handler := admission.handlers.get(type(call))):
+            if not (handler := grant.handlers.get(type(call))):
                 raise Forbidden(f"this caller may not ask {self.name} for {type(call).__name__}")
             result = await handler(call, body)
             return MessageKind.REPLY, result if isinstance(result, Reply) else Reply(result)

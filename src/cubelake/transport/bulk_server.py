@@ -59,10 +59,10 @@ class Sorter:
             return loop.run_in_executor(threads, work, *arguments)
 
         async def answer_one() -> None:
-            kind, head, body = await start(messages.receive, tls, admission.size_limit)
+            kind, head, body = await start(messages.receive, tls, grant.size_limit)
             if kind != messages.MessageKind.CALL:
                 raise ConnectionAbortedError
-            answering = loop.create_task(self._dispatcher.answer(admission, head, body))
+            answering = loop.create_task(self._dispatcher.answer(grant, head, body))
             running[:] = answering, stirred = answering, start(sock.recv, 1, socket.MSG_PEEK)
             await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
             if not answering.done():
@@ -83,8 +83,8 @@ class Sorter:
                 kind, greeting, _ = await start(messages.receive, tls, GREETING_BYTES)
             if not (admitted := self._dispatcher.admit(kind, greeting)):
                 return
-            admission = admitted
-            async with asyncio.timeout(admission.lasts):
+            grant = admitted
+            async with asyncio.timeout(grant.lasts):
                 while True:
                     await answer_one()
                     await running[0]

@@ -34,14 +34,14 @@ class Server:
         admit_guest: Callable[[bytes], Grant | None] = lambda greeting: None,
     ):
         """`for_nodes` are the calls that the site's storage nodes may make."""
-        admissions = {
+        grants = {
             greeting: Grant(handlers)
             for addressee in (name, *aliases)
             for greeting in credentials.full_greetings(addressee)
         }
         for greeting in filter(None, map(credentials.storage_greeting, aliases)):
-            admissions[greeting] = Grant({kind: handlers[kind] for kind in for_nodes})
-        self.dispatcher = Dispatcher(name, handlers, admissions, admit_guest)
+            grants[greeting] = Grant({kind: handlers[kind] for kind in for_nodes})
+        self.dispatcher = Dispatcher(name, handlers, grants, admit_guest)
         self.connections: set[Connection] = set()
         self.named: dict[bytes, Answering] = {}
         self._credentials = credentials
@@ -75,7 +75,7 @@ class Answering(Connection):
         self._server = server
         self._distant = distant
         self._long_link: LongLink | None = None
-        self._admission: Grant | None = None
+        self._grant: Grant | None = None
         self._name = self._spread_over = b""  # the latter for the next call
         self._running: dict[int, asyncio.Task[None]] = {}
 
@@ -95,7 +95,7 @@ class Answering(Connection):
             task.cancel()
 
     def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
-        if not self._admission:
+        if not self._grant:
             self._admit(kind, head)
         elif kind == MessageKind.CALL:
             names, self._spread_over = self._spread_over, b""
@@ -113,18 +113,18 @@ class Answering(Connection):
             self.send(MessageKind.FILLER, 0, b"", [bytes(FILLER_BYTES)])
 
     def _admit(self, kind: int, greeting: memoryview) -> None:
-        self._admission = self._server.dispatcher.admit(kind, greeting)
-        if self._admission:
-            self.size_limit = self._admission.size_limit
+        self._grant = self._server.dispatcher.admit(kind, greeting)
+        if self._grant:
+            self.size_limit = self._grant.size_limit
             self._eviction.cancel()
-            if lasts := self._admission.lasts:
+            if lasts := self._grant.lasts:
                 self._eviction = asyncio.get_running_loop().call_later(lasts, self.abort)
         else:
             self.abort()
 
     async def _answer(self, call_id: int, head: memoryview, body: memoryview, names: bytes) -> None:
-        assert self._admission
-        kind, reply = await self._server.dispatcher.answer(self._admission, head, body)
+        assert self._grant
+        kind, reply = await self._server.dispatcher.answer(self._grant, head, body)
         await self.drain()
         value, size = msgspec.msgpack.encode(reply.value), sum(map(len, reply.buffers))
         if names and size in BURST_BYTES and (lines := self._lines(names)):

@@ -7,12 +7,11 @@ from cubelake.model.slices import expand, table_of
 from cubelake.node import table
 from cubelake.node.calls import Read
 from cubelake.node.copies.volume import volume_files
-from cubelake.node.reads.reading import Reading
 from cubelake.node.storage import recent
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.recent import Recent
 from tests.kernel.fields import cut
-from tests.node.bench import varied_fields
+from tests.node.bench import read_alone, varied_fields
 
 RANGES = np.array([[3, 40], [500, 501]])
 
@@ -32,7 +31,7 @@ def test_values_are_exact_and_what_is_absent_or_damaged_is_handed_back(tmp_path,
 
     order = rng.permutation(list(fields)).tolist()
     slices = np.array([(number, 0, 0, 1, 1, row) for row, number in enumerate(order)])
-    reply = Reading(disk, Read("values", slices.tobytes(), RANGES.tobytes())).run()
+    reply = read_alone(disk, Read("values", slices.tobytes(), RANGES.tobytes()))
     values = np.full((len(order), 38), -1.0)
     expected = np.array([cut(fields[number].values, RANGES) for number in order])
     lacking = [order.index(absent), order.index(damaged)]

@@ -20,7 +20,6 @@ class Change(NamedTuple):
     moment: Moment | None  # None if its stream has been forgotten
     expired: bool
     hidden: bool = False  # by now withdrawn or superseded
-    adds_variables: bool = False  # a backfill of a step that was there
     reason: str | None = None  # of a withdrawal
     stream: Stream | None = None
     sequence: int = 0  # in the stream
@@ -56,26 +55,14 @@ def _change(tables: Tables, number: int, logged: Logged) -> Change:
     expired, hidden = stream.expiry(sequence) == EXPIRED, stream.is_hidden(None, sequence)
     if kind != ChangeKind.WITHDRAWAL:
         name: Literal["step", "backfill"] = "step" if kind == ChangeKind.STEP else "backfill"
-        adds = kind == ChangeKind.ADDITION
-        return Change(number, name, key, moment, expired, hidden, adds, None, stream, sequence)
+        return Change(number, name, key, moment, expired, hidden, None, stream, sequence)
     hiding = next(one for one in reversed(stream.hidings) if one.has_step(sequence))
     if hiding.variables:
         keys = [tables.variables[n].variable.key for n in sorted(hiding.variables)]
         names = [name for name in keys[0] if name not in SOFT_KEYS and all(name in k for k in keys)]
         key = {name: "/".join(dict.fromkeys(k[name] for k in keys)) for name in names} | key
-    return Change(
-        number,
-        "withdrawn",
-        key,
-        moment,
-        expired,
-        True,
-        False,
-        hiding.reason,
-        stream,
-        sequence,
-        hiding,
-    )
+    reason = hiding.reason
+    return Change(number, "withdrawn", key, moment, expired, True, reason, stream, sequence, hiding)
 
 
 def last_withdrawal(simulation: SimulationRow) -> int:

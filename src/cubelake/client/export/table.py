@@ -87,11 +87,12 @@ def _by_time(series: Series) -> dict[str, np.ndarray]:
     bounds = period_bounds(series)
     if bounds is None:
         bounds = np.full((len(series), 2), np.datetime64("NaT", "s"))
+    starts, ends = bounds.T
     facts = {"steps": series.steps, "whole": series.whole}
     return {name: own for name, own in facts.items() if own is not None} | {
         "time": series.times,
         "reference_time": series.forecast.base.astype("datetime64[s]"),
         "step_hours": series.forecast.lead / 3600,
-        "period_start": bounds[:, 0],
-        "period_end": bounds[:, 1],
+        "period_start": starts,
+        "period_end": ends,
     }

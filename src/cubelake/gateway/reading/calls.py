@@ -70,7 +70,7 @@ class ReadBatch(Call[int | ShortBatch]):
 
     ticket: str
     number: int
-    cuts: dict[str, bytes] = {}  # Only the first release sends this.
+    cuts: dict[str, bytes] = {}  # Unused. Calls from gateways yet to be upgraded name it.
 
 
 class Brief(msgspec.Struct, array_like=True):

@@ -215,9 +215,7 @@ class Upload:
                 volume.uploads += volume not in self._used
                 self._used.add(volume)
                 address = volume.allot(variable, size)
-                entries[volume].append(
-                    (address[COLUMN], address[POSITION], 0, *one.summary.columns)
-                )
+                entries[volume].append(one.summary.entry(address[COLUMN], address[POSITION]))
                 bodies[volume] += one.record
             self._received.append(Received(header, variable, size, one.summary.digest, address))
         if len(self._received) > MOST_FIELDS:

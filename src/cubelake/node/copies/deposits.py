@@ -47,7 +47,7 @@ class Deposits:
     def handlers(self) -> dict[type, Handler]:
         return {
             calls.ExpectDeposit: self._expect,
-            Deposit: self._take,
+            Deposit: self._take,  # Listed so that it is decoded. Only `admit` binds a ticket to it.
             calls.ReadDepositHeader: self._read_header,
             calls.IndexDeposit: self._index,
             calls.FetchDeposit: self._serve,

@@ -14,7 +14,7 @@ from cubelake.model.slices import COUNT, VOLUME, FieldList, expand, gather, span
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.copies.volume import VolumeCopy
 from cubelake.node.shards.file import Shard
-from cubelake.node.shards.reading import Steps, read_sealed, run_alone
+from cubelake.node.shards.reading import Steps, read_sealed
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk
 from cubelake.node.table import DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL, FieldTable
@@ -50,9 +50,6 @@ class Reading:
         self._answer = Tiles([])
         self._buffers: list[Buffer] = []
         self._lacking: list[Ints] = []
-
-    def run(self) -> Reply[Tiles]:
-        return run_alone(self.steps())
 
     def steps(self) -> Steps[Reply[Tiles]]:
         read = {"values": self._values, "messages": self._messages, "digests": self._digests}

@@ -22,7 +22,7 @@ from cubelake.model.slices import (
 )
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.reads.reading import Reading
-from cubelake.node.shards.reading import Steps, run_alone
+from cubelake.node.shards.reading import Steps
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.shards.summing import Summer
 from cubelake.node.storage.disk import Disk
@@ -47,9 +47,6 @@ class Reducing:
         self._answer = Tiles([])
         self._unsummed = self._rows[:0]
         self._each_once = bool((self._rows[1:] > self._rows[:-1]).all())
-
-    def run(self) -> Reply[Tiles]:
-        return run_alone(self.steps())
 
     def steps(self) -> Steps[Reply[Tiles]]:
         slices = table_of(self._call.slices)

@@ -89,7 +89,8 @@ class _Job:
         self._entries: list[Ints] = []  # at their addresses in the stripe
         self._fds: list[Ints] = []
         self._own: list[tuple[VolumeCopy, Ints]] = []
-        self._files: list[IO[bytes]] = []
+        self._fetched_file: IO[bytes]  # fields that this disk lacks
+        self._body_file: IO[bytes]
         self._fetched_bytes = 0
 
     async def run(self) -> ShardInfo:
@@ -135,7 +136,7 @@ class _Job:
         """The same from a stripe's shards, in large reads. None if any block of them is lost."""
         info, head = await self._peers.fetch_head(holders, mark)
         group = StripeGroup(self._peers, holders, info, verify=True, upkeep=True)
-        body = await self._run(sealed.Recoding, head, self._files[1].fileno(), self._go_on)
+        body = await self._run(sealed.Recoding, head, self._body_file.fileno(), self._go_on)
 
         def keep(offset: int, shards: list[Got]) -> None:
             with writing():
@@ -154,7 +155,8 @@ class _Job:
 
     def _open_scratch(self) -> None:
         with writing():
-            self._files = [tempfile.TemporaryFile(dir=self._disk.root) for _ in range(2)]  # noqa: SIM115
+            self._fetched_file = tempfile.TemporaryFile(dir=self._disk.root)  # noqa: SIM115
+            self._body_file = tempfile.TemporaryFile(dir=self._disk.root)  # noqa: SIM115
 
     async def _collect(self, slot: int, member: StripeMember) -> None:
         """From this disk where it can. The rest is fetched into a scratch file."""
@@ -183,11 +185,11 @@ class _Job:
 
     def _keep(self, slot: int, entries: Ints, records: memoryview) -> None:
         with writing():
-            write_at(self._files[0].fileno(), records, self._fetched_bytes)
+            write_at(self._fetched_file.fileno(), records, self._fetched_bytes)
         placed, sizes = entries.copy(), table.sizes(entries)
         placed[:, OFFSET] = self._fetched_bytes + sizes.cumsum() - sizes
         self._fetched_bytes += len(records)
-        self._add(slot, placed, self._files[0].fileno())
+        self._add(slot, placed, self._fetched_file.fileno())
 
     def _add(self, slot: int, entries: Ints, fd: int) -> None:
         self._entries.append(entries := entries.copy())
@@ -199,7 +201,7 @@ class _Job:
         order = address_keys(entries).argsort()
         entries, fds = entries[order], fds[order]
         stored = kernel.StoredFields.of(fds, *entries.T[[OFFSET, LENGTH, INDEX_LENGTH, SEAL]])
-        scratch = self._files[1].fileno()
+        scratch = self._body_file.fileno()
         try:
             with writing():
                 return sealed.build(

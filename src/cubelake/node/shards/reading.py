@@ -10,9 +10,9 @@ import numpy as np
 from cubelake import kernel, sealed
 from cubelake.errors import BadGrib
 from cubelake.kernel.sheets import Cutting
-from cubelake.model.arrays import Buffer, Ints, aranges
+from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import Packing
-from cubelake.model.ranges import as_ranges
+from cubelake.model.ranges import as_ranges, cells_in
 from cubelake.model.slices import ROW, expand, picked, rows_of
 from cubelake.node import table
 from cubelake.node.calls import Read
@@ -30,13 +30,6 @@ async def drive(steps: Steps[T], pool: Executor | None, gatherer: Gatherer) -> T
     loop, got = asyncio.get_running_loop(), None
     while isinstance(outcome := await loop.run_in_executor(pool, _step, steps, got), Wanted):
         got = await gatherer.get(outcome)
-    return outcome
-
-
-def run_alone(steps: Steps[T]) -> T:
-    """For a read that needs no other node."""
-    outcome = _step(steps, None)
-    assert not isinstance(outcome, Wanted)
     return outcome
 
 
@@ -93,8 +86,7 @@ def fetch_sealed(shard: Shard, slices: Ints) -> Steps[Reply[bytes]]:
             places = addresses[rows.searchsorted(rows_of(part.spans))].tolist()
             for place, message in zip(places, _messages_of(part), strict=True):
                 index = _index_of(message)
-                checks = table.checks(table.digest(message), index)
-                entries.append((*place, 0, len(message), len(index), kernel.seal(index), *checks))
+                entries.append(table.summarize(message, index).entry(*place))
                 records += [message, index]
         if records:
             break
@@ -115,8 +107,7 @@ def _digests_of(part: sealed.Part) -> sealed.Part:
 def _values_of(part: sealed.Part, ranges: Ints) -> sealed.Part:
     from cubelake.grib import decode
 
-    starts, stops = ranges.T
-    cut = [decode(message)[aranges(starts, stops - starts)] for message in _messages_of(part)]
+    cut = [decode(message)[cells_in(ranges)] for message in _messages_of(part)]
     return sealed.Part(part.spans, [kernel.float_tile(np.array(cut))])
 
 

@@ -27,7 +27,7 @@ def uncovered_regions(
     plan: ReductionPlan, basis: Basis, names: list[str] | None
 ) -> Iterator[Missing]:
     """An entry for each region that a grid covers only in part, with the share that it does."""
-    reach = {grid: own for share in basis.site_results for grid, own in share.reach.items()}
+    reach = {grid: own for result in basis.site_results for grid, own in result.reach.items()}
     for grid in dict.fromkeys(flow.grid for flow in plan.distributed):
         shares = np.frombuffer(reach[grid].shares)
         for region in np.flatnonzero(shares < 1).tolist():

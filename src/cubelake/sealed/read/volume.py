@@ -1,13 +1,10 @@
 """A sealed volume, open for reading."""
 
-import bisect
-from collections.abc import Sequence
-
 import numpy as np
 
 from cubelake.kernel import sheets
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.sealed.head import WHOLE_GRID, Head, landmarks, lay_out
+from cubelake.sealed.head import Head, landmarks, lay_out
 
 
 class Sealed:
@@ -41,8 +38,3 @@ class Sealed:
         return np.column_stack(
             [number * ones, column, position, count, ones, count.cumsum() - count]
         )
-
-
-def shard_of(cuts: Sequence[int], cell: int, cells: int) -> int:
-    """The data shard that nearly always has this cell, on a grid of so many."""
-    return bisect.bisect_right(cuts, cell * WHOLE_GRID // max(cells, 1))

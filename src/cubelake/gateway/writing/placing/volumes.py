@@ -41,11 +41,17 @@ class WriterPace:
         self.last = now
 
 
+@dataclass(slots=True)
+class Column:
+    number: int
+    fields: int = 0
+
+
 @dataclass(eq=False)
 class OpenVolume:
     number: int
     disks: dict[str, NodeLink]
-    columns: dict[Identity, list[int]] = field(default_factory=dict)  # number, next position
+    columns: dict[Identity, Column] = field(default_factory=dict)
     bytes: int = 0
     depth: int = 0  # of its longest column
     uploads: int = 0
@@ -65,14 +71,15 @@ class OpenVolume:
         return any(n.vitals and n.vitals.incarnation != at for n, at in self.incarnations.items())
 
     def allot(self, variable: Identity, size: int) -> Address:
-        column = self.columns.setdefault(variable, [len(self.columns), 0])
-        column[1] += 1
-        self.depth = max(self.depth, column[1])
+        if not (column := self.columns.get(variable)):
+            column = self.columns[variable] = Column(len(self.columns))
+        column.fields += 1
+        self.depth = max(self.depth, column.fields)
         self.bytes += size
-        return self.number, column[0], column[1] - 1
+        return self.number, column.number, column.fields - 1
 
     def has_room(self, variable: Identity, volume_bytes: int) -> bool:
-        steps = self.columns.get(variable, (0, 0))[1]
+        steps = column.fields if (column := self.columns.get(variable)) else 0
         # A step that has begun may finish: variables that move on together share a catalog track.
         most_bytes = volume_bytes if steps == self.depth else 2 * volume_bytes
         return not self.retired and self.bytes < most_bytes and steps < VOLUME_STEPS
@@ -143,7 +150,7 @@ class Volumes:
                     volume.retired = True
                 columns = volume.columns if volume else {}  # kept, whatever order fields come in
                 volume = await self._open_volume(size, self._predecessor(lane, volume))
-                volume.columns = {name: [number, 0] for name, (number, _) in columns.items()}
+                volume.columns = {name: Column(column.number) for name, column in columns.items()}
                 writing.volumes[lane], volume.pace = volume, pace
         return volume
 
