@@ -9,7 +9,7 @@ import numpy as np
 import xxhash
 
 from cubelake.kernel.sheets import read_ranges
-from cubelake.model.arrays import Buffer
+from cubelake.model.arrays import Buffer, Ints
 from cubelake.sealed.head import zstd
 from cubelake.sealed.read.fetching import LENGTH, MOST_FAILURES, Served, Task, ask
 from cubelake.sealed.read.volume import Sealed
@@ -45,8 +45,9 @@ class Frame(NamedTuple):
         return [self.data[:first], self.data[first : first + second], self.data[first + second :]]
 
     def put_in(self, message: memoryview) -> None:
-        for (start, stop), part in zip(self.outline.framing, self.parts(), strict=True):
-            message[start:stop] = part
+        at = 0
+        for start, stop in self.outline.framing:
+            message[start:stop] = self.data[at : (at := at + stop - start)]
 
 
 def encode_frames(frames: Sequence[Frame]) -> bytes:
@@ -55,16 +56,18 @@ def encode_frames(frames: Sequence[Frame]) -> bytes:
     return zstd.compress(b"".join([count, outlines, *(frame.data for frame in frames)]))
 
 
-def decode_frames(note: Buffer) -> list[Frame]:
+def decode_frames(note: Buffer, which: Ints | slice = slice(None)) -> list[Frame]:
     plain = memoryview(zstd.decompress(note))
     count, width = int.from_bytes(plain[:4], "little"), len(MessageOutline._fields)
     table = np.frombuffer(plain, "<i8", count * width, 4).reshape(width, count)
-    at, frames = 4 + table.nbytes, []
-    for outline in map(MessageOutline._make, table.T.tolist()):
-        length = outline.length - outline.bitmap_bytes - outline.data_bytes
-        frames.append(Frame(outline, plain[at : at + length]))
-        at += length
-    return frames
+    lengths, _, bitmap_bytes, _, data_bytes = table
+    sizes = lengths - bitmap_bytes - data_bytes
+    stops = 4 + table.nbytes + sizes.cumsum()
+    chosen = (column[which].tolist() for column in (table.T, stops - sizes, stops))
+    return [
+        Frame(MessageOutline._make(outline), plain[start:stop])
+        for outline, start, stop in zip(*chosen, strict=True)
+    ]
 
 
 def checksum(note: Buffer) -> int:

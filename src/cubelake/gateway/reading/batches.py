@@ -38,6 +38,8 @@ from cubelake.transport import Reply
 
 log = logging.getLogger(__name__)
 BATCH_BYTES = 2 << 20
+# Sealed messages are gathered from every piece of their grid, at one price for many neighbours.
+SEALED_ROWS, MOST_SEALED_BYTES = 64, 8 << 20
 # About the seconds that a node takes, through its byte index.
 A_FIELD, A_RANGE, A_CELL, A_MESSAGE_BYTE = 4e-6, 1e-6, 1e-8, 2e-9
 A_HEADER = 3e-5
@@ -56,6 +58,7 @@ class GridRead(msgspec.Struct, frozen=True):
     sealed: float = 0.0  # the share of a reduction's fields that are
     regions: Regions | None = None  # of a reduction over an area
     by_blocks: "GridRead | None" = None  # what is left to read where there are block sums
+    batch_bytes: int = 0  # if more than usual
 
     @property
     def expected(self) -> "GridRead":
@@ -137,7 +140,7 @@ class Batcher:
             total.fields += rows
             total.answer_bytes += rows * read.sent_bytes
             total.node_seconds += rows * read.expected.seconds
-        sizes = [(name, site_result.rows[name], read.sent_bytes) for name, read in reads.items()]
+        sizes = [(name, site_result.rows[name], read) for name, read in reads.items()]
         return Batches(reads, [] if request.reduce else _fill_batches(sizes), total, gaps)
 
     async def _read_of(self, grid: GridSpec, plan: Plan, call: OpenResult) -> GridRead:
@@ -149,7 +152,8 @@ class Batcher:
         if feature is None:
             if call.request.format == "headers":
                 return GridRead(Read("headers", b"", request=call.request_id), A_HEADER, 1024, 0)
-            return _whole_fields(grid, site_result, call.request_id)
+            sealed = _sealed_share(self._catalog.view, plan.slices[grid.name])
+            return _whole_fields(grid, site_result, call.request_id, sealed)
         sealed = _sealed_share(self._catalog.view, plan.slices[grid.name]) if reduction else 0.0
         if reduction and reduction.area:
             coordinates = await self._grid_files.coordinates(grid)
@@ -194,9 +198,12 @@ def _check_no_components(site_result: SiteResult, grid: GridSpec, how: Interpola
             check_regriddable(series.variable)
 
 
-def _whole_fields(grid: GridSpec, site_result: SiteResult, request_id: str) -> GridRead:
+def _whole_fields(
+    grid: GridSpec, site_result: SiteResult, request_id: str, sealed: float
+) -> GridRead:
     size = max(2 * grid.size, site_result.whole_bytes // sum(site_result.rows.values()))
-    return GridRead(Read("messages", b"", request=request_id), size * A_MESSAGE_BYTE, size, 0)
+    read = GridRead(Read("messages", b"", request=request_id), size * A_MESSAGE_BYTE, size, 0)
+    return replace(read, batch_bytes=min(SEALED_ROWS * size, MOST_SEALED_BYTES)) if sealed else read
 
 
 def _cells_in(ranges: Ints) -> int:
@@ -258,16 +265,16 @@ def check_work(values: int, settings: Settings) -> None:
         raise TooLarge(f"the request reads over {settings.most_values:,} values at one site")
 
 
-def _fill_batches(grids: Iterable[tuple[str, int, int]]) -> list[list[RowRange]]:
-    """From each grid's name, rows and bytes a row. Only a batch of one row passes the size."""
+def _fill_batches(grids: Iterable[tuple[str, int, GridRead]]) -> list[list[RowRange]]:
+    """From each grid's name, rows and read. Only a batch of one row passes the size."""
     batches: list[list[RowRange]] = []
     room = 0
-    for name, rows, row_bytes in grids:
-        start = 0
+    for name, rows, read in grids:
+        start, row_bytes = 0, read.sent_bytes
         while start < rows:
             if room < row_bytes:
                 batches.append([])
-                room = max(BATCH_BYTES, row_bytes)
+                room = max(BATCH_BYTES, read.batch_bytes, row_bytes)
             stop = min(rows, start + room // row_bytes)
             batches[-1].append(RowRange(name, start, stop))
             room, start = room - (stop - start) * row_bytes, stop
