@@ -17,7 +17,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [What a read costs the nodes](cutting.md) | Steps are decoded side by side with AVX2 too, warm points need no thread, and each shard's node cuts its own cells |
 | [Wire tiles](wire-tiles.md) | Values travel as packed integers with their scaling |
 | [Volumes](volumes.md) | A field's address is a volume, a column and a position, and is written once |
-| [Placement](placement.md) | A series keeps a home of three nodes, which moves a node at a time |
+| [Placement](placement.md) | A series keeps a set of three nodes, which moves a node at a time |
 | [Layouts](layouts.md) | A volume says where to read, what is lacking and how to repair, and upkeep decides in pure functions |
 | [A gateway's parts](gateway-parts.md) | Each part is handed what it uses, and each word has one meaning |
 | [Disk identity](disk-identity.md) | Data is placed on labelled disks, and a disk without a label is judged by its contents |
@@ -46,9 +46,9 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Client results](client-results.md) | Frames decode straight into the answer's arrays |
 | [Fair sharing](fair-sharing.md) | Queues ordered by each analyst's cost so far, in place of rate limits |
 | [Format gate](format-gate.md) | One number, raised when every process reads it, and marks that stop the older release |
-| [Believing a catalog](believing-a-catalog.md) | Evidence that a witness is current or a copy, and eras that show a fork |
+| [Believing a catalog](believing-a-catalog.md) | Evidence that a node's log is current or a copy, and eras that show a fork |
 | [Read cost](read-cost.md) | Where a gateway's CPU goes, what was cut, and why a third of it was not reached |
-| [Fresh reads](fresh-reads.md) | Every read goes through the store: asking the sibling gateways was cheaper, and could miss a step |
+| [Fresh reads](fresh-reads.md) | A read asks the gateways that the catalog lists. Asking those of the config could miss a step |
 | [Flow control](flow-control.md) | Fair queues whose turns lapse, in place of feedback from the event loop |
 | [Simulations](simulations.md) | A log above the streams, hidden fields in place of deleted ones, and restarts that spread without agreement |
 | [Forgetting](forgetting.md) | All but the last thousand expired streams leave 16 bytes each |
