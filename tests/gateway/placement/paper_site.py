@@ -9,6 +9,7 @@ from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.config import NodeConfig, Settings
+from cubelake.gateway.locator import Located
 from cubelake.gateway.reading.fetching.routing import route
 from cubelake.gateway.writing.placing.placement import choose_nodes
 from cubelake.membership.nodes import Nodes
@@ -67,6 +68,5 @@ class PaperSite(Register):
     def route(self, numbers, cost=A_POINT, tried=frozenset(), cells=b""):
         """Of all the steps in these volumes."""
         rows = [(n, 0, 0, VOLUME_STEPS, 1, at * VOLUME_STEPS) for at, n in enumerate(numbers)]
-        return route(
-            self.view.volumes, self.nodes, np.array(rows), Read("values", b"", cells), cost, tried
-        )
+        located = Located(self.view.volumes, np.array(rows))
+        return route(self.nodes, located, Read("values", b"", cells), cost, tried)

@@ -78,13 +78,13 @@ class Collections:
 def _gather(survey: LiveFields) -> dict[str, Collection]:
     found: dict[tuple, Collection] = {}
     for part in (part for parts in survey.simulations.values() for part in parts):
-        for share in _shares(part.group):
-            name, keys = "_".join([share.id, *part.run.values()]), share.keys | part.run
-            identity = name, tuple(sorted(keys.items())), share.axes
-            whole = found.setdefault(identity, Collection(name, keys, share.axes))
-            whole.parameters |= share.parameters
-            whole.levels |= share.levels
-            whole.members |= share.members
+        for own in _collections_of(part.group):
+            name, keys = "_".join([own.id, *part.run.values()]), own.keys | part.run
+            identity = name, tuple(sorted(keys.items())), own.axes
+            whole = found.setdefault(identity, Collection(name, keys, own.axes))
+            whole.parameters |= own.parameters
+            whole.levels |= own.levels
+            whole.members |= own.members
             whole.parts.append(part)
     named: dict[str, Collection] = {}
     for _, collection in sorted(found.items()):
@@ -95,19 +95,19 @@ def _gather(survey: LiveFields) -> dict[str, Collection]:
 
 
 @functools.lru_cache(4096)
-def _shares(group: VariableGroup) -> list[Collection]:
+def _collections_of(group: VariableGroup) -> list[Collection]:
     """What a group adds to each collection. Shared between calls, so never changed."""
-    shares: dict[tuple, Collection] = {}
+    collections: dict[tuple, Collection] = {}
     for variable in (own for own in group.variables if UNDATED_KEY not in own.key):
         keys = {name: value for name, value in variable.key.items() if name not in FREE_KEYS}
         identity = tuple(sorted(keys.items()))
-        if identity not in shares:
-            shares[identity] = Collection(_name(variable, keys), keys, variable.axes)
-        share = shares[identity]
-        share.parameters[variable.key["param"]] = variable
-        share.levels.update(filter(None, [variable.key.get("levelist")]))
-        share.members.update(filter(None, [variable.key.get("number")]))
-    return list(shares.values())
+        if identity not in collections:
+            collections[identity] = Collection(_name(variable, keys), keys, variable.axes)
+        own = collections[identity]
+        own.parameters[variable.key["param"]] = variable
+        own.levels.update(filter(None, [variable.key.get("levelist")]))
+        own.members.update(filter(None, [variable.key.get("number")]))
+    return list(collections.values())
 
 
 def _name(variable: Variable, keys: dict[str, str]) -> str:

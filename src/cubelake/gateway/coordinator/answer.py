@@ -201,7 +201,7 @@ class Answer:
         except PeerBug:
             raise
         except Unavailable as error:
-            log.warning("the share of %s broke off: %s", name, error)
+            log.warning("the stream from %s broke off: %s", name, error)
             self._withdraw(name)
             if again:
                 await self._open_stream(name, last_try=isinstance(error, NodesSilent))

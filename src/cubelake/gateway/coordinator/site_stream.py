@@ -141,11 +141,11 @@ class SiteStream:
 
     def announce(self, outlet: Outlet) -> None:
         """Sends the SiteResult ahead of `relay`."""
-        outlet.write(self._counted(0, self._share_once()))
+        outlet.write(self._counted(0, self._result_once()))
 
     def first_frames(self) -> list[Buffer]:
         """The SiteResult unless it was announced, and any frames that came with it."""
-        return self._counted(self.opened.read_bytes, [*self._share_once(), *self._opened.buffers])
+        return self._counted(self.opened.read_bytes, [*self._result_once(), *self._opened.buffers])
 
     async def relay(self, outlet: Outlet) -> None:
         """Sends the SiteResult and all its frames. Reads ahead only while the client keeps up."""
@@ -205,7 +205,7 @@ class SiteStream:
         else:
             self.close()
 
-    def _share_once(self) -> list[Buffer]:
+    def _result_once(self) -> list[Buffer]:
         announced, self._announced = self._announced, True
         return [] if announced else [frame_head(self.opened.site_result)]
 

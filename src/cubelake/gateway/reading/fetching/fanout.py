@@ -12,9 +12,9 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.errors import PeerBug, Unavailable
 from cubelake.flow.hedging import Hedging, first_of, hedge_delay
 from cubelake.flow.tasks import all_of
-from cubelake.gateway.locator import Locator
+from cubelake.gateway.locator import Locator, into_stripes
 from cubelake.gateway.operations.metrics import Metrics
-from cubelake.gateway.reading.fetching.routing import into_stripes, route
+from cubelake.gateway.reading.fetching.routing import route
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
@@ -95,15 +95,8 @@ class Fanout:
         return fetched
 
     def _assign(self, slices: Ints, asked: Asked) -> dict[NodeLink, Ints]:
-        return route(
-            self._catalog.view.volumes,
-            self._nodes,
-            slices,
-            self._call,
-            self._cost,
-            asked.tried,
-            self._pace.ratio,
-        )
+        located = self._locator.locate(slices)
+        return route(self._nodes, located, self._call, self._cost, asked.tried, self._pace.ratio)
 
     async def _from_stripes(self, reason: str, slices: Ints) -> Fetched:
         """What no copy gives. A sealed volume has copies again once a lost field is restored."""

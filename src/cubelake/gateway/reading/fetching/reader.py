@@ -1,5 +1,7 @@
 """Reads stored fields by address, for requests, writers and upkeep alike."""
 
+import functools
+
 from cubelake.catalog.log.replica import Replica
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
@@ -24,8 +26,8 @@ class FieldReader:
         return Fanout(self._catalog, self._nodes, self._locator, self._metrics, call, cost, bulk)
 
     async def read(self, call: Read, slices: Ints, cost: float, *, bulk: bool) -> Fetched:
-        volumes = self._catalog.view.volumes
-        return await read_across(volumes, slices, call, lambda own: self.fanout(own, cost, bulk))
+        fanout_of = functools.partial(self.fanout, cost=cost, bulk=bulk)
+        return await read_across(self._locator, slices, call, fanout_of)
 
     async def digests(
         self, addresses: list[Address], *, verify: bool = False

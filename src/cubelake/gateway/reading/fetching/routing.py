@@ -6,19 +6,16 @@ A sealed volume is read from its stripe, at the node whose shard has the cells.
 import bisect
 import heapq
 from collections import defaultdict
-from collections.abc import Mapping
 
 import msgspec
 import numpy as np
 import xxhash
-from cachetools import LRUCache
 
-from cubelake.catalog.state.tables import Volume
 from cubelake.errors import Unavailable
+from cubelake.gateway.locator import Located
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
-from cubelake.model.slices import COUNT, POSITION, SLOT_POSITIONS, VOLUME
 from cubelake.node.calls import Read
 from cubelake.sealed.head import WHOLE_GRID
 
@@ -26,7 +23,6 @@ PORTION = 0.05  # seconds of work that a node gets before other copies share it
 CALL = 0.02  # as Fanout estimates. With this much in flight, a node is half as attractive.
 JITTER = 0.1  # parts equal copies, so that each serves, and caches, some of a series' cells
 SEALED_COST = 0.01  # of a sealed field's values, beside those of a copy
-KEPT_BYTES = 16 << 20
 
 
 class Bundle(msgspec.Struct, eq=False):
@@ -37,38 +33,9 @@ class Bundle(msgspec.Struct, eq=False):
     taken: bool = False
 
 
-class Located:
-    """Slices at their present addresses, and the volumes or stripes that those are in."""
-
-    def __init__(self, volumes: Mapping[int, Volume], slices: Ints) -> None:
-        self.slices = into_stripes(volumes, slices)
-        numbers, self.which = np.unique(self.slices[:, VOLUME], return_inverse=True)
-        self.numbers: list[int] = numbers.tolist()
-        self.fields: list[float] = np.bincount(self.which, slices[:, COUNT]).tolist()
-        self._consulted = [*self.numbers, *set(slices[:, VOLUME].tolist())]
-        self.volumes = list(map(volumes.get, self._consulted))
-
-    def is_current(self, volumes: Mapping[int, Volume]) -> bool:
-        return self.volumes == list(map(volumes.get, self._consulted))
-
-
-# One place after another is read from the same slices.
-_located = LRUCache[bytes, Located](KEPT_BYTES, lambda kept: 3 * kept.slices.nbytes + 1024)
-
-
-def locate(volumes: Mapping[int, Volume], slices: Ints) -> Located:
-    if slices.nbytes > KEPT_BYTES // 16:
-        return Located(volumes, slices)
-    located = _located.get(packed := slices.tobytes())
-    if not (located and located.is_current(volumes)):
-        located = _located[packed] = Located(volumes, slices)
-    return located
-
-
 def route(
-    volumes: Mapping[int, Volume],
     nodes: Nodes,
-    slices: Ints,
+    located: Located,
     call: Read,
     cost: float,
     tried: frozenset[NodeLink],
@@ -78,7 +45,7 @@ def route(
 
     `cost` is the estimate for one field, and `pace` what reads really take beside theirs.
     """
-    portion, located = PORTION / min(pace, 1.0), locate(volumes, slices)
+    portion = PORTION / min(pace, 1.0)
     slices, which, numbers = located.slices, located.which, located.numbers
     held = _bundles(nodes, located, call, cost, tried, portion)
     shares = _cover(held, xxhash.xxh32_intdigest(call.ranges), portion)
@@ -90,24 +57,6 @@ def route(
     takers = takers[which]
     grouped, stops = slices[takers.argsort(kind="stable")], np.bincount(takers).cumsum().tolist()
     return {node: grouped[a:b] for node, a, b in zip(shares, [0, *stops], stops, strict=False)}
-
-
-def into_stripes(
-    volumes: Mapping[int, Volume], slices: Ints, *, despite_copies: bool = False
-) -> Ints:
-    """The same fields, at their addresses in stripes."""
-    numbers, which = np.unique(slices[:, VOLUME], return_inverse=True)
-    moves = list[int]()
-    for number in numbers.tolist():
-        volume = volumes.get(number)
-        if volume and volume.sealed_in and (despite_copies or not volume.disks):
-            moves += volume.sealed_in, volume.slot * SLOT_POSITIONS
-        else:
-            moves += number, 0
-    moved, (stripes, shifts) = slices.copy(), np.array(moves, np.int64).reshape(-1, 2)[which].T
-    moved[:, VOLUME] = stripes
-    moved[:, POSITION] += shifts
-    return moved
 
 
 def _place_of(cells: bytes, grid_cells: int) -> int | None:

@@ -4,7 +4,7 @@ Otherwise one node would fetch the others' chunks, which are twice the size of t
 """
 
 import bisect
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import pairwise
 
 import msgspec
@@ -13,8 +13,8 @@ import numpy as np
 from cubelake import kernel
 from cubelake.catalog.state.tables import Volume
 from cubelake.flow.tasks import all_of
+from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
-from cubelake.gateway.reading.fetching.routing import locate
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.slices import COUNT
 from cubelake.node.calls import Read, Tile, Tiles
@@ -25,13 +25,13 @@ FEWEST_CELLS = 8  # Fewer travel as floats, which cannot be joined.
 
 
 async def read_across(
-    volumes: Mapping[int, Volume], slices: Ints, call: Read, fanout_of: Callable[[Read], Fanout]
+    locator: Locator, slices: Ints, call: Read, fanout_of: Callable[[Read], Fanout]
 ) -> Fetched:
     """As `fanout_of(call).read(slices)`."""
     edges = memoryview(call.ranges).cast("q")
     if sum(edges[1::2]) - sum(edges[::2]) < FEWEST_CELLS:
         return await fanout_of(call).read(slices)
-    located = locate(volumes, slices)
+    located = locator.locate(slices)
     spread = [_shards(volume, edges, call) for volume in located.volumes[: len(located.numbers)]]
     shards = sorted(set[int]().union(*spread))
     if len(shards) < 2:
