@@ -119,6 +119,20 @@ One round of points counted 332, with its three warm-up requests and probably a 
 A basin's chunks lie in a few clusters along the nested order. Reading across gaps of two chunks takes 125 cells from 4.4 reads a volume to 2.6, for 30% more bytes. Gaps of eight
 would give 1.9, for 70% more. So gaps of up to 48 kB are read, and the system's own reading ahead is turned off.
 
+## Where it ended
+
+The aim was 8 ms a request for the nodes. **It is missed on the busy machine**, where the floor above is also too low, since each core is shared.
+`cubelake bench mix LAKE --rate 200000 --seconds 10 --seed 1`, three nodes a site, two alternating rounds at a load of 30 to 50, with no wrong answer:
+
+| ms a request | Nodes | Gateways |
+| --- | --- | --- |
+| Before this work, one run under `perf` | 21 | 15 |
+| After, AVX-512 | 11.3, 12.2 | 13.6, 14.0 |
+| After, AVX2 | 14.4, 13.8 | 13.8, 13.9 |
+| The first release with only one copy, which flatters it: it cannot split a read between copies | 14.5, 16.1 | 22.8, 23.3 |
+
+Half of what is left is the kernel. The rest is about equally the interpreter and the system.
+
 ## Not improved
 
 - Fields that are not sealed still take two reads and about 3 µs each.
