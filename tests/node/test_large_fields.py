@@ -9,10 +9,10 @@ import numpy as np
 import pytest
 
 from cubelake.host import buffers
+from cubelake.host.buffers import PAGE
 from cubelake.node.calls import ShardInfo
 from cubelake.node.copies import uncached
 from cubelake.node.shards import file as shard_file
-from cubelake.node.storage.files import PAGE
 from tests.node.bench import CELLS, VOLUME, Bench, varied_fields
 
 

@@ -16,6 +16,8 @@ def sizes_of(ranges: Ints) -> Ints:
 
 
 def count_cells(ranges: Ints) -> int:
+    if len(ranges) == 1:  # a point's, without NumPy's overhead
+        return ranges.item(STOP) - ranges.item(START)
     return int(sizes_of(ranges).sum())
 
 

@@ -10,6 +10,7 @@ Comparison = Literal["above", "below", "at_least", "at_most"]
 Threshold = tuple[Comparison, float]
 
 MEMBER_KEYS = ("number", "realization", "model")
+COUNTS = {"count", "fraction", "spell"}  # statistics of whether values meet thresholds
 INCOMPLETE = "incomplete"  # the reason that is given for a result that lacks steps or members
 UNCOVERED = "uncovered"  # and for an area that a grid covers in part, or not at all
 

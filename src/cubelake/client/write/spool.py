@@ -23,6 +23,9 @@ class FileRange(NamedTuple):
     offset: int
     length: int
 
+    def follows(self, other: "FileRange") -> bool:
+        return self.offset == other.offset + other.length and self.file == other.file
+
 
 Kept = Buffer | FileRange
 
@@ -76,7 +79,7 @@ def chunks(messages: Iterable[Kept]) -> Iterator[Buffer]:
     """The messages' bytes. Neighbours in a file are read together, a megabyte at a time."""
     run: FileRange | None = None
     for message in messages:
-        if run and isinstance(message, FileRange) and message[:2] == (run.file, sum(run[1:])):
+        if run and isinstance(message, FileRange) and message.follows(run):
             run = FileRange(run.file, run.offset, run.length + message.length)
             continue
         if run:

@@ -191,7 +191,7 @@ class Follower:
         replies = await all_of([look(site) for site in self._names])
         self._looks = {site: got for site, got in zip(self._names, replies, strict=True) if got}
         await self._weigh_silence(position)
-        simulations = self._group(position)
+        simulations = self._group()
         several = [own for own in simulations if len(own) > 1 or self._awaited]
         wanted = any(log.entries for own in several for log in own)
         if self._followed.request:  # A backfill may be the latest step that the selector has.
@@ -209,7 +209,7 @@ class Follower:
             position.marks.setdefault(site, looked.mark if marked else "")
         return simulations
 
-    def _group(self, position: Position) -> list[list[Log]]:
+    def _group(self) -> list[list[Log]]:
         at_named_site = (
             self._looks[self._named_site].sources if self._named_site in self._looks else []
         )

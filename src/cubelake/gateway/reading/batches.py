@@ -25,7 +25,7 @@ from cubelake.geometry.regions.shapes import Shape
 from cubelake.geometry.targets import Interpolation
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import GridSpec
-from cubelake.model.ranges import as_ranges
+from cubelake.model.ranges import as_ranges, count_cells
 from cubelake.model.reduction import UNCOVERED, Reduction
 from cubelake.model.slices import COUNT, ROW, VOLUME
 from cubelake.node.calls import Read
@@ -206,14 +206,8 @@ def _whole_fields(
     return replace(read, batch_bytes=min(SEALED_ROWS * size, MOST_SEALED_BYTES)) if sealed else read
 
 
-def _cells_in(ranges: Ints) -> int:
-    if len(ranges) == 1:
-        return ranges.item(1) - ranges.item(0)
-    return int((ranges[:, 1] - ranges[:, 0]).sum())
-
-
 def _values(ranges: Ints, request_id: str) -> GridRead:
-    cells = _cells_in(ranges)
+    cells = count_cells(ranges)
     size = min(8 * cells, 2 * cells + 16)  # as floats, or as packed integers and their scaling
     seconds = A_FIELD + A_RANGE * len(ranges) + A_CELL * cells
     return GridRead(Read("values", b"", ranges.tobytes(), request_id), seconds, size, cells)
@@ -256,8 +250,8 @@ def _over_area(
         if 2 * split.values < read.values:
             seconds = A_SEALED_FIELD + A_SUMMED_VALUE * split.values + A_REGION * len(regions.areas)
             read = replace(read, by_blocks=replace(read, seconds=seconds, values=split.values))
-    site_results = regions.shares.tobytes() if (regions.shares < 1).any() else b""
-    return read, Reach(read.values, read.expected.seconds, len(regions.areas), site_results, grid)
+    shares = regions.shares.tobytes() if (regions.shares < 1).any() else b""
+    return read, Reach(read.values, read.expected.seconds, len(regions.areas), shares, grid)
 
 
 def check_work(values: int, settings: Settings) -> None:

@@ -12,8 +12,9 @@ import os
 import numpy as np
 
 from cubelake.host import buffers
+from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.node.storage.files import PAGE, read_into, write_at
+from cubelake.node.storage.files import read_into, write_at
 from cubelake.sealed.write.scratch import read_pages
 
 LARGE_BYTES = 8 << 20  # of a field
@@ -57,12 +58,12 @@ class DirectWriter:
     Where the file system has no direct writes, they go through the cache.
     """
 
-    def __init__(self, fd: int, offset: int, *, direct: bool = True) -> None:
+    def __init__(self, fd: int, offset: int) -> None:
         self._file = io.FileIO(f"/proc/self/fd/{fd}", "r+")  # whose flags are its own
         self._offset = offset
         self._room = np.frombuffer(buffers.take_pages(WRITE_BYTES), np.uint8)
         self._filled = 0
-        self._direct = direct
+        self._direct = True
 
     def __enter__(self) -> "DirectWriter":
         return self

@@ -10,10 +10,11 @@ import numpy as np
 
 from cubelake.errors import Unavailable
 from cubelake.host import buffers
+from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.node import table
 from cubelake.node.copies.uncached import DirectWriter, are_large, whole_pages
-from cubelake.node.storage.files import PAGE, punch_hole, read_into, sync_folder, write_at
+from cubelake.node.storage.files import punch_hole, read_into, sync_folder, write_at
 from cubelake.node.table import (
     AT_COLUMN,
     AT_POSITION,

@@ -16,6 +16,7 @@ from cubelake import kernel, sealed
 from cubelake.config import Settings
 from cubelake.errors import Conflict, StorageFull, Unavailable
 from cubelake.flow.tasks import all_of
+from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.slices import SLOT_POSITIONS, FieldList, expand, table_of
 from cubelake.node import table
@@ -33,7 +34,7 @@ from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.shards import file
 from cubelake.node.shards.gathering import Got, Peers, StripeGroup, code_of
 from cubelake.node.storage.disk import Disk, writing
-from cubelake.node.storage.files import PAGE, write_at
+from cubelake.node.storage.files import write_at
 from cubelake.node.table import AT_COLUMN, AT_POSITION, DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL
 from cubelake.runtime import runtime
 from cubelake.transport import Call

@@ -3,7 +3,6 @@
 import ctypes
 import errno
 import fcntl
-import mmap
 import os
 from pathlib import Path
 from typing import IO
@@ -12,7 +11,6 @@ from cubelake.errors import BadRequest
 from cubelake.model.arrays import Buffer
 from cubelake.runtime import runtime
 
-PAGE = mmap.PAGESIZE
 _libc = ctypes.CDLL(None, use_errno=True)
 _PUNCH_HOLE_KEEP_SIZE = 0x03
 

@@ -10,6 +10,7 @@ import msgspec
 from cubelake.errors import BadRequest
 from cubelake.geometry import Polygons, Trajectory, is_points
 from cubelake.model.reduction import (
+    COUNTS,
     MEMBER_KEYS,
     WIND_SPEED,
     Comparison,
@@ -39,7 +40,6 @@ _STATISTICS = {"area": _BASIC, "time": (*_OVER_MEMBERS, "total", "spell", "trend
 _STATISTICS |= dict.fromkeys(MEMBER_KEYS, _OVER_MEMBERS)
 _PERIODS = ("day", "month", "season", "year", "all", "calendar_month", "calendar_season")
 _PERCENTILE = re.compile(r"p(100|[0-9]{1,2}(\.[0-9]{1,6})?)")
-_COUNTS = {"count", "fraction", "spell"}
 _THRESHOLDS = (*get_args(Comparison), "equals")
 _OPTIONS = {"area": ("by", "weights", "mask"), "time": ("period", "utc_offset", "baseline")}
 _KEYS = ("derive", *_STATISTICS, *_OPTIONS["area"], *_OPTIONS["time"], *_THRESHOLDS)
@@ -130,7 +130,7 @@ def _from_mapping(raw: dict[str, Any]) -> Iterator[Stage]:
     thresholds, counting = _thresholds(given), 0
     for over in filter(given.__contains__, _STATISTICS):
         stage = Stage(over, _statistics(over, given[over]))
-        if _COUNTS.intersection(stage.statistics):
+        if COUNTS.intersection(stage.statistics):
             stage, counting = msgspec.structs.replace(stage, thresholds=thresholds), counting + 1
         yield {"area": _area, "time": _time}.get(over, lambda stage, _: stage)(stage, given)
     if counting != bool(thresholds):

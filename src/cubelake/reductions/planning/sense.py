@@ -6,10 +6,9 @@ import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.model.moments import DAY
-from cubelake.model.reduction import Stage, branches, joins_steps
+from cubelake.model.reduction import COUNTS, Stage, branches, joins_steps
 from cubelake.reductions.planning.tracks import Grouping, InputSeries
 
-_COUNTS = {"count", "fraction", "spell"}
 _PER_SECOND = re.compile(r"(?<!\w)s(\*\*|\^)?-1(?!\d)|/ ?s(?!\w)")
 _WATTS = re.compile(r"(?<!\w)W(?!\w)")
 
@@ -26,8 +25,8 @@ def check_quantity(track: InputSeries, stages: tuple[Stage, ...]) -> None:
     name, meaning = track.variable.short_name or track.variable.key["param"], track.meaning
     for way in branches(stages):
         for stage, statistic in way:
-            if stage.over == "fields" or (statistic in _COUNTS and meaning.quantity == "category"):
-                if statistic in _COUNTS:
+            if stage.over == "fields" or (statistic in COUNTS and meaning.quantity == "category"):
+                if statistic in COUNTS:
                     break  # What follows works on a count.
             elif meaning.quantity == "category" and statistic not in ("min", "max"):
                 raise BadRequest(
@@ -42,7 +41,7 @@ def check_quantity(track: InputSeries, stages: tuple[Stage, ...]) -> None:
     if meaning.statistic == "other":
         kind = track.variable.step_type.replace("instant", "statistic of no stated kind")
         for stage in stages:
-            if joins_steps(stage) and not {*stage.statistics} <= {"min", "max", *_COUNTS}:
+            if joins_steps(stage) and not {*stage.statistics} <= {"min", "max", *COUNTS}:
                 raise BadRequest(
                     f"reduce: each field of {name} is a {kind} over its own"
                     " period, and those do not combine. Take their min or max, or count them"

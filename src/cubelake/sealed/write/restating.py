@@ -18,6 +18,7 @@ from cubelake.sealed.write.scratch import Scratch
 
 FEWEST_STEPS = 16  # of a column. A read of fewer decodes them whole.
 TRIES = 3  # if the first so many of a column all fail, it is left alone
+FD, OFFSET, LENGTH, DIGEST = 0, 1, 2, 5  # in a row of StoredFields, followed by the digest
 
 
 class Stored(NamedTuple):
@@ -38,17 +39,18 @@ def restate(
         joined = False
         for tried, at in enumerate(np.flatnonzero(opaque & (columns == column)), 1):
             scratch.go_on()
-            message = read_ranges(int(table[at, 0]), table[at, 1:3])
+            message = read_ranges(int(table[at, FD]), table[at, OFFSET : LENGTH + 1])
             is_intact = xxhash.xxh3_128_digest(message) == originals.digests[at].tobytes()
             if found := is_intact and _restate(message, scratch):
-                coded[at], kept[at], joined = found[0], found[1] or kept[at], True
+                coded[at], hollow = found
+                kept[at], joined = hollow or kept[at], True
             elif not joined and tried >= TRIES:
                 break
     return _stored(coded), _stored(kept)
 
 
 def _stored(table: Ints) -> Stored:
-    return Stored(StoredFields.of(*table[:, :-2].T), table[:, -2:].copy())
+    return Stored(StoredFields.of(*table[:, :DIGEST].T), table[:, DIGEST:].copy())
 
 
 def _restate(message: memoryview, scratch: Scratch) -> tuple[list[int], list[int] | None] | None:
@@ -61,7 +63,7 @@ def _restate(message: memoryview, scratch: Scratch) -> tuple[list[int], list[int
         coded = _save(scratch, repacked.data, kernel.build_index(repacked.data, repacked.packing))
     except BadGrib:
         return None
-    if not _gives(coded[:-2], repacked.values):
+    if not _gives(coded[:DIGEST], repacked.values):
         return None
     hollow = hollowing.hollowed(message, repacked.values)
     return coded, _save(scratch, hollow) if hollow else None
