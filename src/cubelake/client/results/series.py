@@ -1,9 +1,10 @@
 """One variable of an answer, merged over streams and sites and sorted by time."""
 
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from operator import attrgetter
 from typing import TYPE_CHECKING
 
@@ -225,20 +226,24 @@ class Series:
             moment_at(early, -1) < moment_at(late, 0) for early, late in pairwise(self.fragments)
         )
 
-    def _slice(self, start: int, stop: int) -> NDArray:
-        first = self.fragments[0]
-        if all(
-            late.matrix is first.matrix and late.rows[0] == early.rows[-1] + 1
-            for early, late in pairwise(self.fragments)
-        ):
-            return first.matrix[first.rows[0] : self.fragments[-1].rows[-1] + 1][start:stop]
-        slabs = []
+    @cached_property
+    def _slabs(self) -> tuple[list[NDArray], list[int]]:
+        """The fewest views that hold fragments end to end, and where in the series each starts."""
+        runs: list[tuple[NDArray, int, int]] = []
         for fragment in self.fragments:
-            own = fragment.matrix[fragment.rows[0] : fragment.rows[-1] + 1]
-            slabs.append(own[max(start, 0) : max(stop, 0)])
-            start, stop = start - len(own), stop - len(own)
-        slabs = [slab for slab in slabs if len(slab)] or slabs[:1]
-        return slabs[0] if len(slabs) == 1 else concatenate(slabs)
+            first, stop = fragment.rows.item(0), fragment.rows.item(-1) + 1
+            if runs and runs[-1][0] is fragment.matrix and runs[-1][2] == first:
+                first = runs.pop()[1]
+            runs.append((fragment.matrix, first, stop))
+        slabs = [matrix[first:stop] for matrix, first, stop in runs]
+        return slabs, [0, *accumulate(map(len, slabs[:-1]))]
+
+    def _slice(self, start: int, stop: int) -> NDArray:
+        slabs, starts = self._slabs
+        first = bisect_right(starts, start) - 1
+        own = range(first, max(first + 1, bisect_left(starts, stop)))
+        parts = [slabs[at][max(0, start - starts[at]) : stop - starts[at]] for at in own]
+        return parts[0] if len(parts) == 1 else concatenate(parts)
 
     def _gather(self, start: int, stop: int) -> NDArray:
         sources, rows = (column[start:stop] for column in self._interleaving)
