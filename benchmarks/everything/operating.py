@@ -29,7 +29,7 @@ def operations(rig: Rig) -> None:
     name, kept = fullest["name"], cluster.data(fullest["name"])
 
     def stored() -> int:
-        return sum(path.stat().st_size for path in kept.rglob("*.data"))
+        return int(nodes()[name]["used_bytes"]) if nodes()[name]["up"] else 0
 
     def is_whole() -> bool:
         seen = rig.lake.status()

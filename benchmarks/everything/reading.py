@@ -1,4 +1,4 @@
-"""Ways to get fields out of one long hourly stream, and to manage it."""
+"""Ways to get fields out of a long hourly stream and of many forecasts, and to manage them."""
 
 import io
 import json
@@ -11,6 +11,7 @@ import pandas
 
 from benchmarks.everything import samples
 from benchmarks.everything.rig import PARIS, Rig, check, check_values, once, timed
+from cubelake.grib import decode
 
 STEPS = 24 * 4200
 BOX = {"type": "boundingbox", "points": [[30, -10], [60, 30]]}
@@ -32,8 +33,31 @@ def long_stream(rig: Rig) -> None:
     request = {"case": "hourly", "param": "2t", "date": run.dates(STEPS), "time": "all"}
     extractions(rig, run, request)
     formats(rig, run, request)
+    front_ends(rig, "hourly", request, STEPS)
     downloads(rig, grib, request)
     bookkeeping(rig)
+
+
+def forecasts(rig: Rig) -> None:
+    messages = samples.forecasts(runs=1009, steps=8)
+    count = len(messages)
+    once("Ingest forecasts", partial(rig.lake.ingest, messages, set={"case": "runs"}), count)
+    once("Sealing the forecasts", rig.await_sealing)
+    request = {"case": "runs", "param": "2t", "date": "all", "step": "all"}
+    ask = partial(rig.lake.extract, request, feature=PARIS)
+    [series] = timed("Point series of forecasts", lambda: ask().series(), count)
+    check_values(series.values, np.array([decode(one)[series.index] for one in messages]))
+    front_ends(rig, "runs", request, count)
+
+
+def front_ends(rig: Rig, case: str, request: dict, count: int) -> None:
+    ask = partial(rig.polytope, request | {"feature": PARIS})
+    coverages = json.loads(timed(f"Polytope, point, {case}", ask, count))["coverages"]
+    check(sum(len(one["ranges"]["2t"]["values"]) for one in coverages) == count, "Polytope's")
+    listed = json.loads(timed(f"EDR's collections, {case}", partial(rig.http, "/edr/collections")))
+    name = next(one["id"] for one in listed["collections"] if case in one["id"])
+    ask = partial(rig.http, f"/edr/collections/{name}/position?coords=POINT(2.35%2048.86)")
+    check(json.loads(timed(f"EDR, point, {case}", ask))["coverages"], "EDR's")
 
 
 def extractions(rig: Rig, run: samples.Run, request: dict) -> None:

@@ -45,7 +45,16 @@ class Rig:
         return content
 
     def await_sealing(self) -> None:
-        self.lake.seal()
+        if self.cluster.config.settings.sealing:
+            self.lake.seal()
+
+    def polytope(self, request: dict) -> bytes:
+        from polytope.api import Client
+
+        where = {"address": self.gateways[0], "insecure": True, "config_path": self.scratch}
+        client = Client(user_key=self.cluster.token, quiet=True, log_level="ERROR", **where)
+        client.retrieve("any", request, str(path := self.scratch / "polytope.json"))
+        return path.read_bytes()
 
 
 def wait_until(holds: Callable[[], bool]) -> None:

@@ -92,3 +92,19 @@ def ensemble(members: int, levels: int, step: int) -> list[bytes]:
                 message[member_at] = member
                 messages.append(bytes(message))
     return messages
+
+
+def forecasts(runs: int, steps: int) -> list[bytes]:
+    """A short operational run each day, so a stream for each."""
+    handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib2")
+    keys = {"setLocalDefinition": 1, "class": "od", "stream": "oper", "type": "fc", "paramId": 167}
+    eccodes.codes_set_key_vals(handle, keys | {"bitsPerValue": 16})
+    size, random = eccodes.codes_get(handle, "numberOfDataPoints"), np.random.default_rng(0)
+    messages = []
+    for run in range(runs):
+        eccodes.codes_set(handle, "dataDate", int(f"{START + timedelta(run):%Y%m%d}"))
+        for step in range(steps):
+            eccodes.codes_set(handle, "step", 6 * step)
+            eccodes.codes_set_values(handle, 280 + random.random(size))
+            messages.append(eccodes.codes_get_message(handle))
+    return messages

@@ -19,6 +19,12 @@ def read_back(rig: Rig, name: str, label: str, run: samples.Run, count: int) -> 
     check_values(series.values, run.values(range(count), series.index))
 
 
+def download(rig: Rig, label: str, run: samples.Run, count: int) -> None:
+    for n in (1, count):
+        ask = partial(rig.lake.download, {"case": label, "date": run.dates(n)})
+        check(timed(f"Download {n:,} of {label}", ask, n) == run.fields(n), "the download")
+
+
 def files(rig: Rig) -> None:
     run, count = samples.healpix(16), 20_000
     path, folder = rig.scratch / "all.grib", rig.scratch / "small"
@@ -44,7 +50,9 @@ def files(rig: Rig) -> None:
     path.write_bytes(large.fields(1000))
     save = partial(rig.lake.ingest, set={"case": "large"}, stream="large")
     once("Ingest one file of 280 kB fields", lambda: save(path), 1000)
+    once("Sealing them", rig.await_sealing)
     read_back(rig, "280 kB fields", "large", large, 1000)
+    download(rig, "large", large, 1000)
 
 
 def disorder(rig: Rig) -> None:
@@ -158,3 +166,4 @@ def packings(rig: Rig) -> None:
         once(f"Ingest {label}", save, count)
         once(f"Sealing {label}", rig.await_sealing)
         read_back(rig, label, label, run, count)
+        download(rig, label, run, count)
