@@ -412,7 +412,7 @@ simulated seconds on seed 2.
 | Replies in parts, with parity | Never. Only a connection that leaves the machine spreads, and both checks used loopback | Simulated sites see each other at another address, and spread from 100 bytes | OR for XOR: 13 rules fail |
 | Nodes without the secret | Never. In a local lake every process reads it | Both rigs hand out key files, as `deploy` does | No storage key: copies are not restored |
 | Idempotency keys | By chance, in 3 of 375 seeds, and the judge excused any step saved again after its expiry | A writer repeats its uploads late. In 12 seeds, 136 repeats came after the expiry | No key is kept: 9 rules fail |
-| Large fields through a gateway | Only when a deposit had failed, since the client now goes to nodes | Every other large stream goes over bare HTTP | |
+| Large fields through a gateway | Only when a deposit had failed, since the client now goes to nodes | Every other large stream goes over bare HTTP | The former planted bug is found, with real processes |
 | Deposits | Yes: every field in odd seeds, and under 20 in a real run | As before | The planted bug is found |
 | Reads that skip etcd | Yes, in two seeds of three and with etcd | As before. No fault adds a gateway; a cluster test does | Siblings are not asked: 6 rules fail |
 | Shards asked for their own cells | Yes: 66 joins in that run | As before | |
@@ -454,7 +454,7 @@ a fault and fail without one.
 | A subscriber may miss a replaced step after it has gone past what hid it | No. The docs allow it only for a silent site's step, and the judge took any fault anywhere. Now the fault must be able to part that site from the subscriber's. The same commit began to follow roaming runs, which is stricter |
 | Overlapping simulated syncs | Corrected. An older sync that returned last took back synced bytes, which no disk does |
 | The planted bug of large fields moved to deposits | Right, but it showed that the gateway's path had left the workload. It is back |
-| The tests of merging were replaced | Wider: 80 random histories on real catalogs. Of the three old cases, none survives as a fixed example |
+| The tests of merging were replaced | Wider: 80 random histories on real catalogs. The three old cases had gone, and are back on those catalogs |
 | A month of fewer hours is now refused in `test_each_month_is_judged_by_its_own_cadence` | It follows a documented change to the safe side. Every old assertion still stands, once five more days are there |
 | Simulated sites rested 3 s between faults, not 1 | No: it served the rule on progress. Seeds now draw either |
-| A sealing test waits for the space of a stripe that was sealed again | The bound is the same. `seal` promises to wait for copies; expired bytes go once no request needs them |
+| A sealing test waits for the space of a stripe that was sealed again | The bound is the same. `seal` promises to wait for copies; expired bytes go once no request needs them. Without the wait it passed three times of three |

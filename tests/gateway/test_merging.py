@@ -330,3 +330,46 @@ def test_two_catalogs_that_number_variables_differently_are_not_confused():
     for site in orca, lynx:
         site.save(1, 1, members=[0])
     assert [kind for kind, *_ in Subscriber().catch_up([orca, lynx])] == ["step", "backfill"]
+
+
+def heard_in_each_order(*sites):
+    for site, other in itertools.product(sites, sites):
+        site.hear(other)
+    return [Subscriber().catch_up(order) for order in itertools.permutations(sites)]
+
+
+def test_a_step_is_withdrawn_before_its_replacement_whatever_a_third_site_holds():
+    orca, lynx, kestrel = Site("orca"), Site("lynx"), Site("kestrel")
+    orca.save(5, 1)
+    lynx.save(5, 10, restart=True)
+    kestrel.hear(lynx)
+    kestrel.save(2, 12, behind=True)
+    for events in heard_in_each_order(orca, lynx, kestrel):
+        assert events == [
+            ("step", date(5), "orca"),
+            ("withdrawn", date(5), "orca"),
+            ("step", date(5), "lynx"),
+            ("backfill", date(2), "kestrel"),
+        ]
+
+
+def test_a_backfill_saved_behind_a_cut_lets_no_later_step_ahead():
+    orca, lynx, kestrel = Site("orca"), Site("lynx"), Site("kestrel")
+    orca.save(5, 1)
+    orca.save(6, 2)
+    lynx.save(4, 3, behind=True)
+    lynx.save(7, 4)
+    kestrel.save(3, 5)
+    for events in heard_in_each_order(orca, lynx, kestrel):
+        assert [day for kind, day, _ in events if kind == "step"] == [*map(date, (3, 5, 6, 7))]
+
+
+def test_a_day_that_is_withdrawn_at_two_sites_in_turn_is_told_in_turn():
+    orca, lynx = Site("orca"), Site("lynx")
+    orca.save(4, 1)
+    orca.save(5, 2)
+    orca.withdraw([4, 5], 3)
+    lynx.save(4, 4)
+    lynx.withdraw([4], 5)
+    for events in heard_in_each_order(orca, lynx):
+        assert [site for *_, site in events] == ["orca"] * 4 + ["lynx"] * 2
