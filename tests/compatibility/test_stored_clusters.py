@@ -1,5 +1,6 @@
 """Every release must go on reading what the earlier ones stored."""
 
+import http.client
 import json
 import re
 import shutil
@@ -9,6 +10,7 @@ import pytest
 
 import cubelake
 from cubelake.local.ports import reserve_port
+from tests import gribs
 from tests.cluster.failures.test_disk_identity import (
     contents,
     nodes_of,
@@ -137,6 +139,12 @@ def test_it_moves_to_the_newest_format_only_once_every_process_is_there(cluster)
     eventually(lambda: lake.status()["catalog"]["upgrade_waits_for"] == [late])
     check_writing_goes_on(lake)
     assert lake.status()["catalog"]["format"] == 1
+    gateway = cluster.config.sites[SITE].gateways[0]
+    call = http.client.HTTPConnection(gateway.host, gateway.port)
+    undated = gribs.message({"year": 2021, "month": 2, "day": 30})
+    call.request("POST", "/v1/ingest", undated, {"Authorization": f"Bearer {cluster.token}"})
+    assert "needs format 2" in call.getresponse().read().decode()
+    call.close()
     assert not list(cluster.folder.glob("data/*/v2"))
     cluster.start(late)
     eventually(lambda: lake.status()["catalog"]["format"] == 2)
