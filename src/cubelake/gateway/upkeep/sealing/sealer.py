@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.config import Settings
-from cubelake.errors import Conflict, CubelakeError, PeerBug
+from cubelake.errors import Conflict, CubelakeError, PeerBug, StorageFull
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing import job as jobs
@@ -35,6 +35,7 @@ LONGEST_REST = 600.0
 HURRY_LASTS = 5.0
 CHEAP_PAUSE = 4  # times `seal_after`
 ROOM_A_BYTE = 2  # on the node that builds
+NO_ROOM = "finding room to seal"  # the job that status shows as failing
 
 
 class Setback(NamedTuple):
@@ -89,6 +90,7 @@ class Sealer:
 
     def stand_down(self) -> None:
         self._on_duty = False
+        self._background.failures.clear(NO_ROOM)
 
     def is_using(self, number: int) -> bool:
         """A job reads that volume, or writes that stripe, or may be about to learn that it does."""
@@ -157,6 +159,8 @@ class Sealer:
             self._start_all(family, units, health)
         for family in _in_turn(self._to_merge, FAMILIES_A_LOOK):
             self._merge(family, health)
+        if not self._obstacle:
+            self._background.failures.clear(NO_ROOM)
 
     def _why_not(self, health: SiteHealth) -> str | None:
         if not self._settings.sealing:
@@ -294,11 +298,22 @@ class Sealer:
         disks = choose_shard_disks(health, code, ROOM_A_BYTE * size, after, (family, stripes[-1:]))
         if not (disks and idle):
             self._obstacle = f"fewer than {code.shards} nodes are up and have room"
+            if sum(disk.writable and not disk.draining for disk in health.up()) >= code.shards:
+                self._note_no_room(code, size)
             return None
         builder = min(idle, key=lambda disk: (loads[nodes[disk]], -held[disk]))
         return SealJob(
             family, [], size, SealedLayout(disks, code.data), nodes[builder], is_small=False
         )
+
+    def _note_no_room(self, code: StripeCode, size: int) -> None:
+        if NO_ROOM not in self._background.failures.current():
+            text = (
+                f"sealing has stopped, and needs up to {ROOM_A_BYTE * size / 1e6:,.1f} MB free on"
+                f" {code.shards} nodes. Nothing is lost: fields stay as copies, and long series"
+                " are slower. Add a node, or let some expire"
+            )
+            self._background.failures.note(NO_ROOM, NO_ROOM, StorageFull(text))
 
     async def _seal(self, job: SealJob) -> None:
         def on_sealed(replaced: dict[int, tuple[str, ...]]) -> None:
