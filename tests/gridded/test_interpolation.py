@@ -126,6 +126,10 @@ def test_earthkit_gets_grib_on_the_grid_and_area_asked(earthkit, more, kind):
     fields = earthkit(request("healpix") | more).to_fieldlist()
     assert len(fields) == 2
     assert_smooth([each.message() for each in fields], kind, tolerance=0.1)
+    assert {gribs.get(each.message(), "typeOfGeneratingProcess", kind=int) for each in fields} <= {
+        12,
+        13,
+    }
 
 
 @pytest.mark.parametrize(

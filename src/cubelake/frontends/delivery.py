@@ -88,7 +88,7 @@ async def send(request: web.Request, product: Product) -> web.StreamResponse:
 
 def _headers(product: Product) -> dict[str, str]:
     content_type, suffix = MEDIA[product.format]
-    name = "cubelake-partial" if product.missing else "cubelake"
+    name = "cubelake" + "-derived" * product.derived + "-partial" * bool(product.missing)
     headers = {
         "Content-Type": content_type,
         "Content-Disposition": f'attachment; filename="{name}{suffix}"',
@@ -100,6 +100,8 @@ def _headers(product: Product) -> dict[str, str]:
         "X-Site-Bytes": str(product.site_bytes),
         "X-Read-Bytes": str(product.read_bytes),
     }
+    if product.derived:
+        headers["X-Derived"] = "true"
     if product.snapshot:
         headers["X-Snapshot"] = product.snapshot
     if product.missing:  # GRIB has no place of its own for them.

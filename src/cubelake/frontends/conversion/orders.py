@@ -52,3 +52,4 @@ class Product(msgspec.Struct):
     site_bytes: int = 0
     read_bytes: int = 0
     snapshot: str | None = None
+    derived: bool = False  # GRIB that was packed anew

@@ -27,7 +27,7 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
     try:
         if form == "grib" and changes_the_grid(query):
             fields, missing = write_regridded(lake, query, path, assignment.most_bytes)
-            return Product(str(path), form, path.stat().st_size, fields, missing)
+            return Product(str(path), form, path.stat().st_size, fields, missing, derived=True)
         if form == "grib":
             saved = lake.download(query, path)
             assert isinstance(saved, Download)

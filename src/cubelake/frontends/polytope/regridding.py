@@ -74,6 +74,7 @@ def _from_cells(
     if len(headers.lengths) != len(result) or headers.missing != result.missing:
         raise BadRequest("some of these fields lie off the `area`, or have just changed")
     originals = iter(headers.messages())
+    derived = parse_request(query.request).interpolation is not None
     new_grids: dict[str, NewGrid] = {}
     for series in result.series():
         assert series.cells and series.cells.grid
@@ -81,7 +82,8 @@ def _from_cells(
             cells = FoundCells(series.index, series.latitude, series.longitude)
             new_grids[spec.name] = NewGrid(spec, cells, box)
         for _, block in series.blocks():
-            yield from (new_grids[spec.name].message(next(originals), row) for row in block)
+            for row in block:
+                yield new_grids[spec.name].message(next(originals), row, derived=derived)
 
 
 def _from_whole_fields(
@@ -98,5 +100,5 @@ def _from_whole_fields(
         for some in batches(len(index), _BATCH):
             stencil = stencil_of(source, grids.get(target).at(index[some]), method)
             values[some] = Blender(*stencil, quantity)(stored)[0]
-        yield new_grid.message(original, values)
+        yield new_grid.message(original, values, derived=True)
     originals.unlink()

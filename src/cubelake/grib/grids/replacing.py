@@ -10,7 +10,7 @@ from cubelake.geometry.grids.base import FoundCells
 from cubelake.geometry.grids.parallels import row_lengths
 from cubelake.geometry.selection import grids
 from cubelake.geometry.sphere import running_on, separation
-from cubelake.grib.codes import library, opened
+from cubelake.grib.codes import Handle, library, opened
 from cubelake.grib.messages.sections import END, join_grib2, only_field
 from cubelake.model.arrays import Buffer, Floats, Ints
 from cubelake.model.field import GridSpec
@@ -20,6 +20,8 @@ _MISSING = 1e30
 _SAMPLES = {"regular_ll": "regular_ll_sfc", "regular_gg": "regular_gg_sfc"}
 _SAMPLES |= {"reduced_gg": "reduced_gg_pl_32", "healpix": "regular_ll_sfc"}
 _HAS_GRID, _NO_NUMBER = 128, 255  # in GRIB1's first section
+_PROCESS = "typeOfGeneratingProcess"
+_POST_PROCESSED = {0: 12, 1: 12, 2: 13, 4: 13}  # WMO code table 4.3: analyses, and forecasts
 _ASTRAY = 1e-9  # as a haversine: 0.004 degrees, for GRIB1 states thousandths
 
 
@@ -82,7 +84,7 @@ class NewGrid:
     def size(self) -> int:
         return self._spec.size if self._cells is None else len(self._cells.index)
 
-    def message(self, original: Buffer, values: Floats) -> bytes:
+    def message(self, original: Buffer, values: Floats, *, derived: bool) -> bytes:
         """All that `original` says of the field, with these values. Its own are not read."""
         field, codes = only_field(original), library()
         is_first = field.edition not in self._blanks
@@ -99,6 +101,8 @@ class NewGrid:
         with opened(joined) as handle:
             if field.edition == 1:
                 _copy_levels(original, handle.raw)
+            elif derived:
+                _mark_derived(handle)
             missing = np.isnan(values := values[self._order])
             handle.set("missingValue", _MISSING)
             handle.set("bitmapPresent", int(missing.any()))
@@ -134,6 +138,15 @@ class NewGrid:
         north, east = (library().codes_get_array(raw, key) for key in ("latitudes", "longitudes"))
         if len(north) != len(cells.index) or separation(north, east, *cells[1:]).max() > _ASTRAY:
             raise BadRequest("GRIB cannot describe this `area` of this grid: round its edges")
+
+
+def _mark_derived(handle: Handle) -> None:
+    """Unless the kind of process says what the field is, as for an error or some local names."""
+    process, param = handle.integer(_PROCESS), handle.integer("paramId")
+    if process in _POST_PROCESSED:
+        handle.set(_PROCESS, _POST_PROCESSED[process])
+        if handle.integer("paramId") != param:
+            handle.set(_PROCESS, process)
 
 
 def _copy_levels(original: Buffer, raw: int) -> None:
