@@ -59,7 +59,11 @@ variables left the step standing with all. A cursor now keeps its event's sequen
 
 A look at a run of 262,800 steps at two sites takes 10 ms of CPU, and 100 ms for each 1,000 of 100,000 withdrawals.
 
-Left: if rival bytes are settled by withdrawing one site's step, the subscriber is not told, as the other passes for a copy.
+When rival bytes were settled by withdrawing one site's step, nobody was told, as the other passed for a copy. Announcing every
+withdrawn copy would repeat a mirror's steps. So a withdrawal now keeps which of its steps had a known rival, and those come again
+as backfills from the site that is left.
+
+Left: a rival that is withdrawn before the sites have compared it, in the seconds after a cut, still passes for a copy.
 A step that is saved again at a site which has missed a restart can come without the withdrawal before it.
 
 ## While a site is silent

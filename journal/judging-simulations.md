@@ -47,7 +47,7 @@ All follow from letting a site work while it is cut off. Someone who had not wri
 | Excuse | Verdict |
 | --- | --- |
 | A site that has not heard of a restart serves the old run, and calls a spelled-out request complete. Only if a fault may have parted the two sites | Legitimate. That site cannot tell this from a lake in which nothing happened, so the only cure is to refuse every request during any cut |
-| The same, with later steps from a third site or from itself | It is a mixture, and takes a job that changes site twice within one cut. The lake now [marks it](simulations.md#reading-behind-a-cut) if the silent site is known to have part of the run. The judge cannot know what a gateway had heard, so the excuse stays |
+| The same, with later steps from a third site or from itself | It is a mixture, and takes a job that changes site twice within one cut. The lake now [marks it](simulations.md#reading-behind-a-cut). The judge still has the excuse |
 | A replacing step comes as a backfill, if a later one overtook it behind a cut | Legitimate if the later one was heard near a fault: no gap showed, and waiting would stop every run that moves off a dead site. It was also allowed if that one was only saved near a fault. That is removed |
 | A silent site's step is never told, nor its withdrawal | Legitimate: it could never have been read. It needed a later event of the same day. Now it is also enough that a later change than the one that hid it was heard near a fault |
 | An `as_of` answer differs, or a step is left out, beside `unreachable` | Legitimate: it is marked |

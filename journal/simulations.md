@@ -63,8 +63,18 @@ level with the new one is refused at its old site, and taken for the new one if 
 Trying it as a user showed a worse case. A job that writes in parts dies in the middle of a step, which is why it is restarted.
 Its parts waited for an hour, and made a whole step with the new job's other parts, unmarked. The new job's own part was
 refused. Discarding parts when the restart commits is too late, since one writer may be several steps ahead of the others. So the
-first part that comes with `supersede` discards them, and parts with and without it never make a step. What is left: if the old job
-also passed it, and the new job's first part is the only one lacking.
+first part that comes with `supersede` discards them, and parts with and without it never make a step. 
+That left one case: the old job passed it too, and the new job's first part is the only one lacking.
+
+| Option | Why not, or why |
+| --- | --- |
+| Refuse a part whose process began after a waiting part came | Scripts that start a process for each part do that at every step |
+| Tell jobs apart by the batch system's job number | Parts may rightly come from several jobs, which would then discard each other's |
+| Hide the old run at the first part that differs | Every restart would take steps away before their replacement is there |
+| **Withdraw the step once a later one is saved, if a part with other bytes still waits for it** | Chosen. Writers send in order, so the others have passed it, and it can only be mixed. It used to stay mixed for good |
+
+The mixed step is readable until then, and for good if it is the run's last. Passing `supersede` with a job's first step only avoids that,
+unless the job dies within that step.
 
 ## Across sites, with no agreement
 
@@ -95,8 +105,8 @@ It becomes a mixture only if the job comes back during the same cut, and the sit
 | Option | Why not, or why |
 | --- | --- |
 | Mark every answer while a site that holds the run is silent | Mirrors and finished parts of a run would be useless just when they are needed |
-| Mark every answer across a restart made while any site was silent | One dead site would spoil every restart in the lake, and every job that passes `supersede` with each step |
-| **The same, if the silent site is known to have part of the run, and for the first such restart** | Chosen. It needs nothing stored. A site that the run first reached during the cut is still missed |
+| Mark an answer across the first restart since a site fell silent, if that site is known to have part of the run | Built first. It missed a site that the run first reached during the cut, and a second trip there |
+| **Mark every answer across a restart made while any site was silent** | Chosen, since the other let a wrong answer through. The price: while a site is dead, a run that is restarted, or that passes `supersede` with each step, is read whole only by naming `site` |
 
 ## Rival bytes
 

@@ -251,11 +251,12 @@ def test_a_cursor_resumes_after_each_event_of_two_restarts_made_during_one_cut(m
     )
 
 
-def test_an_answer_across_a_restart_needs_the_silent_site_that_has_part_of_the_run(make_cluster):
+@pytest.mark.parametrize("begins_at", ["lynx", "orca"])
+def test_an_answer_across_a_restart_needs_every_site(make_cluster, begins_at):
     cluster = make_cluster(sites=["orca", "lynx"])
     orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
     old, new = Simulation(), Simulation(seed=1)
-    lynx.ingest(old.steps([0]))
+    orca.ingest(old.steps([0]), site=begins_at)
     orca.ingest(old.steps([1, 2, 3]))
     key = next(orca.keys(old.request([1], ["2t"])))
 
@@ -268,8 +269,10 @@ def test_an_answer_across_a_restart_needs_the_silent_site_that_has_part_of_the_r
     assert orca.download(spelt(1, 2, 3)) == old.steps([1, 2, 3], ["2t"])
     for day in 4, 5:
         orca.ingest(new.steps([day]), supersede=True)
-    assert refusal(orca, spelt(3, 4)) == {("unreachable", "it may have restarted this run")}
-    assert orca.download(spelt(4, 5)) == new.steps([4, 5], ["2t"])
+    for days in (3, 4), (4, 5):
+        ((reason, note),) = refusal(orca, spelt(*days))
+        assert reason == "unreachable" and "may have restarted this run" in note
+    assert orca.download(spelt(5)) == new.steps([5], ["2t"])
     assert len(orca.download(spelt(3, 4) | {"site": "orca"}).messages()) == 2
 
 
@@ -330,6 +333,44 @@ def test_parts_that_a_dead_job_left_make_no_step_with_those_of_its_restart(lake,
     send(lake, new, 5, PARAMS[:1], part=0, of=2, supersede=True)
     with pytest.raises(cubelake.Conflict, match="replaced job"):
         send(lake, old, 5, PARAMS[1:], part=1, of=2)
+
+
+def test_a_step_that_had_a_part_of_a_dead_job_is_withdrawn_until_it_is_sent_again(lake):
+    old, new = Simulation("s140"), Simulation("s140", seed=1)
+
+    def part(run, day, number):
+        return send(lake, run, day, [PARAMS[number]], part=number, of=2, supersede=True)
+
+    lake.ingest(old.steps(range(3)))
+    part(old, 3, 0)
+    assert [part(new, day, n) for day in (3, 4) for n in (1, 0)][2:] == ["pending", "saved"]
+    ((reason, note),) = refusal(lake, new.request([3, 4]))
+    assert reason == "withdrawn" and "two jobs" in note
+    assert [send(lake, new, 3, [PARAMS[n]], part=n, of=2) for n in (0, 1)] == ["pending", "saved"]
+    new.check_readable(lake, [3, 4])
+
+
+def test_subscribers_hear_a_step_again_once_its_rival_bytes_are_withdrawn(make_cluster):
+    cluster = make_cluster(sites=["orca", "lynx"])
+    orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+    run, rival = Simulation(), Simulation(seed=1)
+    name = orca.ingest(run.steps(range(4))).steps[0].stream
+    cluster.links.cut("orca", "lynx")
+    lynx.ingest(run.steps([1]) + rival.steps([2]))
+    cluster.links.heal("orca", "lynx")
+
+    def is_known():
+        with pytest.raises(cubelake.CubelakeError) as refused:
+            orca.download(run.request([2]) | {"site": ["orca", "lynx"]})
+        return refused.type is cubelake.Conflict
+
+    eventually(is_known)
+    heard = list(orca.subscribe(name, timeout=0))
+    assert len(heard) == 4
+    orca.withdraw(run.request([1, 2], site="orca"), reason="the wrong one")
+    (event,) = orca.subscribe(name, after=heard[-1].position, timeout=0)
+    assert (event.kind, event.site, event.expired) == ("backfill", "lynx", False)
+    assert orca.download(event.key | {"param": "2t"}) == rival.field(2)
 
 
 def test_files_that_restart_a_run_discard_the_parts_that_it_left(lake):

@@ -30,6 +30,12 @@ class Change(NamedTuple):
         """Those withdrawn, unless the whole step was."""
         return self.hiding.variables if self.hiding else None
 
+    @property
+    def is_rivalled(self) -> bool:
+        """A withdrawal of a step for which another site had other bytes."""
+        ranges = self.hiding.rivalled if self.hiding else ()
+        return any(first <= self.sequence <= last for first, last in ranges)
+
 
 def step_key(stream: Stream, sequence: int) -> dict[str, str]:
     """A selector for the step's fields."""

@@ -15,12 +15,12 @@ from cubelake.catalog.records import FieldSelection, Restart, Withdraw
 from cubelake.catalog.simulations import numbering as simulations
 from cubelake.catalog.simulations import stamps
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.stream import Hiding, Stream, ranges_of, sequences_in
+from cubelake.catalog.state.stream import Hiding, Ranges, Stream, ranges_of, sequences_in
 from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Restarted
 from cubelake.grib.naming.streams import run_name, simulation_name
 from cubelake.model.arrays import Ints, distinct, without
 from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
-from cubelake.model.moments import Moment, time_key
+from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.query import Cadence
 
 MEMBER_KEY = "number"
@@ -130,7 +130,8 @@ def _hide(
         by_stream[selection.stream].append(selection)
     for name, own in by_stream.items():
         stream = state.tables.streams[name]
-        if hidings := _hidings(stream, own, Hiding((), None, state.index, kind, reason)):
+        rivalled = _rivalled(state, stream) if kind == "withdrawn" else ()
+        if hidings := _hidings(stream, own, Hiding((), None, state.index, kind, reason, rivalled)):
             stream.hidings += hidings
             steps = distinct(np.concatenate([sequences_in(one.steps) for one in hidings]))
             hidden[stream.simulation].append((stream, steps))
@@ -142,6 +143,12 @@ def _hide(
         _retake_cadences(state, sorted(touched))
     ends = (stream.moment(int(steps[-1])) for own in hidden.values() for stream, steps in own)
     return max(ends, default=None)
+
+
+def _rivalled(state: State, stream: Stream) -> Ranges:
+    noted = (own for (name, _), own in state.tables.rivals.items() if name in stream.default_names)
+    steps = {stream.find(moment) for own in noted for moment in Moments.unpack(own).pairs()}
+    return ranges_of(np.array(sorted(filter(None, steps)), np.int64))
 
 
 def _hidings(stream: Stream, selections: list[FieldSelection], blank: Hiding) -> tuple[Hiding, ...]:

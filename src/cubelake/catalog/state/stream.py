@@ -68,6 +68,7 @@ class Hiding(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
     entry: int
     kind: Literal["withdrawn", "superseded"]
     reason: str
+    rivalled: Ranges = ()  # steps of the stream for which another site had other bytes then
 
     def covers(self, variable: int | None) -> bool:
         """With None: whether it takes whole steps."""

@@ -1,5 +1,6 @@
 """The sites' histories side by side: whether they agree, and what they add to a ruling."""
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 from cubelake.catalog.records import Restart
@@ -11,6 +12,8 @@ from cubelake.grib.naming.streams import simulation_keys
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.protocol.answer import SiteResult
 from cubelake.protocol.snapshot import NOT_HEARD, snapshot_text
+
+_MAY_BE_MIXED = "it may have restarted this run: if not, name the other sites in `site`"
 
 
 def unheard_restarts(opened: Mapping[str, Opened]) -> dict[str, list[Restart]]:
@@ -48,25 +51,27 @@ def doubts(
 def seams(
     results: Sequence[SiteResult], restarts: Sequence[Restart], site: str, last_heard: float
 ) -> list[Missing]:
-    """Where an answer spans a restart that was made since a site with part of the run fell silent.
+    """Where an answer spans a restart that was made since a site fell silent.
 
-    The job may have gone on from a restart there, and the steps before would then be the old run's.
+    The job may have come back from a restart there, and the steps before would be the old run's.
     """
-    unchecked = (one for one in restarts if one.issued > last_heard and one.site != site)
-    latest_first = sorted(unchecked, key=lambda one: -one.issued)
+    unchecked = defaultdict[object, list[Restart]](list)
+    for one in restarts:
+        if one.issued > last_heard and one.site != site:
+            unchecked[one.name, one.run, one.members].append(one)
     found = []
-    for restart in {(one.name, one.run, one.site): one for one in latest_first}.values():
+    for alike in unchecked.values():
         timelines = {
             result.timelines[series.timeline]: series.variable
             for result in results
             for series in result.series
-            if is_among(restart, series.variable)
+            if is_among(alike[0], series.variable)
         }
-        ends = [end for own in timelines for end in _ends(Moments.unpack(own), restart.run)]
-        if ends and min(ends) < restart.start <= max(ends):
+        ends = sorted(end for own in timelines for end in _ends(Moments.unpack(own), alike[0].run))
+        if ends and any(ends[0] < one.start <= ends[-1] for one in alike):
             variable = next(iter(timelines.values()))
-            key = simulation_keys(variable) | time_key(variable.axes, *min(ends))
-            found.append(Missing(key, "unreachable", None, site, "it may have restarted this run"))
+            key = simulation_keys(variable) | time_key(variable.axes, *ends[0])
+            found.append(Missing(key, "unreachable", None, site, _MAY_BE_MIXED))
     return found
 
 

@@ -14,7 +14,6 @@ from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.calls import ResultHistory
 from cubelake.gateway.reading.packing import pack
 from cubelake.gateway.reading.planning.plans import selection_key
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import Sighting
@@ -67,11 +66,9 @@ def rule(evidence: Evidence, sighted: dict[str, list[Sighting]], heard: dict[str
     if not evidence.listing:
         missing = missing + doubts(list(histories.values()), evidence.silent, missing)
         restarts = [restart for one in histories.values() for restart in one.restarts]
-        for site, seen in sighted.items() if restarts else ():
+        for site in evidence.silent:
             if not any(entry.site == site for entry in missing):
-                held = {simulation_name(one.variable) for one in seen}
-                own = [restart for restart in restarts if restart.name in held]
-                missing = missing + seams(results, own, site, heard[site])
+                missing = missing + seams(results, restarts, site, heard[site])
     return Ruling(missing, verdict.omitted, first.twins, hints, sightings)
 
 

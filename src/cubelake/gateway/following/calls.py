@@ -45,6 +45,7 @@ class Entry(msgspec.Struct, array_like=True):
     partial: bool = False  # a withdrawal of only some variables
     undone_by: int = 0  # in full: the withdrawal of a hidden step
     undone_at: float | None = None
+    rivalled: bool = False  # a withdrawal of other bytes than another site has
 
 
 class SiteSource(msgspec.Struct):

@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.gateway.following.calls import Entry, SiteSource
 from cubelake.gateway.following.position import LatestStep, Position
@@ -93,6 +94,9 @@ class Told:
     def has(self, log: Log, moment: Moment) -> bool:
         return log in self._steps.get(moment, ())
 
+    def holder_of(self, moment: Moment) -> Log:
+        return next(iter(self._steps[moment]))
+
     def is_in_the_way(self, log: Log) -> bool:
         """Whether the log's next step replaces one that another has still to withdraw."""
         entry = log.entries[0]
@@ -125,7 +129,9 @@ class Told:
         if not others:
             del self._steps[moment]
             self.head = max(self._steps, default=None) if moment == self.head else self.head
-        return None if _covers(others, own) else "withdrawn"
+        if not _covers(others, own):
+            return "withdrawn"
+        return "backfill" if entry.rivalled else None  # The subscriber may have read these bytes.
 
     def _is_outdated(self, log: Log, entry: Entry, others: dict[Log, Variables]) -> bool:
         """A hidden step is, if another log has taken its place or gone on past its withdrawal."""
@@ -184,6 +190,8 @@ def merge(logs: list[Log], position: Position, doubt: Doubt) -> Iterator[Event |
         position.bookmarks.setdefault(log.site, {})[log.source.name] = log.heard
         position.marks[log.site] = log.mark
         position.sequence += kind is not None
+        if told and entry.moment and (entry.kind, kind) == ("withdrawn", "backfill"):
+            log, entry = told.holder_of(entry.moment), replace(entry, hidden=False, expired=False)
         yield _event(log, entry, kind, position.sequence) if kind and entry.selected else None
 
 

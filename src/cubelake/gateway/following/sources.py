@@ -94,6 +94,7 @@ class SourceReader:
                 *stamps.of(change.number),
                 stream=change.stream.name if change.stream else "",
                 partial=change.variables is not None,
+                rivalled=change.is_rivalled,
             )
             if change.kind == "step" and (self._in_full or place < SPACING_CHECKED):
                 entry.follows = _follows(change, streams, is_run)

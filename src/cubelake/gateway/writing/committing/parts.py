@@ -7,7 +7,7 @@ from dataclasses import replace
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import STAGED_FIELD, StagePart
+from cubelake.catalog.records import STAGED_FIELD, FieldSelection, StagePart, Withdraw
 from cubelake.catalog.state.tables import Staged
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -16,7 +16,9 @@ from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.committing.staged import (
     abandon,
     abandon_later,
+    fields_of,
     first_steps,
+    overtaken,
     step_name,
 )
 from cubelake.gateway.writing.committing.steps import is_there
@@ -26,6 +28,8 @@ from cubelake.model.moments import time_key
 from cubelake.model.slices import VOLUME
 from cubelake.node.table import digest
 from cubelake.protocol.api import Receipt, StepReceipt
+
+MIXED = "it had parts of two jobs: send it again, without `supersede`"
 
 
 class Parts:
@@ -141,15 +145,9 @@ class Parts:
             self._settle(list(whole), await self._complete(whole))
 
     async def _complete(self, steps: dict[str, Staged]) -> Receipt | None:
-        fields = [
-            UploadedField(
-                variable, first.stream, first.moment, (volume, *at) if volume else None, size, None
-            )
-            for step, staged in steps.items()
-            for first in self._waiting[step][:1]
-            for part in staged.parts.values()
-            for variable, volume, *at, size in np.frombuffer(part.fields, STAGED_FIELD).tolist()
-        ]
+        for step, staged in overtaken(self._catalog.view, steps).items():
+            await self._withdraw_if_mixed(step, staged)
+        fields = [one for step, staged in steps.items() for one in fields_of(step, staged)]
         asked = [part.expires for staged in steps.values() for part in staged.parts.values()]
         completes = [(step, staged.begun) for step, staged in steps.items()]
         try:
@@ -160,6 +158,17 @@ class Parts:
         except Conflict:  # These parts can never make a step, so make way for others.
             await abandon(self._catalog, completes)
             raise
+
+    async def _withdraw_if_mixed(self, step: str, staged: Staged) -> None:
+        """Every writer has gone past it. If one has other bytes for it than are saved, the
+        others' parts made the step with one that a dead job had left."""
+        sent = [one for one in fields_of(step, staged) if one.address]
+        sorting = await sort_out(self._catalog, self._reader, sent, Terms(supersede=True))
+        saved = (self._catalog.view.locate(*one.key) for one in sorting.differing)
+        if mixed := sorted({(one.stream.name, one.sequence) for one in saved if one}):
+            selections = [FieldSelection(name, ((at, at),), None) for name, at in mixed]
+            await self._catalog.propose(Withdraw(selections, MIXED, self._nodes.now()))
+            await abandon(self._catalog, [(step, staged.begun)])
 
     def _settle(self, steps: list[str], receipt: Receipt | None) -> None:
         if receipt:

@@ -1,12 +1,17 @@
 """The steps that wait for parts, by name."""
 
 import asyncio
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
+
+import numpy as np
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import Abandon
+from cubelake.catalog.records import STAGED_FIELD, Abandon
+from cubelake.catalog.state.tables import Staged
+from cubelake.catalog.view import View
 from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.fields import UploadedField
+from cubelake.model.moments import Moment
 
 
 def step_name(field: UploadedField, owners: Owners) -> str:
@@ -34,12 +39,35 @@ async def abandon_later(catalog: Replica, restarts: Mapping[str, float]) -> None
     await abandon(catalog, sorted(left))
 
 
+def overtaken(view: View, saved: Collection[str]) -> dict[str, Staged]:
+    """The steps before these that still wait with a part that came with `supersede`."""
+    return {
+        step: staged
+        for step, staged in view.staged.items()
+        if any(part.supersedes for part in staged.parts.values())
+        and step not in saved
+        and any(_follows(later, step) for later in saved)
+    }
+
+
+def fields_of(step: str, staged: Staged) -> list[UploadedField]:
+    stream, moment = _place_of(step)
+    return [
+        UploadedField(variable, stream, moment, (volume, *at) if volume else None, size, None)
+        for part in staged.parts.values()
+        for variable, volume, *at, size in np.frombuffer(part.fields, STAGED_FIELD).tolist()
+    ]
+
+
+def _place_of(step: str) -> tuple[str, Moment]:
+    stream, base, lead = step.partition("\n")[0].rsplit(" ", 2)
+    return stream, (int(base), int(lead))
+
+
 def _follows(step: str, other: str) -> bool:
-    (stream, *moment), (its_stream, *its_moment) = (
-        name.partition("\n")[0].rsplit(" ", 2) for name in (step, other)
-    )
+    (stream, moment), (its_stream, its_moment) = _place_of(step), _place_of(other)
     alike = stream == its_stream and project_staged_for(step) == project_staged_for(other)
-    return alike and [*map(int, moment)] > [*map(int, its_moment)]
+    return alike and moment > its_moment
 
 
 def first_steps(fields: Iterable[UploadedField], owners: Owners) -> list[str]:
