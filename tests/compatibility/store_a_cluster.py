@@ -121,20 +121,22 @@ def without_owner(entry):
     )
 
 
+def archive(cluster, name, expected):
+    folder, config, target = cluster.folder, cluster.config_path, STORED / f"{name}.tar.xz"
+    config.write_text(config.read_text().replace(str(folder), PLACEHOLDER))
+    (folder / "expected.json").write_text(json.dumps(expected))
+    with tarfile.open(target, "w:xz") as stored:
+        for part in ("lake.yaml", "data", "expected.json"):
+            stored.add(folder / part, part, filter=without_owner)
+    print(f"Wrote {target}: {target.stat().st_size:,} bytes, {len(expected['fields'])} fields")
+
+
 def main(release):
-    target = STORED / f"{release}.tar.xz"
     with tempfile.TemporaryDirectory() as scratch:
         with LocalCluster(scratch).up(sites=[SITE], gateways=1, nodes=5) as cluster:
             live = fill(cluster)
             expected = expectations(cubelake.connect(cluster), live)
-        folder, config = cluster.folder, cluster.config_path
-        config.write_text(config.read_text().replace(str(folder), PLACEHOLDER))
-        (folder / "expected.json").write_text(json.dumps(expected))
-        STORED.mkdir(exist_ok=True)
-        with tarfile.open(target, "w:xz") as archive:
-            for name in ("lake.yaml", "data", "expected.json"):
-                archive.add(folder / name, name, filter=without_owner)
-    print(f"Wrote {target}: {target.stat().st_size:,} bytes, {len(live)} fields")
+        archive(cluster, release, expected)
 
 
 if __name__ == "__main__":
