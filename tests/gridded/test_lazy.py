@@ -159,6 +159,13 @@ def test_selections_of_a_chunked_view_read_only_their_values(lake, answers, monk
         assert len(answers) == 1 or got.size > most
 
 
+def test_stations_of_a_chunked_view_are_one_request_for_their_cells(lake, answers):
+    view = lake.open_dataset(request("healpix"), chunks={"time": 1})["2t"]
+    stations = view.sel(latitude=[48.86, 48], longitude=[2.35, 9], method="nearest")
+    expected = [grib.decode(field("healpix", step=step))[stations.cell_index] for step in (0, 6)]
+    assert np.array_equal(stations, expected) and answers == [4]
+
+
 def test_a_chunked_view_that_was_assigned_to_keeps_the_change(lake):
     view = lake.open_dataset(ICON, chunks={"time": 365})["2t"]
     view[5] = 0
