@@ -147,3 +147,47 @@ restart of one of its nodes, frees:
 - An append that is still being written when its closed volume is trimmed stays on that node.
 - After a rescue, a node does not trim again a volume that a lost entry closed and that it had settled.
 - `VariableIndex.add` has callers only in tests and a benchmark.
+
+## Reading sealed storage and the newer paths
+
+A model that was new to the code read the paths of a request and a step in full: the catalog's log and siblings, deposits, the transport,
+fetching and joining, shards, sealing and strays, following, restarts, and a site's side of reductions. All the Python was searched for repeated lines,
+equal bodies and constants, names that nothing reads, and options that no call passes. `geometry`, `grib`, `query`, `frontends`, the tools and
+nearly all the C were only searched. **It found no wrong answer and no loss**, and little that was dead.
+
+It looked hardest at the caches, since each could give a stale answer. Plans and located slices are compared with the catalog at each use.
+Verdicts, reduction plans and packed series are keyed by all that they depend on. Tiles from two stripes with different cuts do not
+join, since each strip must come exactly once, and the read is then made again through one node.
+
+| Found | Now |
+| --- | --- |
+| The cache of located slices was global, though its keys are one site's volume numbers. Checking each hit kept it right | It belongs to the gateway's `Locator`, with `into_stripes` |
+| `Replica` kept recent entries, and two methods, for `Siblings` alone | `Siblings` has them |
+| `Change.adds_variables` and `DirectWriter`'s `direct` had no user. `shard_of`, `run_alone` and two `run` methods served only tests | Gone |
+| A field's table entry was put together in three places. Counting cells, listing them, the page size and the counting statistics were each written twice | Once each |
+| `column[1]`, `_files[0]`, `table[at, 1:3]`, `sum(run[1:])` | Named |
+| The renaming of "share" had turned a region's covered fraction into `site_results`, and missed other uses. A `Grant` was held in `admission`, which is also the gateway's queue | `shares`, `result`, `grant` |
+
+### Tests that had been changed
+
+| Test | As strict as before? |
+| --- | --- |
+| A resend that its lost attempt overtakes | **No.** Its hook had moved to an earlier read, before the race. With the hook put back it still passed without the guard that it was written for, since the catalog's rule now refuses a repeated key too. Only a running step needs the guard, so the test has one, which fails without it |
+| Copies move to a new node, with sealing off | Yes, for copies. It had met stripes only when the run was slow. Drains and emptied disks under stripes have tests of their own |
+| The lazy view | Stricter in its counts. But listed stations of a chunked view were no longer compared with ecCodes, and are again |
+| Block sums | Stricter: it adds the outline, the weights and sums by cells. Going from 22 bits to 24 hid nothing: both pass, and both fail if weights are not split |
+
+### Left
+
+- `node/calls.py` has 430 lines, but is one list of messages by subject, and all that others know of a node. `client/lake.py` is one
+  public class whose methods hand their work on. Splitting either would add imports and remove nothing.
+- `Replica` still reads, proposes and recovers. These share its judgement of whether the store can be trusted, so parting them would
+  spread that over files. It wants a pure state machine, which is a rewrite.
+- `Read.weights`, `Read.cuts` and `ReadBatch.cuts` are unused, but calls refuse unknown fields and the first release sends them.
+  They, and following at format 1, can go when upgrades from that release end. `series_copy` and `series_params` keep its configs loading.
+- A read is made fresh in three ways: a glance at SQLite, the siblings, and the store. The last is the fallback of both, and each was [measured](fresh-reads.md).
+- Series are remembered by their bytes twice, in `gateway/reading/packing.py` and in `protocol/answer.py`. Only the gateway needs the bytes back.
+- `Tile.spans` holds rows for values, but the heads of partial results for a reduction, where a second tile lists fields without block sums.
+  A reply of its own would be plainer.
+- `ReducedAnswer` restarts itself by raising `_Reworded` through its base class.
+- `security/bulk_tls.py` uses private members of pyOpenSSL and cryptography, so an upgrade of either can break it.

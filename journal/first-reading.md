@@ -2,7 +2,7 @@
 
 Can a newcomer explain the system from [the architecture page](../docs/architecture.md) alone? A reader that had seen nothing
 else of the project read it once, wrote down its explanation and its guesses, and then checked both against the code.
-**The reader was a language model**, asked to read as a storage engineer. There was one reading, and none of the mended page.
+**The reader was a language model**, asked to read as a storage engineer. A [second reading](#a-second-reading) followed later.
 
 It had the order of a commit, the condition for freeing copies, and the rebuilding of a lost store right.
 
@@ -32,3 +32,23 @@ possible owners ("when the log outgrows it"), or a word with two meanings: step,
 | The folders of `gateway` | It left out `simulations` |
 
 The page gained one table of failures. It lost the word "layout" as a term, and the limits that another page gives.
+
+## A second reading
+
+After direct writes, sibling reads, spread replies and joined tiles had been built, another model with no knowledge of the code read the
+README, the architecture page and [the sealing page](../docs/sealing.md). It had a small step, a point, a volume's life and the loss of a
+node right. For the newer paths it had to guess:
+
+| It asked, or guessed | In fact | The page now |
+| --- | --- | --- |
+| How can the gateway index a large field that it never sees? Who makes the other copies? | The node indexes it, and the others fetch it from there. The page said that `upload.py` indexes each field | Has a paragraph on deposits, and an arrow from the client to the nodes |
+| Why is asking the other gateways enough? What is "any doubt"? It missed that a gateway might be unknown to the reader | The catalog lists the gateways, and a new one delays its acknowledgements | Has a section, "Why a read is fresh" |
+| Why do reads stop 3 s after the store, if they do not use it? It guessed a lease | The list is relied on only that long. With SQLite there is no such time | Says so in that section |
+| Who puts together a basin that spans shards? It guessed the site's gateway | Right, but the page gave no reason to think so | Says so |
+| Nothing suggested that replies have parity | A short reply between sites goes over six connections | Says so |
+| What does a cut link do? | It was under "a site stream" | Has a row for it |
+| What becomes of a volume that expires before it is sealed? | It is deleted | Says so |
+
+The journal's index still said that every read goes through the store, which had been true for an hour and a half.
+To make room, the page lost how a replica set's new node is chosen, the order of the fair queue, and two figures of hedging.
+Nobody has read the page afresh since.
