@@ -150,7 +150,7 @@ restart of one of its nodes, frees:
 
 ## Reading sealed storage and the newer paths
 
-A model that was new to the code read the paths of a request and a step in full: the catalog's log and siblings, deposits, the transport,
+A model that was new to the code read the main files of the catalog's log and siblings, deposits, the transport,
 fetching and joining, shards, sealing and strays, following, restarts, and a site's side of reductions. All the Python was searched for repeated lines,
 equal bodies and constants, names that nothing reads, and options that no call passes. `geometry`, `grib`, `query`, `frontends`, the tools and
 nearly all the C were only searched. **It found no wrong answer and no loss**, and little that was dead.
@@ -173,7 +173,7 @@ join, since each strip must come exactly once, and the read is then made again t
 | Test | As strict as before? |
 | --- | --- |
 | A resend that its lost attempt overtakes | **No.** Its hook had moved to an earlier read, before the race. With the hook put back it still passed without the guard that it was written for, since the catalog's rule now refuses a repeated key too. Only a running step needs the guard, so the test has one, which fails without it |
-| Copies move to a new node, with sealing off | Yes, for copies. It had met stripes only when the run was slow. Drains and emptied disks under stripes have tests of their own |
+| Copies move to a new node, with sealing off | Yes, for copies, and the test was wrong for stripes. Those had cluster tests of a drain and an emptied disk, but none of a node that stays dead. Now they do |
 | The lazy view | Stricter in its counts. But listed stations of a chunked view were no longer compared with ecCodes, and are again |
 | Block sums | Stricter: it adds the outline, the weights and sums by cells. Going from 22 bits to 24 hid nothing: both pass, and both fail if weights are not split |
 

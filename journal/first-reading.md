@@ -50,5 +50,5 @@ node right. For the newer paths it had to guess:
 | What becomes of a volume that expires before it is sealed? | It is deleted | Says so |
 
 The journal's index still said that every read goes through the store, which had been true for an hour and a half.
-To make room, the page lost how a replica set's new node is chosen, the order of the fair queue, and two figures of hedging.
+To make room, the page lost how a replica set's new node is chosen and two figures of hedging.
 Nobody has read the page afresh since.

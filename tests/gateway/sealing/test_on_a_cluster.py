@@ -121,6 +121,20 @@ def test_shards_that_are_lost_or_damaged_come_back_the_same(make_cluster):
     eventually(lambda: is_mended(lake))
 
 
+def test_a_dead_nodes_shards_are_rebuilt_on_the_spare(make_cluster):
+    cluster, lake = sealed_lake(make_cluster, 7)
+    dead = next(one["name"] for one in lake.status()["nodes"] if one["volumes"])
+    cluster.kill(dead)
+
+    def is_replaced():
+        [own] = (one for one in lake.status()["nodes"] if one["name"] == dead)
+        return not own["volumes"] and is_mended(lake)
+
+    eventually(is_replaced)
+    cluster.kill(*[name for name in cluster.names(role="node") if name != dead][:2])
+    check_all(lake)
+
+
 def test_a_shard_that_its_node_cannot_write_is_missing_until_it_can(make_cluster):
     cluster, lake = sealed_lake(make_cluster, 4, repair_after=3600)
     shard, drafts = files(cluster)[0], cluster.data(node(1)) / "v1/drafts"
