@@ -1,0 +1,73 @@
+"""What the first release of format 2 stored: shards beside copies, and simulations' histories."""
+
+import json
+import shutil
+
+import pytest
+
+import cubelake
+from cubelake import grib
+from tests.compatibility.store_a_cluster import SITE, digest, history
+from tests.compatibility.store_format_2 import (
+    ARCHIVE,
+    EMBARGOED,
+    NEW,
+    OLD,
+    PROJECT,
+    REASON,
+    SCHEDULED,
+)
+from tests.compatibility.test_stored_clusters import GLOBE, canonical, total, unpacked
+
+
+def check_fields(lake, expected):
+    assert sorted(map(canonical, lake.keys())) == sorted(
+        canonical(field["key"]) for field in expected["fields"]
+    )
+    for field in expected["fields"]:
+        message = bytes(lake.download(field["key"]))
+        (cut,) = lake.extract(field["key"], feature=GLOBE).fields()
+        assert digest(message) == field["message"]
+        assert cut.values.tobytes() == grib.decode(message).tobytes()
+        assert digest(cut.values.tobytes()) == field["values"]
+    mean = lake.extract({"source": "large", "reduce": "area-mean"}, feature=GLOBE)
+    stored = grib.decode(bytes(lake.download({"source": "large"})))
+    assert mean.series()[0].values.item() == pytest.approx(stored.mean(), rel=1e-12)
+
+
+def check_simulations(lake, expected):
+    assert history(lake) == expected["streams"]
+    then = lake.download(OLD.request(range(8)), as_of=expected["snapshot"]).messages()
+    assert sorted(map(digest, then)) == expected["then"]
+    (withdrawn,) = lake.download(NEW.request([7, 8], ["2t"]), partial=True).missing
+    assert (withdrawn.reason, withdrawn.note) == ("withdrawn", REASON)
+    (due,) = lake.download(SCHEDULED.request([], ["2t"]) | {"date": "all"}, partial=True).missing
+    assert (due.reason, due.key["date"]) == ("absent", "19900102")
+    member, outsider = (
+        lake.with_token(lake.issue_token("ana", "read", projects=own)["token"])
+        for own in ([PROJECT], [])
+    )
+    assert len(member.extract(EMBARGOED.request([0, 1]), feature=GLOBE)) == 4
+    assert not list(outsider.keys({"expver": EMBARGOED.expver}))
+    assert lake.status()["projects"][0]["quota"] == 1 << 30
+
+
+@pytest.mark.parametrize("lost", [None, "node-1", "catalog"])
+def test_it_reads_back_whole_though_a_folder_is_lost(make_cluster, lost):
+    cluster = unpacked(ARCHIVE, make_cluster)
+    expected = json.loads((cluster.folder / "expected.json").read_text())
+    if lost:
+        shutil.rmtree(cluster.folder / "data" / f"{SITE}-{lost}")
+    lake = cluster.up().connect()
+    if lost == "node-1":
+        cluster.stop(f"{SITE}-{lost}")  # so that its shards are rebuilt for each read
+    check_fields(lake, expected)
+    check_simulations(lake, expected)
+    if not lost:
+        assert total(cluster, lake, "damaged_blocks") == total(cluster, lake, "repaired_bytes") == 0
+        with pytest.raises(cubelake.Conflict, match="different bytes"):
+            lake.ingest(OLD.steps([6]), stream="climate")
+        cluster.down()
+        lake = cluster.up(settings={"sealing": True}).connect()
+        lake.seal()
+        check_fields(lake, expected)
