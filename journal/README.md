@@ -31,7 +31,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Scaling out](scaling-out.md) | What power loss, long links and 300 nodes showed on separate machines |
 | [Separate machines](separate-machines.md) | Sealed storage on VMs: cold disks, lost nodes, long links and true-size ingest, and what limited each |
 | [Earlier capacity trials](earlier-capacity.md) | The catalog at scale, and runs on separate machines before sealing |
-| [Long links](long-links.md) | BBR starts afresh before each small answer, which saves a round trip |
+| [Long links](long-links.md) | BBR starts afresh before each small answer, and parity spares it the wait for a lost packet |
 | [etcd reads](etcd-reads.md) | Reads of etcd go through its Raft log, so none is stale |
 | [etcd supervisor](etcd-supervisor.md) | Every member's directory is doubted at start |
 | [Key identity](key-identity.md) | MARS keys, and more only where they would not tell two fields apart |

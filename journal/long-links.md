@@ -79,8 +79,48 @@ start then kept *that* window and forgot the old one, so the share took five rou
 
 Two gateways a site had hidden it on the wire, since each connection is then seldom quiet for so long.
 
-## Left
+## Parity over six connections
 
-- A point travels as 8 bytes a value. Packed integers with a scale for each field would be no smaller.
-- 27% of requests lose a packet of one of their two distant shares, and pay a round trip. Only sending redundant
-  bytes would avoid that, against the limit on bytes between sites.
+A site's part of a point is now 77 kB, but one request in ten still lost a packet and paid a round trip, which alone puts the p99 at 0.14 s or more.
+
+| Option | Requests that wait for a loss, computed | Bytes a value |
+| --- | --- | --- |
+| One connection | 10% | 2.6 |
+| Sent twice, over two | 0.5% | 5.3, against a limit of 3.5 |
+| A duplicated tail | Nearly 10%: a loss anywhere stalls the connection | 2.9 |
+| **Five parts and their XOR, over six** | 0.3% | 3.2 |
+
+Striping had made the tail worse, since each flow has a last packet. With parity the reply waits for any five. The caller names the
+connections before each call and fails the call if one of them is lost, so the server keeps no state but the names, and an older one ignores them.
+A lost call still costs a round trip, in 0.2% of requests. A result's `site_bytes` leaves the parity out.
+
+Alone on a busy machine, 100 points had a p90 of 0.132 s before and 0.091 s after.
+
+## Beside the release
+
+Commit 4bd9d78 alternated with 5a6c5d5 on an otherwise idle 32-vCPU AMD EPYC VM: `trial.sh DIR 500000:12 50000:35`, nside 32, in tmpfs. The trials are
+short, so a basin's p99 is its slowest or nearly so. The VM waited 48 and 74 s for its host in the release's first and third rounds, and at most 19 s in the others.
+
+| Each round, seconds | Release | Now | Allowed |
+| --- | --- | --- | --- |
+| **50,000 an hour.** Points' p50 | 0.101, 0.089, 0.095 | 0.076, 0.076, 0.077 | 0.085 |
+| Points' p99 | 0.21, 0.17, 0.20 | 0.10, 0.11, 0.12 | 0.15 |
+| 125 cells | 0.51, 0.27, 0.51 | **0.48**, **0.52**, 0.29 | 0.4 |
+| 1,000 cells | 1.06, 0.83, 1.10 | **1.11**, **1.24**, **1.04** | 1 |
+| **500,000 an hour.** Points' p99 | refused, 0.43, refused | 0.247, 0.215, 0.225 | 0.25 |
+| 125 cells | 2.6, 0.98, refused | **1.44**, **1.24**, **1.15** | 0.6 |
+| 1,000 cells | 9.1, 2.5, refused | 1.82, 1.79, 1.79 | 2 |
+
+Basins fall into two groups, at 0.23 and 0.6 s, or 0.7 and 1.1 s. The slow ones were most common just after a start, so they are probably the first
+use of a connection for batches, which meets slow start. The higher rate ran first here, on such connections. That was not proved.
+
+## A first request, and a distant client
+
+`trial.sh DIR alone`, before parity, on a busy machine. Median seconds. A first request includes `connect`, but not Python's start.
+
+| Client | Point, kept | First | 125 cells, kept | First | 1,000 cells, kept | First |
+| --- | --- | --- | --- | --- | --- | --- |
+| At the site | 0.080 | 0.092 | 0.23 | 0.25 | 0.97 | 0.90 |
+| 30 ms away | 0.118 | 0.314 | 0.46 | 0.68 | 2.4 | 2.8 |
+
+The distant client's one connection has no parity. A new one pays two round trips of handshakes and about four of slow start.

@@ -1,7 +1,7 @@
 # What a read costs the gateways
 
-The aim was a third of the release's CPU a request. It is missed: see [where it ended](#where-it-ended).
-[Sealed](#sealed-beside-the-release), a request costs a third more than the release's. All machines
+The aim was a third of the release's CPU a request. It is missed: [the second round](#the-second-round)
+ended at 0.64 of it, and 0.54 with TLS and etcd. The sections before that one are of the first round. All machines
 are 32-vCPU AMD EPYC VMs. "Busy" figures are from one that ran other work, and compare only with their neighbours.
 
 ## The roofline
@@ -137,3 +137,69 @@ between sites against 473. So bytes read do not explain why a basin's CPU double
 The VM ran nothing else, but its host did. Its CPUs waited for the host's for 20, 51 and 31 s in all in the release's rounds, and 24, 22
 and 3 s in the others, which favours the sealed figures. The CPU figures include whatever the nodes scrub after a start.
 Neither etcd, TLS, long links nor nside 64 was timed.
+
+## The second round
+
+### What a wake-up costs
+
+A point made 3,400 Python calls and took 9 ms, where a hot loop makes as many in under 2. `read-cost/wake_up.py` times a server that does nothing
+but send 75 kB (busy):
+
+| The server's CPU a call, µs | Back to back | 10 ms apart |
+| --- | --- | --- |
+| A bare protocol | 78 | 177 |
+| A call between our processes | 90 | 339 |
+| An aiohttp handler | 147 | 597 |
+
+A point is one HTTP request, two calls served and five made. If making one costs what serving one does, that is 3 ms with empty handlers. Relaying adds 3 ms
+to an average request and heartbeats 1, so 7 ms for the gateways leaves nothing for any work. We guessed at cold caches or page tables inside the VM. But pinning each gateway
+to a core, and putting its heap on huge pages, changed nothing beside an untouched lake (11.7 against 12.2 ms, and 11.3 against 11.9, from 11.4 against 12.0).
+
+### What was tried
+
+Unless stated, two lakes were asked in turn (busy).
+
+| Change | Effect | Verdict |
+| --- | --- | --- |
+| Addresses in stripes kept, one point found without arrays, a lighter hedge, one write with the headers | A point: 10.5 to 9.5 ms. The profile had promised twice that | Kept |
+| [Asking listed gateways](fresh-reads.md#the-list), and not etcd | The catalog's processes: 28 ms a request in the release, 2.7 now | Kept |
+| etcd on one thread | Nine idle members: 0.11 to 0.15 cores, against 0.19 to 0.26 on four | Kept |
+| etcd's database committed every second | None | Dropped |
+| Series encoded and decoded once, and less Python for each in the client | 1,000 series: 22 and 29 ms to 14 and 13, beside the release's 68 and 61. Most of it needs a repeated selection | Kept |
+| Reno within a machine | Points and small basins: none. A full basin: 273 to 245 ms, within the noise | Dropped |
+| Batches of 4 MiB | Small basins: none. Full ones: perhaps 8% | Dropped, since a small basin wants four batches on a long link |
+| Decrypting 256 kB of a batch at a turn | Points' p99 beside a greedy analyst: 0.73 and 0.40 s to 0.34 and 0.30. Its CPU was not measured | Kept |
+| A faster AES on the event loop | Estimated only: libcrypto is 32% of a small basin under TLS, so about 3 ms a request | Not built. It needs a TLS layer of our own |
+
+Copying is 17% of a small basin's relaying, and the interpreter 36%, so `splice` could save about 1 ms a request, and only without TLS.
+
+### Straight from each site, over real TCP
+
+`read-cost/straight.py` asks each site's own gateway for each series on a connection of its own, with TLS, 60 ms and 0.1% loss (busy; medians of 8 and 4).
+
+| Seconds, and the gateways' CPU ms | Through the entry | Straight, on new connections | Straight, on kept ones |
+| --- | --- | --- | --- |
+| 125 cells | 0.23, 149 | 0.75, 322 | 0.19, 167 |
+| 1,000 cells | 0.79, 768 | 1.19, 638 | 0.66, 532 |
+
+It wins only on kept connections. Each of 2,000 analysts asks for a full basin every four hours, so theirs are new, and both classes then miss
+the table, before the round trip that a permission would add. Relaying stays.
+
+### Beside the release
+
+Commit 4bd9d78 alternated with 5a6c5d5 for three rounds on an otherwise idle VM, at nside 32, sealed, with every answer checked. The mix ran for 12 s at
+200,000 an hour, just after a start, so the nodes' figures include their scrub. Medians and ranges.
+
+| ms | Release | Now | Aim |
+| --- | --- | --- | --- |
+| The lake's CPU a request, embedded catalog | 49 (46-56) | 31 (30-32) | 16 |
+| Of which gateways | 25 (23-30) | 14 (13-14) | 7 |
+| With TLS and etcd | 97 (96-101) | 53 (50-54) | 32 |
+| Of which gateways | 41 (40-43) | 29 (27-29) | 14 |
+| A warm point | 17 (16-24) | 9.9 (9.0-10.3) | omfiles: 5.8 (5.5-6.0) |
+| A full basin | 201 (198-261) | 146 (142-164) | A quarter of omfiles' 181 (180-192) |
+
+A full basin's 150 MB pass through one event loop, which alone takes longer than that aim.
+
+Two empty lakes with etcd idled side by side at 1.16 to 1.20 cores (the release) and 0.23 to 0.25 (busy). On four cores, 650,000 requests an hour
+were not held (busy), and the release was not tried beside that. By CPU the highest rate is about 1.6 times the release's, not three.
