@@ -18,8 +18,9 @@ SERIES_BYTES, LEAST_BYTES = 200, 4096
 
 
 def selection_key(request: Request) -> bytes:
-    """Equal for requests that differ only in their feature."""
-    return msgspec.msgpack.encode(msgspec.structs.replace(request, feature=None))
+    """Equal for requests that differ only in their feature and their stages."""
+    keys = msgspec.structs.replace(request, feature=None, reduce=None)
+    return msgspec.msgpack.encode((keys, request.infers_times))
 
 
 class Sources:
