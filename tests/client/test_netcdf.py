@@ -139,7 +139,8 @@ def test_a_file_of_single_levels_draws_no_warning_at_all(tmp_path):
 
 def test_xarray_finds_the_dataset(saved):
     result, path = saved
-    with xr.open_dataset(path, decode_times=SECONDS, decode_timedelta=True) as file:
+    steps = xr.coders.CFTimedeltaCoder(time_unit="s")  # To pandas 2.2, other units are unequal.
+    with xr.open_dataset(path, decode_times=SECONDS, decode_timedelta=steps) as file:
         for name, expected in result.to_xarray().items():
             xr.testing.assert_equal(file[name], expected, check_dim_order=False)
 
