@@ -285,3 +285,14 @@ def test_a_repeated_reduction_sees_what_changed_since(lake):
         lake.ingest(map(field, steps), site, stream=f"growing-{steps[0]}-", set={"case": "growing"})
     [series] = check(lake, request, "area-mean/daily-max").series()
     assert series.steps.tolist() == [4] * 5 and series.key["case"] == "growing"
+
+
+def test_new_stages_on_known_keys_see_what_changed_since(lake):
+    request = load(lake, "known", [("orca", range(8))]) | {"date": "all"}
+    for _ in range(4):  # at each gateway
+        assert not lake.extract(request, reduce="daily-min").partial
+    lake.ingest(map(field, range(8, 11)), "lynx", stream="known-later", set={"case": "known"})
+    with pytest.raises(cubelake.Incomplete):
+        lake.extract(request, reduce="area-max/daily-mean")
+    [series] = lake.extract(request, partial=True, reduce="area-min/daily-max").series()
+    assert series.whole.tolist() == [True, True, False] and series.steps.tolist() == [4, 4, 3]

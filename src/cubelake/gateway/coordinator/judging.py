@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 from cachetools import LRUCache
@@ -82,18 +83,30 @@ def _off_grid(verdict: query.Verdict, results: list[SiteResult]) -> list[str]:
     return [f"{reason[0].upper()}{reason[1:]}." for reason in dict.fromkeys(reasons)]
 
 
+class _Whole(NamedTuple):
+    said: bytes  # by the sites
+    size: int
+
+
 class Judge:
     """Remembers which evidence made a whole answer, since the next place asked for has the same."""
 
     def __init__(self, threads: Threads, summaries: Summaries) -> None:
         self._threads = threads
         self._summaries = summaries
-        self._whole: LRUCache[bytes, int] = LRUCache(KEPT_BYTES, int)
+        self._whole: LRUCache[bytes, _Whole] = LRUCache(KEPT_BYTES, lambda whole: whole.size)
+
+    def last_whole(self, request: query.Request, projects: Projects) -> bytes | None:
+        """The encoded SiteResults, without cells, of the last whole answer for these keys."""
+        whole = self._whole.get(_key(request, projects, listing=False))
+        return whole.said if whole else None
 
     async def rule(self, evidence: Evidence) -> Ruling:
         lapsed = any(history.lapsed for history in evidence.histories.values())
-        key = None if evidence.silent or lapsed or any(evidence.gaps.values()) else _key(evidence)
-        if key and self._whole.get(key):
+        key = _key(evidence.request, evidence.projects, listing=evidence.listing)
+        said = b"" if evidence.silent or lapsed or any(evidence.gaps.values()) else _said(evidence)
+        whole = _Whole(said, len(key) + len(said))
+        if self._whole.get(key) == whole:
             return WHOLE
         request = evidence.request
         sighted = {
@@ -107,14 +120,18 @@ class Judge:
         work = partial(rule, evidence, sighted, heard)
         slow = count > SERIES_JUDGED_ON_THE_LOOP
         ruling = await self._threads.run(work) if slow else work()
-        if key and ruling == WHOLE and len(key) < KEPT_BYTES // 4:
-            self._whole[key] = len(key)
+        if said and ruling == WHOLE and whole.size < KEPT_BYTES // 4:
+            self._whole[key] = whole
         return ruling
 
 
-def _key(evidence: Evidence) -> bytes:
+def _key(request: query.Request, projects: Projects, *, listing: bool) -> bytes:
+    return msgspec.msgpack.encode((selection_key(request), projects, listing))
+
+
+def _said(evidence: Evidence) -> bytes:
     results = [
         msgspec.structs.replace(pack(result), cells={}, reach={}, whole_bytes=0)
         for result in evidence.site_results
     ]
-    return msgspec.msgpack.encode((selection_key(evidence.request), evidence.listing, results))
+    return msgspec.msgpack.encode(results)

@@ -1,7 +1,7 @@
 """An answer that is reduced. The sites work from one plan, which follows from the verdict.
 
 If the verdict changes while they do, since a site or a field was lost, all start another round.
-Where the same fields were reduced before, the sites start on that plan while they are judged.
+Where the same keys were asked before, the sites start on a guess at it while they are judged.
 """
 
 import contextlib
@@ -15,14 +15,15 @@ from cubelake import query
 from cubelake.errors import BadRequest, Missing, Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.coordinator.answer import RESTARTS, Answer
-from cubelake.gateway.coordinator.judging import Evidence, Ruling
+from cubelake.gateway.coordinator.judging import WHOLE, Evidence, Ruling
 from cubelake.gateway.coordinator.site_stream import Outlet
+from cubelake.gateway.coordinator.window import FIRST_WINDOW
 from cubelake.gateway.reading.calls import Brief, Guess
 from cubelake.gateway.reading.masks import Collector, pack_ranges
 from cubelake.gateway.reading.planning.plans import selection_key
 from cubelake.geometry import is_points
-from cubelake.model.reduction import Mask
-from cubelake.protocol.answer import Basis, frame_head
+from cubelake.model.reduction import Mask, Reduction
+from cubelake.protocol.answer import Basis, SiteResult, frame_head
 from cubelake.protocol.api import Cost
 from cubelake.query.limits import MAX_UNFINISHED, check_limit
 from cubelake.reductions.planning.dates import for_days_wanted
@@ -31,6 +32,7 @@ from cubelake.reductions.planning.portions import work_of
 from cubelake.reductions.planning.shortfalls import incomplete_results, uncovered_regions
 
 ROUNDS = 8
+_decode = msgspec.msgpack.Decoder(list[SiteResult]).decode
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,22 +79,35 @@ class ReducedAnswer(Answer):
         return None
 
     async def _open_with_guess(self) -> None:
-        self._key = xxhash.xxh3_64_intdigest(selection_key(self._order.request))
-        guess = self._admission.guesses.get(self._key) if self._order.want == "values" else None
-        self._order = replace(self._order, guess=guess)
+        request = self._order.request
+        stages = msgspec.msgpack.encode(request.reduce)
+        self._key = xxhash.xxh3_64_intdigest(selection_key(request) + stages)
+        if self._order.want == "values":
+            guess = self._admission.guesses.get(self._key) or await self._guess_from_keys()
+            self._order = replace(self._order, guess=guess)
         await super().open()
+
+    async def _guess_from_keys(self) -> Guess | None:
+        """For stages that are new, on keys that are not."""
+        request = self._order.request
+        assert request.reduce
+        results = self._judge.last_whole(request, self._order.projects)
+        if not results or _mask_of(request.reduce):
+            return None
+        packed = await self._threads.run(
+            lambda: pack_basis(_basis(request, _decode(results), WHOLE))
+        )
+        return Guess(Brief(packed), dict.fromkeys(self._names, FIRST_WINDOW))
 
     async def _rule(self, evidence: Evidence) -> Ruling:
         request, ruling = self._order.request, await super()._rule(evidence)
-        assert request.reduce and request.feature
-        bare = [
-            msgspec.structs.replace(s, cells={}, alternatives={}) for s in evidence.site_results
-        ]
-        facts = ruling.omitted, ruling.sightings, bool(ruling.missing)
-        points = is_points(request.feature) and not request.interpolation
-        basis = Basis(request.reduce, points, bare, *facts)
+        basis = _basis(request, evidence.site_results, ruling)
         settled, self._settled = self._settled, True
-        self._round = await self._threads.run(_plan_round, request, basis, settled)
+        packed = await self._threads.run(_checked_and_packed, request, basis, settled)
+        if self._place and not (settled or ruling.missing or _mask_of(basis.reduction)):
+            for stream in self._streams.values():
+                stream.start_early(Brief(packed))
+        self._round = await self._threads.run(_plan_round, request, basis, packed)
         return replace(ruling, missing=ruling.missing + self._round.missing)
 
     async def _relay_streams(self, outlet: Outlet) -> None:
@@ -120,7 +135,7 @@ class ReducedAnswer(Answer):
 
     async def _read_masks(self) -> None:
         basis = self._round.basis
-        if basis.reduction.area and (mask := basis.reduction.area.mask):
+        if mask := _mask_of(basis.reduction):
             for grid in dict.fromkeys(
                 grid for result in basis.site_results for grid in result.reach
             ):
@@ -145,10 +160,26 @@ class ReducedAnswer(Answer):
         return await self._threads.run(pack_ranges, outlet.last_message(), mask)
 
 
-def _plan_round(request: query.Request, basis: Basis, settled: bool) -> _Round:
+def _mask_of(reduction: Reduction) -> Mask | None:
+    return reduction.area.mask if reduction.area else None
+
+
+def _basis(request: query.Request, results: list[SiteResult], ruling: Ruling) -> Basis:
+    assert request.reduce and request.feature
+    bare = [msgspec.structs.replace(own, cells={}, alternatives={}) for own in results]
+    points = is_points(request.feature) and not request.interpolation
+    facts = ruling.omitted, ruling.sightings, bool(ruling.missing)
+    return Basis(request.reduce, points, bare, *facts)
+
+
+def _checked_and_packed(request: query.Request, basis: Basis, settled: bool) -> bytes:
     if not settled and (reworded := for_days_wanted(request, basis)):
         raise _Reworded(reworded)
-    plan = plan_from(packed := pack_basis(basis))
+    return pack_basis(basis)
+
+
+def _plan_round(request: query.Request, basis: Basis, packed: bytes) -> _Round:
+    plan = plan_from(packed)
     names = getattr(request.feature, "regions", None)
     missing = [*incomplete_results(plan), *uncovered_regions(plan, basis, names)]
     work = {result.site: work_of(plan, result) for result in basis.site_results}

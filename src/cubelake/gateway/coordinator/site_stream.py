@@ -133,6 +133,16 @@ class SiteStream:
     def opened(self) -> Opened:
         return self._opened.value
 
+    def start_early(self, brief: Brief) -> None:
+        """Has another site plan a reduction while this one does."""
+        if (
+            self._count
+            and brief != self._brief
+            and self.site_result.site != self._route.routes.here
+        ):
+            self.start_round(brief, self._count)
+            self._ask_ahead(FIRST_WINDOW)
+
     def start_round(self, brief: Brief, batches: int) -> None:
         """Before each `relay` of a reduction."""
         if self._sent or brief != self._brief:

@@ -81,7 +81,7 @@ class Brief(msgspec.Struct, array_like=True):
 
 
 class Guess(msgspec.Struct):
-    """How the last reduction of the same fields went."""
+    """How a reduction is likely to go, from an earlier request with the same keys."""
 
     brief: Brief
     batches: dict[str, int]  # by site
