@@ -39,7 +39,7 @@ from cubelake.transport import Reply
 log = logging.getLogger(__name__)
 BATCH_BYTES = 2 << 20
 # Sealed messages are gathered from every piece of their grid, at one price for many neighbours.
-SEALED_ROWS, MOST_SEALED_BYTES = 64, 8 << 20
+SEALED_BATCH_BYTES = 8 << 20
 # About the seconds that a node takes, through its byte index.
 A_FIELD, A_RANGE, A_CELL, A_MESSAGE_BYTE = 4e-6, 1e-6, 1e-8, 2e-9
 A_HEADER = 3e-5
@@ -203,7 +203,7 @@ def _whole_fields(
 ) -> GridRead:
     size = max(2 * grid.size, site_result.whole_bytes // sum(site_result.rows.values()))
     read = GridRead(Read("messages", b"", request=request_id), size * A_MESSAGE_BYTE, size, 0)
-    return replace(read, batch_bytes=min(SEALED_ROWS * size, MOST_SEALED_BYTES)) if sealed else read
+    return replace(read, batch_bytes=SEALED_BATCH_BYTES) if sealed else read
 
 
 def _values(ranges: Ints, request_id: str) -> GridRead:
