@@ -104,6 +104,50 @@ to as few as will do. One site of four nodes, 100,800 fields:
 
 A node reads whole fields one by one in Python, so its threads probably contend for the GIL.
 
+## A third look, with sealed storage
+
+Three lakes of one site and four nodes held the same fields in tmpfs: one sealed, one with `sealing=false`, and one of
+commit 5a6c5d5 with its series copy. They were asked side by side, on a 32-vCPU AMD EPYC VM at a load of 25 to 55.
+So the wait is rough, and CPU is the better guide. "Before" is one run; the others are medians of three.
+
+| Gap, worst first | Before | After | 5a6c5d5 |
+| --- | --- | --- | --- |
+| 1,009 forecast runs through Polytope: wait, ms | 1,327 | 93 | 1,450 |
+| A download of 1,000 sealed fields of 280 kB: wait; nodes' CPU, s | 3.6; 9.9 | 1.9; 3.5 | 1.1; 0.7 |
+| Of 100,800 fields of 5 kB, likewise | 3.7; 7.1 | 2.5; 3.3 | 3.8; 4.7 |
+| A point in 100,800 fields, with as many dates missing: wait, ms | 77 | 21 | 19 |
+
+**Missing dates.** Nine tenths of the gateway's time was one `np.setdiff1d`. NumPy 2.4's `unique` hashes unless it is asked
+for indices, which takes 38 ms for 100,000 times that sort in 0.5. The same call was in `extend`, listings, Datasets and
+withdrawals, so those that can be long now use `distinct` and `without`.
+
+**Forecasts.** The series itself already took 14 ms. CoverageJSON reads it a run at a time, and each read walked all 1,009
+fragments. A series now finds its place among them by bisection.
+
+**Downloads.** A sealed message is gathered from every piece of its grid, and neighbours in time share those reads. A batch of
+2 MB held seven fields of 280 kB.
+
+| Option, one run each | Nodes' CPU for 280 kB fields; 5 kB fields, s | |
+| --- | --- | --- |
+| Batches of 2 MB | 9.9; 7.1 | |
+| Of 16 MB | 2.0; 3.8 | A gateway may hold 120 batches, so nearly 2 GB |
+| Columns in place of tuples and a buffer for each field; 64 fields a batch, within 2 to 8 MB | 3.1; 5.2 | The guess was that 400 small fields are enough. They are not |
+| Those columns, and always 8 MB | 3.5; 3.2 | Kept |
+
+**Still slower than 5a6c5d5:**
+
+| Case | Now | Then | Why |
+| --- | --- | --- | --- |
+| One sealed field of 280 kB, whole | 63 ms | 7 | A read for each piece, which is the layout's price |
+| A download of 2,000 in complex packing | 0.36 s | 0.24 | Their values are decoded to fill the frames |
+| A point in 100,800 fields that are never sealed; in 2,000 of complex packing | 106 ms; 1.8 s | 17; 6 ms | There is no series copy |
+| `area-max` of 64 cells in those 100,800, sealed | 60 ms | 39 | Not profiled |
+| Catching up with 100,800 steps | 4.3 s | 2.2 | Each event now has a position and is merged over sites. The time is spread evenly |
+
+**The upgrade, by its own steps, failed.** They ran `deploy` first. That now gives nodes certificates that are not valid for
+calling, and an old node asks its callers for one, so each node's health check waited 120 s and failed. Restarting on the
+old certificates first, and deploying afterwards, went through on five loopback machines with a write and a read after each.
+
 ## Wrong guesses
 
 - "A command takes a second to start" was a checkout without cached bytecode. Installed, it takes 0.2 to 0.3 s.
