@@ -86,6 +86,8 @@ together a fifth or a sixth. The continent is 26 to 28 times faster, for a 63rd 
   freed, and crossed with the grid's rows. A hundredth of the continent's time is 8 ms.
 - The continent reads 95 kB a field, and nothing in its profile passes an eighth: the copy from the
   page cache, decoding, summing and Python are about level. Smaller pieces would help, and cost disk.
+- A later profile found nothing more to take. The kernel is most of the node's time for the continent,
+  and no line of the gateway's Python passes 0.7 ms.
 - The request itself is the polygon, 0.4 to 0.7 MB of JSON for the Nile. The kB above are the answer.
 
 **Extrapolated.** The real Nile on 64 true-size fields (nside 2048, 22 bits, 302,800 cells) took

@@ -38,12 +38,57 @@ plan made three times in a row. That made small reductions slower than in the fi
 | `yearly-max` | 81 | | 77 | 123 | 164 | 158 | 260 |
 | `monthly-mean` of a point | 31 | | 22 | 59 | 85 | 82 | 177 |
 
-The first time that a gateway sees those keys and stages is still slower than the first release was.
+The first time that a gateway saw those keys and stages was still slower than the first release.
 Extremes over an area summed every cell, only to learn that none was missing. Now a NaN in the
 extreme itself tells, which took a node's call from 13.4 ms to 8.2, after this table was made.
 
 If the verdict changes in the middle, every site starts again with the new plan. That replaced the
 client's spool, its check for half-omitted runs and its retry.
+
+## The first time
+
+The single figures above mixed a cold process with a new request. `benchmarks/reductions.py` now takes
+medians, and tells new stages on known keys from new keys. For a point's monthly mean on new keys, the
+three gateways spent 11 ms on their three plans, 4 on matching fields and 2 on judging them. The plan's
+own profile is flat: no line passes a tenth. So the gain had to come from not waiting for it.
+
+| Change | Why it is safe |
+| --- | --- |
+| Matched fields and the verdict are kept by keys, without the stages | Both need to know only whether times are inferred, which is in the key |
+| For new stages, the guess is made from what the sites said for the last whole answer on those keys, even a plain one | As for any guess, the results count only if the real plan has the same bytes |
+| For new keys, other sites get the basis before the entry has planned | The same. A refusal cancels them |
+
+27 of 30 years, so 79,000 fields. Medians of 5 in ms, on a machine with a load of 28 to 55 on 32 cores,
+where runs differ by a fifth or more. The first release is as fast the first time: it has the median of its three columns.
+
+| 60 ms links | First release | Again | New stages: before → now | New keys: before → now |
+| --- | --- | --- | --- | --- |
+| `area-mean` | 151 | 101 | 225 → 117 | 240 → 183 |
+| `area-min/area-max` | 205 | 129 | 271 → 140 | 269 → 208 |
+| `area-mean/monthly-mean` | 154 | 97 | 243 → 111 | 238 → 178 |
+| `monthly-mean` | 313 | 203 | 374 → 204 | 385 → 286 |
+| `yearly-max` | 146 | 126 | 264 → 147 | 268 → 209 |
+| `monthly-mean` of a point | 91 | 76 | 177 → 83 | 183 → 154 |
+
+| No delay | First release | Again | New stages | New keys |
+| --- | --- | --- | --- | --- |
+| `area-mean` | 82 | 48 | 62 | 65 |
+| `area-min/area-max` | 78 | 70 | 90 | 90 |
+| `area-mean/monthly-mean` | 105 | 50 | 86 | 72 |
+| `monthly-mean` | 216 | 174 | 221 | 194 |
+| `yearly-max` | 127 | 96 | 113 | 116 |
+| `monthly-mean` of a point | 34 | 20 | 52 | 45 |
+
+Without delay, the changes do not show above the noise. With it, new stages save the round trip. The
+gain for new keys can only be a few ms of planning: the rest of that column is the machine's load.
+
+- New keys still take two round trips, and so do masks. A site would have to reduce before it knows how
+  inputs are numbered, which is the second option at the top of this page.
+- Keys are known to one gateway, and a client takes turns between those of its site. Pinning its
+  reductions to one would hide that, and put all of a script's work on one gateway. It was not tried.
+- *Wrong guess: extremes wait on memory, so chunks that fit the cache would help.* With 2 MB in place of
+  8, the nodes' CPU for `area-min/area-max` rose from 0.52 s to 0.85. With 16 MB it was 0.52 again, and a
+  monthly mean's was 0.60, against 0.66 to 0.82. One run was too little to double the memory for.
 
 ## The plan is a forest
 
