@@ -4,7 +4,8 @@
 
 After sealing, a request of the mix cost the nodes 54 ms of CPU, where the first release's took 27. Nobody had profiled it.
 On a Zen 5 with AVX-512 the same commit took 21 ms. With AVX-512 turned off, the kernel alone went from 5 ms to 22.
-That accounts for most of the gap, so the 54 was probably measured on a processor without it. Its model was not recorded.
+That accounts for most of the gap, so the 54 was probably measured on a processor without it. Its model was not recorded,
+but the idle VM that we got later was a Zen 3, and gave the first release nearly the same figures.
 
 Unless a table says otherwise, figures are from a 32-vCPU Zen 5 VM with a load of 15 to 35 from other work, at nside 32.
 The same run varies by half there, so builds were alternated.
@@ -121,7 +122,20 @@ would give 1.9, for 70% more. So gaps of up to 48 kB are read, and the system's 
 
 ## Where it ended
 
-The aim was 8 ms a request for the nodes. **It is missed on the busy machine**, where the floor above is also too low, since each core is shared.
+The aim was 8 ms a request for the nodes. **It is missed.** Commit 3cef5e3 alternated with the release, 5a6c5d5, for three rounds on an idle 32-vCPU Zen 3 VM, which has
+no AVX-512. Each round ran `bench once --runs 9`, then `bench mix --rate 200000 --seconds 12 --seed 1`. No answer was wrong. Medians and ranges, in ms:
+
+| | Three nodes a site: release | Now | Six: release | Now |
+| --- | --- | --- | --- | --- |
+| The nodes' CPU a request | 24.0 (23.5-24.9) | 18.2 (17.3-18.4) | 24.4 (23.7-24.8) | 22.4 (19.6-22.4) |
+| The gateways' | 25.0 (24.3-26.1) | 15.0 (14.6-15.0) | 24.8 (23.9-26.1) | 16.8 (14.4-17.4) |
+| A warm point | 15.7 | 10.6 | 15.9 | 9.3 |
+| 125 cells | 61 | 51 | 62 | 44 |
+| 1,000 cells | 202 | 161 | 197 | 174 |
+
+So the lake takes 0.68 of the release's CPU on three nodes and 0.80 on six, where the aim is a third. That machine was not profiled.
+
+On the busy Zen 5, where the floor above is also too low since each core is shared:
 `cubelake bench mix LAKE --rate 200000 --seconds 10 --seed 1`, three nodes a site, two alternating rounds at a load of 30 to 50, with no wrong answer:
 
 | ms a request | Nodes | Gateways |
@@ -131,7 +145,7 @@ The aim was 8 ms a request for the nodes. **It is missed on the busy machine**, 
 | After, AVX2 | 14.4, 13.8 | 13.8, 13.9 |
 | The first release with only one copy, which flatters it: it cannot split a read between copies | 14.5, 16.1 | 22.8, 23.3 |
 
-Half of what is left is the kernel. The rest is about equally the interpreter and the system.
+There, a little under half of what is left is the kernel. The rest is about equally the interpreter and the system.
 
 ## Not improved
 
