@@ -23,6 +23,7 @@ from typing import Any, NamedTuple
 
 Function = Callable[..., Any] | str  # or `module:name`, for one that only children should import
 LOOK_EVERY = 2.0  # seconds, for an idle child that has died
+START_WITHIN = 30.0  # seconds that a child may take to start, beyond a call's limit
 _is_last_call = False  # in a child
 
 
@@ -123,7 +124,8 @@ class ProcessPool:
         has_failed = False
         try:
             child.start(self._quiet, first)
-            _, error = child.run(first or Invocation(int), self._time_limit)
+            time_limit = self._time_limit and self._time_limit + START_WITHIN
+            _, error = child.run(first or Invocation(int), time_limit)
             if error and first is self._setup:
                 raise ChildEnded(None) from error
             while self._serve_next(child):
