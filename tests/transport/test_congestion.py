@@ -39,12 +39,11 @@ def test_only_a_burst_restarts_bbr(sender):
     assert sender.granted == [b"bbr", b"reno", b"bbr"]
 
 
-def test_on_a_connection_of_small_answers_the_tiniest_restarts_it_too(sender):
+@pytest.mark.parametrize("size", [0, 2 << 20])
+def test_between_gateways_a_reply_of_any_size_restarts_it(sender, size):
     link = LongLink(sender)
     link.keep_wide()
-    link.before_sending(2 << 20)
-    assert sender.granted == [b"bbr"]
-    link.before_sending(0)
+    link.before_sending(size)
     assert sender.granted == [b"bbr", b"reno", b"bbr"]
 
 
@@ -75,9 +74,11 @@ class Fetch(Call[int]):
     pass
 
 
-@pytest.mark.parametrize(("distant", "fillers"), [(True, 1), (False, 0)])
+@pytest.mark.parametrize(
+    ("distant", "spread", "fillers"), [(True, True, 1), (True, False, 4), (False, True, 0)]
+)
 def test_filler_crosses_only_a_long_link_and_neither_it_nor_a_trailer_is_a_reply(
-    monkeypatch, distant, fillers
+    monkeypatch, distant, spread, fillers
 ):
     monkeypatch.setattr("cubelake.transport.congestion.LOOPBACK", "none")
     credentials, body = Credentials(b"secret"), b"values" * 5000
@@ -89,7 +90,7 @@ def test_filler_crosses_only_a_long_link_and_neither_it_nor_a_trailer_is_a_reply
     async def scenario():
         with contextlib.closing(Server("a", credentials, {Fetch: fetch})) as server:
             await server.start("127.0.0.1", port := reserve_port(), distant=distant)
-            peer = Peer("a", "127.0.0.1", port, credentials, distant=True, widen=True)
+            peer = Peer("a", "127.0.0.1", port, credentials, distant=True, spread=spread)
             for _ in range(3):
                 reply = await peer.call(Fetch())
                 assert (reply.value, reply.body) == (7, body)

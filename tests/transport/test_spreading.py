@@ -37,7 +37,7 @@ def run_far_apart(scenario, monkeypatch):
         credentials, port = Credentials(b"secret"), reserve_port()
         server = Server("a", credentials, {Fetch: fetch})
         await server.start("127.0.0.1", port, distant=True)
-        peer = Peer("a", "127.0.0.1", port, credentials, lines=PARTS, distant=True, widen=True)
+        peer = Peer("a", "127.0.0.1", port, credentials, lines=PARTS, distant=True, spread=True)
         with contextlib.closing(server), contextlib.closing(peer):
             peer.warm()
             while len(server.named) < PARTS:

@@ -72,7 +72,7 @@ class GatewayLink(Link):
             Peer, section.name, host, int(port), credentials, certified_as=section.host
         )
         lines = DISTANT_LINES if distant else 1
-        self.small = peer(lines=lines, distant=distant, widen=True)
+        self.small = peer(lines=lines, distant=distant, spread=True)
         self.bulk = peer(lines=lines, distant=distant)
         super().__init__(peer(), [self.small, self.bulk], settings)
         self.address, self.identity = (section, route), identity_of(section)

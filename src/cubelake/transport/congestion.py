@@ -44,11 +44,12 @@ class LongLink:
         return cls(transport.get_extra_info("socket"))
 
     def keep_wide(self) -> None:
-        """For a connection of small answers: the tiniest start BBR afresh too.
+        """For a connection between gateways: replies of any size start BBR afresh.
 
-        Else one could leave it at four packets, and the next fresh start would keep that window.
+        Else a tiny one could leave it at four packets, and the next fresh start would keep that
+        window. And a batch would go at the pace of the slowest few before it.
         """
-        self._bursts = range(BURST_BYTES.stop)
+        self._bursts = range(sys.maxsize)
 
     def before_sending(self, size: int) -> None:
         """Starts BBR afresh for a burst on an idle connection, with the window that it had.

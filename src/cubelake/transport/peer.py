@@ -65,8 +65,8 @@ class Line:
 class Peer:
     """Each call takes the least busy of `lines` connections. Any failure is Unavailable.
 
-    `distant`: it is across a long link. With `widen`, each line there gets through slow start
-    before its first reply, and short replies are spread over several.
+    `distant`: it is across a long link, where each line gets through slow start before its
+    first reply. With `spread`, short replies there come over several lines.
     """
 
     def __init__(
@@ -79,12 +79,12 @@ class Peer:
         lines: int = 1,
         certified_as: str | None = None,
         distant: bool = False,
-        widen: bool = False,
+        spread: bool = False,
     ) -> None:
         self.name, self.host, self.port = name, host, port
         self._credentials = credentials
         self._certified_as = certified_as or host
-        self._distant, self._widen = distant, distant and widen
+        self._distant, self._spread = distant, spread
         self._lines = [Line() for _ in range(lines)]
         self._destination = Destination(name, host, port, credentials, self._certified_as, distant)
         self._bulk_channel = BulkChannel(self._destination)
@@ -202,8 +202,8 @@ class Peer:
             return None
         self.refused = False
         connection.send(MessageKind.GREETING, 0, self._credentials.greeting(self._destination.name))
-        if self._widen:
-            if connection.leaves_machine:
+        if self._distant:
+            if self._spread and connection.leaves_machine:
                 connection.name = runtime().random.randbytes(NAME_BYTES)
             connection.send(MessageKind.FILLER, 0, connection.name)
         line.connection = connection

@@ -110,7 +110,8 @@ class Answering(Connection):
             self._name = bytes(head)
             self._server.named[self._name] = self
             self._long_link.keep_wide()
-            self.send(MessageKind.FILLER, 0, b"", [bytes(FILLER_BYTES)])
+            size = FILLER_BYTES if self._name else 4 * FILLER_BYTES  # One for batches has no name.
+            self.send(MessageKind.FILLER, 0, b"", [bytes(size)])
 
     def _admit(self, kind: int, greeting: memoryview) -> None:
         self._grant = self._server.dispatcher.admit(kind, greeting)
