@@ -43,6 +43,7 @@ from cubelake.transport.server import Handlers
 
 HOLD_WAIT = 15.0
 BATCH_TURNS = 4  # More only make points wait behind basins
+LONG_ANSWER = 32  # batches. Up to here, a shorter answer gets a larger share of the turns
 
 
 @dataclass
@@ -152,7 +153,8 @@ class SiteReads:
 
     async def _read_batch(self, call: ReadBatch, body: memoryview) -> Reply[int | ShortBatch]:
         snapshot = await self._snapshot(call.ticket)
-        cost = snapshot.batches.cost.node_seconds / len(snapshot.batches.row_ranges)
+        count = len(snapshot.batches.row_ranges)
+        cost = snapshot.batches.cost.node_seconds / count * min(count, LONG_ANSWER)
         async with self._batch_turns.turn(snapshot.call.analyst, cost):
             return (await self._read(snapshot, call.number)).reply()
 
