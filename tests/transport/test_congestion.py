@@ -7,7 +7,7 @@ import uvloop
 
 from cubelake.local.ports import reserve_port
 from cubelake.transport import Call, Credentials, Peer, Reply, Server
-from cubelake.transport.congestion import FILLER_BYTES, LongLink, stop_pacing
+from cubelake.transport.congestion import FILLER_BYTES, PACKETS, LongLink, stop_pacing
 from cubelake.transport.connection import TRAILER_DELAY
 
 
@@ -45,6 +45,17 @@ def test_between_gateways_a_reply_of_any_size_restarts_it(sender, size):
     link.keep_wide()
     link.before_sending(size)
     assert sender.granted == [b"bbr", b"reno", b"bbr"]
+
+
+@pytest.mark.parametrize(
+    ("size", "sent_again", "restarts"), [(2 << 20, 1, 1), (2 << 20, 50, 0), (15_000, 50, 1)]
+)
+def test_on_a_path_that_overflows_a_batch_stays_paced(sender, size, sent_again, restarts):
+    sender.getsockopt = lambda *_: PACKETS.pack(sent_again, 1000)
+    link = LongLink(sender)
+    link.keep_wide()
+    link.before_sending(size)
+    assert sender.granted.count(b"reno") == restarts
 
 
 def test_a_connection_with_bytes_under_way_keeps_what_it_has_learnt(sender):

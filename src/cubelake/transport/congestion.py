@@ -4,12 +4,15 @@ import asyncio
 import contextlib
 import fcntl
 import socket
+import struct
 import sys
 import termios
 
 # Less fits a first window. More, unpaced on several connections, overflows a narrow path.
 BURST_BYTES = range(14_000, 1 << 20)
 FILLER_BYTES = 512 << 10  # twice a site's share of a 30-year point request
+NARROW_LOSS = 0.01  # A connection that has sent more than this share again is on such a path.
+PACKETS = struct.Struct("=100xI32xI")  # in Linux's tcp_info: those sent again, and all
 LOOPBACK = ("127.", "::1")
 
 
@@ -57,7 +60,8 @@ class LongLink:
         From bursts alone BBR concludes that the link carries one a round trip, and paces to that.
         It also drops to four packets every ten seconds, unless it is started anew.
         """
-        if self._has_bbr and size in self._bursts and self._is_idle():
+        wanted = self._has_bbr and size in self._bursts and self._is_idle()
+        if wanted and (size < BURST_BYTES.stop or self._has_room()):
             self._control_by(b"reno")  # Naming the algorithm in use would do nothing.
             self._control_by(b"bbr")
 
@@ -66,6 +70,13 @@ class LongLink:
         with contextlib.suppress(OSError, ValueError):  # The socket may have just closed.
             under_way = fcntl.ioctl(self._socket.fileno(), termios.TIOCOUTQ, bytes(4))
             return int.from_bytes(under_way, sys.byteorder) < BURST_BYTES.start
+        return False
+
+    def _has_room(self) -> bool:
+        with contextlib.suppress(OSError, struct.error):
+            info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, PACKETS.size)
+            again, sent = PACKETS.unpack(info)
+            return bool(again <= NARROW_LOSS * sent)
         return False
 
     def _control_by(self, algorithm: bytes) -> bool:
