@@ -112,7 +112,49 @@ short, so a basin's p99 is its slowest or nearly so. The VM waited 48 and 74 s f
 | 1,000 cells | 9.1, 2.5, refused | 1.82, 1.79, 1.79 | 2 |
 
 Basins fall into two groups, at 0.23 and 0.6 s, or 0.7 and 1.1 s. The slow ones were most common just after a start, so they are probably the first
-use of a connection for batches, which meets slow start. The higher rate ran first here, on such connections. That was not proved.
+use of a connection for batches, which meets slow start. The higher rate ran first here, on such connections. [The next section](#why-basins-were-slow) bears that out for the lower rate.
+
+## Why basins were slow
+
+There were three causes. To see the link alone, we sent only batches over the wire, between six pairs of peers with eight connections each:
+four of 1.75 MB for a small basin, and 27 of 2 MB for a full one. One run of 24 s each, without TLS, on a busy machine.
+
+| Seconds | A pair's first small basin, p50 of 6 | Later ones, p50 and p90 of 83 | Full, p50 and p90 of 12 |
+| --- | --- | --- | --- |
+| As it was | 0.56 | 0.17, 0.31 | 0.69, 1.07 |
+| A fresh start for each batch | 0.59 | 0.13, 0.20 | 0.56, 1.03 |
+| 2 MB of filler | 0.17 | 0.17, 0.20 | 0.68, 0.72 |
+| A fresh start, and 1 MB | 0.20 | 0.13, 0.19 | 0.54, 0.65 |
+| **A fresh start, and 2 MB** | 0.14 | 0.13, 0.15 | 0.54, 0.67 |
+
+**Slow start** was the guess, and it was right. Six gateways have 192 connections for batches, so at 50,000 an hour a trial keeps meeting new ones.
+Filler had been tried on them and dropped, but that was a quarter of a batch, on a narrow path.
+
+**BBR's pace** was the second. `ss -ti` showed a connection that had left its start-up believing in 51 Mb/s. A fresh start clears that, but it still harms
+a narrow path. At 0.4 Gb/s it raised the share sent again from 9% to 17%, and the slowest small basin from 3.4 to 8.6 s. So a batch gets one only while its
+connection has sent at most 1% of its packets again. With that rule, two runs sent 7% and 9% again beside the old code's 7% and 7%, and their slowest took 3.8 and 3.3 s beside 3.6 and 2.9.
+The share is over the connection's life, so a path that narrows late is noticed late.
+
+**The gateways' CPU** is the cause at 500,000 an hour, where we had blamed slow start too. With the link mended, small basins still had a p99 of 1.5 s. Timers on each batch gave:
+
+| Seconds that a small basin's batch from another site spent | p50 | p99 |
+| --- | --- | --- |
+| Until its snapshot was open | 0.011 | 0.13 |
+| Waiting for one of the gateway's four turns | 0 | **0.74** |
+| Being read from nodes | 0.026 | 0.17 |
+| On the way back | 0.105 | 0.22 |
+
+Each gateway's event loop was about 65% busy, and over 90% when three or more full basins came within a second or two. The slow small basins all fell in those bursts.
+Turns were priced by the nodes' work, which is more for a small basin's batch, since it has more fields. So full basins got the larger share.
+
+| Tried at 500,000 an hour, 25 s each, a busy machine | p99 of points, small and full basins | Verdict |
+| --- | --- | --- |
+| As it was | 0.23, 1.91, 3.62 | |
+| A turn priced by its answer's count of batches, with the same arrivals | 0.24, 1.05, 4.16 | Kept in a milder form: the old price times that count, up to 32 |
+| Twelve turns, with other arrivals | 0.31, 1.74, 4.09 | The wait for a turn stayed, since each read took longer |
+| Eight turns; or nodes' replies decrypted on threads | | No verdict: other work swamped the machine |
+
+That only moves the wait from small basins to full ones. Removing it needs more gateways, or less CPU for each byte relayed.
 
 ## A first request, and a distant client
 
