@@ -3,7 +3,7 @@
 Sealing had been timed on one machine only, where disks are fast and calls between nodes are free. These are all the runs on VMs,
 the bad ones too. [Capacity](../docs/capacity.md) has the last of each kind, and the method. Each row is one run, with TLS and etcd, and
 every answer checked. Waits are in seconds. "p99" gives points, small basins and full basins; a minute has so few basins that theirs is
-the slowest or nearly so.
+the slowest or nearly so. Up to commit f93b87b, VMs had two to eight cores; later ones had four.
 
 ## What the machines allow
 
@@ -34,8 +34,23 @@ Fourteen nodes held 52 GB of shards, with 0.8 GB of page cache each and disks he
 We first blamed the basins, which read each volume six times. But a request should not need more reads because there are more requests,
 and at 100,000 the nodes also sent each other three times as much for each. A node that waited 30 ms for a peer rebuilt the range from
 ten other shards, and paid one hedge for it. So a budget of a tenth doubled the load, which made every peer late. Nodes that the gateway
-called slow were gone round with no budget at all. The last row changed only those two rules, as a trial. It also has a morning's other
-commits, none of which touched them.
+called slow were gone round with no budget at all. The last row changed only those two rules, as a trial. It also has the
+commits between, none of which touched them.
+
+Then a rebuild was made to cost ten hedges, and to wait until a shard lags behind the read's others. Basins went straight to each shard's node.
+
+| Commit | An hour | Point p50 | p99 | Disk reads a request | Each disk, a second |
+| --- | --- | --- | --- | --- | --- |
+| 3c3a17e, just after a restart | 50,000 | 0.052 | 1.7, 4.0, 9.3 | 470 | 460 |
+| 3c3a17e | 150,000 | 0.049 | 0.20, 1.8, 4.8 | 295 | 880 |
+| 3c3a17e | 250,000 | 0.15 | 0.78, 11, 26 | 329 | 1,600 |
+| a77af32 | 50,000 | 0.039 | 0.16, 1.1, 4.5 | 345 | 340 |
+| a77af32 | 150,000 | 0.049 | 0.23, 1.7, 5.0 | 304 | 910 |
+| a77af32 | 200,000 | 0.063 | 0.35, 2.0, 5.9 | 310 | 1,220 |
+
+Reads a request no longer grow with the load, so the limit is now the disks' own. In the first row all the slow waits fell in the first 15 s, while nodes
+were opening their heads and our script was still emptying their caches. That spoiled a count of a cold point's reads too. Two later counts, each after
+one emptying, gave 301 over 24 points and 277 over 76. Both include whatever else the machines read.
 
 ## Lost nodes
 
@@ -52,6 +67,25 @@ The same site at 30,000 requests an hour, commit 3f93b8b. No answer was wrong, a
 Repair made every disk look slow, so the hedges joined in. With three lost, a writer of 40 fields a second fell 85 s behind.
 One node made 27% of the rebuilt bytes: on 14 machines a stripe has one spare, and a series' stripes share it.
 
+At a77af32, repair gives way to readers.
+
+| | Point p50 | p99 | Disk reads a request | Refused |
+| --- | --- | --- | --- | --- |
+| Healthy, after the repair | 0.034 | 0.11, 0.56, 3.9 | 327 | |
+| One destroyed, before repair | 0.073 | 0.61, 1.2, 3.3 | 685 | |
+| During its repair: 3.9 GB in 39 s | 0.081 | 0.26, 0.67, 2.3 | 880 | |
+| Three of the other 13 destroyed, before repair | 0.57 | 2.9, 5.7, 8.1 | 1,240 | |
+| The next 69 s | 2.3 | none | 1,440 | 46 of 573 |
+| The 30 s after that | | none | | 235 of 236 |
+
+**The last rows are an open failure.** With ten nodes left, every stripe had to be sealed again with a narrower code. Each node's process grew from about 500 MB
+to 900, of the 1.3 GB that we had left its machine, and the page cache fell to 90 MB. From 104 s after the fault the nodes went silent one by one, most likely
+rereading their own code from the capped disks, and some processes ended. In 70 s only 6% of the missing shards had been made good. No answer was wrong.
+The machines had to be given up before the nodes could be restarted with more memory, so recovery was not seen.
+
+We did not find what held the memory. A process may keep 512 MB of idle buffers whatever the machine's size, which is the first thing to look at.
+The earlier run, with eleven nodes left, had reached 735 MB.
+
 ## Whole 100 MB fields
 
 Commit 9f24d01, 48 steps in one stripe on 14 nodes, cold.
@@ -64,6 +98,16 @@ Commit 9f24d01, 48 steps in one stripe on 14 nodes, cold.
 A field is 98,000 reads, which [was known](sealed-form.md#points-against-whole-fields-at-true-size): 4.9 s at that cap. The rest was not.
 The gathering node read its own shard only after its peers' had come. It drew 180 MB for 99. The entry gateway asked a second gateway after
 150 ms, which gathered the field again. And on the slow disks, hedges kept all 13 at their cap for 20 s, until a fixed timeout called healthy nodes unreachable.
+
+| After those were mended | One field | Europe | Eight fields |
+| --- | --- | --- | --- |
+| 370ddec, not held back | 4.9 and 2.9 | 1.1 | 20 |
+| 370ddec, 2,000 a second | 9.5 | 1.9 | 27 |
+| 54962c7, not held back | 3.5 and 3.1 | 1.7 | 9.5 |
+| 54962c7, 2,000 a second | 10.0 | 1.9 | 40 |
+
+At 370ddec the disks made just the 98,000 reads. The field then went to one node, to the gateway and to the client, each hop waiting for all of it.
+Sending it on in parts would hide two of those hops. The release was not timed on these machines.
 
 ## Three sites and 12 nodes
 
@@ -82,11 +126,61 @@ The gathering node read its own shard only after its peers' had come. It drew 18
 At 31f64ba one field from another site took 90 ms on a quiet lake, and the whole point 111. The far site took 17 ms, as it read etcd and only
 then called its nodes. So the hops within sites, and not the data, used most of the 25 ms that the target leaves above the link.
 
+| 3c3a17e, on VMs of four cores | Point p50 | p99 |
+| --- | --- | --- |
+| The mix and ingest, 120 s | 0.090 | 0.332, 1.24, 5.7 |
+| Points alone, 40 s | 0.085 | 0.140 |
+
+So points just meet their aim alone, and miss it beside basins, with no gateway over 36% busy. We take the cause to be a gateway's one narrow link, but did not trace it.
+
 ## Ingest of 100 MB fields
 
 At 9f24d01, 32 writers on four VMs saved 770 MB/s on 14 nodes, beside the mix (p99 0.155, 3.8, 9.2). We had expected 2 GB/s, since no
 processor was half busy. But nodes take in 4.3 bytes for each one saved, and were receiving 222 MB/s each, of the 280 that plain TCP gets there.
 
+| a10d337, 29 nodes, second half of the run | MB/s | Into each node | The mix's p99 |
+| --- | --- | --- | --- |
+| 63 writers, 90 s; by a slip one of eight machines sent neither fields nor requests | 1,240 | 193 | 0.28, 1.05, 3.2 |
+| 112 writers, 100 s | 1,460 | 248 | 0.24, 2.4, 6.7 |
+
+Plain TCP then gave the same 29 VMs 280 MB/s each. The second run began at 2.0 GB/s, and fell as sealing began to send its shards. By the nodes' counters each
+byte was sealed 1.2 to 1.5 times in these three runs, which we have not explained. A step took 6 s at the median, as the writers sent all that they could.
+
 ## 300 nodes
 
 A rehearsal of f93b87b on 18 VMs, with undelayed links, held 300,000 an hour for 30 s at a p99 of 0.32, 1.0 and 4.1.
+
+Commit 6d48f9d ran on 40 VMs, the most that could be had, over the delayed links. Every VM had seven or eight nodes and a gateway, so that all of their
+narrow links were used. The [earlier trial](earlier-capacity.md#on-separate-machines) gave gateways and analysts VMs of their own, so the two are not alike.
+
+| An hour | Requests | Point p50 | p99 | Writers behind, at most |
+| --- | --- | --- | --- | --- |
+| 50,000 | 844 | 0.110 | 0.22, 1.03, 3.4 | 2.8 |
+| 500,000 | 8,341 | 0.166 | 0.54, 3.8, 17 | 3.5 |
+| 500,000, 31 s before a VM is destroyed | 4,325 | 0.157 | 0.46, 1.8, 8.6 | 5.6 |
+| The minute after | 8,386 | 0.189 | 0.89, 5.7, 13 | 18 |
+| Its first 10 s | 1,417 | 0.256 | 3.3, 6.1, 9.0 | 12 |
+| The last 19 s | 2,648 | 0.167 | 0.45, 3.2, 9.4 | 13 |
+
+Nothing was refused. The VMs were about half busy, and the worst lost over a third of its time to other tenants. A request made 31 calls to nodes.
+A simulation's first step took up to 2.2 s, which is most of the first row's lag. Three things in the logs were not followed up:
+
+- Some nodes stopped a clean-up as "unusually large", after the lake's own rebalancing had moved shards off them. They held only about 30 MB each.
+- Several gateways logged "Fatal error on SSL protocol", on connections that were already closed.
+- A repair was refused because its node had another shard of that stripe. All were complete 37 s after the loss.
+
+## Power loss
+
+Commit 54962c7, as [Capacity](../docs/capacity.md#power-loss) describes. The sites' links were not delayed, but the workload's machine was 60 ms from two of them. Logs were not kept across cuts.
+
+The judge found nothing against the five promises or progress, and 309 findings under three rules for freeing space: dead bytes, dead pages, and volumes that outlive their fields.
+The lake ran with the default timers, under which `aside/` is kept three days and an abandoned volume an hour. A local run with `--default-timers` skips those rules,
+but the `census` command for remote lakes cannot. The dead fields were in 162 files in `aside/` (2.1 MB), 66 volume files with nothing else (0.5 MB), and 54 with live fields too (1.6 MB).
+That fits the timers, but we did not wait to see them go. Next time, give the lake the short timers.
+
+Large fields were few: the nodes counted three deposits since their last restarts, and 54 reads of such fields were checked.
+
+## The catalog
+
+The forecast shape ran at a10d337 and the climate shape at 370ddec. A first try of that one failed when a gateway's port was in use: these VMs give outgoing
+connections ports from the range that a local cluster draws on.
