@@ -456,5 +456,27 @@ a fault and fail without one.
 | The planted bug of large fields moved to deposits | Right, but it showed that the gateway's path had left the workload. It is back |
 | The tests of merging were replaced | Wider: 80 random histories on real catalogs. The three old cases had gone, and are back on those catalogs |
 | A month of fewer hours is now refused in `test_each_month_is_judged_by_its_own_cadence` | It follows a documented change to the safe side. Every old assertion still stands, once five more days are there |
+| One seed in three reads through the store, since a planted bug's test on seed 1 gave another finding without it | Nothing is hidden: both ways are in use, and seeds 2 and 3 find that bug without the store |
+| The test of a resend that is overtaken | Stricter: it covers a running step too, and fails if its hook does not fire |
 | Simulated sites rested 3 s between faults, not 1 | No: it served the rule on progress. Seeds now draw either |
 | A sealing test waits for the space of a stripe that was sealed again | The bound is the same. `seal` promises to wait for copies; expired bytes go once no request needs them. Without the wait it passed three times of three |
+
+### The runs of the second release
+
+With real processes, on a shared and busy 32-vCPU AMD EPYC VM. No run broke a promise.
+
+| Commit | Seed | Catalog and options | Seconds | Analysts | Faults | Requests | Steps | Fields delivered |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8aafd06 | 601 | etcd, `--tls --isolate` | 100 | 12 | 29 | 12,513 | 1,781 | 132,320 |
+| 8aafd06 | 602 | Embedded | 100 | 12 | 26 | 14,376 | 1,987 | 196,027 |
+| 53843b5 | 603 | etcd, `--tls --isolate`. Changed to deposit fields of any size, and to spread replies over loopback | 150 | 12 | 36 | 14,067 | 1,571 | 102,945 |
+| 80f8010 | 604 | etcd, `--isolate`. Only kills, pauses, partitions, hung disks, and lost or old catalogs | 200 | 12 | 62 | 19,532 | 2,734 | 202,607 |
+| 54962c7 | 611 | etcd, `--tls --isolate` | 300 | 16 | 75 | 34,444 | 4,619 | 391,924 |
+| 54962c7 | 612 | Embedded | 300 | 16 | 86 | 42,669 | 4,499 | 405,510 |
+| 801ed05 | 613 | etcd, `--tls --isolate` | 180 | 12 | 47 | 22,292 | 3,281 | 224,540 |
+| Together | | | | | 361 | 159,893 | 20,472 | 1,655,873 |
+
+`python -m checks.upgrade` from the first release left the lake whole at 8aafd06 and 54962c7, with 1,028 and 1,086 calls, none over 0.9 s.
+In the simulator, 29 seeds with the new rule on progress kept every promise through 541 faults and 75,718 calls. The last six were of 801ed05.
+
+The logs had one thing that is left: when a node loses a deposit, its gateway may log "Task exception was never retrieved". No rule failed in those runs.
