@@ -11,12 +11,13 @@ from cubelake.gateway.upkeep.decisions import growth
 from cubelake.layout import ReplicatedLayout
 from cubelake.layout.placement import Predecessor
 from cubelake.model.slices import VOLUME as IN_VOLUME
+from cubelake.runtime import Runtime
 from tests.gateway.placement.paper_site import VOLUME, VOLUME_STEPS, PaperSite
 
 
 @pytest.fixture(autouse=True)
-def seeded():
-    random.seed(0)
+def seeded(monkeypatch):
+    monkeypatch.setattr(Runtime, "random", random.Random(0))
 
 
 def write(site, lanes, depth):
