@@ -171,7 +171,9 @@ A simulation's first step took up to 2.2 s, which is most of the first row's lag
 
 ## Power loss
 
-Commit 54962c7, as [Capacity](../docs/capacity.md#power-loss) describes. The sites' links were not delayed, but the workload's machine was 60 ms from two of them. Logs were not kept across cuts.
+The first run was of commit 54962c7, for 180 s with `--seed 7`. Each of three sites had four nodes, two gateways and three etcd members on six VMs.
+There were 13 cuts: nine of one machine, three of a site, and one of all. It made 19,449 calls and saved 2,965 steps, and it failed.
+The sites' links were not delayed, but the workload's machine was 60 ms from two of them. Logs were not kept across cuts.
 
 The judge found nothing against the five promises or progress, and 309 findings under three rules for freeing space: dead bytes, dead pages, and volumes that outlive their fields.
 The lake ran with the default timers, under which `aside/` is kept three days and an abandoned volume an hour. A local run with `--default-timers` skips those rules,
@@ -179,6 +181,10 @@ but the `census` command for remote lakes cannot. The dead fields were in 162 fi
 That fits the timers, but we did not wait to see them go. Next time, give the lake the short timers.
 
 Large fields were few: the nodes counted three deposits since their last restarts, and 54 reads of such fields were checked.
+
+The second run, of 58a00e8 with the short timers, passed every rule, those on space too: [Capacity](../docs/capacity.md#power-loss) has its figures.
+Each site was one VM of eight cores, with no delay between them. The draw cut one site nine times, another seven, and the third never; each was started again after 2 s.
+The census came 130 to 150 s after the sweep. No log held a traceback. That supports blaming the timers, but the first run's layout and cuts were not repeated.
 
 ## The catalog
 
