@@ -63,11 +63,9 @@ def _rivals(view: View, result: SiteResult, names: list[str]) -> Iterator[Missin
 class Historian:
     """A planner takes hidden fields for expired ones. This keeps the two apart for the verdict."""
 
-    def __init__(self, as_of: int | None, streams: list[Stream], bounds: tuple[int, int]) -> None:
+    def __init__(self, as_of: int | None, streams: list[Stream], past: PlannedHistory) -> None:
         self.is_needed = as_of is not None or any(stream.hidings for stream in streams)
-        self._past = PlannedHistory(
-            sorted({name for s in streams for name in s.default_names}), bounds
-        )
+        self._past = past
         self._as_of = as_of
         self._veiled: dict[tuple[int, ...], list[Stream]] = {}
         self._gone: dict[tuple[str, str], Gone] = {}

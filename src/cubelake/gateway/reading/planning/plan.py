@@ -77,7 +77,10 @@ class Planner:
         self._matches = [(n, known, self._narrow(streams)) for n, known, streams in matches]
         self._site_result.holes = _holes(request, matches, siblings) if siblings else []
         near = [stream for own in self._candidates.values() for stream in own.streams]
-        self._historian = Historian(view.as_of, near, self._bounds)
+        # Of all streams: a restart that has not got to the asked times still hides them elsewhere.
+        groups = {id(match.streams): match.streams for match in matches}
+        names = {name for own in groups.values() for s in own for name in s.default_names}
+        self._historian = Historian(view.as_of, near, PlannedHistory(sorted(names), self._bounds))
 
     def plan(self) -> Plan:
         for _ in self._work():
