@@ -373,3 +373,13 @@ def test_a_day_that_is_withdrawn_at_two_sites_in_turn_is_told_in_turn():
     lynx.withdraw([4], 5)
     for events in heard_in_each_order(orca, lynx):
         assert [site for *_, site in events] == ["orca"] * 4 + ["lynx"] * 2
+
+
+def test_a_step_saved_later_does_not_vouch_for_the_first_one():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    lynx.save(1, 1)
+    for now, day in enumerate([3, 4, 2], 2):
+        orca.save(day, now)
+    subscriber = Subscriber()
+    subscriber.poll(sites, [lynx])
+    assert subscriber.catch_up(sites)[0] == ("step", date(1), "lynx")

@@ -123,6 +123,11 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         later = savings[np.searchsorted(savings["entry"], entry, "right") :]
         return int(later["first"][0]) - 1 if len(later) else self.last
 
+    def entry_of(self, sequence: int) -> int:
+        """The entry that saved a step, or 0 if that is no longer known."""
+        savings = np.frombuffer(self.savings, SAVING)
+        return int(savings["entry"][savings["first"] <= sequence].max(initial=0))
+
     def as_of(self, entry: int) -> "Stream":
         """A copy without the steps and hidings of later entries. What has expired stays so."""
         earlier = copy.copy(self)

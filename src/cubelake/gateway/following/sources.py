@@ -195,7 +195,7 @@ def _reaches(stream: Stream, run: int | None) -> bool:
 
 
 def _follows(change: Change, streams: list[Stream], is_run: bool) -> bool:
-    """Whether the site has a step just before it, by a spacing that other steps bear out."""
+    """Whether the site had a step just before it, by a spacing that other steps bear out."""
     stream, at, moment = change.stream, change.sequence, change.moment
     if not (stream and moment):
         return False
@@ -208,7 +208,12 @@ def _follows(change: Change, streams: list[Stream], is_run: bool) -> bool:
         spacings += MONTHS
     befores = {(moment[0] - base, moment[1] - lead) for base, lead in spacings}
     found = ((own, own.find(before)) for before in befores for own in streams)
-    return any(at and (change.hidden or not own.is_hidden(None, at)) for own, at in found)
+    return any(
+        before
+        and (own is stream or before <= own.last_at(stream.entry_of(at)))
+        and (change.hidden or not own.is_hidden(None, before))
+        for own, before in found
+    )
 
 
 def _spacing(stream: Stream, first: int) -> Moment:
