@@ -144,7 +144,7 @@ The share is over the connection's life, so a path that narrows late is noticed 
 | Being read from nodes | 0.026 | 0.17 |
 | On the way back | 0.105 | 0.22 |
 
-Each gateway's event loop was about 65% busy, and over 90% when three or more full basins came within a second or two. The slow small basins all fell in those bursts.
+Each gateway's event loop was about 65% busy, and 80 to 95% when three or more full basins came within a second or two. The slowest small basins fell in those bursts.
 Turns were priced by the nodes' work, which is more for a small basin's batch, since it has more fields. So full basins got the larger share.
 
 | Tried at 500,000 an hour, 25 s each, a busy machine | p99 of points, small and full basins | Verdict |
@@ -155,6 +155,26 @@ Turns were priced by the nodes' work, which is more for a small basin's batch, s
 | Eight turns; or nodes' replies decrypted on threads | | No verdict: other work swamped the machine |
 
 That only moves the wait from small basins to full ones. Removing it needs more gateways, or less CPU for each byte relayed.
+
+### The table afterwards
+
+Commit f36e730 on an otherwise idle 32-vCPU VM, nside 32, in tmpfs. One `trial.sh` ran these in order, once each, from a fresh start. No request was refused, partial or wrong.
+With so few full basins, their p99 is their slowest. A fault may double the limits.
+
+| p99 in seconds (requests) | Point | 125 cells | 1,000 cells |
+| --- | --- | --- | --- |
+| 50,000 an hour, 120 s | 0.134 (1,500) | 0.27 (152) | 0.75 (19) |
+| 500,000 an hour, 60 s | 0.240 (7,382) | **1.07** (814) | **3.60** (80) |
+| 50,000, 60 s, a dead node | 0.151 (752) | 0.30 (78) | 0.81 (6) |
+| A slow node | 0.151 (743) | 0.45 (72) | 0.78 (4) |
+| A greedy analyst | 0.278 (746) | 0.71 (72) | 1.83 (8) |
+
+One small basin of the first row took 0.52 s. With the slow node, ingest's p99 was 50 s, nearly all of it spent waiting to be sent. We did not look into that.
+Alone at the site, the medians were 0.081, 0.19 and 0.58 s, and from 30 ms away 0.110, 0.43 and 2.5.
+
+Both basins miss at 500,000 an hour, and no fault was tried there. A further 40 s gave 0.216, 0.84 and 2.47 s. Full basins had passed in the trials of 12 s above,
+which held few bursts. They also pay for the new price of a turn, by an amount that we could not measure. The same 40 s without that price gave 0.44, 11.3 and 11.4 s,
+and without any of these changes 0.34, 8.9 and 11.3. Other work may have begun on the machine by then, so we claim no gain from those two.
 
 ## A first request, and a distant client
 
