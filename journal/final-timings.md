@@ -1,0 +1,130 @@
+# The final timings of the second release
+
+Commit 54962c7 alternated with the first release and with the baseline, three rounds each, on a 32-vCPU AMD EPYC VM that ran
+nothing else. The processor was a Zen 3, **without AVX-512**; [with it the nodes cost less](cutting.md). Figures are the median
+and range of the rounds, in ms unless stated. Later commits changed a few lines of the transport and were not timed.
+
+[`rounds.py`](final-timings/rounds.py) has every command. Run it from each commit's checkout, with that commit's `cubelake` on PATH.
+The newer checkout also needs the peers' environment in `L/peers`.
+
+```sh
+python rounds.py load-release L GRIBS 32 30     # once, then for each round:
+python rounds.py release L GRIBS
+python rounds.py load-baseline L GRIBS 64 30    # in a new L, then for each round:
+python rounds.py baseline L GRIBS
+```
+
+A request covers 87,656 fields at three sites, each with two gateways and three nodes, over undelayed links. Lakes were loaded once and
+started anew for each round, so the CPU figures include the scrub that follows a start. Status showed nothing unsealed, and on the release
+no backlog of the series copy. Every answer to `cubelake bench` and from the peers was checked, and none was wrong or partial.
+Cold means evicted from the VM's page cache. The host may still cache, and cold is so near warm that it probably did.
+
+## Beside the first release, 5a6c5d5
+
+The fields are at nside 32, with three copies. Single requests are medians of 15 warm and 9 cold. The mix ran for 15 s.
+
+| | Release | 54962c7 | Gain | Aim |
+| --- | --- | --- | --- | --- |
+| Point, warm | 14.5 (14.2-16.5) | 9.4 (9.2-10.1) | 1.5 | |
+| 125 cells, warm | 55 (55-57) | 40 (40-42) | 1.4 | |
+| 1,000 cells, warm | 197 (195-201) | 146 (141-146) | 1.3 | |
+| Point, cold | 15.5 (14.4-17.3) | 12.7 (11.6-14.0) | 1.2 | |
+| 125 cells, cold | 63 (54-66) | 48 (47-49) | 1.3 | |
+| 1,000 cells, cold | 215 (212-232) | 165 (159-184) | 1.3 | |
+| CPU a request at 200,000 an hour, no TLS, embedded catalog | 48.7 (46.7-55.3) | 34.5 (33.4-37.6) | 1.4 | 3: missed |
+| Of which gateways | 25.1 (24.0-28.4) | 15.3 (14.9-17.1) | 1.6 | |
+| Of which nodes | 23.6 (22.8-26.8) | 19.2 (18.5-20.5) | 1.2 | |
+| CPU a request, TLS and etcd | 96.8 (88.5-100.9) | 56.1 (54.2-59.7) | 1.7 | 3: missed |
+| Of which gateways | 41.0 (37.2-43.0) | 30.1 (29.3-32.5) | 1.4 | |
+| Of which nodes | 28.8 (26.8-30.2) | 22.9 (22.5-24.6) | 1.3 | |
+| Of which etcd | 26.9 (24.5-27.6) | 2.6 (2.4-3.1) | 10 | |
+| p99 of 717 points in that mix, no TLS | 105 (84-107) | 47 (39-48) | 2.2 | |
+| p99 of 87 small basins | 130 (116-172) | 98 (71-104) | 1.3 | |
+| p99 of 15 full basins | 298 (282-368) | 214 (192-231) | 1.4 | |
+| p99 of points, TLS and etcd | 250 (223-285) | 87 (81-93) | 2.9 | |
+| p99 of small basins | 277 (262-436) | 644 (398-699) | **0.43** | |
+| p99 of full basins | 713 (569-753) | 861 (722-922) | **0.83** | |
+| Highest rate held on four cores, thousands an hour | 400 (400-500) | 650 (650-650) | 1.6 | 3: missed |
+| Idle with TLS and etcd, cores | 0.73 (0.71-0.80) | 0.198 (0.194-0.207) | 3.7 | 4: missed |
+| Of which gateways; nodes; etcd | 0.19; 0.09; 0.45 | 0.06; 0.04; 0.10 | | |
+| 1,000 series, entering at their site | 46.9 (46.4-48.3) | 18.1 (13.5-18.9) | 2.6 | 15 ms: missed |
+| Entering at another | 51.2 (49.7-56.7) | 18.3 (14.7-19.9) | 2.8 | 15 ms: missed |
+
+**No aim here is met.** With TLS and etcd the basins' tails are worse than the release's, though their medians are no worse
+(99 against 116 ms, and 412 against 494). We did not find out why. With so few basins, p99 is the slowest one.
+The VM's CPUs waited for the host's for 45, 1 and 15 s in the newer commit's rounds, and 2 s at most in the release's.
+That does not explain it: the round that waited 1 s had a tail of 644 ms.
+
+A rate is held if p99 stays within 1, 2 and 10 s for 10 s of load. The steps tried were 400, 500, 650, 800 and 1,000 thousand an hour.
+At 500 the release refused 19, 10 and 1 requests; the last counts as held, since one refusal is outside p99. The newer commit refused
+nothing, even at 1,000. At 800 its points held (435 to 596 ms), and its small basins did not (4.9 to 8.3 s).
+
+## Beside array stores
+
+The same fields, read inside one process on up to 16 threads, as medians of five places.
+
+| Warm, in the same rounds | Point | 1,000 cells |
+| --- | --- | --- |
+| cubelake, 54962c7 | 9.4 (9.2-10.1) | 146 (141-146) |
+| omfiles, a year's chunks together | 6.8 (6.5-6.8) | 196 (191-198) |
+| omfiles, a cell's chunks together | 5.9 (5.4-5.9) | 163 (163-170) |
+| Icechunk | 394 (376-413) | 2,740 (2,700-2,910) |
+
+A point takes 1.4 to 1.6 times as long as with omfiles, against an aim of no longer. A basin is 1.1 to 1.3 times as fast, against an aim of four.
+GribJump was not timed again; see [the baseline](baseline.md).
+
+## Beside the baseline, 62a4641
+
+The fields are at nside 64, with one copy, on the embedded catalog. Single requests are medians of 15 warm and 3 cold. Nothing was refused.
+
+| | Baseline | 54962c7 | Gain |
+| --- | --- | --- | --- |
+| Point, warm | 119 (105-156) | 9.7 (8.4-13.2) | 12 |
+| 125 cells, warm | 110 (105-114) | 45 (42-46) | 2.5 |
+| 1,000 cells, warm | 293 (283-337) | 152 (140-157) | 1.9 |
+| Point, cold | 6,620 (5,370-8,850) | 13.3 (13.1-14.7) | 500 |
+| 1,000 cells, cold | 4,530 (4,450-7,910) | 170 (155-203) | 27 |
+| CPU a request at 50,000 an hour | 421 (389-461) | 35.5 (31.3-39.1) | 12 |
+| Of which gateways | 37 (33-39) | 18 (15-19) | 2.1 |
+| Of which nodes | 388 (352-422) | 18 (16-20) | 22 |
+| p99 of 184 points in that mix | 230 (229-246) | 24 (24-34) | 9.8 |
+
+The VM's CPUs waited for the host's for 52, 32 and 0 s in the baseline's rounds, and 5 s at most in the others. The baseline's
+undisturbed round had its fastest cold figures, which give gains of 400 and 26.
+
+## Disk
+
+These and the catalog's figures are of commit 80f8010, one run each, on a shared machine with a load average of 28 to 44.
+`benchmarks/sealing.py disk` and `rolling` gave what they [first gave](sealing.md#the-first-measurements).
+
+| Disk per byte ingested | 3 nodes | 6 | 14 |
+| --- | --- | --- | --- |
+| 237 MB of ECMWF's CCSDS fields, varied, as 64 daily runs | 3.34 | 1.69 | 1.47 |
+| 583 MB of synthetic fields | 3.26 | 1.63 | 1.42 |
+| A rolling window of 90 s and 12 volumes, per live byte: mean, and most | | | 1.66, 1.89 |
+
+That leaves out the 8.5 MB of each empty node. With it, the real fields take 3.45, 1.91 and 1.97.
+
+## The catalog at 100 million fields
+
+`python -m benchmarks.catalog FOLDER --seconds 0`, with all of its processes on six cores. The entries have no data.
+
+| Climate shape | Now | The first release's manual | Target |
+| --- | --- | --- | --- |
+| A gateway's start | 8.2 and 9.6 s, of which 7.4 and 7.8 of CPU | 5.3 to 6.5 s | 10 s |
+| Its memory after the start, and the peak | 619 MB, 689 MB | 560 to 625 MB at the peak | 1 GB |
+| Planning 80,000 fields, against a catalog of 100,000 | 1.92 against 1.91 ms | 0.66 against 0.67 ms | 2x |
+| An etcd member on disk, and in memory | 28 MB, 158 MB | 29 MB, 225 MB | 1 GB |
+
+The targets hold, but the start and planning read slower than before. These runs were not alternated, so load may explain the start.
+**Planning is slower.** The benchmark's `time_plans` ran on both commits at once, with catalogs of 50 streams:
+
+| A new plan, ms; median of 51 | Release | 80f8010 |
+| --- | --- | --- |
+| Climate, 80 series of one stream | 0.77 | 1.8 |
+| Climate, 50 members of 2 series | 7.3 | 9.7 |
+| Forecast, 50 members of 1 series | 1.3 | 3.1 |
+| Forecast, 50 members of 160 series | 81 | 141 |
+
+The forecast shape was not timed at 100 million fields. Its run was stopped after 290 s, having printed only the catalog's size.
+Building 50 of its 1,000 streams takes 18 s, so the building probably took nearly all of that.
