@@ -379,3 +379,13 @@ def test_files_that_restart_a_run_discard_the_parts_that_it_left(lake):
     send(lake, old, 3, PARAMS[:1], part=0, of=2)
     lake.ingest(new.steps([2]), supersede=True)
     assert send(lake, new, 3, PARAMS[1:], part=1, of=2) == "pending"
+
+
+def test_two_withdrawals_with_one_reason_are_both_listed(lake):
+    run = Simulation("s031")
+    lake.ingest(run.steps(range(4)))
+    for day in 1, 2:
+        lake.withdraw(run.request([day]), reason="wrong")
+    missing = lake.download(run.request(range(4), ["2t"]), partial=True).missing
+    assert {entry.reason for entry in missing} == {"withdrawn"}
+    assert sum(entry.count for entry in missing) == 2

@@ -8,7 +8,7 @@ from itertools import islice
 import numpy as np
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.state.stream import EXPIRED, Hiding, Stream, sequences_in
+from cubelake.catalog.state.stream import EXPIRED, Hiding, Ranges, Stream, sequences_in
 from cubelake.catalog.view import View
 from cubelake.errors import Missing
 from cubelake.gateway.reading.calls import ResultHistory
@@ -95,10 +95,14 @@ class Historian:
         return self._past
 
     def _split(self, stream: Stream, gone: Moments) -> list[tuple[Gone, bytes]]:
-        parts = []
+        steps: dict[tuple[str, str], Ranges] = {}  # Several hidings may give one reason.
         for hiding in stream.hidings:
-            hidden = np.isin(gone.sortable(), stream.moments(sequences_in(hiding.steps)).sortable())
-            parts.append((hiding.kind, hiding.reason, gone[hidden]))
+            why = hiding.kind, hiding.reason
+            steps[why] = steps.get(why, ()) + hiding.steps
+        parts = []
+        for (kind, note), own in steps.items():
+            hidden = np.isin(gone.sortable(), stream.moments(sequences_in(own)).sortable())
+            parts.append((kind, note, gone[hidden]))
             gone = gone[~hidden]
         return [
             (self._gone.setdefault((reason, note), Gone(reason, note, {})), moments.pack())
