@@ -314,9 +314,10 @@ class Janitor:
         for _ in range(min(len(short), SHORT_A_LOOK)):
             number, _ = short.popitem(last=False)
             layout = self._locator.layout_of(number)
-            if layout and decisions.is_short(layout, health):
+            if layout and decisions.may_be_short(layout, health):
                 short[number] = None
-                if spare.difference(layout.disks) and number not in repairs:
+                has_room = decisions.is_short(layout, health) and spare.difference(layout.disks)
+                if has_room and number not in repairs:
                     repairs.add([number], urgent=True)
 
     async def _forget_removed(self, view: View) -> None:
