@@ -227,10 +227,10 @@ Nothing in this section was measured. The catalog's own limit is [above](#the-ca
 
 | | By arithmetic |
 | --- | --- |
-| Disk | [Sealed](../docs/sealing.md#measured) as 10+3, about 1.45 times the fields: 14.5 PB, or 145 TB on each of 100 nodes. |
+| Disk | [Sealed](sealing.md#the-first-measurements) as 10+3, about 1.45 times the fields: 14.5 PB, or 145 TB on each of 100 nodes. |
 | Nodes that a request touches | As copies, one or two for each series at a site, whatever the site's size. About 10 for eight 30-year series, in a [simulated](placement.md) site of 256,000 volumes; 19 once every node has been replaced. |
 | Cold reads | With the series copy, a point needed two disk reads in each of 256 volumes or more: over 70,000 a second at 500,000 requests an hour. That calls for flash. |
-| Repair | See [sealed storage](../docs/sealing.md#measured). |
+| Repair | See [sealed storage](sealing.md#the-first-measurements). |
 | Scrub | One pass over a node's 145 TB in [21 days](../docs/sealing.md#repair) reads 80 MB/s. |
 | 1,000 nodes | A gateway talks to its own site's nodes only, on five connections each. Eight sites of 125 are close to the 100 that were run. One site of 1,000 would give each gateway 5,000 connections and 2,000 heartbeats a second. |
 | 8 sites | Every request asks every site unless it names one, so each site plans the whole federation's requests, and the slowest of seven links sets the wait. |
