@@ -64,3 +64,14 @@ def test_a_journal_takes_one_entry_for_an_index_and_keeps_its_era(tmp_path):
     with pytest.raises(Conflict):
         journal.take(1, 8, ENTRY, b"covered", era=7)
     assert Journal(tmp_path).era == (4, 7)
+
+
+def test_a_journal_that_was_damaged_still_knows_a_copy_of_itself(tmp_path):
+    (tmp_path / "a").mkdir()
+    journal = Journal(tmp_path / "a")
+    journal.take(1, 1, ENTRY, b"first")
+    journal._database.execute("UPDATE records SET body = x'00'")
+    assert journal.verify() == []
+    journal.take(1, 2, ENTRY, b"second")
+    shutil.copytree(tmp_path / "a", tmp_path / "b")
+    assert Journal(tmp_path / "b").restored

@@ -26,6 +26,7 @@ CREATE TABLE IF NOT EXISTS records (
 CREATE INDEX IF NOT EXISTS fences ON records (generation, number) WHERE kind = 'fence';
 CREATE TABLE IF NOT EXISTS stamp (one INTEGER PRIMARY KEY, files TEXT);
 """
+SAVE_STAMP = "INSERT OR REPLACE INTO stamp VALUES (1, ?)"
 # `floor` has no body. A `fence` is the catalog index at which a volume (its generation) came here.
 # An `era` is the first index that is known here to lie in that era (its generation).
 ENTRY, CHECKPOINT, FLOOR, FENCE, ERA = "entry", "checkpoint", "floor", "fence", "era"
@@ -171,11 +172,14 @@ class Journal:
         changed = identify(self._stamp_path).changed if self._stamp_path.exists() else None
         return f"{identify(self._path).inode} {changed}"
 
-    def _stamp(self) -> None:
+    def _touch_stamp(self) -> None:
         with contextlib.suppress(OSError), self._stamp_path.open("wb") as file:
             os.utime(file.fileno())
             runtime().fsync(file.fileno())
-        self._run("INSERT OR REPLACE INTO stamp VALUES (1, ?)", self._files())
+
+    def _stamp(self) -> None:
+        self._touch_stamp()
+        self._run(SAVE_STAMP, self._files())
         self.restored = False
 
     def _run(self, query: str, *values: object) -> list[Any]:
@@ -225,6 +229,10 @@ class Journal:
             raise Unavailable(f"the node's journal failed: {error}") from error
         self.highest, self.floor, self.era = 0, 0, (0, 0)
         self.resets += 1
+        if not self.restored:  # The stamp went with the file, and a later copy must show as one.
+            with contextlib.suppress(OSError, sqlite3.Error):
+                self._touch_stamp()
+                self._database.execute(SAVE_STAMP, (self._files(),))
 
     def _keep_ballast(self) -> None:
         """Room to give back when something else fills the disk."""
