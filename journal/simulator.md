@@ -143,3 +143,37 @@ commits for 0.25 s and not 8. And a site that has just timed out is not asked ag
 | 2384 | A node with flipped bits was refused for good, as of another history | A damaged write-ahead log brought back old pages. Every row passed its checksum, but the latest era was gone | A journal that reaches less far than it did is damaged |
 
 A print that reads the clock changes a seed's history, since each reading moves virtual time on.
+
+## 2,338 seeds of version 0.2
+
+Seeds of 200 s, on 38 eight-core VMs for 44 minutes: 144,366 faults and 14.3 million calls, at 0.8 simulated seconds a CPU second.
+The code was changed twice on the way, as findings were fixed. Seeds that had not ended by then are not counted.
+
+| Commit | Seeds | Broke a rule |
+| --- | --- | --- |
+| 58a00e8 | 1,185 | 7 |
+| abf02d4 | 475 | 3 |
+| c5362cd | 678 | 4 |
+
+The aim of none is missed. Eight are fixed, and each fix has a test that fails without it.
+
+| Seeds | Finding | Cause |
+| --- | --- | --- |
+| 21560 | **Acknowledged steps were lost** when a machine was rolled back and the only other node that had them started late | Flipped bits had made its node start a new journal, which lacked the stamp by which a copy is known. So the old catalog was believed |
+| 13526 | A superseded step was delivered, though the restart's site answered | A site told only of the restarts of streams that reached into the request's times |
+| 12208, 13140 | A superseded step was called expired | Two hidings with the same reason overwrote each other. With two withdrawals, one went unlisted, with no fault at all |
+| 10467, 12911, 13723 | A new subscriber began in the middle of a run | A step that was saved later vouched for the site's first one |
+| 12522 | Three stripes stayed a shard short | While a new disk was enrolled, the old one counted as staying for less than one look of the janitor |
+
+Only 12208 and 12522 were confirmed by running the seed with prints. The others were read from the report and the code.
+Cut to 55 s, seed 21560 passes with its fix, and without it had not recovered when it was stopped. That fix came after the long run.
+
+Six are open. None gave a wrong value or lost a field.
+
+| Seed, commit | Finding | What is known |
+| --- | --- | --- |
+| 10994, 58a00e8 | Two disks were emptied, and 2 s later all nodes lost power. About 80 stripes then stayed on two of four disks, with 116 repairs waiting | It repeats. After the restart no repair logs anything, so they hang or give up without a word. Calls to nodes do fail when a heartbeat does |
+| 22102 and 20361, c5362cd | The lake removed a shard that a live field needed, once from a stripe that was already short | Not diagnosed. The fix of 12522 makes repair run more often, and may have exposed it |
+| 10095, abf02d4 | With three of four disks out, a download took 19 s, and a field went from two copies to one | Probably the shards of an unfinished stripe were dropped |
+| 24428, c5362cd | Two receipts stated an expiry 1.4 s earlier than asked | Not diagnosed |
+| 10679, abf02d4 | Dead bytes stayed on a disk | Not diagnosed |
