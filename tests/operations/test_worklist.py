@@ -46,3 +46,19 @@ def test_a_job_runs_again_if_it_fails_or_is_added_while_it_runs(monkeypatch):
         return len(started) != 2
 
     assert work_through(lambda work: work.add([7]), react) == [7, 7, 7]
+
+
+def test_urgent_work_that_keeps_coming_back_keeps_nothing_else_out():
+    """As emptied stripes did, which waited for the repair of those that had replaced them."""
+
+    def prepare(work):
+        work.add([1, 2, 3], urgent=True)
+        work.add([50])
+        work.sweep([100])
+
+    def react(work, started):
+        if not {50, 100} <= set(started) and len(started) < 60:
+            work.add({1, 2, 3} - {started[-1]}, urgent=True)
+        return True
+
+    assert {50, 100} <= set(work_through(prepare, react)[:30])

@@ -11,6 +11,8 @@ RETRY_PAUSE = 2.0
 # A second, so that a long list takes a small part of the event loop.
 STARTS, SWEEP_STARTS = 100, 20
 BURST = 8
+# Urgent jobs can come back for ever, and may wait for the very work that they would keep out.
+URGENT_IN_A_ROW = 7
 
 
 class Allowance:
@@ -46,6 +48,7 @@ class Worklist:
         self._again: set[int] = set()
         self._resting: set[int] = set()
         self._starts, self._sweep_starts = Allowance(STARTS), Allowance(SWEEP_STARTS)
+        self._urgent_in_a_row = 0
         self._timer: asyncio.TimerHandle | None = None
 
     def __len__(self) -> int:
@@ -97,12 +100,16 @@ class Worklist:
         self._start()
 
     def _take(self) -> int | None:
-        if self._sweep and not self._urgent and self._sweep_starts.take():
+        others_turn = not self._urgent or self._urgent_in_a_row >= URGENT_IN_A_ROW
+        if self._sweep and others_turn and self._sweep_starts.take():
             self._swept.add(self._sweep[-1])
             return self._sweep.pop()
         if not (any(self._waiting) and self._starts.take()):
             return None
-        number, _ = (self._urgent or self._routine).popitem(last=False)
+        queue = self._routine if self._routine and others_turn else self._urgent
+        self._urgent_in_a_row = self._urgent_in_a_row + 1 if queue is self._urgent else 0
+        number, _ = queue.popitem(last=False)
+        self._urgent.pop(number, None)
         self._routine.pop(number, None)
         return number
 
