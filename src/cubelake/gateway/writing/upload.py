@@ -188,7 +188,9 @@ class Upload:
         self._start_preparing()
         turn, self._last_placed = self._last_placed, asyncio.Event()
         saving = self._save(self._prepared, self._preparing, turn, self._last_placed, deposit)
-        self._batches.append((asyncio.create_task(saving), self._batch_bytes))
+        batch, groups = asyncio.create_task(saving), self._preparing
+        batch.add_done_callback(lambda _: abandon(groups))  # It may be cancelled before it begins.
+        self._batches.append((batch, self._batch_bytes))
         self._prepared, self._preparing, self._batch_bytes = [], [], 0
 
     async def _save(
