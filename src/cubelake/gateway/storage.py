@@ -1,6 +1,6 @@
 """Joins a site's catalog and its nodes. The nodes copy its log, and it names their disks."""
 
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.replica import Replica
@@ -41,3 +41,6 @@ class _Register(Register):
 
     def draining(self) -> Container[str]:
         return self._catalog().view.draining
+
+    def placed_on(self) -> Iterable[str]:
+        return self._catalog().view.volumes_on

@@ -1,6 +1,6 @@
 """A site's disks as one gateway sees them at one moment."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from dataclasses import dataclass
 
 
@@ -28,6 +28,7 @@ class SiteHealth:
     disks: Mapping[str, DiskHealth]  # of the nodes in the config
     # Some node has yet to say which disk it has, so one that no node is known to have may turn up.
     awaiting_disks: bool = False
+    given_up: Container[str] = ()  # These were gone before that, and are not awaited again.
 
     def up(self) -> list[DiskHealth]:
         return [disk for disk in self.disks.values() if disk.up]
@@ -37,7 +38,9 @@ class SiteHealth:
 
     def is_gone(self, name: str) -> bool:
         """Silent for too long, or replaced, or its node has left the config."""
-        return self.disks[name].overdue if name in self.disks else not self.awaiting_disks
+        if name in self.disks:
+            return self.disks[name].overdue
+        return name in self.given_up or not self.awaiting_disks
 
     def is_staying(self, name: str) -> bool:
         return not (self.is_gone(name) or (name in self.disks and self.disks[name].draining))

@@ -46,6 +46,7 @@ class Nodes:
         self.all: dict[str, NodeLink] = {}
         self.copies = self.least_copies = 1  # of a field
         self.log_copies = self.log_quorum = 1  # of an entry of the catalog's log
+        self.gone_since: dict[str, float] = {}  # by disk, as of the last `health`
         self.arrived = asyncio.Event()  # a node has come up; whoever waits for that clears it
         self.pulse: Callable[[], Pulse] = Pulse
         self.disowned: Callable[[Vitals], bool] = lambda vitals: False
@@ -156,7 +157,13 @@ class Nodes:
         }
         named = set(self.by_disk.values())
         unknown = [node for node in self.all.values() if node not in named]
-        return SiteHealth(disks, any(node.silent_for() < repair_after for node in unknown))
+        awaiting = any(node.silent_for() < repair_after for node in unknown)
+        health = SiteHealth(disks, awaiting, self.gone_since)
+        self.gone_since = {
+            disk: self.gone_since.get(disk) or runtime().monotonic()
+            for disk in filter(health.is_gone, self._register.placed_on())
+        }
+        return health
 
     async def recheck(self) -> None:
         """Before settling for fewer copies, look for a node that started since its last beat."""

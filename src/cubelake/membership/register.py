@@ -1,6 +1,6 @@
 """What the catalog says of a site's disks, and which node has which. No I/O."""
 
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -28,6 +28,10 @@ class Register:
 
     def draining(self) -> Container[str]:
         """Nodes."""
+        return ()
+
+    def placed_on(self) -> Iterable[str]:
+        """The names of disks that have volumes, or had."""
         return ()
 
 

@@ -42,6 +42,9 @@ class PaperSite(Register):
     def draining(self):
         return self.state.tables.draining
 
+    def placed_on(self):
+        return self.view.volumes_on
+
     def open(self, names):
         """A volume that takes all its space at once."""
         self.take_space(names, VOLUME)

@@ -35,11 +35,6 @@ def is_short(layout: Layout, health: SiteHealth) -> bool:
     return layout.lacking([name for name in layout.disks if health.is_staying(name)]) > 0
 
 
-def may_be_short(layout: Layout, health: SiteHealth) -> bool:
-    """Also while a disk is silent: it may prove to be gone between two of the janitor's looks."""
-    return is_short(layout, health) or not all(map(health.is_up, layout.disks))
-
-
 def safety(number: int, layout: Layout | None, up: Container[str]) -> tuple[int, int]:
     """The least for the nearest to being lost. Equals are shuffled, as neighbours share disks."""
     return layout.margin(up) if layout else 0, xxhash.xxh32_intdigest(b"", number)

@@ -42,7 +42,7 @@ class DiskStanding(NamedTuple):
     # Jobs pass over a node that is down, so an outage counts even if it fell between two looks.
     session: tuple[int, int, bool] | None
     leaving: bool
-    gone: bool
+    gone_since: float | None  # It may have come back, and gone again, between two looks.
 
 
 class Janitor:
@@ -224,7 +224,7 @@ class Janitor:
         node, session = self._nodes.by_disk.get(disk), None
         if node and node.up and node.vitals:
             session = node.vitals.incarnation, node.outages, node.vitals.held > 0
-        return DiskStanding(session, not health.is_staying(disk), health.is_gone(disk))
+        return DiskStanding(session, not health.is_staying(disk), self._nodes.gone_since.get(disk))
 
     async def _watch_nodes(self, view: View) -> None:
         nodes, repairs, pacer = self._nodes, self.repairer.worklist, Pacer()
@@ -314,10 +314,9 @@ class Janitor:
         for _ in range(min(len(short), SHORT_A_LOOK)):
             number, _ = short.popitem(last=False)
             layout = self._locator.layout_of(number)
-            if layout and decisions.may_be_short(layout, health):
+            if layout and decisions.is_short(layout, health):
                 short[number] = None
-                has_room = decisions.is_short(layout, health) and spare.difference(layout.disks)
-                if has_room and number not in repairs:
+                if spare.difference(layout.disks) and number not in repairs:
                     repairs.add([number], urgent=True)
 
     async def _forget_removed(self, view: View) -> None:

@@ -65,7 +65,7 @@ class Repairer:
         if not (self._gateways.siblings_agree() or self._nodes.by_disk.keys() >= set(layout.disks)):
             return False  # A disk that is unknown here may be new, not removed.
         if isinstance(layout, SealedLayout):
-            if decisions.may_be_short(layout, self._nodes.health()):
+            if decisions.is_short(layout, self._nodes.health()):
                 self.short[number] = None
             return await self.stripes.repair(number, layout)
         for record in decisions.growth(self._catalog.view, number, layout, self._nodes.health()):
@@ -83,7 +83,7 @@ class Repairer:
         )
         if not (isinstance(layout, ReplicatedLayout) and layout.disks):
             return True
-        if decisions.may_be_short(layout, health):
+        if decisions.is_short(layout, health):
             self.short[number] = None
         if number in self._catalog.view.open_volumes:
             self.repaired_while_open.add(number)
