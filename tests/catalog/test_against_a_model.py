@@ -173,8 +173,8 @@ def test_a_surplus_copy_hides_no_missing_one():
     site = Site()
     for nodes in ("abcd", "ab", "bce"):
         site.apply(records.Open(list(nodes), "g", 0))
-    assert site.state.missing_copies(set("abcde"), 3) == 1
-    assert site.state.missing_copies(set("acde"), 3) == 3
+    assert View(site.state).missing_copies(set("abcde"), 3) == 1
+    assert View(site.state).missing_copies(set("acde"), 3) == 3
 
 
 def test_a_digest_follows_a_volume_that_moves():
@@ -201,7 +201,7 @@ def test_a_rolling_window_does_not_grow():
             site.roll()
         site.commit([(day * DAY, [0, 1, 2])], day + 50)
         site.apply(records.Expire(day))
-        for number in site.state.shrunk_since(0):
+        for number in View(site.state).shrunk_since(0):
             site.apply(records.Drop(number))
         sizes.append(len(site.state.pack()))
     assert np.max(sizes[-200:]) <= 1.05 * np.max(sizes[400:600])

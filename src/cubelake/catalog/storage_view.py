@@ -1,5 +1,6 @@
 """The half of the catalog's view that says where bytes lie: volumes, disks and unfinished steps."""
 
+import itertools
 from collections.abc import Collection, Iterator, Mapping, Set
 
 import numpy as np
@@ -134,16 +135,31 @@ class StorageView:
         return max(ends)
 
     def is_spent(self, volume: Volume) -> bool:
-        return self._state.is_spent(volume)
+        """A quick test: it is closed, and each of its streams has expired past its last step."""
+        streams = self._tables.streams
+        return not volume.writer and all(
+            last < streams[name].first_kept for name, _, last in volume.spans
+        )
 
     def shrunk_since(self, index: int) -> list[int]:
-        return self._state.shrunk_since(index)
+        """The volumes in which that entry, or a later one, left space to free."""
+        shrunk = self._state.shrunk
+        return [*itertools.takewhile(lambda number: shrunk[number] >= index, reversed(shrunk))]
 
     def missing_copies(self, up: set[str], copies: int) -> int:
-        return self._state.missing_copies(up, copies)
+        """How many copies and shards the site lacks, if only these disks count."""
+        missing = len(self.unsealed) * copies + self._state.shard_count
+        missing -= sum(len(self.volumes_on[disk]) for disk in up)
+        for count, numbers in self.by_holders.items():
+            for number in numbers if count > copies else ():  # A surplus makes up for no other.
+                missing += max(0, len(up.intersection(self.volumes[number].disks)) - copies)
+        return missing
 
     def estimate_bytes(self, volumes: Ints, counts: Ints) -> int:
-        return self._state.estimate_bytes(volumes, counts)
+        """The GRIB in so many fields of each volume, taking each at its volume's mean size."""
+        numbers, which = np.unique(volumes, return_inverse=True)
+        records = [self._tables.volumes[number] for number in numbers.tolist()]
+        return round(np.array([one.bytes / one.fields for one in records])[which] @ counts)
 
     def volumes_with_expired_steps(self) -> Iterator[list[int]]:
         """A stream at a time, so that the caller can pause."""

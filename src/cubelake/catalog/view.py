@@ -10,10 +10,8 @@ from msgspec.structs import replace
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.records import MoveCursor, NoteRivals, Owner, Restart
 from cubelake.catalog.rules import filling, forgetting
-from cubelake.catalog.simulations import changes, cursors, hiding
-from cubelake.catalog.simulations import numbering as simulations
-from cubelake.catalog.simulations import projects as owning
-from cubelake.catalog.simulations.bookmarks import Kept
+from cubelake.catalog.simulations import changes, cursors, hiding, numbering, projects
+from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.simulations.changes import Change, WholeLog
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.state.indexed import Saved, State, Streams
@@ -42,10 +40,12 @@ class View(StorageView):
         self._projects: Collection[str] | None = None
         self.whole = self  # that it was narrowed from
 
-    def narrowed(self, projects: Collection[str] | None = None, as_of: int | None = None) -> "View":
+    def narrowed(
+        self, member_of: Collection[str] | None = None, as_of: int | None = None
+    ) -> "View":
         """For a reader of only these projects and of open data, or as of an earlier entry."""
         view = copy.copy(self)
-        view._projects, view.as_of = projects, as_of
+        view._projects, view.as_of = member_of, as_of
         return view
 
     @property
@@ -81,6 +81,9 @@ class View(StorageView):
     def variable(self, number: int) -> Variable:
         return self._tables.variables[number].variable
 
+    def cadence(self, number: int) -> bytes:
+        return self._tables.variables[number].cadence
+
     def match(self, request: Request) -> list[Match]:
         """The variables that its keys select, whatever its times."""
         knowns, streams = self._tables.variables, self._state.streams_of
@@ -91,14 +94,14 @@ class View(StorageView):
         """To search with. They include those that the reader may not see."""
         return self._state.searchable.values_of(key)
 
-    def all_about(self, variables: list[int]) -> tuple[int, list[Known], list[Streams]]:
-        """Equal for as long as `match` and `alternatives` give what they gave."""
+    def version_of(self, variables: list[int]) -> object:
+        """A value that stays equal while `match` and `alternatives` would give the same again."""
         knowns, streams = self._tables.variables.__getitem__, self._state.streams_of.__getitem__
         edition = self._state.searchable.edition + self._state.projects_changed
         return edition, list(map(knowns, variables)), list(map(streams, variables))
 
     def alternatives(self, request: Request) -> dict[str, list[str]]:
-        hidden = owning.variables_behind(self._state, self.closed) if self.closed else frozenset()
+        hidden = projects.variables_behind(self._state, self.closed) if self.closed else frozenset()
         return self._state.searchable.alternatives(request, hidden)
 
     def locate(self, variable: int, moment: Moment) -> Saved | None:
@@ -126,7 +129,7 @@ class View(StorageView):
         if simulation := self._tables.simulations.get(name):
             return simulation if self.may_see(name) else None
         stream = self._tables.streams.get(name)
-        return simulations.of_one_stream(stream) if stream and self.may_see(stream.source) else None
+        return numbering.of_one_stream(stream) if stream and self.may_see(stream.source) else None
 
     def select(self, request: Request) -> list[str]:
         """The simulations that have a variable which its keys select."""
@@ -135,15 +138,15 @@ class View(StorageView):
         return sorted({stream.source for stream in allowed})
 
     def streams_in(self, simulation: SimulationRow) -> list[Stream]:
-        return simulations.streams_of(self._tables, simulation)
+        return numbering.streams_of(self._tables, simulation)
 
     def streams_by_default_name(self, name: str) -> list[Stream]:
         """Those with variables whose keys give that name, apart from any run's time."""
         return [s for s in self._state.by_default_name.get(name, ()) if self.may_see(s.source)]
 
-    def is_sealed(self, name: str) -> bool:
+    def is_terminated(self, name: str) -> bool:
         simulation = self.simulation(name)
-        return simulation is not None and simulations.is_sealed(self._tables, simulation)
+        return simulation is not None and numbering.is_terminated(self._tables, simulation)
 
     def last_change(self, name: str) -> int:
         """0 if the site has never had such a simulation."""
@@ -191,8 +194,7 @@ class View(StorageView):
         """For each that has a readable field within those moments, its latest."""
         knowns, found = self._tables.variables, dict[int, Moment]()
         reaching = [n for n in variables if (latest := knowns[n].latest) and latest >= first]
-        groups = {id(self._state.streams_of[n]): self._state.streams_of[n] for n in reaching}
-        for stream in {s.name: s for group in groups.values() for s in group}.values():
+        for stream in self.streams_holding(reaching):
             steps = stream.steps_between(first, last)
             for alike in stream.alike(reaching if len(steps) else ()):
                 if len(readable := stream.readable(alike[0], steps)):
@@ -222,16 +224,16 @@ class View(StorageView):
         return {project: len(names) for project, names in self._state.by_project.items()}
 
     def owner_by_name(self, stream: str) -> Owner | None:
-        return owning.owner_by_name(self._tables, stream)
+        return projects.owner_by_name(self._tables, stream)
 
     def project_by_keys(self, default_name: str) -> str | None:
-        return owning.project_by_keys(self._state, default_name)
+        return projects.project_by_keys(self._state, default_name)
 
     def use_of(self, project: str) -> int:
-        return owning.use(self._state, project)
+        return projects.use(self._state, project)
 
     def has_quota_for(self, project: str, more: int) -> bool:
-        return owning.has_room(self._state, project, more)
+        return projects.has_room(self._state, project, more)
 
     # Filling up
 
@@ -279,6 +281,9 @@ class View(StorageView):
     def streams_of(self, variable: int) -> Streams:
         return self._state.streams_of[variable]
 
+    def streams_holding(self, variables: Iterable[int]) -> list[Stream]:
+        return self._state.streams_holding(variables)
+
     def count_streams(self) -> int:
         """As users see them."""
         hidden = sum(len(self._state.unpublished[project]) for project in self.closed)
@@ -291,7 +296,7 @@ class View(StorageView):
 
     # Cursors
 
-    def cursor(self, subject: str, stream: str, name: str) -> Kept:
+    def cursor(self, subject: str, stream: str, name: str) -> CursorPart:
         return cursors.position(self._tables, subject, stream, name)
 
     def streams_with_cursor(self, subject: str, name: str) -> list[str]:
@@ -318,9 +323,8 @@ class View(StorageView):
         page = {n: known for n, known in knowns if known.latest}
         if not self.closed:
             return page
-        groups = {id(self._state.streams_of[n]): self._state.streams_of[n] for n in page}
-        shown = {key for key, own in groups.items() if all(self.may_see(s.source) for s in own)}
-        return {n: known for n, known in page.items() if id(self._state.streams_of[n]) in shown}
+        shown = self._state.held_only_by(page, lambda stream: self.may_see(stream.source))
+        return {number: page[number] for number in shown}
 
     @property
     def forgotten(self) -> bytes:
@@ -359,4 +363,4 @@ def is_asked(request: Request, stream: Stream) -> bool:
 
 
 def _has_any(stream: Stream, alike: list[int]) -> bool:
-    return len(stream.steps_of(alike[0], np.arange(1, stream.last + 1))) > 0
+    return len(stream.steps_of(alike[0], stream.all_steps())) > 0

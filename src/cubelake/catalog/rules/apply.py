@@ -9,10 +9,9 @@ from cubelake.catalog.entries import decode_entry
 from cubelake.catalog.eras import ERAS_KEPT, Era
 from cubelake.catalog.rules import commits, revising, stripes, volumes
 from cubelake.catalog.rules.forgetting import forget
-from cubelake.catalog.simulations import cursors, elsewhere, hiding, projects
-from cubelake.catalog.simulations import numbering as simulations
+from cubelake.catalog.simulations import cursors, elsewhere, hiding, numbering, projects
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known
+from cubelake.catalog.state.tables import Known
 from cubelake.errors import CubelakeError
 from cubelake.query import Cadence
 from cubelake.query.completeness.schedule import Schedule
@@ -104,7 +103,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.Upgrade():
             if record.format > tables.format:
                 revising.begin(tables)
-                simulations.begin(state)
+                numbering.begin(state)
             tables.format = max(tables.format, record.format)
             cursors.drop_useless(tables)
     return True
@@ -127,6 +126,6 @@ def _declare(state: State, record: r.Declare) -> None:
     declared = functools.cache(lambda cadence: Cadence.unpack(cadence).declaring(schedule).pack())
     for number in record.variables:
         variables[number] = replace(variables[number], cadence=declared(variables[number].cadence))
-        state.tables.reshaped[number // VARIABLES_A_PAGE] = state.index
+    state.note_reshaped(record.variables)
     for stream in {s.name: s for n in record.variables for s in state.streams_of[n][-1:]}.values():
         state.note_change(stream)  # Other sites hear of a page only with a stream.

@@ -11,12 +11,11 @@ from cubelake.catalog import records as r
 from cubelake.catalog.rules import filling, revising
 from cubelake.catalog.rules.forgetting import forgotten_steps
 from cubelake.catalog.rules.volumes import close
-from cubelake.catalog.simulations import hiding, projects, stamps
-from cubelake.catalog.simulations import numbering as simulations
+from cubelake.catalog.simulations import hiding, numbering, projects, stamps
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import SAVING, Stream
-from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Staged, Tables
+from cubelake.catalog.state.tables import Known, Staged, Tables
 from cubelake.model.field import UNDATED_AXES, UNDATED_KEY
 from cubelake.model.moments import Moment, Moments
 from cubelake.query import Cadence
@@ -69,7 +68,7 @@ def lengthen(state: State, record: r.Lengthen) -> bool:
     stream.lengthen(sequences, record.expires)
     state.note_change(stream)
     if state.tables.format >= 2:
-        simulations.share_expiry(state, stream, sequences)
+        numbering.share_expiry(state, stream, sequences)
     return True
 
 
@@ -128,10 +127,10 @@ def _log_steps(state: State, record: r.Commit) -> None:
         stream.savings += np.array((append.after + 1, state.index), SAVING).tobytes()
         numbered = enumerate(moments.pairs(), append.after + 1)
         steps[stream.simulation] += [(moment, stream, sequence) for sequence, moment in numbered]
-        simulations.share_expiry(state, stream, np.arange(append.after + 1, stream.last + 1))
+        numbering.share_expiry(state, stream, np.arange(append.after + 1, stream.last + 1))
     for name, own in steps.items():
         before = state.tables.simulations[name].last
-        simulations.log_saved(state, name, own)
+        numbering.log_saved(state, name, own)
         stamps.stamp(state, name, before, record.at, behind=record.behind)
 
 
@@ -175,7 +174,7 @@ def _append(state: State, append: r.Append) -> None:
         state.tables.streams[append.stream] = new = Stream(intern(append.stream))
         if state.tables.format >= 2:
             new.born = state.index
-            simulations.enter(state, new, forgotten_steps(state.tables, new.name))
+            numbering.enter(state, new, forgotten_steps(state.tables, new.name))
     stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
     stream.add_steps(moments, append.expires)
     state.note_change(stream)
@@ -184,8 +183,7 @@ def _append(state: State, append: r.Append) -> None:
     if newcomers := stream.add_extents(rows["variable"], rows["extent"]):
         _introduce(state, stream, newcomers)
     if newcomers or stream.last.bit_length() > append.after.bit_length():
-        pages = np.unique(stream.roster.variables // VARIABLES_A_PAGE).tolist()
-        state.tables.reshaped |= dict.fromkeys(pages, state.index)
+        state.note_reshaped(stream.roster.variables)
     _widen_cadences(state.tables.variables, append, moments)
 
 
@@ -218,9 +216,9 @@ def _introduce(state: State, stream: Stream, newcomers: list[int]) -> None:
         if stream.axes != axes and UNDATED_KEY not in key:  # which would cost events their dates
             shared = axes if stream.axes == UNDATED_AXES else stream.axes
             stream.axes = tuple(axis for axis in shared if axis in axes)
-    state.enrol((stream,), newcomers)
+    state.add_streams((stream,), newcomers)
     if state.tables.format >= 2:
-        simulations.learn_names(state, stream, (known.variable for known in knowns))
+        numbering.learn_names(state, stream, (known.variable for known in knowns))
 
 
 def _fill_volumes(state: State, record: r.Commit) -> None:
@@ -234,13 +232,11 @@ def _fill_volumes(state: State, record: r.Commit) -> None:
         stream = streams[append.stream]
         for number, count in counts.items():
             volume, size = volumes[number], record.sizes[number] * count // totals[number]
-            first = next(
-                (f for name, f, _ in volume.spans if name == stream.name), append.after + 1
-            )
-            others = [span for span in volume.spans if span[0] != stream.name]
+            others = {name: (name, first, last) for name, first, last in volume.spans}
+            _, first, _ = others.pop(stream.name, (stream.name, append.after + 1, 0))
             volumes[number] = replace(
                 volume,
-                spans=(*others, (stream.name, first, stream.last)),
+                spans=(*others.values(), (stream.name, first, stream.last)),
                 fields=volume.fields + count,
                 bytes=volume.bytes + size,
             )

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Tables
+from cubelake.catalog.state.tables import Known, Tables
 from cubelake.model.field import Variable
 from cubelake.model.slices import table_of
 
@@ -37,7 +37,7 @@ def forgotten_steps(tables: Tables, name: str) -> int:
 
 def is_spent(stream: Stream) -> bool:
     """Every step has expired, and every volume was dropped."""
-    if stream.expiries or stream.sealed:
+    if stream.expiries or stream.terminated:
         return False
     return not table_of(b"".join(stream.tracks))[:, IN_VOLUME].any()
 
@@ -63,18 +63,16 @@ def forget(state: State, names: list[str]) -> None:
             simulation.name, replace(simulation, streams=kept) if any(kept) else None
         )
         secret = simulation.project and not simulation.published
-        used = {stream.name: 0} | (
-            {} if any(kept) or secret else {simulation.name: simulation.last}
-        )
+        used = {stream.name: 0}
+        if not (any(kept) or secret):
+            used[simulation.name] = simulation.last
         traces += [(name_hash(name), last) for name, last in used.items()]
         tables.unread.pop(stream.name, None)
     tables.forgotten += np.array(traces, TRACE).tobytes()
-    for stream in gone:
-        tables.unread.pop(stream.name, None)
     unheld = set(state.remove_streams(gone)).difference(state.staged_fields()["variable"].tolist())
     variables = {number: tables.variables[number].variable for number in sorted(unheld)}
     state.searchable.remove_all(variables)
     for number, variable in variables.items():
         del state.numbers[variable.identity]
         tables.variables[number] = NO_VARIABLE
-        tables.reshaped[number // VARIABLES_A_PAGE] = state.index
+    state.note_reshaped(list(variables))

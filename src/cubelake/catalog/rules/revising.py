@@ -7,7 +7,7 @@ from cubelake.catalog.records import Relabel
 from cubelake.catalog.rules.relabelling import relabel
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Tables
+from cubelake.catalog.state.tables import Known, Tables
 from cubelake.model.field import Variable
 from cubelake.query import Cadence
 
@@ -34,7 +34,7 @@ def redescribe(state: State, number: int, variable: Variable) -> None:
         if known.latest and variable != known.variable:
             state.searchable.remove_all({number: known.variable})
             state.searchable.add(number, variable)
-            tables.reshaped[number // VARIABLES_A_PAGE] = state.index
+            state.note_reshaped([number])
             for stream in state.streams_of[number]:
                 state.note_change(stream)
 
@@ -56,12 +56,13 @@ def apply_relabel(state: State, record: Relabel) -> bool:
     tables.outdated.difference_update(numbers[read].tolist())
     if record.changes:
         before = stream.roster
-        for number, fields in relabel(stream, record.changes, last).items():
+        held = relabel(stream, record.changes, last)
+        for number, fields in held.items():
             if len(fields):
                 _hold(state, stream, number, fields["sequence"], before.seat(number) is None)
             elif before.seat(number):
                 _let_go(state, stream, number)
-            tables.reshaped[number // VARIABLES_A_PAGE] = state.index
+        state.note_reshaped(list(held))
         state.note_change(stream)
         state.note_new_steps()
     return True
@@ -72,7 +73,7 @@ def _hold(state: State, stream: Stream, number: int, sequences: np.ndarray, is_n
     if known.latest is None:
         state.searchable.add(number, known.variable)
     if is_new:
-        state.enrol((stream,), [number])
+        state.add_streams((stream,), [number])
         key = known.variable.key
         stream.key = {name: value for name, value in stream.key.items() if key.get(name) == value}
     latest = stream.moment(int(sequences[-1]))

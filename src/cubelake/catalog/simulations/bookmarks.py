@@ -42,7 +42,7 @@ class Bookmark(NamedTuple):
         return Bookmark(ranges[0][1], tuple(ranges[1:]))
 
 
-class Kept(NamedTuple):
+class CursorPart(NamedTuple):
     """The part of a named cursor that is in one log."""
 
     bookmark: Bookmark

@@ -1,17 +1,17 @@
 """Named positions of subscribers. Each belongs to the subject of the token that moved it."""
 
 from cubelake.catalog.records import DropCursor, MoveCursor
-from cubelake.catalog.simulations.bookmarks import Bookmark, Kept
+from cubelake.catalog.simulations.bookmarks import Bookmark, CursorPart
 from cubelake.catalog.state.tables import Tables
 
 MOST_CURSORS = 1000  # of one subject, at one site
 
 
-def position(tables: Tables, subject: str, stream: str, name: str) -> Kept:
+def position(tables: Tables, subject: str, stream: str, name: str) -> CursorPart:
     """Whoever has not moved it starts from format 1's cursor of that name, which has no owner."""
     shared = tables.cursors.get(stream, {}).get(name, 0)
     kept = tables.own_cursors.get(subject, {}).get((stream, name), shared)
-    return Kept(Bookmark(kept), kept) if isinstance(kept, int) else kept
+    return CursorPart(Bookmark(kept), kept) if isinstance(kept, int) else kept
 
 
 def has_room(tables: Tables, record: MoveCursor) -> bool:
@@ -29,7 +29,7 @@ def has_room(tables: Tables, record: MoveCursor) -> bool:
 def move(tables: Tables, record: MoveCursor) -> bool:
     before = position(tables, record.subject, record.stream, record.name)
     bookmark = before.bookmark.union(Bookmark(record.sequence, record.ahead))
-    reached = Kept(bookmark, max(before.sequence, record.events or record.sequence))
+    reached = CursorPart(bookmark, max(before.sequence, record.events or record.sequence))
     if not record.subject:
         tables.cursors.setdefault(record.stream, {})[record.name] = bookmark.after
     elif has_room(tables, record):

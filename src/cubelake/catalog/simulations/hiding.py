@@ -12,11 +12,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.records import FieldSelection, Restart, Withdraw
-from cubelake.catalog.simulations import numbering as simulations
-from cubelake.catalog.simulations import stamps
+from cubelake.catalog.simulations import numbering, stamps
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Hiding, Ranges, Stream, ranges_of, sequences_in
-from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Restarted
+from cubelake.catalog.state.tables import Restarted
 from cubelake.grib.naming.streams import run_name, simulation_name
 from cubelake.model.arrays import Ints, distinct, without
 from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
@@ -94,10 +93,9 @@ def cadences(variables: Iterable[int], streams: Iterable[Stream]) -> dict[int, b
     """Of all that these streams have held, but for what a restart has superseded."""
     found = dict.fromkeys(variables, Cadence())
     for stream in streams:
-        superseded = tuple(one for one in stream.hidings if one.kind == "superseded")
-        current = replace(stream, hidings=superseded)
+        current = stream.without_withdrawals()
         for alike in current.alike(found):
-            steps = current.steps_of(alike[0], np.arange(1, stream.last + 1))
+            steps = current.steps_of(alike[0], stream.all_steps())
             own = Cadence.of(stream.moments(current.unhidden(alike[0], steps)))
             merged = {before: before.merge(own) for before in {found[n] for n in alike}}
             found |= {number: merged[found[number]] for number in alike}
@@ -138,7 +136,7 @@ def _hide(
             touched.update(stream.roster.variables.tolist())
             state.note_change(stream)
     for name, steps_by_stream in hidden.items():
-        simulations.log_hidden(state, name, steps_by_stream)
+        numbering.log_hidden(state, name, steps_by_stream)
     if kind == "superseded":
         _retake_cadences(state, sorted(touched))
     ends = (stream.moment(int(steps[-1])) for own in hidden.values() for stream, steps in own)
@@ -172,8 +170,6 @@ def _hidings(stream: Stream, selections: list[FieldSelection], blank: Hiding) ->
 
 def _retake_cadences(state: State, variables: list[int]) -> None:
     """A run may begin again with another output frequency."""
-    groups = {id(state.streams_of[number]): state.streams_of[number] for number in variables}
-    streams = {stream.name: stream for group in groups.values() for stream in group}
-    for number, cadence in cadences(variables, streams.values()).items():
+    for number, cadence in cadences(variables, state.streams_holding(variables)).items():
         state.tables.variables[number] = replace(state.tables.variables[number], cadence=cadence)
-        state.tables.reshaped[number // VARIABLES_A_PAGE] = state.index
+    state.note_reshaped(variables)

@@ -7,6 +7,7 @@ one stream. A run that was written in order has one row.
 
 import math
 import re
+import struct
 from collections.abc import Iterable
 from enum import IntEnum
 from sys import intern
@@ -25,6 +26,7 @@ from cubelake.model.moments import Moment
 
 # The first change's number, how many there are, the stream's place, and its first sequence.
 LOG_ROW = np.dtype([(name, "<i4") for name in ("number", "count", "place", "sequence", "kind")])
+ONE_ROW = struct.Struct("<5i")  # the same, one at a time
 ALL_TIME = (-math.inf, 0), (math.inf, 0)
 _SIDE_STREAM = re.compile(r"(.+)\.side[1-9][0-9]*", re.DOTALL)
 
@@ -50,21 +52,21 @@ def streams_of(tables: Tables, simulation: SimulationRow) -> list[Stream]:
     return [tables.streams[name] for name in simulation.streams if name]
 
 
-def is_sealed(tables: Tables, simulation: SimulationRow) -> bool:
-    return any(stream.sealed for stream in streams_of(tables, simulation))
+def is_terminated(tables: Tables, simulation: SimulationRow) -> bool:
+    return any(stream.terminated for stream in streams_of(tables, simulation))
 
 
 def of_one_stream(stream: Stream) -> SimulationRow:
     """As format 1 has it, where each stream is followed by itself."""
-    log = np.array([(1, stream.last, 0, 1, ChangeKind.STEP)], LOG_ROW).tobytes()
+    log = ONE_ROW.pack(1, stream.last, 0, 1, ChangeKind.STEP)
     return SimulationRow(stream.name, (stream.name,), stream.last, stream.ends, log)
 
 
 def owner_of(tables: Tables, stream: str) -> str:
-    """The simulation that a new stream belongs to. A sealed one gives out no more numbers."""
+    """The simulation that a new stream belongs to. A terminated one takes no more."""
     side = _SIDE_STREAM.fullmatch(stream)
     parent = tables.simulations.get(side[1]) if side else None
-    return parent.name if parent and not is_sealed(tables, parent) else stream
+    return parent.name if parent and not is_terminated(tables, parent) else stream
 
 
 def enter(state: State, stream: Stream, numbers_used: int = 0) -> None:
@@ -92,12 +94,12 @@ def begin(state: State) -> None:
         enter(state, stream)
         simulation = tables.simulations[stream.simulation]
         kind = ChangeKind.BACKFILL if simulation.last else ChangeKind.STEP
-        row = (simulation.last + 1, stream.last, len(simulation.streams) - 1, 1, kind)
+        row = ONE_ROW.pack(simulation.last + 1, stream.last, len(simulation.streams) - 1, 1, kind)
         grown = replace(
             simulation,
             last=simulation.last + stream.last,
             head=max(simulation.head or stream.ends, stream.ends),
-            log=simulation.log + np.array([row], LOG_ROW).tobytes(),
+            log=simulation.log + row,
         )
         state.put_simulation(grown.name, grown)
         if simulation.last:
@@ -129,7 +131,7 @@ def log_hidden(state: State, name: str, steps: list[tuple[Stream, Ints]]) -> Non
         pairs = zip(stream.moments(sequences).pairs(), sequences.tolist(), strict=True)
         for moment, sequence in pairs:
             by_moment.setdefault(moment, Logged(ChangeKind.WITHDRAWAL, stream, sequence))
-    if not is_sealed(state.tables, simulation):
+    if not is_terminated(state.tables, simulation):
         simulation = _with_changes(simulation, [by_moment[one] for one in sorted(by_moment)])
     head = latest_step(streams_of(state.tables, simulation), *ALL_TIME)
     state.put_simulation(name, replace(simulation, head=head))
@@ -200,14 +202,15 @@ def _reaching(
 
 
 def _with_changes(simulation: SimulationRow, changes: list[Logged]) -> SimulationRow:
-    kept = simulation.log[: -LOG_ROW.itemsize]
-    rows = [*map(list, np.frombuffer(simulation.log, LOG_ROW, offset=len(kept)).tolist())]
+    """A change lengthens the log's last row if it continues it, and else begins a new one."""
+    log = bytearray(simulation.log)
     places = {name: place for place, name in enumerate(simulation.streams)}
     for number, (kind, stream, sequence) in enumerate(changes, simulation.last + 1):
-        _, count, *rest = rows[-1] if rows else (0, 0)
-        if rest == [places[stream.name], sequence - count, kind]:
-            rows[-1][1] = count + 1
-        else:
-            rows.append([number, 1, places[stream.name], sequence, kind])
-    log = kept + np.array([*map(tuple, rows)], LOG_ROW).tobytes()
-    return replace(simulation, last=simulation.last + len(changes), log=log)
+        place = places[stream.name]
+        if log:
+            first, count, *rest = ONE_ROW.unpack_from(log, -ONE_ROW.size)
+            if rest == [place, sequence - count, kind]:
+                ONE_ROW.pack_into(log, -ONE_ROW.size, first, count + 1, *rest)
+                continue
+        log += ONE_ROW.pack(number, 1, place, sequence, kind)
+    return replace(simulation, last=simulation.last + len(changes), log=bytes(log))

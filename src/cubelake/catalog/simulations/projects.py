@@ -1,12 +1,11 @@
 """Whose each simulation is, and how much a project may keep at this site."""
 
-import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.records import Owner, Ownership
-from cubelake.catalog.simulations import numbering as simulations
+from cubelake.catalog.simulations import numbering
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Tables
+from cubelake.catalog.state.tables import Tables
 
 SCOPES_KEPT = 256
 
@@ -14,7 +13,7 @@ SCOPES_KEPT = 256
 def owner_by_name(tables: Tables, stream: str) -> Owner | None:
     """Of the simulation that steps saved under that name would join."""
     known = tables.streams.get(stream)
-    name = known.source if known else simulations.owner_of(tables, stream)
+    name = known.source if known else numbering.owner_of(tables, stream)
     simulation = tables.simulations.get(name)
     return Owner(simulation.project, simulation.published) if simulation else None
 
@@ -28,7 +27,7 @@ def project_by_keys(state: State, default_name: str) -> str | None:
 def use(state: State, project: str) -> int:
     """Bytes of GRIB that have not expired. Withdrawn and superseded fields take room till then."""
     own = (state.tables.simulations[name] for name in state.by_project.get(project, ()))
-    return sum(s.live_bytes for one in own for s in simulations.streams_of(state.tables, one))
+    return sum(s.live_bytes for one in own for s in numbering.streams_of(state.tables, one))
 
 
 def has_room(state: State, project: str, more: int) -> bool:
@@ -60,10 +59,9 @@ def publish(state: State, names: list[str]) -> None:
     tables = state.tables
     for simulation in filter(None, map(tables.simulations.get, names)):
         state.put_simulation(simulation.name, replace(simulation, published=True))
-        for stream in simulations.streams_of(tables, simulation):
+        for stream in numbering.streams_of(tables, simulation):
             state.note_change(stream)
-            pages = np.unique(stream.roster.variables // VARIABLES_A_PAGE).tolist()
-            tables.reshaped |= dict.fromkeys(pages, state.index)
+            state.note_reshaped(stream.roster.variables)
 
 
 def set_quota(tables: Tables, project: str, most: int | None) -> None:
@@ -79,9 +77,7 @@ def variables_behind(state: State, closed: frozenset[str]) -> frozenset[int]:
             state.scoped = {}
         names = {name for project in closed for name in state.unpublished[project]}
         own = (state.tables.simulations[name] for name in names)
-        rosters = {s.roster for one in own for s in simulations.streams_of(state.tables, one)}
+        rosters = {s.roster for one in own for s in numbering.streams_of(state.tables, one)}
         numbers = {number for roster in rosters for number in roster.variables.tolist()}
-        groups = {id(state.streams_of[n]): state.streams_of[n] for n in numbers}
-        hidden = {key for key, group in groups.items() if all(s.source in names for s in group)}
-        state.scoped[closed] = frozenset(n for n in numbers if id(state.streams_of[n]) in hidden)
+        state.scoped[closed] = frozenset(state.held_only_by(numbers, lambda s: s.source in names))
     return state.scoped[closed]

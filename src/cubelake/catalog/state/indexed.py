@@ -1,8 +1,7 @@
 """What a site holds, as of one entry of its log. No I/O and no clock."""
 
-import itertools
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -15,7 +14,14 @@ from cubelake.catalog.state.extents import AT, IN_COLUMN, IN_VOLUME, LENGTH, seq
 from cubelake.catalog.state.ranking import Ranking
 from cubelake.catalog.state.roster import Roster
 from cubelake.catalog.state.stream import EXPIRED, Stream
-from cubelake.catalog.state.tables import Restarted, SimulationRow, Tables, Volume, Writer
+from cubelake.catalog.state.tables import (
+    VARIABLES_A_PAGE,
+    Restarted,
+    SimulationRow,
+    Tables,
+    Volume,
+    Writer,
+)
 from cubelake.model.arrays import Ints, aranges
 from cubelake.model.field import Identity, Variable
 from cubelake.model.moments import Moment
@@ -43,7 +49,7 @@ class State:
         self.generation, self.index = generation, index
         self.tables = tables = checkpoints.unpack(packed) if packed else Tables()
         self.appended = 0  # the index of the last entry that added steps
-        self._shrunk: dict[int, int] = {}  # the last entry that freed fields of a volume, in order
+        self.shrunk: dict[int, int] = {}  # by volume, the last entry that freed fields; in order
         streams = tables.streams.values()
         self.live_streams = Ranking((s.next_expiry, s.name) for s in streams if s.expiries)
         self.by_change = Ranking((stream.changed, stream.name) for stream in streams)
@@ -56,10 +62,7 @@ class State:
         for known in tables.variables:
             self.index_variable(known.variable)
         self.searchable.add_all({n: k.variable for n, k in enumerate(tables.variables) if k.latest})
-        alike: defaultdict[Roster, list[Stream]] = defaultdict(list)
-        for stream in streams:
-            alike[stream.roster].append(stream)
-        self._enrol_all(alike)
+        self._index_streams()
         self.by_default_name: defaultdict[str, list[Stream]] = defaultdict(list)
         for stream in streams:
             for name in stream.default_names:
@@ -82,7 +85,7 @@ class State:
         self.unsealed: dict[int, None] = {}  # volumes with copies
         self.stripes_of: dict[int, set[int]] = {}  # by family
         self.empty_stripes: set[int] = set()
-        self._shards = 0
+        self.shard_count = 0
         self._holdings: dict[str, int] = {}
         self._index_volumes(tables.volumes)
 
@@ -114,15 +117,23 @@ class State:
             self.numbers[shared, axes] = len(self.streams_of)
         self.streams_of.append(())
 
-    def enrol(self, streams: Streams, variables: Iterable[int]) -> None:
-        """These streams now hold these variables."""
-        self.scoped = {}
-        longer: dict[int, tuple[Streams, Streams]] = {}  # keeps the old alive, and so its id
-        for variable in variables:
-            before = self.streams_of[variable]
-            if id(before) not in longer:
-                longer[id(before)] = before, before + streams
-            self.streams_of[variable] = longer[id(before)][1]
+    def streams_holding(self, variables: Iterable[int]) -> list[Stream]:
+        """The streams that hold any of the variables, each once."""
+        groups = {id(group): group for group in map(self.streams_of.__getitem__, variables)}
+        return list({s.name: s for group in groups.values() for s in group}.values())
+
+    def held_only_by(self, variables: Iterable[int], test: Callable[[Stream], bool]) -> list[int]:
+        """Those of the variables whose streams all pass the test."""
+        passes: dict[int, bool] = {}
+        held = [(variable, self.streams_of[variable]) for variable in variables]
+        for _, streams in held:
+            if id(streams) not in passes:
+                passes[id(streams)] = all(map(test, streams))
+        return [variable for variable, streams in held if passes[id(streams)]]
+
+    def add_streams(self, streams: Streams, variables: Iterable[int]) -> None:
+        """Notes that these streams now hold these variables."""
+        self._regroup(variables, lambda before: before + streams)
 
     def remove_streams(self, streams: list[Stream]) -> list[int]:
         """Returns the variables that no stream holds any more."""
@@ -134,15 +145,9 @@ class State:
             kept = [s for s in self.by_default_name.pop(default) if s.name not in names]
             if kept:
                 self.by_default_name[default] = kept
-        self.scoped = {}
         rosters = {stream.roster for stream in streams}
         variables = sorted({number for roster in rosters for number in roster.variables.tolist()})
-        shorter: dict[int, tuple[Streams, Streams]] = {}  # keeps the old alive, and so its id
-        for variable in variables:
-            before = self.streams_of[variable]
-            if id(before) not in shorter:
-                shorter[id(before)] = before, tuple(s for s in before if s.name not in names)
-            self.streams_of[variable] = shorter[id(before)][1]
+        self._regroup(variables, lambda before: tuple(s for s in before if s.name not in names))
         self._steps_at.clear()
         self._key_pairs.clear()
         return [variable for variable in variables if not self.streams_of[variable]]
@@ -175,18 +180,19 @@ class State:
         self.by_change.put(stream.name, self.index)
         self.live_streams.put(stream.name, stream.next_expiry if stream.expiries else None)
 
+    def note_reshaped(self, variables: Ints | list[int]) -> None:
+        """Other sites must hear of these variables again, with the rest of their pages."""
+        pages = np.unique(np.asarray(variables, np.int64) // VARIABLES_A_PAGE).tolist()
+        self.tables.reshaped |= dict.fromkeys(pages, self.index)
+
     def note_new_steps(self) -> None:
         self.appended = self.index
         self._steps_at.clear()
 
     def note_shrunk(self, volumes: Iterable[int]) -> None:
         for number in sorted(self.tables.volumes.keys() & volumes):
-            self._shrunk.pop(number, None)
-            self._shrunk[number] = self.index
-
-    def shrunk_since(self, index: int) -> list[int]:
-        """The volumes in which that entry, or a later one, left space to free."""
-        return [*itertools.takewhile(lambda n: self._shrunk[n] >= index, reversed(self._shrunk))]
+            self.shrunk.pop(number, None)
+            self.shrunk[number] = self.index
 
     def put_volume(self, number: int, volume: Volume | None) -> None:
         """For any change of its disks or writer. None forgets it."""
@@ -206,7 +212,7 @@ class State:
             self._index_volumes({number: volume})
         else:
             del self.tables.volumes[number]
-            self._shrunk.pop(number, None)
+            self.shrunk.pop(number, None)
 
     def holdings(self, disk: str) -> int:
         """The digest of its volumes. Worked out when first asked for, and then kept up to date."""
@@ -226,28 +232,6 @@ class State:
             if address and not (then.hidings and then.is_hidden(variable, sequence)):
                 return Saved(stream, sequence, address)
         return None
-
-    def estimate_bytes(self, volumes: Ints, counts: Ints) -> int:
-        """The GRIB in so many fields of each volume, taking each at its volume's mean size."""
-        numbers, which = np.unique(volumes, return_inverse=True)
-        records = [self.tables.volumes[number] for number in numbers.tolist()]
-        return round(np.array([one.bytes / one.fields for one in records])[which] @ counts)
-
-    def missing_copies(self, up: set[str], copies: int) -> int:
-        """Of all volumes, if only these disks count."""
-        missing = len(self.unsealed) * copies + self._shards
-        missing -= sum(len(self.volumes_on[disk]) for disk in up)
-        for count, numbers in self.by_holders.items():
-            for number in numbers if count > copies else ():  # A surplus makes up for no other.
-                missing += max(0, len(up.intersection(self.tables.volumes[number].disks)) - copies)
-        return missing
-
-    def is_spent(self, volume: Volume) -> bool:
-        """A quick test: closed, and wholly behind the first kept step of each of its streams."""
-        streams = self.tables.streams
-        return not volume.writer and all(
-            last < streams[s].first_kept for s, _, last in volume.spans
-        )
 
     def contents(self, number: int, *, staged: bool = True) -> tuple[Ints, Ints]:
         """The slices of a volume that must be kept, and those that have expired."""
@@ -292,19 +276,32 @@ class State:
             self._steps_at[id(streams), moment] = steps
         return steps
 
-    def _enrol_all(self, by_roster: dict[Roster, list[Stream]]) -> None:
+    def _index_streams(self) -> None:
+        by_roster: defaultdict[Roster, list[Stream]] = defaultdict(list)
+        for stream in self.tables.streams.values():
+            by_roster[stream.roster].append(stream)
         by_variables: defaultdict[bytes, list[Stream]] = defaultdict(list)
         for roster, streams in by_roster.items():
             by_variables[roster.variables.tobytes()] += streams
         for streams in by_variables.values():
-            self.enrol(tuple(streams), streams[0].roster.variables.tolist())
+            self.add_streams(tuple(streams), streams[0].roster.variables.tolist())
+
+    def _regroup(self, variables: Iterable[int], change: Callable[[Streams], Streams]) -> None:
+        """Changes the variables' streams. Those that shared one tuple go on sharing one."""
+        self.scoped = {}
+        changed: dict[int, tuple[Streams, Streams]] = {}  # keeps the old alive, and so its id
+        for variable in variables:
+            before = self.streams_of[variable]
+            if id(before) not in changed:
+                changed[id(before)] = before, change(before)
+            _, self.streams_of[variable] = changed[id(before)]
 
     def _unindex_layout(self, number: int, volume: Volume) -> None:
         if volume.stripe:
             self.stripes_of[volume.stripe.family].remove(number)
             if not self.stripes_of[volume.stripe.family]:
                 del self.stripes_of[volume.stripe.family]
-            self._shards -= len(volume.disks)
+            self.shard_count -= len(volume.disks)
             self.empty_stripes.discard(number)
         elif volume.disks:
             self.by_holders[len(volume.disks)].remove(number)
@@ -317,7 +314,7 @@ class State:
                 on[disk].append(number)
             if volume.stripe:
                 self.stripes_of.setdefault(volume.stripe.family, set()).add(number)
-                self._shards += len(volume.disks)
+                self.shard_count += len(volume.disks)
                 if not any(volume.stripe.volumes):
                     self.empty_stripes.add(number)
             elif volume.disks:

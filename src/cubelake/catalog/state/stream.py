@@ -25,7 +25,7 @@ from cubelake.catalog.state.extents import (
     without_volume,
 )
 from cubelake.catalog.state.roster import NO_TRACK, TRACK, Roster
-from cubelake.model.arrays import Ints, ramps
+from cubelake.model.arrays import Ints, aranges
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.slices import Address, table_of
 
@@ -49,7 +49,7 @@ def ranges_of(sequences: Ints) -> Ranges:
 
 def sequences_in(ranges: Ranges) -> Ints:
     first, last = np.array(ranges, np.int64).reshape(-1, 2).T
-    return np.repeat(first, last + 1 - first) + ramps(last + 1 - first)
+    return aranges(first, last + 1 - first)
 
 
 def timeline_rows(counts: Ints, stretches: NDArray[np.void], skipped: Ints | int = 0) -> Ints:
@@ -101,7 +101,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     key: dict[str, str] = {}  # what all its variables share
     axes: tuple[str, ...] = ()
     changed: int = 0  # the index of the last entry that touched it
-    sealed: bool = False  # by a rescue: later sequences may have been given out, and lost
+    terminated: bool = False  # by a rescue, since later steps may have been saved and lost
     # The rest is kept only from format 2 on.
     simulation: str = ""  # its name; empty where that is the stream's own
     default_names: tuple[str, ...] = ()  # that its variables' keys give, without any run's time
@@ -137,8 +137,17 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
             earlier.expiries = self.expiries[: 8 * max(last + 1 - self.first_kept, 0)]
         return earlier
 
+    def without_withdrawals(self) -> "Stream":
+        """A copy in which only superseded fields are hidden."""
+        superseded = tuple(one for one in self.hidings if one.kind == "superseded")
+        return msgspec.structs.replace(self, hidings=superseded)
+
     def is_hidden(self, variable: int | None, sequence: int) -> bool:
         return any(one.covers(variable) and one.has_step(sequence) for one in self.hidings)
+
+    def all_steps(self) -> Ints:
+        """The sequences from 1 on, with those that have expired."""
+        return np.arange(1, self.last + 1)
 
     def steps_between(self, first: tuple[float, float], last: tuple[float, float]) -> Ints:
         return np.arange(self.first_from(first), self.first_from((last[0], last[1] + 1)))
@@ -193,7 +202,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         return bisect.bisect_left(range(self.last + 1), moment, lo=1, key=self.moment)
 
     def accepts(self, moment: Moment) -> bool:
-        return not self.sealed and (not self.last or moment > self.ends)
+        return not self.terminated and (not self.last or moment > self.ends)
 
     def find(self, moment: Moment) -> int | None:
         sequence = self.first_from(moment)

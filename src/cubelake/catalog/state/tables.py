@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.eras import Era
 from cubelake.catalog.records import Restart, StagePart
-from cubelake.catalog.simulations.bookmarks import Kept
+from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.state.stream import Stream
 from cubelake.membership.register import Enrolled
 from cubelake.model.field import GridSpec, Variable
@@ -19,7 +19,7 @@ from cubelake.protocol.formats import OLDEST_FORMAT
 
 Writer = tuple[str, int]  # gateway and incarnation
 Span = tuple[str, int, int]  # a stream, and the first and last of its steps
-Cursors = dict[tuple[str, str], int | Kept]  # by stream and name
+Cursors = dict[tuple[str, str], int | CursorPart]  # by stream and name
 VARIABLES_A_PAGE = 256
 
 

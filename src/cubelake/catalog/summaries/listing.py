@@ -11,17 +11,17 @@ from cubelake.model.arrays import distinct, without
 from cubelake.model.moments import time_key
 from cubelake.protocol.api import StreamListing
 
-Shape = tuple[dict[str, list[str]], dict[str, str]]
+StreamKeys = tuple[dict[str, list[str]], dict[str, str]]
 
 
-def sealed_notice(name: str, last: int) -> str:
+def termination_notice(name: str, last: int) -> str:
     return (
         f"the stream {name!r} ends at step {last}, since any later ones were lost"
         " with the site's catalog: new steps go in another stream"
     )
 
 
-def describe_shape(view: View, numbers: Iterable[int]) -> Shape:
+def keys_of(view: View, numbers: Iterable[int]) -> StreamKeys:
     """The values of each key, and the short name of each param."""
     variables = [view.variable(number) for number in numbers]
     pairs: dict[tuple[str, str], object] = {}
@@ -30,20 +30,18 @@ def describe_shape(view: View, numbers: Iterable[int]) -> Shape:
     keys = defaultdict(list)
     for name, value in pairs:
         keys[name].append(value)
-    return dict(keys), {variable.key["param"]: variable.short_name for variable in variables}
+    return dict(keys), {one.key["param"]: one.short_name for one in variables}
 
 
-def list_streams(name: str, last: int, streams: list[Stream], shape: Shape) -> StreamListing:
+def list_streams(name: str, last: int, streams: list[Stream], keys: StreamKeys) -> StreamListing:
     """Where steps have expired or are hidden, bytes take every field at its stream's mean size."""
     live = [s.readable(None, np.arange(s.first_kept, s.last + 1)) for s in streams]
     pairs = list(zip(streams, live, strict=True))
     expiries = np.concatenate([s.expiry_array()[own - s.first_kept] for s, own in pairs])
     ends = [s.moment(int(at)) for s, own in pairs if len(own) for at in own[[0, -1]]]
     ends = ends or [moment for stream in streams for moment in (stream.begins, stream.ends)]
-    steps, expired = (
-        len(expiries),
-        streams[0].last - int(np.count_nonzero(streams[0].expiry_array())),
-    )
+    steps = len(expiries)
+    expired = streams[0].last - int(np.count_nonzero(streams[0].expiry_array()))
     if len(streams) > 1:
         shown = distinct(np.concatenate([s.moments(own).sortable() for s, own in pairs]))
         gone = np.concatenate([_expired_moments(stream) for stream in streams])
@@ -51,10 +49,11 @@ def list_streams(name: str, last: int, streams: list[Stream], shape: Shape) -> S
     axes = tuple(axis for axis in streams[0].axes if all(axis in s.axes for s in streams))
     fields = [_readable_fields(stream) for stream in streams]
     sizes = (s.live_bytes * n // s.live_fields for s, n in zip(streams, fields, strict=True) if n)
+    values, short_names = keys
     return StreamListing(
         name=name,
-        keys=shape[0],
-        names=shape[1],
+        keys=values,
+        names=short_names,
         first=time_key(axes, *min(ends)),
         last=time_key(axes, *max(ends)),
         steps=steps,
@@ -69,7 +68,7 @@ def list_streams(name: str, last: int, streams: list[Stream], shape: Shape) -> S
 
 
 def _expired_moments(stream: Stream) -> np.ndarray:
-    sequences = np.arange(1, stream.last + 1)
+    sequences = stream.all_steps()
     return stream.moments(sequences[~stream.are_live(sequences)]).sortable()
 
 

@@ -82,11 +82,9 @@ class EtcdProcess:
         self._directory = directory
         self._program = find_etcd()
         # etcd listens on addresses only, not on names.
-        self._address = str(
-            socket.getaddrinfo(tls.listen_address(config, member), None, type=socket.SOCK_STREAM)[
-                0
-            ][4][0]
-        )
+        host = tls.listen_address(config, member)
+        *_, (address, *_) = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)[0]
+        self._address = str(address)
         self._child: subprocess.Popen[bytes] | None = None
 
     @property
@@ -101,11 +99,6 @@ class EtcdProcess:
             except OSError as error:
                 return f"cannot listen on port {port}: {error.strerror}"
         return self._directory.obstacle()
-
-    def command(self, members: list[MemberConfig], cluster_token: str | None = None) -> list[str]:
-        """With a token, found a cluster. Without, resume the directory or join as was announced."""
-        place = self._member, self._address, self._directory.etcd
-        return self._command(*place, members, cluster_token)
 
     def _command(
         self,
@@ -167,8 +160,10 @@ class EtcdProcess:
             return f"{self._program} does not start, even on an empty directory: {said}"
 
     def start(self, members: list[MemberConfig], cluster_token: str | None = None) -> None:
+        """With a token, found a cluster. Without, resume the directory or join as was announced."""
         self._directory.prepare()
-        self._child = self._spawn(self.command(members, cluster_token))
+        place = self._member, self._address, self._directory.etcd
+        self._child = self._spawn(self._command(*place, members, cluster_token))
 
     def _spawn(self, command: list[str], output: IO[str] | None = None) -> subprocess.Popen[bytes]:
         prctl, supervisor = ctypes.CDLL(None).prctl, os.getpid()

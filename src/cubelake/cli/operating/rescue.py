@@ -97,7 +97,7 @@ def _risks(findings: Findings) -> list[str]:
         " and then deleted from the nodes."
         if sizes
         else "The nodes that answer hold no field of a later step.",
-        "The streams above will be sealed, so that no sequence number is used twice: writers need"
+        "The streams above will be ended, so that no sequence number is used twice: writers need"
         " new stream names. A stream that is not listed would count from 1 again.",
     ]
     if findings.silent:

@@ -57,7 +57,7 @@ class SiteSource(msgspec.Struct):
     last: int
     entries: list[Entry] = []  # the first of the rest, in the order of their attempts
     default_names: list[str] = []
-    sealed: bool = False
+    terminated: bool = False  # by a rescue
     restarts: dict[str, dict[float, Moment]] = {}  # by default name and issue: where each starts
     restarted_at: list[str] = []  # sites
     began: float | None = None

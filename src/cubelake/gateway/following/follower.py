@@ -9,7 +9,7 @@ from typing import TypeVar
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.catalog.state.stream import Ranges
-from cubelake.catalog.summaries.listing import sealed_notice
+from cubelake.catalog.summaries.listing import termination_notice
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, CubelakeError, NotFound, Unavailable
 from cubelake.flow.tasks import abandon, all_of
@@ -323,8 +323,8 @@ class Follower:
     def _refuse_if_ended(self, logs: list[Log], unread: list[Log]) -> None:
         if self._named_site in self._awaited:
             raise self._unavailable()
-        if self._followed.name and logs and not unread and all(k.source.sealed for k in logs):
-            raise Conflict(sealed_notice(logs[0].source.name, logs[0].source.last))
+        if self._followed.name and logs and not unread and all(k.source.terminated for k in logs):
+            raise Conflict(termination_notice(logs[0].source.name, logs[0].source.last))
 
     def _refuse_if_held(self, unread: list[Log]) -> None:
         if self._awaited:

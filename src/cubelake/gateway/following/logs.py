@@ -9,7 +9,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import DropCursor, MoveCursor
 from cubelake.catalog.simulations import cursors
 from cubelake.catalog.simulations.bookmarks import Bookmark
-from cubelake.catalog.summaries.listing import sealed_notice
+from cubelake.catalog.summaries.listing import termination_notice
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, NotFound, TooLarge
@@ -128,8 +128,8 @@ class Logs:
         view = (await self._catalog.sync()).narrowed(())
         if call.cursor is not None and view.last_change(name):
             after = max(after, view.cursor(call.subject, name, call.cursor).bookmark.after)
-        if view.is_sealed(name) and after >= view.last_change(name):
-            raise Conflict(sealed_notice(name, view.last_change(name)))
+        if view.is_terminated(name) and after >= view.last_change(name):
+            raise Conflict(termination_notice(name, view.last_change(name)))
         if after > view.last_change(name):
             raise past_the_head(after, f"{name!r} at {self._site_name}", view.last_change(name))
         await self._wait_until(lambda now: now.narrowed(()).last_change(name) > after, call.wait)

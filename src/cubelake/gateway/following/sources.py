@@ -59,7 +59,7 @@ class SourceReader:
             heard,
             view.last_change(name),
             default_names=defaults,
-            sealed=view.is_sealed(name),
+            terminated=view.is_terminated(name),
             restarts={
                 key: {r.restart.issued: r.restart.start for r in own}
                 for key, own in restarts.items()

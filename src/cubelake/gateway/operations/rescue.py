@@ -197,7 +197,7 @@ def _allow_for_lost_entries(
                 rules.apply(state, records.Place(number, volume.placed, [*volume.disks, disk]))
     tables.next_volume += LEAP
     for stream in tables.streams.values():
-        stream.sealed = True
+        stream.terminated = True
 
 
 def _put_stripes_back(state: State, stripes: dict[int, FoundStripe]) -> None:

@@ -11,7 +11,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Owner
 from cubelake.catalog.state.roster import Roster
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.summaries.listing import Shape, describe_shape, list_streams
+from cubelake.catalog.summaries.listing import StreamKeys, keys_of, list_streams
 from cubelake.catalog.summaries.times import (
     TimeExtent,
     extents_of,
@@ -31,7 +31,7 @@ CHANGES_A_CALL = 200
 class Shaped(NamedTuple):
     """What all streams of the same variables share."""
 
-    shape: Shape
+    keys: StreamKeys
     members: bytes
     by_run: bool  # each run is a simulation of its own
     same_axes: bool
@@ -90,8 +90,8 @@ class Summarizer:
             if index <= summary.index and view.may_see(stream.source):
                 if (owner := view.owner_by_name(stream.name)) and owner.project:
                     summary.projects[stream.name] = owner
-                shape, summary.members[stream.name], by_run, same_axes = self._shape(view, stream)
-                listed = list_streams(stream.name, view.last_change(stream.name), [stream], shape)
+                keys, summary.members[stream.name], by_run, same_axes = self._shape(view, stream)
+                listed = list_streams(stream.name, view.last_change(stream.name), [stream], keys)
                 summary.streams.append(listed)
                 if stream.source not in summary.owners.values():
                     self._add_whole(view, stream.source, summary)
@@ -109,8 +109,8 @@ class Summarizer:
         if (simulation := view.simulation(name)) and len(simulation.streams) > 1:
             streams = view.streams_in(simulation)
             numbers = np.unique(np.concatenate([stream.roster.variables for stream in streams]))
-            shape = describe_shape(view, numbers.tolist())
-            summary.wholes.append(list_streams(name, simulation.last, streams, shape))
+            keys = keys_of(view, numbers.tolist())
+            summary.wholes.append(list_streams(name, simulation.last, streams, keys))
             summary.owners |= {stream.name: name for stream in streams}
 
     def _shape(self, view: View, stream: Stream) -> Shaped:
@@ -118,7 +118,7 @@ class Summarizer:
             numbers = stream.roster.variables
             variables = [view.variable(number) for number in numbers.tolist()]
             self._shapes[stream.roster] = Shaped(
-                describe_shape(view, numbers.tolist()),
+                keys_of(view, numbers.tolist()),
                 pack_members(numbers),
                 by_run=any(map(is_operational_forecast, variables)),
                 same_axes=len({variable.axes for variable in variables}) == 1,

@@ -5,7 +5,6 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from cubelake.catalog.simulations.numbering import numbers_of
 from cubelake.catalog.state.stream import Stream
@@ -51,8 +50,7 @@ def count(view: View, chosen: list[Chosen]) -> StepCounts:
         return distinct(np.concatenate([np.zeros(0, complex), *own]))
 
     def unexpired(one: Chosen) -> Ints:
-        superseded = tuple(hiding for hiding in one.stream.hidings if hiding.kind == "superseded")
-        return replace(one.stream, hidings=superseded).readable(one.sample, one.steps)
+        return one.stream.without_withdrawals().readable(one.sample, one.steps)
 
     def expired(one: Chosen) -> Ints:
         return one.stream.unhidden(one.sample, one.steps[~one.stream.are_live(one.steps)])
@@ -80,15 +78,11 @@ def is_whole(view: View, chosen: list[Chosen]) -> bool:
     """Whether they hold every readable field of their simulations."""
     covered: defaultdict[str, set[int]] = defaultdict(set)
     for one in chosen:
-        if len(one.readable) == len(one.stream.readable(one.sample, _every_step(one.stream))):
+        if len(one.readable) == len(one.stream.readable(one.sample, one.stream.all_steps())):
             covered[one.stream.name].update(one.variables or one.stream.roster.variables.tolist())
     simulations = filter(None, map(view.simulation, sorted({one.stream.source for one in chosen})))
     streams = (stream for simulation in simulations for stream in view.streams_in(simulation))
     return all(len(covered[s.name]) == len(s.roster.variables) or not s.expiries for s in streams)
-
-
-def _every_step(stream: Stream) -> Ints:
-    return np.arange(1, stream.last + 1)
 
 
 def _by_name(view: View, name: str) -> list[Chosen]:
@@ -96,12 +90,12 @@ def _by_name(view: View, name: str) -> list[Chosen]:
     simulation = view.simulation(name)
     own = view.streams_in(simulation) if simulation else []
     whole = {stream.name: stream for stream in [*own, *view.streams_by_default_name(name)]}
-    chosen = [Chosen(stream, None, _every_step(stream)) for stream in whole.values()]
+    chosen = [Chosen(stream, None, stream.all_steps()) for stream in whole.values()]
     without_run = name.rpartition("_")[0]
     for stream in view.streams_by_default_name(without_run):
         ends = (run_name(without_run, base) for base, _ in (stream.begins, stream.ends))
         if stream.name not in whole and next(ends) <= name <= next(ends):
-            bases = stream.moments(steps := _every_step(stream)).base
+            bases = stream.moments(steps := stream.all_steps()).base
             runs = [b for b in distinct(bases).tolist() if run_name(without_run, b) == name]
             chosen += [Chosen(stream, None, steps[bases == base]) for base in runs]
     return chosen
@@ -115,7 +109,7 @@ def _by_sequence(view: View, name: str, first: int, last: int | None) -> list[Ch
         raise BadRequest(f"the stream has steps 1 to {simulation.last}, not {first} to {last}")
     chosen = []
     for stream in view.streams_in(simulation):
-        numbers = numbers_of(simulation, stream.name, steps := _every_step(stream))
+        numbers = numbers_of(simulation, stream.name, steps := stream.all_steps())
         chosen.append(Chosen(stream, None, steps[(first <= numbers) & (numbers <= last)]))
     return chosen
 
@@ -133,7 +127,7 @@ def _by_keys(view: View, request: Request) -> list[Chosen]:
     chosen = []
     for (name, timing), numbers in held.items():
         stream = streams[name]
-        steps = _every_step(stream)
+        steps = stream.all_steps()
         if (asked := request.mask(timing, stream.moments(steps))) is not None:
             steps = steps[asked]
         for alike in stream.alike(numbers):

@@ -58,29 +58,29 @@ def chunk_key(upload: bytes, number: int) -> bytes:
     return CHUNKS + upload + struct.pack(">I", number)
 
 
-def seal(key: bytes, content: bytes) -> bytes:
+def with_checksum(key: bytes, content: bytes) -> bytes:
     """Append a checksum, since etcd's database file has none for its values."""
     return content + xxhash.xxh3_64_digest(content, xxhash.xxh3_64_intdigest(key))
 
 
 def is_intact(pair: Pair) -> bool:
-    return seal(pair.key, pair.value[:-CHECKSUM_BYTES]) == pair.value
+    return with_checksum(pair.key, pair.value[:-CHECKSUM_BYTES]) == pair.value
 
 
-def unseal(pair: Pair) -> bytes:
+def verified(pair: Pair) -> bytes:
     if not is_intact(pair):
         raise Unavailable(f"an etcd member holds damaged bytes under {pair.key!r}")
     return pair.value[:-CHECKSUM_BYTES]
 
 
-def put_sealed(key: bytes, content: bytes) -> Json:
-    return put(key, seal(key, content))
+def put_checked(key: bytes, content: bytes) -> Json:
+    return put(key, with_checksum(key, content))
 
 
 def put_entry(index: int, tag: bytes, entry: bytes) -> list[Json]:
     framed = ENTRY_HEADER.pack(tag, len(entry)) + entry
     return [
-        put_sealed(entry_key(index, piece), framed[at : at + PIECE_BYTES])
+        put_checked(entry_key(index, piece), framed[at : at + PIECE_BYTES])
         for piece, at in enumerate(range(0, len(framed), PIECE_BYTES))
     ]
 

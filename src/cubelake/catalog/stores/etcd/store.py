@@ -27,9 +27,9 @@ from cubelake.catalog.stores.etcd.layout import (
     UPLOADS,
     chunk_key,
     entry_key,
-    put_sealed,
-    seal,
-    unseal,
+    put_checked,
+    verified,
+    with_checksum,
 )
 from cubelake.catalog.stores.etcd.wire import (
     Json,
@@ -75,9 +75,13 @@ class EtcdStore(LogStore):
         tag = os.urandom(TAG_BYTES)
         reply = await self._txn(
             txn(
-                [value_is(HEAD, "EQUAL", seal(HEAD, POSITION.pack(generation, index - 1)))],
                 [
-                    put_sealed(HEAD, POSITION.pack(generation, index)),
+                    value_is(
+                        HEAD, "EQUAL", with_checksum(HEAD, POSITION.pack(generation, index - 1))
+                    )
+                ],
+                [
+                    put_checked(HEAD, POSITION.pack(generation, index)),
                     *layout.put_entry(index, tag, entry),
                 ],
                 [get(entry_key(index))],
@@ -95,7 +99,9 @@ class EtcdStore(LogStore):
     async def commit(self, generation: int, index: int) -> bool:
         position = POSITION.pack(generation, index)
         reply = await self._txn(
-            txn(_behind(COMMITTED, generation, index), [put_sealed(COMMITTED, position)], GET_STATE)
+            txn(
+                _behind(COMMITTED, generation, index), [put_checked(COMMITTED, position)], GET_STATE
+            )
         )
         return reply.succeeded or 0 != generation == _State(reply.ranges).page.generation
 
@@ -106,7 +112,7 @@ class EtcdStore(LogStore):
         chunks: list[bytes] = []
         for first in range(0, count, CHUNKS_A_CALL):
             span = chunk_key(state.upload, first), chunk_key(state.upload, first + CHUNKS_A_CALL)
-            chunks += map(unseal, await self._range(*span, reply.header.revision))
+            chunks += map(verified, await self._range(*span, reply.header.revision))
         if sum(map(len, chunks)) != state.size:
             raise Unavailable("an etcd member lacks part of the checkpoint")
         content = await asyncio.to_thread(b"".join, chunks)
@@ -142,9 +148,9 @@ class EtcdStore(LogStore):
                 changes = [
                     *_switch(checkpoint, upload, None),
                     delete(ENTRIES, prefix_end(ENTRIES)),
-                    put_sealed(HEAD, position),
-                    put_sealed(COMMITTED, position),
-                    put_sealed(ORIGIN, upload),
+                    put_checked(HEAD, position),
+                    put_checked(COMMITTED, position),
+                    put_checked(ORIGIN, upload),
                 ]
                 if (await self._txn(txn([whole, state.unrestored], changes))).succeeded:
                     return True
@@ -160,7 +166,7 @@ class EtcdStore(LogStore):
         def check(reply: TxnReply) -> None:
             for pairs in reply.ranges:
                 for pair in pairs:
-                    unseal(pair)
+                    verified(pair)
 
         return await self._client.call("kv/txn", body, TxnReply, check=check, bulky=bulky)
 
@@ -194,7 +200,7 @@ class EtcdStore(LogStore):
         for number, at in enumerate(range(0, len(checkpoint.state) or 1, CHUNK_BYTES)):
             key = chunk_key(upload, number)
             chunk = checkpoint.state[at : at + CHUNK_BYTES]
-            changes = [put_sealed(key, chunk), put_sealed(UPLOADS + upload, b"")]
+            changes = [put_checked(key, chunk), put_checked(UPLOADS + upload, b"")]
             reply = await self._txn(
                 txn([*wanted, *so_far], changes), bulky=len(chunk) == CHUNK_BYTES
             )
@@ -207,7 +213,7 @@ class EtcdStore(LogStore):
         """As of a past revision, which later changes leave readable until it is compacted."""
         body = {"key": start, "range_end": end, "revision": revision}
         reply = await self._client.call(
-            "kv/range", body, RangeReply, check=lambda r: [*map(unseal, r.kvs)], bulky=True
+            "kv/range", body, RangeReply, check=lambda r: [*map(verified, r.kvs)], bulky=True
         )
         return reply.kvs
 
@@ -224,7 +230,7 @@ class _State:
             raise Unavailable("an etcd member lacks part of the catalog's state")
         (head,), (committed,), (checkpoint,), (origin,) = ranges
         self.upload, self.size = CHECKPOINT_RECORD.unpack_from(checkpoint.value)
-        self.origin = unseal(origin)
+        self.origin = verified(origin)
         generation, last = POSITION.unpack_from(head.value)
         self.page = Page(
             generation,
@@ -251,7 +257,7 @@ def _switch(checkpoint: Checkpoint, upload: bytes, beaten: bytes | None) -> list
         return folder + beaten if beaten else prefix_end(folder)
 
     return [
-        put_sealed(CHECKPOINT, CHECKPOINT_RECORD.pack(upload, len(checkpoint.state))),
+        put_checked(CHECKPOINT, CHECKPOINT_RECORD.pack(upload, len(checkpoint.state))),
         delete(CHUNKS, CHUNKS + upload),
         delete(prefix_end(CHUNKS + upload), end(CHUNKS)),
         delete(UPLOADS, end(UPLOADS)),

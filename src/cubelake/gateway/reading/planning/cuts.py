@@ -50,8 +50,8 @@ def check_size(fields: int, most: int) -> None:
 
 class Cutter:
     def __init__(self, request: Request, bounds: tuple[int, int], most_fields: int) -> None:
-        self.timelines: dict[bytes, int] = {b"": 0}
-        self.packed = [b""]  # the same, by number
+        self.timelines = [b""]  # packed moments, which cuts refer to by their place here
+        self._places = {b"": 0}
         self._request = request
         self._most_fields = most_fields
         self._bounds = bounds  # of the bases that can be asked for
@@ -139,9 +139,10 @@ class Cutter:
         return Choice(taken, self._timeline(moments[taken].pack()), self._timeline(expired.pack()))
 
     def _timeline(self, packed: bytes) -> int:
-        if (number := self.timelines.setdefault(packed, len(self.packed))) == len(self.packed):
-            self.packed.append(packed)
-        return number
+        if packed not in self._places:
+            self._places[packed] = len(self.timelines)
+            self.timelines.append(packed)
+        return self._places[packed]
 
 
 def _clip(pattern: bytes, start: int, stop: int) -> Clipped:

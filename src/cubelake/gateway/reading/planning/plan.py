@@ -73,14 +73,13 @@ class Planner:
         self._takers: defaultdict[str, list[Taker]] = defaultdict(list)  # by grid, in row order
         self._cadences: dict[bytes, int] = {}
         self._fields = 0
+        self._default_names: set[str] = set()
         self._site_result.alternatives = view.alternatives(request)
         self._matches = [(n, known, self._narrow(streams)) for n, known, streams in matches]
         self._site_result.holes = _holes(request, matches, siblings) if siblings else []
         near = [stream for own in self._candidates.values() for stream in own.streams]
-        # Of all streams: a restart that has not got to the asked times still hides them elsewhere.
-        groups = {id(match.streams): match.streams for match in matches}
-        names = {name for own in groups.values() for s in own for name in s.default_names}
-        self._historian = Historian(view.as_of, near, PlannedHistory(sorted(names), self._bounds))
+        past = PlannedHistory(sorted(self._default_names), self._bounds)
+        self._historian = Historian(view.as_of, near, past)
 
     def plan(self) -> Plan:
         for _ in self._work():
@@ -100,7 +99,7 @@ class Planner:
         for number, known, narrowed in self._matches:
             yield from self._add_variable(number, known, narrowed)
         result.contexts = list(self._contexts.found)
-        result.timelines, result.cadences = (list(self._cutter.timelines), list(self._cadences))
+        result.timelines, result.cadences = self._cutter.timelines, list(self._cadences)
         self._plan.past = self._historian.finish()
         for grid, takers in self._takers.items():
             parts = []
@@ -131,7 +130,7 @@ class Planner:
                     variable, stream.source, cut.timeline, cut.expired, cadence, row, *rest
                 )
                 if cut.expired and self._historian.is_needed:
-                    gone = self._cutter.packed[cut.expired]
+                    gone = self._cutter.timelines[cut.expired]
                     self._historian.note_gone(len(result.series), variable, stream, gone)
                 result.series.append(series)
                 self._fields += cut.rows
@@ -147,6 +146,8 @@ class Planner:
 
     def _narrow(self, streams: Streams) -> Narrowed:
         if id(streams) not in self._candidates:
+            # From all of them: a restart that has not reached the times asked still hides those.
+            self._default_names.update(name for s in streams for name in s.default_names)
             request, (low, high) = self._request, self._bounds
             allowed = [s for s in streams if is_asked(request, s)] if request.streams else streams
             first, last = self._contexts.bounds

@@ -29,16 +29,13 @@ class Sources:
     def __init__(self, view: View, variables: list[int]) -> None:
         self._variables = variables
         self._index = view.index
-        self._listed = view.all_about(self._variables)
-        groups = self._listed[-1]
-        self._streams = [
-            s for own in dict(zip(map(id, groups), groups, strict=True)).values() for s in own
-        ]
+        self._version = view.version_of(variables)
+        self._streams = view.streams_holding(variables)
         self._copies = list(map(copy.copy, self._streams))
 
     def are_unchanged(self, view: View) -> bool:
         if view.index != self._index:
-            if self._listed != view.all_about(self._variables) or self._streams != self._copies:
+            if self._version != view.version_of(self._variables) or self._streams != self._copies:
                 return False
             self._index = view.index
         return True

@@ -19,8 +19,9 @@ async def declare(catalog: Replica, declared: list[Declared], variables: list[in
         return known.then(schedule) != known
 
     news: defaultdict[Schedule, list[int]] = defaultdict(list)
-    for number, known in zip(variables, catalog.view.all_about(variables)[1], strict=True):
-        if is_news(known.cadence, schedule := schedule_of(declared, known.variable)):
+    for number in variables:
+        schedule = schedule_of(declared, catalog.view.variable(number))
+        if is_news(catalog.view.cadence(number), schedule):
             news[schedule].append(number)
     for schedule, numbers in news.items():
         await catalog.propose(Declare(numbers, schedule.pack()))

@@ -96,7 +96,7 @@ class Parts:
         there = [
             step
             for step, (first, *_) in self._waiting.items()
-            if view.is_sealed(first.stream)
+            if view.is_terminated(first.stream)
             or (
                 is_there(view, first.stream, first.moment)
                 and (not supersede or (step in self._staged_once and step not in view.staged))

@@ -11,7 +11,7 @@ from cubelake.catalog.simulations.changes import step_key
 from cubelake.catalog.simulations.numbering import has_step, numbers_of, side_stream_name
 from cubelake.catalog.state.extents import EXTENT, add_extent
 from cubelake.catalog.state.stream import EXPIRED, Stream, ranges_of
-from cubelake.catalog.summaries.listing import sealed_notice
+from cubelake.catalog.summaries.listing import termination_notice
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
 from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
@@ -37,7 +37,7 @@ def number_steps(
         groups[one.stream][one.moment].append(one)
     steps: dict[Step, list[UploadedField]] = {}
     for asked, by_moment in sorted(groups.items()):
-        name = _unsealed(view, asked, terms)
+        name = _unterminated(view, asked, terms)
         simulation = view.simulation(name)
         streams = view.streams_in(simulation) if simulation else []
         chosen: Stream | None = None
@@ -60,13 +60,13 @@ def number_steps(
     return steps
 
 
-def _unsealed(view: View, asked: str, terms: Terms) -> str:
-    if not view.is_sealed(asked):
+def _unterminated(view: View, asked: str, terms: Terms) -> str:
+    if not view.is_terminated(asked):
         return asked
     if terms.stream or terms.running:
-        raise Conflict(sealed_notice(asked, view.last_change(asked)))
+        raise Conflict(termination_notice(asked, view.last_change(asked)))
     names = (side_stream_name(asked, number) for number in itertools.count(1))
-    return next(name for name in names if not view.is_sealed(name))
+    return next(name for name in names if not view.is_terminated(name))
 
 
 def _stream_for(view: View, name: str, streams: list[Stream], first: UploadedField) -> Stream:
