@@ -190,4 +190,4 @@ join, since each strip must come exactly once, and the read is then made again t
 - `Tile.spans` holds rows for values, but the heads of partial results for a reduction, where a second tile lists fields without block sums.
   A reply of its own would be plainer.
 - `ReducedAnswer` restarts itself by raising `_Reworded` through its base class.
-- `security/bulk_tls.py` uses private members of pyOpenSSL and cryptography, so an upgrade of either can break it.
+- `security/sessions.py` uses private members of pyOpenSSL and cryptography, so an upgrade of either can break it.

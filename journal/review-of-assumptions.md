@@ -106,7 +106,7 @@ One `wait_for` had come back, in the node's listener, and was replaced from read
 | ISA-L's parity | Equal to a separate GF(256) for 2, 3 and 10 data shards, at every length to 269 bytes, with each buffer against a forbidden page at either end. Repeated on emulated Haswell and Sandy Bridge. |
 | Its inverses | Every lost shard from every set of survivors, for all codes from 1+1 to 10+3: 3,635 rebuilds |
 | Finding it | pyeclib's wheels for aarch64 and musl hold it under the same name. They were not run. There is none for macOS or POWER. |
-| Bulk TLS | Refuses an expired certificate, another name or address, and TLS 1.1. On eight threads, all 320 cut or changed bodies were refused, also with pyOpenSSL 26.0. `security/test_bulk_tls.py` keeps watch. |
+| Bulk TLS | Refuses an expired certificate, another name or address, and TLS 1.1. On eight threads, all 320 cut or changed bodies were refused, also with pyOpenSSL 26.0. `security/test_sessions.py` keeps watch. |
 | The kernel | Its tests and the sealed form's pass under ASan and UBSan, with and without AVX-512. Of 93,000 corrupted CCSDS streams under them, without AVX-512, the 24,000 that still decode were sealed and read back as ecCodes reads them. |
 | Older processors | 137 of those tests pass on an emulated Sandy Bridge, which has no AVX2 |
 | Keys and permits | By reading. Labels cannot collide, an empty greeting opens nothing, and a ticket is spent at the greeting. |

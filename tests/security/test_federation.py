@@ -1,4 +1,5 @@
 import contextlib
+import functools
 import getpass
 import re
 import ssl
@@ -13,6 +14,7 @@ from cubelake.errors import BadRequest, Unauthorized
 from cubelake.security import tls, tokens
 from cubelake.security.federation import init_federation, read_description
 from cubelake.security.keys import Keys
+from cubelake.security.sessions import Tls
 
 HOSTS = """
 sites:
@@ -37,14 +39,21 @@ def installed(federation, host):
     return msgspec.structs.replace(config, tls=TlsConfig(folder=str(bundle / "tls")))
 
 
+def tls_of(federation, host, name):
+    return Tls(tls.TlsFiles.of(installed(federation, host).tls.folder, name))
+
+
 def shake_hands(client, server, hostname):
-    up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
-    ends = client.wrap_bio(down, up, server_hostname=hostname), server.wrap_bio(up, down, True)
-    for end in ends * 3:
+    """Python's own TLS calls ours."""
+    up, down, room = ssl.MemoryBIO(), ssl.MemoryBIO(), memoryview(bytearray(9))
+    caller = client.wrap_bio(down, up, server_hostname=hostname)
+    for _ in range(3):
         with contextlib.suppress(ssl.SSLWantReadError):
-            end.do_handshake()
-    ends[0].write(b"hello")
-    assert ends[1].read() == b"hello"
+            caller.do_handshake()
+        server.shake_hands(up.read())
+        down.write(server.outgoing())
+    caller.write(b"hello")
+    assert server.decrypt(up.read(), room) == (5, False) and room[:5] == b"hello"
 
 
 def test_a_bundle_holds_its_own_keys_and_no_others(tmp_path):
@@ -76,33 +85,33 @@ def test_only_a_machine_with_a_gateway_can_sign_tokens(tmp_path):
 def test_a_nodes_certificate_opens_neither_a_gateway_nor_etcd(tmp_path):
     federation = init(tmp_path)
     node = tls.client_context(installed(federation, "b.test"), NODE)
-    gateway = tls.server_context(installed(federation, "a.test"), GATEWAY, mutual=True)
-    with pytest.raises(ssl.SSLError, match="purpose"):
+    gateway = tls_of(federation, "a.test", GATEWAY).answering(mutual=True)
+    with pytest.raises(ConnectionError, match="verify failed"):
         shake_hands(node, gateway, "a.test")
 
 
 def test_only_members_of_the_federation_pass_mutual_tls(tmp_path):
     ours, theirs = init(tmp_path / "ours"), init(tmp_path / "theirs")
-    server = tls.server_context(installed(ours, "b.test"), NODE, mutual=True)
+    server = functools.partial(tls_of(ours, "b.test", NODE).answering, mutual=True)
     client = tls.client_context(installed(ours, "a.test"), GATEWAY)
     client.verify_flags |= ssl.VERIFY_X509_STRICT
-    shake_hands(client, server, "b.test")
+    shake_hands(client, server(), "b.test")
 
     authority = ours.bundles["a.test"] / "tls" / "ca.pem"
     analyst = ssl.create_default_context(cafile=authority)
     stranger = tls.client_context(installed(theirs, "a.test"), GATEWAY)
     stranger.load_verify_locations(authority)
     for refused, hostname in [(analyst, "b.test"), (stranger, "b.test"), (client, "a.test")]:
-        with pytest.raises(ssl.SSLError):
-            shake_hands(refused, server, hostname)
-    public = tls.server_context(installed(ours, "a.test"), GATEWAY, mutual=False)
+        with pytest.raises((ssl.SSLCertVerificationError, ConnectionError)):
+            shake_hands(refused, server(), hostname)
+    public = tls_of(ours, "a.test", GATEWAY).answering()
     shake_hands(analyst, public, "a.test")
 
 
 def test_growing_a_federation_leaves_running_processes_as_they_are(tmp_path):
     before = init(tmp_path)
     secret = (tmp_path / "out" / "secret").read_bytes()
-    server = tls.server_context(installed(before, "b.test"), NODE, mutual=True)
+    server = tls_of(before, "b.test", NODE).answering(mutual=True)
     lynx = "sites:\n  lynx: {gateways: [a.test], nodes: [c.test], copies: 1}"
     after = init(tmp_path, HOSTS.replace("sites:", lynx))
     assert after.issued == ["lynx-gateway-a.test", "lynx-node-c.test"]

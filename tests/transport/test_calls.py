@@ -186,7 +186,8 @@ def test_a_large_call_times_out_on_a_peer_that_reads_nothing():
 
 
 @pytest.mark.parametrize("flaw", ["another authority", "another host"])
-def test_a_large_call_goes_only_to_the_certified_host(tmp_path, flaw):
+@pytest.mark.parametrize("body", [b"small", LARGE], ids=len)
+def test_a_call_goes_only_to_the_certified_host(tmp_path, flaw, body):
     ours, theirs = (
         Credentials.of(LocalCluster(tmp_path / name).configure(tls=True).config, "orca-node-1")
         for name in ("ours", "theirs")
@@ -194,13 +195,13 @@ def test_a_large_call_goes_only_to_the_certified_host(tmp_path, flaw):
 
     async def scenario():
         async with serving(ours) as (peer, _):
-            assert (await peer.call(Echo(1), [LARGE])).body == LARGE
+            assert (await peer.call(Echo(1), [body])).body == body
             if flaw == "another host":
                 doubter = Peer("a", peer.host, peer.port, ours, certified_as="elsewhere.test")
             else:
-                doubter = Peer("a", peer.host, peer.port, replace(ours, bulk_tls=theirs.bulk_tls))
+                doubter = Peer("a", peer.host, peer.port, replace(ours, tls=theirs.tls))
             with pytest.raises(Unavailable):
-                await doubter.call(Echo(1), [LARGE])
+                await doubter.call(Echo(1), [body])
 
     uvloop.run(scenario())
 

@@ -19,6 +19,7 @@ from cubelake.gateway.reading.calls import OpenResult
 from cubelake.host.process import log_as, until_stopped
 from cubelake.security import tls
 from cubelake.transport import Server
+from cubelake.transport.encrypted import behind
 from cubelake.transport.tracing import traced
 
 log = logging.getLogger(__name__)
@@ -72,9 +73,9 @@ async def serve(
         max_line_size=LONGEST_URL,
     )
     await runner.setup()
-    context = tls.server_context(config, name, mutual=False)
     assert runner.server
-    listeners = await listen(runner.server, address, section.port, context)
+    protocol = behind(gateway.credentials.tls, runner.server, mutual=False)
+    listeners = await listen(protocol, address, section.port)
     gateway.background.spawn(_freeze_each_catalog(gateway.catalog))
     gc.set_threshold(20_000, 20, 100)
     log.info("listening at %s", config.url(section))

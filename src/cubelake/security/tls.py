@@ -21,18 +21,23 @@ class TlsFiles(NamedTuple):
         root = Path(folder)
         return cls(root / "ca.pem", root / f"{name}.pem", root / f"{name}.key")
 
-
-def server_context(config: LakeConfig, name: str, *, mutual: bool) -> ssl.SSLContext | None:
-    """With `mutual`, only holders of one of the federation's certificates can connect."""
-    context = _context(config, name, ssl.PROTOCOL_TLS_SERVER)
-    if context and mutual:
-        context.verify_mode = ssl.CERT_REQUIRED
-    return context
+    def unreadable(self, error: Exception) -> BadRequest:
+        return BadRequest(f"cannot load the TLS files {', '.join(map(str, self))}: {error}")
 
 
 def client_context(config: LakeConfig, name: str) -> ssl.SSLContext | None:
-    """Presents this process's certificate, and trusts the federation's authority alone."""
-    return _context(config, name, ssl.PROTOCOL_TLS_CLIENT)
+    """For etcd. Presents this process's certificate, and trusts the federation's authority."""
+    if config.tls is None:
+        return None
+    files = TlsFiles.of(config.tls.folder, name)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_2
+    try:
+        context.load_verify_locations(files.authority)
+        context.load_cert_chain(files.certificate, files.key)
+    except OSError as error:
+        raise files.unreadable(error) from error
+    return context
 
 
 def certificate_end(config: LakeConfig, name: str) -> float | None:
@@ -60,18 +65,3 @@ def is_loopback(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
-
-
-def _context(config: LakeConfig, name: str, protocol: int) -> ssl.SSLContext | None:
-    if config.tls is None:
-        return None
-    files = TlsFiles.of(config.tls.folder, name)
-    context = ssl.SSLContext(protocol)
-    context.minimum_version = ssl.TLSVersion.TLSv1_2
-    try:
-        context.load_verify_locations(files.authority)
-        context.load_cert_chain(files.certificate, files.key)
-    except OSError as error:
-        listed = ", ".join(map(str, files))
-        raise BadRequest(f"cannot load the TLS files of {name} ({listed}): {error}") from error
-    return context

@@ -14,6 +14,7 @@ from cubelake.model.arrays import Buffer
 from cubelake.protocol import messages
 from cubelake.protocol.messages import MessageKind
 from cubelake.runtime import runtime
+from cubelake.security.sessions import TlsSocket
 from cubelake.transport.call import Credentials
 from cubelake.transport.congestion import stop_pacing
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome
@@ -73,8 +74,10 @@ class Carrier:
             stop_pacing(handle)
         handle.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         handle.settimeout(None)
-        tls = to.credentials.bulk_tls
-        sock: messages.Blocking = tls.connect(handle, to.certified_as) if tls else handle
+        sock: messages.Blocking = handle
+        if tls := to.credentials.tls:
+            sock = secured = TlsSocket(tls.calling(to.certified_as, bulk=True), handle)
+            secured.shake_hands()
         messages.send(sock, MessageKind.GREETING, to.credentials.greeting(to.name))
         return sock
 

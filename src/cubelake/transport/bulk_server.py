@@ -12,8 +12,8 @@ import msgspec
 from cubelake.flow.tasks import abandon
 from cubelake.protocol import messages
 from cubelake.runtime import runtime
+from cubelake.security.sessions import Tls, TlsSocket
 from cubelake.transport.admission import GREETING_BYTES, GREETING_WAIT, Dispatcher
-from cubelake.transport.call import Credentials
 from cubelake.transport.congestion import stop_pacing
 
 HELLO_BYTES = 4096  # of a TLS handshake's first message, which names the protocols in the clear
@@ -25,10 +25,10 @@ class Sorter:
     def __init__(
         self,
         dispatcher: Dispatcher,
-        credentials: Credentials,
+        tls: Tls,
         on_loop: Callable[[], asyncio.BaseProtocol],
     ) -> None:
-        self._dispatcher, self._credentials, self._on_loop = dispatcher, credentials, on_loop
+        self._dispatcher, self._tls, self._on_loop = dispatcher, tls, on_loop
         self._tasks: set[asyncio.Task[None]] = set()
 
     def protocol(self) -> asyncio.Protocol:
@@ -47,8 +47,7 @@ class Sorter:
             if messages.BULK_PROTOCOL.encode() in await _peek(sock):
                 await self._serve(sock.dup())
             else:
-                tls = self._credentials.server_tls
-                await loop.connect_accepted_socket(self._on_loop, sock.dup(), ssl=tls)
+                await loop.connect_accepted_socket(self._on_loop, sock.dup())
 
     async def _serve(self, sock: socket.socket) -> None:
         """One thread transfers. The other notices if the caller leaves during its call."""
@@ -73,8 +72,7 @@ class Sorter:
             )
             running[:] = [stirred]
 
-        assert self._credentials.bulk_tls
-        tls = self._credentials.bulk_tls.accept(sock)
+        tls = TlsSocket(self._tls.answering(), sock)
         weakref.finalize(tls, sock.close)  # Only then is no thread using the descriptor.
         try:
             _prepare(sock)

@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cache
-from ssl import SSLContext
 from typing import Any, Generic, TypeVar, get_args
 
 import msgspec
@@ -12,9 +11,9 @@ from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
-from cubelake.security import tls
-from cubelake.security.bulk_tls import BulkTls
 from cubelake.security.keys import Keys, derive, load_keys, process_key, storage_key
+from cubelake.security.sessions import Tls
+from cubelake.security.tls import TlsFiles
 
 R = TypeVar("R")
 FIRST_MAP_BYTE = 0x80  # in MessagePack, where lower ones are numbers
@@ -65,11 +64,9 @@ class Credentials:
     """An addressee is a process's name or, for a node, its name and its disk's serial."""
 
     secret: bytes  # empty in a process that has only `keys`
-    client_tls: SSLContext | None = None
-    server_tls: SSLContext | None = None
+    tls: Tls | None = None
     storage_site: str | None = None  # of a node
     keys: Keys = field(default_factory=dict)
-    bulk_tls: BulkTls | None = None
 
     def __repr__(self) -> str:
         return "Credentials(...)"
@@ -80,11 +77,9 @@ class Credentials:
         keys = {} if role == "gateway" else load_keys(config, name)
         return cls(
             b"" if keys else config.secret(),
-            tls.client_context(config, name),
-            tls.server_context(config, name, mutual=role != "node"),
+            Tls(TlsFiles.of(config.tls.folder, name)) if config.tls else None,
             site if role == "node" else None,
             keys,
-            BulkTls(tls.TlsFiles.of(config.tls.folder, name)) if config.tls else None,
         )
 
     def greeting(self, addressee: str) -> bytes:

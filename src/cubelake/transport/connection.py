@@ -1,9 +1,7 @@
 """Framed messages over one socket."""
 
 import asyncio
-import contextlib
 import socket
-from collections import deque
 from collections.abc import Sequence
 from typing import cast
 
@@ -18,10 +16,6 @@ NO_CALL = 0xFFFFFFFF
 TRAILER_DELAY = 0.015  # so that it leaves in a packet of its own
 STAGING_BYTES = 1 << 16
 WRITE_BUFFER_BYTES = 4 << 20
-SLICE_BYTES = 256 << 10  # of a large message, sent or received in one turn of the event loop
-BATCH_FROM = (
-    1 << 20
-)  # A point needs a dozen turns, and each would decrypt every batch that had come.
 
 
 class Connection(asyncio.BufferedProtocol):
@@ -38,9 +32,6 @@ class Connection(asyncio.BufferedProtocol):
         self._large: memoryview | None = None
         self._large_filled = 0
         self._large_prefix = (0, 0, 0)
-        self._received_in_turn = 0
-        self._unsent: deque[Buffer] = deque()
-        self._slicer: asyncio.Task[None] | None = None
         self._writable = asyncio.Event()
         self._writable.set()
 
@@ -69,49 +60,24 @@ class Connection(asyncio.BufferedProtocol):
 
     @property
     def is_full(self) -> bool:
-        return bool(self._slicer) or not self._writable.is_set()
+        return not self._writable.is_set()
 
     async def drain(self) -> None:
         while self.is_full:
-            await (asyncio.shield(self._slicer) if self._slicer else self._writable.wait())
+            await self._writable.wait()
 
     def send(
         self, kind: MessageKind, call_id: int, head: bytes, body: Sequence[Buffer] = ()
     ) -> None:
-        size = sum(map(len, body))
-        parts = [PREFIX.pack(kind, call_id, len(head), size) + head, *body]
-        if self._slicer or (size > WRITE_BUFFER_BYTES and self._is_encrypted()):
-            self._unsent += parts
-            self._slicer = self._slicer or asyncio.create_task(self._send_in_slices())
-        else:
-            self._write(parts)
+        if self.transport and not self.transport.is_closing():
+            prefix = PREFIX.pack(kind, call_id, len(head), sum(map(len, body)))
+            self.transport.writelines([prefix + head, *body])
 
     def trail(self) -> None:
         """TCP sees a loss by the packets after it. For the last one, it would wait for a timer."""
         asyncio.get_running_loop().call_later(
             TRAILER_DELAY, self.send, MessageKind.TRAILER, NO_CALL, b""
         )
-
-    def _is_encrypted(self) -> bool:
-        return bool(self.transport and self.transport.get_extra_info("ssl_object"))
-
-    async def _send_in_slices(self) -> None:
-        """Encrypting a 100 MB field in one go would hold the event loop for 0.3 s."""
-        while self._unsent and self.transport:
-            part = memoryview(self._unsent.popleft())
-            if len(part) > SLICE_BYTES:
-                self._unsent.appendleft(part[SLICE_BYTES:])
-            self._write([part[:SLICE_BYTES]])
-            await asyncio.sleep(0)
-            await self._writable.wait()
-        self._unsent.clear()
-        self._slicer = None
-
-    def _write(self, parts: Sequence[Buffer]) -> None:
-        if self.transport and not self.transport.is_closing():
-            # Under TLS, uvloop raises if the socket has closed and it has yet to tell us.
-            with contextlib.suppress(RuntimeError):
-                self.transport.writelines(parts)
 
     def get_buffer(self, sizehint: int) -> memoryview:
         if self._large is not None:
@@ -125,25 +91,10 @@ class Connection(asyncio.BufferedProtocol):
             self._cut_staged()
             return
         self._large_filled += nbytes
-        if self._large_filled < len(self._large):
-            if len(self._large) > (BATCH_FROM if self._is_encrypted() else WRITE_BUFFER_BYTES):
-                self._give_way(nbytes)
-        else:
+        if self._large_filled == len(self._large):
             message, self._large = self._large, None
             kind, call_id, head = self._large_prefix
             self.on_message(kind, call_id, message[:head], message[head:])
-
-    def _give_way(self, received: int) -> None:
-        """Left alone, the event loop reads 8 MB from each socket before it does anything else."""
-        self._received_in_turn += received
-        if self._received_in_turn >= SLICE_BYTES and self.transport:
-            self._received_in_turn = 0
-            self.transport.pause_reading()
-            asyncio.get_running_loop().call_soon(self._read_on)
-
-    def _read_on(self) -> None:
-        if self.transport and not self.transport.is_closing():
-            self.transport.resume_reading()
 
     def _cut_staged(self) -> None:
         at = 0

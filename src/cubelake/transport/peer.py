@@ -16,6 +16,7 @@ from cubelake.runtime import runtime
 from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Destination
 from cubelake.transport.call import Call, Credentials, Reply, encode_call, reply_decoder
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome
+from cubelake.transport.encrypted import Encrypted
 from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering
 
 R = TypeVar("R")
@@ -187,16 +188,14 @@ class Peer:
         return line.dialling
 
     async def _connect(self, line: Line) -> Asking | None:
-        context = self._credentials.client_tls
+        tls, connection = self._credentials.tls, Asking()
+        secured = tls and Encrypted(tls.calling(self._certified_as), connection)
         try:
             async with asyncio.timeout(CONNECT_WAIT):
-                _, connection = await asyncio.get_running_loop().create_connection(
-                    Asking,
-                    self.host,
-                    self.port,
-                    ssl=context,
-                    server_hostname=self._certified_as if context else None,
-                )
+                loop = asyncio.get_running_loop()
+                await loop.create_connection(lambda: secured or connection, self.host, self.port)
+                if secured:
+                    await secured.shaken()
         except OSError as error:
             self.refused = isinstance(error, ConnectionRefusedError)
             return None

@@ -18,6 +18,7 @@ from cubelake.transport.bulk_server import Sorter
 from cubelake.transport.call import Credentials
 from cubelake.transport.congestion import BURST_BYTES, FILLER_BYTES, LongLink
 from cubelake.transport.connection import Connection
+from cubelake.transport.encrypted import behind
 from cubelake.transport.spreading import NAME_BYTES, PARTS, spread
 
 Handlers = dict[type, Handler]  # by the type of call
@@ -50,13 +51,13 @@ class Server:
 
     async def start(self, host: str, port: int, *, distant: bool = False) -> None:
         """`distant`: callers come over long links."""
-        protocol: Callable[[], asyncio.BaseProtocol] = lambda: Answering(self, distant)  # noqa: E731
-        tls = self._credentials.server_tls
-        if tls and self._credentials.storage_site:
-            self._sorter = Sorter(self.dispatcher, self._credentials, protocol)
-            protocol, tls = self._sorter.protocol, None
+        tls, is_node = self._credentials.tls, bool(self._credentials.storage_site)
+        protocol = behind(tls, lambda: Answering(self, distant), mutual=not is_node)
+        if tls and is_node:
+            self._sorter = Sorter(self.dispatcher, tls, protocol)
+            protocol = self._sorter.protocol
         loop = asyncio.get_running_loop()
-        self._listener = await loop.create_server(protocol, host, port, ssl=tls, backlog=1024)
+        self._listener = await loop.create_server(protocol, host, port, backlog=1024)
 
     def close(self) -> None:
         if self._listener:

@@ -1,7 +1,6 @@
 """A listening socket that a late event loop still empties."""
 
 import asyncio
-import ssl
 from collections.abc import Callable
 
 BACKLOG = 2048
@@ -9,16 +8,16 @@ ACCEPTS_A_TURN = 32
 
 
 async def listen(
-    protocol: Callable[[], asyncio.Protocol], address: str, port: int, tls: ssl.SSLContext | None
+    protocol: Callable[[], asyncio.BaseProtocol], address: str, port: int
 ) -> list[asyncio.Server]:
     """libuv accepts one connection a turn for each server, so the socket gets many servers.
 
     With one, clients of an overloaded gateway waited seconds to be accepted and refused.
     """
     loop = asyncio.get_running_loop()
-    first = await loop.create_server(protocol, address, port, ssl=tls, backlog=BACKLOG)
+    first = await loop.create_server(protocol, address, port, backlog=BACKLOG)
     return [first] + [
-        await loop.create_server(protocol, sock=sock.dup(), ssl=tls, backlog=BACKLOG)
+        await loop.create_server(protocol, sock=sock.dup(), backlog=BACKLOG)
         for sock in first.sockets
         for _ in range(ACCEPTS_A_TURN - 1)
     ]

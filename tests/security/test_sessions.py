@@ -8,6 +8,7 @@ from datetime import timedelta
 import pytest
 
 from cubelake.local import LocalCluster
+from cubelake.security.sessions import TlsSocket
 from cubelake.transport import Credentials
 
 BODY = bytes(range(256)) * 80  # two records
@@ -16,12 +17,12 @@ BODY = bytes(range(256)) * 80  # two records
 @contextlib.contextmanager
 def connected(folder):
     config = LocalCluster(folder).configure(tls=True).config
-    tls = Credentials.of(config, "orca-node-1").bulk_tls
+    tls = Credentials.of(config, "orca-node-1").tls
     near, far = socket.socketpair()
     with far, ThreadPoolExecutor(1) as thread, near:
-        server = tls.accept(far)
+        server, client = TlsSocket(tls.answering(), far), TlsSocket(tls.calling("127.0.0.1"), near)
         shaken = thread.submit(server.shake_hands)
-        client = tls.connect(near, "127.0.0.1")
+        client.shake_hands()
         shaken.result()
         yield client, server, near, far
 

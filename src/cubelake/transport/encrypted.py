@@ -1,0 +1,194 @@
+"""TLS between a protocol and its socket, on the event loop.
+
+It encrypts a slice at a time, when the socket can take it. So each byte is still in the
+processor's cache when it is sent, and what waits for a slow reader is not copied.
+"""
+
+import asyncio
+import threading  # noqa: TID251 (the simulator has no TLS)
+from collections import deque
+from collections.abc import Callable, Iterable
+from typing import Any, cast
+
+from cubelake.model.arrays import Buffer
+from cubelake.security.sessions import Session, Tls
+
+SLICE_BYTES = 256 << 10
+SLICES_A_TURN = 8
+RECORD_BYTES = 16 << 10
+HANDSHAKE_WAIT = 30.0
+Factory = Callable[[], asyncio.BaseProtocol]
+
+
+class _Scratch(threading.local):
+    """Shared by an event loop's connections, since each read is used up at once."""
+
+    def __init__(self) -> None:
+        self.records = memoryview(bytearray(SLICE_BYTES))
+        self.plain = memoryview(bytearray(SLICE_BYTES + 2 * RECORD_BYTES))
+
+
+_scratch = _Scratch()
+
+
+def behind(tls: Tls | None, protocol: Factory, *, mutual: bool) -> Factory:
+    """For a listener."""
+    return (lambda: Encrypted(tls.answering(mutual=mutual), protocol())) if tls else protocol
+
+
+class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
+    """The socket's protocol, and the transport of `protocol` once the handshake is done."""
+
+    def __init__(self, session: Session, protocol: asyncio.BaseProtocol) -> None:
+        self._session, self._protocol = session, protocol
+        self._buffered = isinstance(protocol, asyncio.BufferedProtocol)
+        self._loop = asyncio.get_running_loop()
+        self._settled = asyncio.Event()  # The handshake is done, or has failed.
+        self._unsent: deque[memoryview] = deque()
+        self._unsent_bytes, self._high_water = 0, SLICE_BYTES
+        self._shaken = self._closing = self._socket_full = self._protocol_paused = False
+
+    async def shaken(self) -> None:
+        """Raises ConnectionError if the handshake fails."""
+        try:
+            await self._settled.wait()
+        finally:
+            if not self._shaken:
+                self.abort()
+        if not self._shaken:
+            raise ConnectionError("the TLS handshake failed")
+
+    # As the socket's protocol
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._socket = cast(asyncio.Transport, transport)
+        self._timer = self._loop.call_later(HANDSHAKE_WAIT, self.abort)
+        self._shake_hands(b"")
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._timer.cancel()
+        self._settled.set()
+        self._closing = True
+        self._unsent.clear()
+        protocol, self._protocol = self._protocol, asyncio.Protocol()  # leaves no cycle
+        if self._shaken:
+            protocol.connection_lost(exc)
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return _scratch.records
+
+    def buffer_updated(self, nbytes: int) -> None:
+        if self._shaken:
+            self._deliver(_scratch.records[:nbytes])
+        else:
+            self._shake_hands(_scratch.records[:nbytes])
+
+    def eof_received(self) -> bool:
+        self.close()
+        return self._shaken
+
+    def pause_writing(self) -> None:
+        self._socket_full = True
+
+    def resume_writing(self) -> None:
+        self._socket_full = False
+        self._send()
+
+    # As the protocol's transport
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self._session if name == "sslcontext" else self._socket.get_extra_info(name, default)
+
+    def pause_reading(self) -> None:
+        self._socket.pause_reading()
+
+    def resume_reading(self) -> None:
+        self._socket.resume_reading()
+
+    def set_write_buffer_limits(self, high: int | None = None, low: int | None = None) -> None:
+        self._high_water = SLICE_BYTES if high is None else high
+
+    def write(self, data: Buffer) -> None:
+        self.writelines([data])
+
+    def writelines(self, list_of_data: Iterable[Buffer]) -> None:
+        if not self._closing:
+            for part in filter(len, list_of_data):
+                self._unsent.append(view := memoryview(part).cast("B"))
+                self._unsent_bytes += len(view)
+            self._send()
+
+    def is_closing(self) -> bool:
+        return self._closing or self._socket.is_closing()
+
+    def close(self) -> None:
+        """Once all that was written is sent."""
+        self._closing = True
+        self._send()
+
+    def abort(self) -> None:
+        self._closing = True
+        self._socket.abort()
+
+    def _shake_hands(self, received: Buffer) -> None:
+        try:
+            self._shaken = self._session.shake_hands(received)
+        except ConnectionError:
+            self._closing = True
+        self._socket.write(self._session.outgoing())  # After a failure, it says why.
+        if self._closing:
+            self._socket.close()
+        elif self._shaken:
+            self._timer.cancel()
+            self._settled.set()
+            self._protocol.connection_made(self)
+            self._deliver(b"")
+
+    def _deliver(self, records: Buffer) -> None:
+        protocol: Any = self._protocol
+        while not self._closing:
+            room = protocol.get_buffer(-1) if self._buffered else _scratch.plain
+            count, ended = self._session.decrypt(records, room)
+            if count and self._buffered:
+                protocol.buffer_updated(count)
+            elif count:
+                protocol.data_received(bytes(room[:count]))
+            if ended:
+                self.close()
+            if count < len(room):
+                return
+            records = b""
+
+    def _send(self) -> None:
+        for _ in range(SLICES_A_TURN):
+            if self._socket.is_closing():
+                return
+            if self._socket_full or not self._unsent:
+                break
+            try:
+                self._socket.write(self._session.encrypt(self._next_slice()))
+            except ConnectionError:
+                self.abort()
+        else:
+            self._loop.call_soon(self._send)
+        if self._closing and not self._unsent and not self._socket.is_closing():
+            self._socket.write(self._session.farewell())
+            self._socket.close()
+        elif self._protocol_paused and self._unsent_bytes <= self._high_water // 4:
+            self._protocol_paused = False
+            self._protocol.resume_writing()
+        elif not self._protocol_paused and self._unsent_bytes > self._high_water:
+            self._protocol_paused = True
+            self._protocol.pause_writing()
+
+    def _next_slice(self) -> Buffer:
+        parts, room = [], SLICE_BYTES
+        while self._unsent and room:
+            part = self._unsent.popleft()
+            if len(part) > room:
+                self._unsent.appendleft(part[room:])
+                part = part[:room]
+            parts.append(part)
+            room -= len(part)
+        self._unsent_bytes -= SLICE_BYTES - room
+        return parts[0] if len(parts) == 1 else b"".join(parts)

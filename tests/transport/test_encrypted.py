@@ -1,0 +1,138 @@
+"""Our TLS on the event loop, against Python's own at the other end."""
+
+import asyncio
+import contextlib
+import random
+import socket
+import ssl
+
+import pytest
+import uvloop
+
+from cubelake.errors import BadRequest, Unavailable
+from cubelake.local import LocalCluster
+from cubelake.local.ports import reserve_port
+from cubelake.security.sessions import Tls
+from cubelake.security.tls import TlsFiles
+from cubelake.transport import Call, Credentials, Peer, Server
+from cubelake.transport.encrypted import RECORD_BYTES, SLICE_BYTES, behind
+
+SIZES = [0, 1, RECORD_BYTES, RECORD_BYTES + 1, SLICE_BYTES - 1, SLICE_BYTES, 9, 20 << 20]
+PARTS = [random.Random(size).randbytes(size) for size in SIZES]
+
+
+class Ping(Call[None]):
+    pass
+
+
+class Recorder(asyncio.Protocol):
+    def __init__(self):
+        self.events, self.received = asyncio.Queue(), bytearray()
+
+    def connection_made(self, transport):
+        self.transport = transport
+        self.events.put_nowait("made")
+
+    def data_received(self, data):
+        self.received += data
+
+    def pause_writing(self):
+        self.events.put_nowait("paused")
+
+    def resume_writing(self):
+        self.events.put_nowait("resumed")
+
+    def connection_lost(self, exc):
+        self.events.put_nowait("lost")
+
+
+@pytest.fixture(scope="module")
+def config(tmp_path_factory):
+    return LocalCluster(tmp_path_factory.mktemp("lake")).configure(tls=True).config
+
+
+@contextlib.asynccontextmanager
+async def connected(config, version=ssl.TLSVersion.TLSv1_3):
+    files, ours = TlsFiles.of(config.tls.folder, "orca-gateway-1"), Recorder()
+    protocol = behind(Tls(files), lambda: ours, mutual=False)
+    context = ssl.create_default_context(cafile=files.authority)
+    context.maximum_version = version
+    with contextlib.closing(
+        await asyncio.get_running_loop().create_server(protocol, "127.0.0.1", 0)
+    ) as listener:
+        plain = socket.create_connection(listener.sockets[0].getsockname())
+        with await asyncio.to_thread(
+            context.wrap_socket, plain, server_hostname="localhost", suppress_ragged_eofs=False
+        ) as theirs:
+            assert await ours.events.get() == "made"
+            yield ours, theirs
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_a_writer_waits_for_its_reader_and_a_close_loses_nothing(config, version):
+    async def scenario():
+        async with connected(config, version) as (ours, theirs):
+            ours.transport.writelines(PARTS)
+            ours.transport.close()
+            ours.transport.write(b"too late")
+            assert await ours.events.get() == "paused"
+            with theirs.makefile("rb") as stream:
+                assert await asyncio.to_thread(stream.read) == b"".join(PARTS)
+            while await ours.events.get() != "lost":
+                pass
+
+    uvloop.run(scenario())
+
+
+def test_all_that_was_sent_arrives_before_the_end(config):
+    async def scenario():
+        async with connected(config) as (ours, theirs):
+            for part in PARTS[1:]:
+                await asyncio.to_thread(theirs.sendall, part)
+            await asyncio.to_thread(theirs.unwrap)
+            assert await ours.events.get() == "lost"
+            assert ours.received == b"".join(PARTS)
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("how", ["leaves", "garbles"])
+def test_a_broken_connection_ends_with_no_error_in_the_log(config, caplog, how):
+    async def scenario():
+        async with connected(config) as (ours, theirs):
+            ours.transport.writelines(PARTS)
+            if how == "garbles":
+                socket.socket.sendall(theirs, b"\x17\x03\x03\x00\x20" + bytes(32))
+            theirs.close()
+            while await ours.events.get() != "lost":
+                pass
+            ours.transport.write(b"too late")
+            assert ours.transport.is_closing() and not ours.received
+
+    uvloop.run(scenario())
+    assert not caplog.records
+
+
+def test_a_gateway_answers_a_gateways_certificate_and_not_a_nodes(config):
+    gateway, node = (Credentials.of(config, f"orca-{role}-1") for role in ("gateway", "node"))
+    port = reserve_port()
+
+    async def pong(call, body):
+        return None
+
+    async def scenario():
+        with contextlib.closing(Server("a", gateway, {Ping: pong})) as server:
+            await server.start("127.0.0.1", port)
+            assert await Peer("a", "127.0.0.1", port, gateway).ask(Ping()) is None
+            for tls in (node.tls, None):
+                with pytest.raises(Unavailable):
+                    await Peer("a", "127.0.0.1", port, Credentials(gateway.secret, tls)).ask(Ping())
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("name", ["orca-node-1", "nobody"])
+def test_a_key_that_is_missing_or_anothers_is_named(config, name):
+    files = TlsFiles.of(config.tls.folder, "orca-gateway-1")
+    with pytest.raises(BadRequest, match=rf"cannot load .*{name}\.key"):
+        Tls(files._replace(key=TlsFiles.of(config.tls.folder, name).key))
