@@ -5,7 +5,7 @@ import pytest
 
 from cubelake.errors import BadRequest, NotFound
 from cubelake.local import LocalCluster
-from cubelake.local.ports import PORTS
+from cubelake.local.ports import PORTS, safe_ports
 
 
 def ports_of(config):
@@ -38,6 +38,18 @@ def test_clusters_made_at_once_share_no_port(tmp_path):
         ports = [port for own in pool.map(make, range(8)) for port in own]
     assert len(set(ports)) == len(ports) == 8 * 3 * (2 * 2 + 3 + 3 * 3)
     assert all(port in PORTS for port in ports)
+
+
+@pytest.mark.parametrize(
+    ("ephemeral", "expected"),
+    [
+        (range(32_768, 61_000), PORTS),
+        (range(16_384, 65_536), range(PORTS.start, 16_384)),
+        (range(1024, 65_536), PORTS[1::2]),
+    ],
+)
+def test_ports_avoid_those_of_outgoing_connections(ephemeral, expected):
+    assert safe_ports(ephemeral) == list(expected)
 
 
 def test_growing_keeps_what_was_there(tmp_path):
