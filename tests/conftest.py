@@ -25,9 +25,12 @@ def remove(cluster):
     shutil.rmtree(cluster.folder / "data", ignore_errors=True)  # the logs stay, to read
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory):
-    """Three sites of one gateway and three nodes. Use keys of your own, and break nothing."""
+    """Three sites of one gateway and three nodes. Use keys of your own, and break nothing.
+
+    Each file has its own, because which files a worker gets is a matter of chance.
+    """
     cluster = LocalCluster(tmp_path_factory.mktemp("shared"))
     try:
         yield cluster.up(gateways=1, settings={"threads": 2, "silence": 10, "site_deadline": 30})
@@ -38,8 +41,8 @@ def shared_cluster(tmp_path_factory):
 def cluster_factory(tmp_path_factory):
     clusters = []
 
-    def make(*, sites=("kestrel",), gateways=1, settings=None, start=True, **shape):
-        clusters.append(cluster := LocalCluster(tmp_path_factory.mktemp("lake")))
+    def make(kind=LocalCluster, sites=("kestrel",), gateways=1, settings=None, start=True, **shape):
+        clusters.append(cluster := kind(tmp_path_factory.mktemp("lake")))
         settings = FAST_SETTINGS | (settings or {})
         cluster.configure(sites=sites, gateways=gateways, settings=settings, **shape)
         return cluster.up() if start else cluster

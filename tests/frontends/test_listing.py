@@ -2,7 +2,6 @@
 
 import itertools
 import random
-import time
 from collections import Counter
 from datetime import datetime, timedelta
 
@@ -11,6 +10,9 @@ import pytest
 from cubelake.gateway.listing.summaries import cross_products
 from cubelake.model.moments import EPOCH
 from tests import gribs
+from tests.frontends.conftest import SHAPE
+from tests.lake import eventually
+from tests.skipping import BRIEF, SkippingCluster
 
 START = datetime(2020, 1, 1)
 
@@ -43,16 +45,16 @@ def test_a_simulation_over_streams_and_sites_with_parts_that_expire(make_cluster
             (EPOCH + timedelta(seconds=end) - START).days for end in (listed.first, listed.last)
         ]
 
-    cluster = make_cluster(sites=("kestrel", "orca"), nodes=1, copies=1, settings={"silence": 10})
+    cluster = make_cluster(SkippingCluster, **SHAPE, settings={"silence": 10})
     lake = cluster.connect()
-    lake.ingest([field(167, 5), field(151, 5)], expires="2s")
+    lake.ingest([field(167, 5), field(151, 5)], expires=BRIEF)
     lake.ingest([*(field(167, day) for day in range(6, 10)), field(165, 7), field(165, 8)])
     lake.ingest([field(167, day) for day in range(3)])  # a backfill, and so a side stream
     lake.ingest(
         [field(167, 10), field(167, 10, "0002"), field(167, 11, "0002")], "orca", None, "mixed"
     )
-    while "msl" in lake.simulations("expver=0001").simulations[0].params:
-        time.sleep(0.2)
+    cluster.expire_brief_steps()
+    eventually(lambda: "msl" not in lake.simulations("expver=0001").simulations[0].params)
 
     first, second = lake.simulations().simulations
     assert (first.fields, days(first), first.params) == (10, [0, 10], ["10u", "2t"])

@@ -13,6 +13,7 @@ from cubelake.frontends.openapi.document import document
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.app import make_app
 from tests.frontends.holdings import CLIMATE, DAYS, PARIS, climate
+from tests.properties import seeded
 
 DESCRIBED = [(method.upper(), path) for path, own in document()["paths"].items() for method in own]
 CHECKS = [
@@ -60,13 +61,7 @@ def test_generated_calls_get_described_answers(schema, headers, method, path):
     if operation.body or operation.query:
         cases |= operation.as_strategy(generation_mode=modes.NEGATIVE)
 
-    @hypothesis.settings(
-        max_examples=40,
-        deadline=None,
-        database=None,
-        derandomize=True,
-        suppress_health_check=list(hypothesis.HealthCheck),
-    )
+    @seeded(40, unchecked=list(hypothesis.HealthCheck))
     @hypothesis.given(cases)
     def call(case):
         if path == "/v1/events" and "wait" in (case.query or {}):

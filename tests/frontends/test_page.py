@@ -30,6 +30,7 @@ from tests.frontends.browser import (
 )
 from tests.frontends.conftest import SHAPE
 from tests.frontends.holdings import DAYS, assert_exact, climate, load, values_at
+from tests.skipping import BRIEF, SkippingCluster
 
 ICON = [climate("icon", "2t", day) for day in DAYS]
 MARKUP = "<img src=x onerror=alert(1)>'\"$(x)"
@@ -38,7 +39,7 @@ DAILY = ("icon", "clte", "0001")
 
 @pytest.fixture(scope="module")
 def cluster(make_module_cluster):
-    cluster = make_module_cluster(**SHAPE, settings={"silence": 10})
+    cluster = make_module_cluster(SkippingCluster, **SHAPE, settings={"silence": 10})
     load(cluster.connect())
     return cluster
 
@@ -315,9 +316,10 @@ def test_a_slow_request_shows_progress_and_a_failed_one_recovers(page):
 def test_a_simulation_that_expires_takes_its_plot_along(page, cluster):
     lake = cluster.connect()
     type_place(page)
-    lake.ingest(coarse(DAYS[0], "0003"), expires="12s")
+    lake.ingest(coarse(DAYS[0], "0003"), expires=BRIEF)
     choose_only(page, "0003")
     expect(page.locator("#fields")).to_have_text("1")
+    cluster.expire_brief_steps()
     expect(page.locator("#notice")).to_contain_text("no longer in the lake")
     type_place(page, "Lima")
     expect(page.locator("#notice")).to_contain_text("no longer in the lake")

@@ -3,12 +3,13 @@ from datetime import date
 import msgspec
 import pytest
 import shapely
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from cubelake.errors import BadRequest, TooLarge
 from cubelake.geometry import Feature, is_points, parse_feature, select
 from tests.geometry.grids import case
+from tests.properties import seeded
 
 P = [[48, 2]]
 TWO = [[0, 0], [10, 10]]
@@ -156,7 +157,7 @@ def damaged(draw, value):
 
 
 @pytest.mark.filterwarnings("error::RuntimeWarning")
-@settings(derandomize=True, max_examples=1000, deadline=None, database=None)
+@seeded(1000)
 @given(st.data())
 def test_any_input_gives_cells_or_a_typed_error(data):
     raw = damaged(data.draw, data.draw(st.sampled_from(VALID))[0])

@@ -2,7 +2,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from cubelake.grib import describe, peek
@@ -11,8 +11,8 @@ from cubelake.grib.naming import headers
 from cubelake.grib.naming.keys import read_identity
 from cubelake.grib.synthetic import climate_field
 from tests import gribs
+from tests.properties import seeded
 
-seeded = settings(max_examples=120, deadline=None, derandomize=True, database=None)
 moments = st.datetimes(datetime(1801, 1, 1), datetime(2299, 1, 1))
 
 
@@ -30,7 +30,7 @@ def dated(when):
     return {"dataDate": int(f"{when:%Y%m%d}"), "dataTime": int(f"{when:%H%M}")}
 
 
-@seeded
+@seeded(120)
 @given(
     when=moments,
     template=st.sampled_from([0, 1, 8, 11, 42]),
@@ -48,7 +48,7 @@ def test_grib2_cached_equals_uncached(when, template, unit, start, length, mars)
     check(gribs.message(dated(when) | keys, mars=mars), when)
 
 
-@seeded
+@seeded(120)
 @given(
     when=moments,
     indicator=st.sampled_from([0, 2, 3, 4, 10]),

@@ -4,7 +4,7 @@ from datetime import datetime, timedelta
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from cubelake.grib import decode, describe
@@ -14,8 +14,8 @@ from cubelake.model.meaning import meaning_of
 from cubelake.model.moments import Moments
 from cubelake.verify.times import times
 from tests import gribs
+from tests.properties import seeded
 
-seeded = settings(max_examples=150, deadline=None, derandomize=True, database=None)
 runs = st.datetimes(datetime(1901, 1, 1), datetime(2199, 1, 1)).map(
     lambda when: when.replace(second=0, microsecond=0)
 )
@@ -69,7 +69,7 @@ def later(when, months):
     return when.replace(year, month + 1)
 
 
-@seeded
+@seeded(150)
 @given(
     runs,
     st.sampled_from(INSTANTS),
@@ -86,7 +86,7 @@ def test_grib2_instants(run, template, unit, amount, mars):
         check(message, valid)
 
 
-@seeded
+@seeded(150)
 @given(
     runs,
     st.sampled_from(PERIODS),
@@ -105,7 +105,7 @@ def test_grib2_periods(run, template, offset, length, process, increment, error,
     check(gribs.message(keys | ending(end), mars=mars), end, (start, end))
 
 
-@seeded
+@seeded(150)
 @given(runs, st.sampled_from([MONTH, YEAR]), st.integers(-3, 14), st.integers(1, 12), st.booleans())
 def test_periods_in_months_and_years(run, unit, offset, length, across_runs):
     run, months = run.replace(day=min(run.day, 28)), 1 if unit == MONTH else 12
@@ -118,7 +118,7 @@ def test_periods_in_months_and_years(run, unit, offset, length, across_runs):
         assert dated(older) == (end, (start, end))
 
 
-@seeded
+@seeded(150)
 @given(
     runs,
     st.sampled_from([0, 2, 3, 4, 5, 118, 119]),
@@ -135,7 +135,7 @@ def test_grib1(run, indicator, unit, first, length, mars):
     check(message, *((end, (start, end)) if indicator else (start, None)))
 
 
-@seeded
+@seeded(150)
 @given(runs, st.integers(1, 20), st.integers(0, 250), st.sampled_from([1, 2]))
 def test_hindcasts(run, years, hours, edition):
     filed = starting(run.replace(year=run.year + years, day=1))["dataDate"]

@@ -11,11 +11,13 @@ from cubelake.catalog.stores.etcd.client import EtcdClient
 from cubelake.config import save_config
 from tests.catalog.stores.etcd_site import closing
 from tests.lake import BOX, Simulation, eventually
+from tests.skipping import BRIEF, SkippingCluster
 
 
 @pytest.fixture(scope="module")
 def cluster(make_module_cluster):
-    return make_module_cluster(gateways=2, catalog="etcd", settings={"site_deadline": 30})
+    patient = {"site_deadline": 30}
+    return make_module_cluster(SkippingCluster, gateways=2, catalog="etcd", settings=patient)
 
 
 def through(cluster, number):
@@ -40,8 +42,9 @@ def test_a_kept_plan_gives_way_to_new_variables_new_streams_and_expiry(cluster):
     run.check(lake.extract(everything), [0], ["2t"])
     lake.ingest(run.steps([0], ["msl"]), stream="another")
     run.check(lake.extract(everything), [0])
-    lake.ingest(run.steps([1]), stream="brief", expires="4s")
+    lake.ingest(run.steps([1]), stream="brief", expires=BRIEF)
     run.check(lake.extract(everything), [0, 1])
+    cluster.expire_brief_steps()
     eventually(lambda: lake.extract(run.request([0, 1], feature=BOX), partial=True).partial)
     with pytest.raises(cubelake.Incomplete, match="expired"):
         lake.extract(run.request([0, 1], feature=BOX))

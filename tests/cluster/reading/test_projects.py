@@ -22,6 +22,7 @@ from cubelake.gateway.reading.calls import OpenResult
 from cubelake.query import parse_request
 from cubelake.transport import Credentials, Peer
 from tests.lake import BOX, Simulation, eventually
+from tests.skipping import BRIEF, SkippingCluster
 
 PROJECT, EXPVER, NAME = "thawing", "zq77", "permafrost-run"
 SECRET, OPEN = Simulation(EXPVER), Simulation("0001")
@@ -30,7 +31,7 @@ POINT = {"type": "timeseries", "points": [[48.0, 2.0]]}
 
 @pytest.fixture(scope="module")
 def cluster(make_module_cluster):
-    return make_module_cluster(sites=("orca", "lynx"))
+    return make_module_cluster(SkippingCluster, sites=("orca", "lynx"))
 
 
 def acting(cluster, subject, role, site, *projects):
@@ -307,11 +308,12 @@ def test_a_quota_refuses_new_bytes_until_old_ones_expire(cluster, run_cli):
     size = len(run.steps([0]))
     run_cli("quota", cluster, "small", 5 * size // 2, "--site", "orca")
     writer.ingest(run.steps([0]), project="small")
-    writer.ingest(run.steps([1]), expires="3s")
+    writer.ingest(run.steps([1]), expires=BRIEF)
     with pytest.raises(cubelake.OverQuota, match=r"small keeps .* quota of"):
         writer.ingest(run.steps([2]))
     assert writer.ingest(run.steps([0])).steps[0].status == "replayed"
     assert "project: small keeps" in run_cli("status", cluster).stdout
+    cluster.expire_brief_steps()
     eventually(lambda: writer.status()["projects"][0]["bytes"] < 1.5 * size)
     assert writer.ingest(run.steps([2])).steps[0].status == "saved"
     assert writer.status()["intake"] > 0

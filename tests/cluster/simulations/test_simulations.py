@@ -10,6 +10,7 @@ import xarray
 
 import cubelake
 from tests.lake import BOX, PARAMS, Simulation, eventually, when
+from tests.skipping import BRIEF, SkippingCluster
 
 
 @pytest.fixture
@@ -153,11 +154,13 @@ def test_a_withdrawal_reaches_every_site_and_deletes_nothing(
     assert not list(lake.keys({"expver": "s006"}))
 
 
-def test_a_snapshot_is_refused_once_its_fields_expire_or_if_it_is_none(lake):
-    run = Simulation("s008")
+def test_a_snapshot_is_refused_once_its_fields_expire_or_if_it_is_none(make_cluster):
+    cluster, run = make_cluster(SkippingCluster, sites=["orca", "lynx"]), Simulation()
+    lake = cluster.connect("orca")
     lake.ingest(run.steps([1]))
-    lake.ingest(run.steps([0]), expires="3s")
+    lake.ingest(run.steps([0]), expires=BRIEF)
     snapshot = lake.download(everything(run)).snapshot
+    cluster.expire_brief_steps()
     eventually(lambda: len(lake.download(everything(run)).messages()) == 2)
     assert refusal(lake, everything(run), as_of=snapshot) == {("expired", "since the snapshot")}
     with pytest.raises(cubelake.BadRequest, match="not the `snapshot`"):

@@ -3,6 +3,7 @@
 import json
 import threading
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from urllib.parse import urlencode
 
@@ -115,9 +116,11 @@ def test_what_matches_nothing_says_so_and_is_still_waited_for(shared_cluster):
         heard(lake, {"model": "ikon"})
     with pytest.warns(match="no site has a simulation named 'f005'"):
         assert heard(lake, "f005") == []
-    threading.Timer(0.3, lake.ingest, [Simulation("f005").steps([0]), "lynx"]).start()
-    with pytest.warns(match="fits the selector"):
-        position = next(lake.subscribe({"expver": "f005"}, timeout=30)).position
+    with pytest.warns(match="fits the selector") as said, ThreadPoolExecutor(1) as thread:
+        waiting = thread.submit(next, lake.subscribe({"expver": "f005"}, timeout=30))
+        eventually(lambda: any("fits the selector" in str(one.message) for one in said))
+        lake.ingest(Simulation("f005").steps([0]), "lynx")
+        position = waiting.result().position
     with pytest.raises(cubelake.BadRequest, match="whole position"):
         heard(lake, {"expver": "f005"}, after=position[:-3])
 

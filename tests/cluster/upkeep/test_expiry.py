@@ -7,6 +7,7 @@ import pytest
 import cubelake
 from cubelake.client.read.assembly import assemble
 from tests.lake import BOX, Simulation, eventually, stored_bytes
+from tests.skipping import BRIEF, SkippingCluster
 
 NODE = "kestrel-node-1"
 
@@ -16,10 +17,11 @@ def expired_steps(lake):
 
 
 def test_expired_steps_are_reported_and_their_space_returns(make_cluster):
-    cluster, run = make_cluster(), Simulation(nside=64)
+    cluster, run = make_cluster(SkippingCluster), Simulation(nside=64)
     lake, messages = cluster.connect(), run.steps(range(20))
-    stream = lake.ingest(messages, expires="8s").steps[0].stream
+    stream = lake.ingest(messages, expires=BRIEF).steps[0].stream
     assert lake.extend(stream, "1h", first=5, last=6).steps == 2
+    cluster.expire_brief_steps()
     eventually(lambda: expired_steps(lake) == 18)
     with pytest.raises(cubelake.Incomplete) as refusal:
         run.check_readable(lake, [3, 4])
@@ -37,15 +39,16 @@ def test_expired_steps_are_reported_and_their_space_returns(make_cluster):
 
 
 def test_a_slow_reader_outlasts_expiry(make_cluster):
-    cluster, run = make_cluster(gateways=2), Simulation(nside=256)
+    cluster, run = make_cluster(SkippingCluster, gateways=2), Simulation(nside=256)
     lake, days = cluster.connect(), range(24)
-    lake.ingest(run.steps(days), expires="10s")
+    lake.ingest(run.steps(days), expires=BRIEF)
     whole = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
     gateway = cluster.config.sites["kestrel"].gateways[1]  # not the one that does the upkeep
     connection = http.client.HTTPConnection(gateway.host, gateway.port)
     body = json.dumps({"request": run.request(days, feature=whole)})
     connection.request("POST", "/v1/extract", body, {"Authorization": f"Bearer {cluster.token}"})
     response = connection.getresponse()
+    cluster.expire_brief_steps()
     eventually(lambda: expired_steps(lake) == len(days))
     time.sleep(2)  # long enough for an unpinned step's bytes to go
     run.check(assemble(response), days)

@@ -15,6 +15,7 @@ from cubelake.node.calls import BuildStripe
 from cubelake.transport import Peer
 from tests.cluster.failures.test_unlucky_timing import body, gateway_here, until
 from tests.lake import Simulation, eventually, is_mended
+from tests.skipping import BRIEF, SkippingCluster
 
 ON_DEMAND = {"sealing": True, "seal_after": 3600, "scrub_pause": 0.5}
 RUN, DAYS = Simulation(nside=32), range(48)
@@ -181,15 +182,16 @@ def test_a_drain_that_begins_while_a_stripe_is_built_still_ends(make_cluster, mo
 
 
 def test_runs_merge_into_one_stripe_and_expired_ones_leave_it(make_cluster):
-    cluster = make_cluster(nodes=4, settings=ON_DEMAND | {"abandon_after": 3})
+    cluster = make_cluster(SkippingCluster, nodes=4, settings=ON_DEMAND | {"abandon_after": 3})
     lake, days = cluster.connect(), range(8)
     for day in days:
-        lake.ingest(RUN.steps([day]), stream=f"run{day}", expires="1d" if day >= 4 else "15s")
+        lake.ingest(RUN.steps([day]), stream=f"run{day}", expires="1d" if day >= 4 else BRIEF)
         if day % 2:
             lake.seal()
     assert len(files(cluster, "*")) <= 2 * 4
     check_all(lake, days=days)
     full = stored(cluster)
+    cluster.expire_brief_steps()
     eventually(lambda: lake.status()["catalog"]["live_steps"] == 4)
     lake.seal()
     eventually(lambda: stored(cluster) < 0.65 * full)  # once the stripes that it replaced have gone
@@ -197,11 +199,12 @@ def test_runs_merge_into_one_stripe_and_expired_ones_leave_it(make_cluster):
 
 
 def test_a_pause_in_ingest_is_enough_and_expiry_frees_it_all(make_cluster):
-    cluster = make_cluster(settings={"sealing": True, "seal_after": 0.5})
+    cluster = make_cluster(SkippingCluster, settings={"sealing": True, "seal_after": 0.5})
     lake = cluster.connect()
-    lake.ingest(RUN.steps(DAYS), expires="12s")
+    lake.ingest(RUN.steps(DAYS), expires=BRIEF)
     eventually(lambda: len(files(cluster)) == len(files(cluster, "*")) == 3)
     RUN.check_readable(lake, DAYS)
+    cluster.expire_brief_steps()
     eventually(lambda: not files(cluster, "*") and not lake.status()["catalog"]["volumes"])
 
 
