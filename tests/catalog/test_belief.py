@@ -1,11 +1,13 @@
 """Which answers from nodes rule out an acknowledged entry that the store lacks."""
 
 import shutil
+import subprocess
+import sys
 
 import pytest
 
 from cubelake.catalog.log.belief import ReplicaStanding, doubt
-from cubelake.errors import Conflict
+from cubelake.errors import Conflict, Unavailable
 from cubelake.node.journal import ENTRY, Journal
 
 NODES = {
@@ -75,3 +77,61 @@ def test_a_journal_that_was_damaged_still_knows_a_copy_of_itself(tmp_path):
     journal.take(1, 2, ENTRY, b"second")
     shutil.copytree(tmp_path / "a", tmp_path / "b")
     assert Journal(tmp_path / "b").restored
+
+
+def test_a_copy_that_was_damaged_is_still_a_copy_and_so_is_a_copy_of_that(tmp_path):
+    (tmp_path / "a").mkdir()
+    Journal(tmp_path / "a").take(1, 1, ENTRY, b"first")
+    journal = Journal(shutil.copytree(tmp_path / "a", tmp_path / "b"))
+    journal._database.execute("UPDATE records SET body = x'00'")
+    assert journal.verify() == []
+    journal.take(1, 2, ENTRY, b"second")
+    assert Journal(shutil.copytree(tmp_path / "b", tmp_path / "c")).restored
+
+
+def fail_once(monkeypatch, start):
+    run = Journal._run
+
+    def failing(self, query, *values):
+        if query.startswith(start):
+            monkeypatch.undo()
+            raise Unavailable("the disk failed")
+        return run(self, query, *values)
+
+    monkeypatch.setattr(Journal, "_run", failing)
+
+
+def test_a_stamp_that_could_not_be_written_comes_with_the_first_record(tmp_path, monkeypatch):
+    (tmp_path / "a").mkdir()
+    fail_once(monkeypatch, "INSERT OR REPLACE INTO stamp")
+    Journal(tmp_path / "a").take(1, 1, ENTRY, b"first")
+    assert Journal(shutil.copytree(tmp_path / "a", tmp_path / "b")).restored
+    assert not Journal(tmp_path / "a").restored
+
+
+def test_a_stamp_that_cannot_be_read_vouches_for_nothing(tmp_path, monkeypatch):
+    Journal(tmp_path).take(1, 1, ENTRY, b"first")
+    fail_once(monkeypatch, "SELECT files")
+    assert Journal(tmp_path).restored
+
+
+@pytest.mark.parametrize("put_back", [False, True])
+def test_an_older_write_ahead_log_shows_as_a_copy(tmp_path, put_back):
+    """As `rsync` leaves it, which passes over the files that have not changed."""
+    log, old = tmp_path / "journal.sqlite-wal", tmp_path / "old"
+    write = f"""
+import os, pathlib, shutil
+from cubelake.node.journal import ENTRY, Journal
+journal = Journal(pathlib.Path({str(tmp_path)!r}))
+journal.take(1, 1, ENTRY, b"first")
+shutil.copy({str(log)!r}, {str(old)!r})
+journal.take(1, 2, ENTRY, b"second")
+os._exit(0)
+"""
+    subprocess.run([sys.executable, "-c", write], check=True)
+    if put_back:
+        old.replace(log)
+    for _ in range(2):
+        journal = Journal(tmp_path)
+        assert (journal.highest, journal.restored) == ((1, True) if put_back else (2, False))
+        journal._database.close()

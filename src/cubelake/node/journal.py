@@ -26,7 +26,6 @@ CREATE TABLE IF NOT EXISTS records (
 CREATE INDEX IF NOT EXISTS fences ON records (generation, number) WHERE kind = 'fence';
 CREATE TABLE IF NOT EXISTS stamp (one INTEGER PRIMARY KEY, files TEXT);
 """
-SAVE_STAMP = "INSERT OR REPLACE INTO stamp VALUES (1, ?)"
 # `floor` has no body. A `fence` is the catalog index at which a volume (its generation) came here.
 # An `era` is the first index that is known here to lie in that era (its generation).
 ENTRY, CHECKPOINT, FLOOR, FENCE, ERA = "entry", "checkpoint", "floor", "fence", "era"
@@ -63,14 +62,14 @@ class Journal:
         self.floor = 0
         self.era = 0, 0  # the latest: its first known index, and its name
         self.resets = 0
-        self.restored = False  # from a copy, and so perhaps older, until the next checkpoint
+        self.restored = True  # from a copy, and so perhaps older, until the next checkpoint
+        found = self._files()  # Opening the database makes a write-ahead log, if it has none.
         self._database = self._connect()
         self.verify()
-        with contextlib.suppress(Unavailable, OSError):
+        with contextlib.suppress(Unavailable):
             stamps = self._run("SELECT files FROM stamp")
-            self.restored = any(files != self._files() for (files,) in stamps)
-            if not self.restored:
-                self._stamp()
+            self.restored = any(files.split()[: len(found)] != found for (files,) in stamps)
+            self._stamp()
 
     def take(self, generation: int, index: int, kind: str, body: bytes, era: int = 0) -> None:
         """An entry or a checkpoint. `era` is that of the index before it."""
@@ -86,6 +85,8 @@ class Journal:
     def save(self, generation: int, index: int, kind: str, body: bytes = b"") -> None:
         row = (index, generation, kind, _checksum(index, generation, kind, body), body)
         with self._lock:
+            if not self._is_stamped:  # A copy of any record must show as a copy.
+                self._stamp()
             self._run("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?, ?)", *row)
             if kind != FENCE:
                 self.highest = max(self.highest, index)
@@ -101,6 +102,7 @@ class Journal:
             *(FENCE, index, ENTRY, ERA, self.era[0]),
         )
         if self.restored:
+            self.restored = False
             self._stamp()
         self._keep_ballast()
 
@@ -166,21 +168,28 @@ class Journal:
             self.save(era, index - 1, ERA)
             self.era = index - 1, era
 
-    def _files(self) -> str:
-        """What no copy keeps: a file's number, and the time at which the system last changed it."""
-        identify = runtime().file_identity
-        changed = identify(self._stamp_path).changed if self._stamp_path.exists() else None
-        return f"{identify(self._path).inode} {changed}"
+    def _files(self) -> list[str]:
+        """What no copy keeps: files' numbers, and the time at which the system last changed one.
 
-    def _touch_stamp(self) -> None:
-        with contextlib.suppress(OSError), self._stamp_path.open("wb") as file:
-            os.utime(file.fileno())
-            runtime().fsync(file.fileno())
+        `rsync` may put back the write-ahead log alone, since only that changes with each entry.
+        """
+        paths = self._path, self._stamp_path, self._path.with_name(f"{self._path.name}-wal")
+        try:
+            main, stamp, wal = (runtime().file_identity(p) if p.exists() else None for p in paths)
+        except OSError as error:
+            raise Unavailable(f"the node's journal failed: {error}") from error
+        marks = [main and main.inode, stamp and stamp.changed, *([wal.inode] if wal else [])]
+        return list(map(str, marks))
 
     def _stamp(self) -> None:
-        self._touch_stamp()
-        self._run(SAVE_STAMP, self._files())
-        self.restored = False
+        """A copy gets an empty stamp, which matches no files."""
+        with self._lock:
+            with contextlib.suppress(OSError), self._stamp_path.open("wb") as file:
+                os.utime(file.fileno())
+                runtime().fsync(file.fileno())
+            files = "" if self.restored else " ".join(self._files())
+            self._run("INSERT OR REPLACE INTO stamp VALUES (1, ?)", files)
+            self._is_stamped = True
 
     def _run(self, query: str, *values: object) -> list[Any]:
         with self._lock:
@@ -209,6 +218,7 @@ class Journal:
         return True
 
     def _connect(self) -> sqlite3.Connection:
+        self._is_stamped = False
         return runtime().open_database(self._path)
 
     def _reset(self) -> None:
@@ -229,10 +239,6 @@ class Journal:
             raise Unavailable(f"the node's journal failed: {error}") from error
         self.highest, self.floor, self.era = 0, 0, (0, 0)
         self.resets += 1
-        if not self.restored:  # The stamp went with the file, and a later copy must show as one.
-            with contextlib.suppress(OSError, sqlite3.Error):
-                self._touch_stamp()
-                self._database.execute(SAVE_STAMP, (self._files(),))
 
     def _keep_ballast(self) -> None:
         """Room to give back when something else fills the disk."""
