@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from cubelake.node.calls import Delete, InspectShard
 from cubelake.node.server import Node
 from cubelake.runtime import Runtime
 from tests.lake import Simulation
@@ -51,3 +52,16 @@ def test_scrub_speeds_up_to_fit_the_window_and_heads_are_opened_early(node, monk
     asyncio.run(node.upkeep.scrub())
     assert node.disk.counters["scrubbed_bytes"] > 0.85 * node.disk.field_bytes
     assert 14 * DAY < now[0] < 23 * DAY  # though the reads themselves take a third of that
+
+
+def test_a_shard_that_was_vouched_for_outlasts_a_late_deletion(node):
+    stripe, handlers = min(filter(node.disk.has_shard, node.disk.numbers())), node.handlers()
+
+    async def ask(call):
+        return await handlers[type(call)](call, memoryview(b""))
+
+    assert asyncio.run(ask(InspectShard(stripe, True, entry=1000))).info
+    asyncio.run(ask(Delete([stripe], 999, "replaced")))
+    assert node.disk.has_shard(stripe)
+    asyncio.run(ask(Delete([stripe], 1000, "replaced")))
+    assert not node.disk.has_shard(stripe)

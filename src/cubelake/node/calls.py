@@ -234,7 +234,7 @@ class ShardInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     data_shards: int
     parity_shards: int
     length: int  # of each shard
-    mark: int  # the digest of the stripe's head, which no other stripe has
+    mark: int  # the digest of the stripe's head, which tells it from one of another history
     cuts: list[int]  # where on a grid each data shard but the first begins
     volumes: list[int]  # by slot
     family: int
@@ -306,10 +306,14 @@ class ShardReport(msgspec.Struct):
         """Which one it is, of the stripe with that mark, or else -1."""
         return self.info.index if self.info and self.info.mark == mark else -1
 
+    def is_sound(self, mark: int, index: int) -> bool:
+        return self.shard(mark) == index and not self.damaged
+
 
 class InspectShard(Call[ShardReport]):
     stripe: int
     reread: bool  # every byte, now. Otherwise only the header.
+    entry: int = 0  # as in FillShard, if another disk is to give up its shard on this one's word
 
 
 class FillShard(Call[int]):

@@ -127,7 +127,7 @@ class Node:
             calls.FinishShard: lambda call, head: self._shard_repairer.finish(call.info, head),
             calls.ReadShards: lambda call, _: self._read_shards(call),
             calls.FetchHead: threaded(self._fetch_head, None),
-            calls.InspectShard: lambda call, _: self._shard_repairer.inspect(call),
+            calls.InspectShard: self._inspect_shard,
             calls.FillShard: self._fill_shard,
             calls.Fill: self._fill,
             calls.Verify: lambda call, _: self.copy_repairer.verify(call),
@@ -242,6 +242,11 @@ class Node:
         if found := self.shards.head(call.stripe):
             return Reply(found[0].info, [found[1]])
         raise Unavailable(f"the node has no shard of stripe {call.stripe}")
+
+    async def _inspect_shard(self, call: calls.InspectShard, body: memoryview) -> calls.ShardReport:
+        if call.entry:
+            await self._keep(call.stripe, call.entry)
+        return await self._shard_repairer.inspect(call)
 
     async def _fill_shard(self, call: calls.FillShard, body: memoryview) -> int:
         await self._keep(call.stripe, call.entry)

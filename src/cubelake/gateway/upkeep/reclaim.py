@@ -89,16 +89,15 @@ class Reclaimer:
         return True
 
     async def _reclaim_stripe(self, number: int) -> bool:
-        """It goes once no volume is in it, and those that took any of them over are sound."""
+        """It goes once no volume is in it, and all that it has bytes of are whole elsewhere."""
         volume, index = self._catalog.view.volumes[number], self._catalog.view.index
         assert volume.stripe
         if any(volume.stripe.volumes):
             self._sealer.review(number)
             return True
         await self._requests.outlast(index)
-        if self._sealer.is_using(number) or not await self._strays.are_sound(
-            volume.stripe.successors
-        ):
+        disks = [*volume.disks, *self._strays.disks_with(number)]
+        if self._sealer.is_using(number) or not await self._strays.can_do_without(number, disks):
             return False
         if self._catalog.view.volumes.get(number) != volume:
             return False
@@ -106,7 +105,7 @@ class Reclaimer:
         if await self._catalog.propose(Drop(number)):
             self._sealer.forget(number)
             call = Delete([number], self._catalog.view.index, "replaced")
-            nodes = self._nodes.answering([*volume.disks, *self._strays.disks_with(number)])
+            nodes = self._nodes.answering(disks)
             with self._strays.deleting():
                 await asyncio.gather(
                     *[node.control.ask(call, CALL_WAIT) for node in nodes.values()]

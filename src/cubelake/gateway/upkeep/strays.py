@@ -80,13 +80,34 @@ class Strays:
         while self._read_back[oldest := next(iter(self._read_back))] + TRUSTED_FOR < now:
             del self._read_back[oldest]
 
-    async def are_sound(self, stripes: Iterable[int]) -> bool:
+    async def can_do_without(self, stripe: int, disks: Iterable[str]) -> bool:
+        """Whether each volume in its shards is whole elsewhere. No volume is placed in it.
+
+        The shards say which those are. The catalog does not, if it never sealed or has dropped it.
+        """
+        asked = self._nodes.answering(disks)
+        reports, view = await inspect(self._nodes, stripe, asked), self._catalog.view
+        own = view.volumes.get(stripe)
+        stripes = set(own.stripe.successors if own and own.stripe else ())
+        for number in sorted({n for one in reports.values() if one.info for n in one.info.volumes}):
+            volume, layout = view.volumes.get(number), self._locator.layout_of(number)
+            if not (volume and layout):
+                continue
+            if not volume.disks:
+                stripes.add(volume.sealed_in)
+            elif not await self._is_complete(
+                layout, Verify(number, view.contents(number)[0].tobytes(), reread=False)
+            ):
+                return False
+        return len(reports) == len(asked) and await self._are_sound(sorted(stripes))
+
+    async def _are_sound(self, stripes: Iterable[int]) -> bool:
         """These, or for any that was emptied in its turn, those that followed it."""
         for number in stripes:
             volume = self._catalog.view.volumes.get(number)
             if stripe := volume and volume.stripe:
                 if not any(stripe.volumes):
-                    if not await self.are_sound(stripe.successors):
+                    if not await self._are_sound(stripe.successors):
                         return False
                 elif not all(await self._check_stripe(number)):
                     return False
@@ -179,12 +200,14 @@ class Strays:
         if report.info and index < 0:
             log.error("stripe %d on %s is of another history, and is not used", number, disk)
             return True
-        if report.info:
-            is_surplus = (
-                await sound_shards(self._catalog, self._nodes, number, reread=True, only=index)
-            )[index]
-        else:
+        # With as many as it has data shards, strays add to the losses that a short stripe can bear.
+        is_surplus = True
+        if not report.info or len(self.disks_with(number)) >= volume.stripe.data_shards:
             is_surplus = all(await sound_shards(self._catalog, self._nodes, number, reread=False))
+        if is_surplus and report.info:
+            holder = volume.disks[index]
+            proofs = await inspect(self._nodes, number, [holder], reread=True, entry=volume.placed)
+            is_surplus = holder in proofs and proofs[holder].is_sound(volume.stripe.mark, index)
         view, node = await self._catalog.sync(), self._nodes.by_disk.get(disk)
         if not (is_surplus and node) or view.volumes.get(number) != volume:
             self._on_adoption(number)
@@ -211,6 +234,8 @@ class Strays:
             return fate is Stray.LEAVE
         node = self._nodes.by_disk[disk]
         if not (volume and layout):
+            if self._catalog.format >= 2 and not await self.can_do_without(number, [disk]):
+                return False
             expired = self._expired.get(number)
             call = Delete(
                 [number], index, "unnamed" if expired is None else "expired", expired or b""
