@@ -54,12 +54,21 @@ class NodeLink(Link):
         self.refusal: str | None = None  # why the disk that it has now is not
         self.wishes: tuple[str, ...] = ()  # names for its disk, while that is not enrolled
         self.reading = 0.0  # the cost of reads in flight
+        self.clock_lead = -math.inf  # of its time of day over this process's monotonic clock
         self._beat = beat
         self._shunned_until = self._lagging_until = 0.0
         self._log_slowness = Decaying(FORGIVE_IN)
 
     async def beat(self, timeout: float) -> None:
         await self._beat(self, timeout)
+
+    async def check(self) -> None:
+        """Its clock was read at some time in the round trip, which a pause can make long."""
+        await super().check()
+        if self.up and self.vitals:
+            least = self.vitals.clock - self.heard
+            if not least <= self.clock_lead <= least + self.round_trip:
+                self.clock_lead = least
 
     @property
     def serial(self) -> str:

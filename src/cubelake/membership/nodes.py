@@ -195,9 +195,7 @@ class Nodes:
 
     def _clocks(self) -> list[float]:
         now = runtime().monotonic()
-        return [runtime().wall_time()] + [
-            n.vitals.clock + now - n.heard for n in self.up() if n.vitals
-        ]
+        return [runtime().wall_time()] + [now + n.clock_lead for n in self.up() if n.vitals]
 
     async def _check(self, name: str) -> None:
         await self.all[name].check()

@@ -191,7 +191,7 @@ class Reporter:
             used_bytes=vitals.used if vitals else 0,
             free_bytes=node.free,
             damaged_volumes=len(vitals.damaged) if vitals else 0,
-            clock_offset=vitals.clock + runtime().monotonic() - node.heard - now if vitals else 0.0,
+            clock_offset=runtime().monotonic() + node.clock_lead - now if node.up else 0.0,
             counters=vitals.counters if vitals else {},
             trouble=None if node.up else node.trouble,
             disk=disk,
