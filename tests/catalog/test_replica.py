@@ -74,8 +74,8 @@ def test_a_cancellation_that_comes_with_the_answer_is_not_lost(call):
         work = replica.sync() if call == "sync" else replica.propose(Drain("a", True))
         task = asyncio.create_task(work)
         await asyncio.sleep(0)
-        (answer,) = replica._readers or [future for _, future in replica._proposals]
-        answer.set_result(1)
+        (waiter,) = replica._readers.waiters or replica._proposals.waiters
+        waiter.answer.set_result(1)
         task.cancel()
         await asyncio.wait([task])
         assert task.cancelled()

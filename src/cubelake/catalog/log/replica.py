@@ -21,6 +21,7 @@ from cubelake.catalog.entries import decode_entry, encode_entry, fits_format_1
 from cubelake.catalog.eras import new_era
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.rebuilding import rebuild_store, replay, snapshot
+from cubelake.catalog.log.waiting import Waiter, WaitingLine, still_waiting
 from cubelake.catalog.records import Record
 from cubelake.catalog.rules.apply import HalfApplied, apply_entry
 from cubelake.catalog.state.indexed import State
@@ -40,7 +41,6 @@ FRESH_FOR = 1.0
 PRELOAD_WAIT = 0.5
 PROPOSAL_WAIT = 20.0
 BATCH_RECORDS = 64
-Proposal = tuple[Record, asyncio.Future[int]]
 
 
 class Shortcut(Protocol):
@@ -73,9 +73,8 @@ class Replica:
         self._owes_era = True  # since it last came to be trusted
         self._refuted = 0  # a generation in which the store is known to have lost entries
         self._current_at = -math.inf  # when the last read that succeeded began
-        self._readers: list[asyncio.Future[None]] = []
-        self._proposals: list[Proposal] = []
-        self._wanted = {"read": asyncio.Event(), "write": asyncio.Event()}
+        self._readers = WaitingLine[None, None]()
+        self._proposals = WaitingLine[Record, int]()
         self._outcomes: dict[bytes, list[int] | None] = {}  # of this gateway's entries in flight
         self._loading = asyncio.Lock()
         self._pins: Counter[int] = Counter()
@@ -118,12 +117,8 @@ class Replica:
 
     async def sync(self) -> View:
         """The catalog, with every change that was acknowledged before this call."""
-        reader = asyncio.get_running_loop().create_future()
-        self._readers.append(reader)
-        self._wanted["read"].set()
         try:
-            async with asyncio.timeout(self._read_wait):
-                await reader
+            await self._readers.ask(None, self._read_wait)
         except TimeoutError:
             raise Unavailable(f"the site's catalog is not available: {self.trouble}") from None
         return self.view
@@ -160,16 +155,12 @@ class Replica:
             isinstance(record, records.Upgrade) or fits_format_1(record)
         ):
             await self.require_format(NEWEST_FORMAT, "this change")
-        outcome = asyncio.get_running_loop().create_future()
-        self._proposals.append((record, outcome))
-        self._wanted["write"].set()
         try:
-            async with asyncio.timeout(PROPOSAL_WAIT):
-                result = await outcome
+            outcome = await self._proposals.ask(record, PROPOSAL_WAIT)
         except TimeoutError:
             raise Unavailable(f"the site's catalog takes no changes: {self.trouble}") from None
         await self.until_visible()
-        return result
+        return outcome
 
     @contextlib.contextmanager
     def pinned(self) -> Iterator[None]:
@@ -203,62 +194,50 @@ class Replica:
 
     async def _serve_readers(self) -> None:
         """One read of the store serves everyone who asked before it began."""
-        await self._wanted["read"].wait()
-        self._wanted["read"].clear()
-        readers, self._readers, began = self._readers, [], runtime().monotonic()
+        readers, began = await self._readers.unanswered(), runtime().monotonic()
         try:
             await self._catch_up()
-        except BaseException as error:
-            self._readers += [reader for reader in readers if not reader.done()]
-            if self._readers:
-                self._wanted["read"].set()
-            await self._note(error)
-        else:
-            self.store_read_at, self._current_at = began, max(self._current_at, began)
-            for reader in readers:
-                if not reader.done():
-                    reader.set_result(None)
+        except Exception as error:
+            return await self._note(error)
+        self.store_read_at, self._current_at = began, max(self._current_at, began)
+        for reader in still_waiting(readers):
+            reader.answer.set_result(None)
 
     async def _serve_proposals(self) -> None:
-        await self._wanted["write"].wait()
-        self._proposals = [proposal for proposal in self._proposals if not proposal[1].done()]
-        batch = self._proposals[:BATCH_RECORDS]
-        if not batch:
-            self._wanted["write"].clear()
-            return
+        """The oldest proposals share one entry, as many as fit."""
+        batch = (await self._proposals.unanswered())[:BATCH_RECORDS]
         opening = self._opening() if self._owes_era else []
-        entry = encode_entry([*opening, *(record for record, _ in batch)], self.format)
-        while len(entry) > ENTRY_LIMIT and len(batch) > 1:
+        while True:
+            entry = encode_entry([*opening, *(one.request for one in batch)], self.format)
+            if len(entry) <= ENTRY_LIMIT or len(batch) == 1:
+                break
             batch = batch[: len(batch) // 2]
-            entry = encode_entry([*opening, *(record for record, _ in batch)], self.format)
-        del self._proposals[: len(batch)]
-        futures = [future for _, future in batch]
+        del self._proposals.waiters[: len(batch)]  # Whatever happens, none is proposed twice.
         try:
-            if len(entry) > ENTRY_LIMIT:
-                raise TooLarge("too many fields for one commit: send fewer steps at a time")
-            outcomes = await self._decide(entry, futures)
+            outcomes = await self._decide(entry, batch)
         except CubelakeError as error:
-            for future in futures:
-                if not future.done():
-                    future.set_exception(error)
+            for one in still_waiting(batch):
+                one.answer.set_exception(error)
         else:
             self._owes_era &= not opening
-            for future, outcome in zip(futures, outcomes[len(opening) :], strict=True):
-                if not future.done():
-                    future.set_result(outcome)
+            for one, outcome in zip(batch, outcomes[len(opening) :], strict=True):
+                if not one.answer.done():
+                    one.answer.set_result(outcome)
 
     def _opening(self) -> list[Record]:
         return [records.BeginEra(new_era())] if self.format >= 2 else []
 
-    async def _decide(self, entry: bytes, waiting: list[asyncio.Future[int]]) -> list[int]:
+    async def _decide(self, entry: bytes, batch: list[Waiter[Record, int]]) -> list[int]:
         """An entry moves to a later index only once another has been seen at the earlier one."""
+        if len(entry) > ENTRY_LIMIT:
+            raise TooLarge("too many fields for one commit: send fewer steps at a time")
         if not self.ready:
             await self.sync()
         state = self.state
         self._outcomes[entry] = None
         try:
             while (outcomes := self._outcomes[entry]) is None:
-                if self.state is not state or all(future.done() for future in waiting):
+                if self.state is not state or not still_waiting(batch):
                     raise Unavailable("the catalog moved on before the change was settled")
                 try:
                     await self._try_append(state, entry)
@@ -298,11 +277,8 @@ class Replica:
     async def _catch_up(self) -> Page:
         """Returns a page whose committed entries are all applied, and which ends with the head."""
         while True:
-            doubt = (
-                None
-                if self._trusted
-                else await self.log_replicas.hear(replicated=self.store.guards_against_rollback)
-            )
+            replicated = self.store.guards_against_rollback
+            doubt = None if self._trusted else await self.log_replicas.hear(replicated=replicated)
             state, after, logged = self.state, self.state.index, self.log_replicas.highest()
             page = await self.store.read(after)
             same = page.generation == state.generation
@@ -390,9 +366,7 @@ class Replica:
         await self.log_replicas.save_checkpoint(checkpoint, state.mark(checkpoint.index - 1))
         return checkpoint
 
-    async def _note(self, error: BaseException) -> None:
-        if not isinstance(error, Exception):
-            raise error
+    async def _note(self, error: Exception) -> None:
         if str(error) != self.trouble:
             unforeseen = None if isinstance(error, Unavailable) else error
             log.warning("catalog: %s", error, exc_info=unforeseen)

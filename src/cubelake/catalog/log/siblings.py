@@ -40,7 +40,7 @@ class Siblings:
         self._asking = asyncio.Lock()
         self._begun = self._finished = 0  # rounds
         self._listed_config: int | None = None  # the fingerprint of the last one
-        self._listing = (0, 0.0)  # the entry that added this gateway, and when that was seen
+        self._listed_by, self._listed_at = 0, 0.0  # the entry that added this gateway, and when
         self._recent: deque[tuple[int, int, bytes]] = deque(maxlen=RECENT_ENTRIES)
         self.handlers: Handlers = {AskNews: self._tell}
 
@@ -72,9 +72,9 @@ class Siblings:
             return 0.0
         if added is None:
             return HELD_BACK
-        if added != self._listing[0]:
-            self._listing = added, now
-        return self._listing[1] + HELD_BACK - now
+        if added != self._listed_by:
+            self._listed_by, self._listed_at = added, now
+        return self._listed_at + HELD_BACK - now
 
     async def catch_up(self) -> View:
         """As `Replica.sync`."""

@@ -90,9 +90,8 @@ class Follower:
             unread = [log for log in logs if not log.is_heard]
             if not events and (moved or not all(log.is_settled for log in unread)):
                 continue
-            left = (
-                began + (min(wait, SILENT_WAIT) if self._awaited else wait) - runtime().monotonic()
-            )
+            longest = min(wait, SILENT_WAIT) if self._awaited else wait
+            left = began + longest - runtime().monotonic()
             if not events:
                 self._refuse_if_ended(logs, unread)
                 # That nothing matches is said at once, or soon to one who may not look for it.
@@ -210,9 +209,8 @@ class Follower:
         return simulations
 
     def _group(self) -> list[list[Log]]:
-        at_named_site = (
-            self._looks[self._named_site].sources if self._named_site in self._looks else []
-        )
+        named = self._looks.get(self._named_site or "")
+        at_named_site = named.sources if named else []
         defaults = {name for source in at_named_site for name in source.default_names}
         simulations: defaultdict[str, list[Log]] = defaultdict(list)
         for site, looked in self._looks.items():
@@ -300,14 +298,10 @@ class Follower:
         """The one site to follow as format 1 did, where a site that matters knows no other way."""
         name = self._followed.name or ""
         holders = [s for s in self._names if self._summaries.holds(s, name, self._reader.sees)]
-        at = self._named_site or (
-            holders[0] if holders and self._routes.here not in holders else self._routes.here
-        )
-        return (
-            at
-            if self._is_older(at) or (at == self._routes.here and self._catalog.format < 2)
-            else None
-        )
+        here = self._routes.here
+        at = self._named_site or (holders[0] if holders and here not in holders else here)
+        is_old = self._catalog.format < 2 if at == here else self._routes.runs_format_1(at)
+        return at if is_old else None
 
     def _beyond(self, sequence: int, last: int) -> CubelakeError:
         """The rest may be at a silent site."""

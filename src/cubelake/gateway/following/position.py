@@ -1,7 +1,6 @@
 """Where a subscriber stands in the logs of all sites. It holds this as text."""
 
 import base64
-import binascii
 import zlib
 from typing import NamedTuple
 
@@ -53,6 +52,6 @@ class Position(msgspec.Struct, array_like=True):
                 if text[0] == COMPRESSED:
                     packed = zlib.decompressobj().decompress(packed, MOST_BYTES)
                 return msgspec.msgpack.decode(packed, type=cls)
-        except (ValueError, binascii.Error, zlib.error, msgspec.MsgspecError):
+        except (ValueError, zlib.error, msgspec.MsgspecError):
             pass
         raise BadRequest(f"{text[:40]!r} is neither a sequence nor the whole position of an event")

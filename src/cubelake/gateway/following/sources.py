@@ -81,6 +81,7 @@ class SourceReader:
         changes = view.changes(name, numbers) if len(numbers) else []
         chosen = self._selected_among(changes)
         for place, (change, turn) in enumerate(zip(changes, attempts.of(numbers), strict=True)):
+            saved_at, behind = stamps.of(change.number)
             entry = Entry(
                 change.number,
                 change.kind,
@@ -89,9 +90,11 @@ class SourceReader:
                 change.expired,
                 change.hidden,
                 change.reason,
-                change.number in chosen,
-                *turn,
-                *stamps.of(change.number),
+                selected=change.number in chosen,
+                attempt=turn.attempt,
+                opens=turn.opens,
+                saved_at=saved_at,
+                behind=behind,
                 stream=change.stream.name if change.stream else "",
                 partial=change.variables is not None,
                 rivalled=change.is_rivalled,

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable
 from typing import TypeVar
 
-from cubelake.gateway.listing.parts import GroupSteps, VariableGroup
+from cubelake.gateway.listing.parts import GroupSteps
 from cubelake.model.field import Variable
 from cubelake.protocol.simulations import Holding, Parameter, Simulation
 from cubelake.query.parse.spelling import parse_number
@@ -79,13 +79,17 @@ def _holding(parts: list[GroupSteps], silent: list[str]) -> Holding:
 def _parameters(
     parts: list[GroupSteps], names: dict[str, str], fixed: list[str]
 ) -> list[Parameter]:
-    by_group: dict[VariableGroup, list[GroupSteps]] = grouped(parts, lambda part: part.group)
-    held = [(variable, group) for group in by_group for variable in group.variables]
+    by_group = grouped(parts, lambda part: part.group)
+    held = defaultdict(list)
+    for group in by_group:
+        for variable in group.variables:
+            held[variable.key["param"], variable.axes].append((variable, group))
     parameters = []
-    for (param, axes), own in grouped(held, lambda x: (x[0].key["param"], x[0].axes)).items():
-        within = [part for group in dict.fromkeys(g for _, g in own) for part in by_group[group]]
-        keys = [{k: v for k, v in x.key.items() if k not in ("param", *fixed)} for x, _ in own]
-        about = names[param], own[0][0].long_name, own[0][0].units
+    for (param, axes), own in held.items():
+        variables, groups = zip(*own, strict=True)
+        within = [part for group in dict.fromkeys(groups) for part in by_group[group]]
+        keys = [{k: v for k, v in x.key.items() if k not in ("param", *fixed)} for x in variables]
+        about = names[param], variables[0].long_name, variables[0].units
         ends = min(part.first for part in within), max(part.last for part in within)
         parameters.append(Parameter(param, *about, axes, *ends, cross_products(keys)))
     return sorted(parameters, key=lambda each: (each.long_name.lower(), each.name))

@@ -5,13 +5,8 @@ from dataclasses import dataclass, field
 
 from cubelake.catalog.records import Owner
 from cubelake.catalog.rules.forgetting import forgotten_names, name_hash
-from cubelake.catalog.summaries.times import (
-    TimeExtent,
-)
-from cubelake.gateway.other_sites.summarizing import (
-    Summarize,
-    Summary,
-)
+from cubelake.catalog.summaries.times import TimeExtent
+from cubelake.gateway.other_sites.summarizing import Summarize, Summary
 from cubelake.protocol.api import Sighting, StreamListing
 from cubelake.query import VariableIndex
 from cubelake.security.tokens import Projects, is_member
@@ -28,7 +23,7 @@ class Heard:
     members: dict[str, bytes] = field(default_factory=dict)
     sightings: dict[int, bytes] = field(default_factory=dict)
     extents: dict[str, list[TimeExtent]] = field(default_factory=dict)
-    owners: dict[str, str] = field(default_factory=dict)
+    simulation_of: dict[str, str] = field(default_factory=dict)
     wholes: dict[str, StreamListing] = field(default_factory=dict)
     projects: dict[str, Owner] = field(default_factory=dict)
     searchable: asyncio.Future[tuple[VariableIndex, dict[int, Sighting]]] | None = None
@@ -38,13 +33,13 @@ class Heard:
             # It starts from the beginning, and a rescued catalog may lack what the last one had.
             self.generation, self.index, self.searchable = summary.generation, 0, None
             self.streams, self.members, self.sightings, self.extents = {}, {}, {}, {}
-            self.forgotten, self.owners, self.wholes, self.projects = 0, {}, {}, {}
+            self.forgotten, self.simulation_of, self.wholes, self.projects = 0, {}, {}, {}
         if summary.generation == self.generation and summary.index >= self.index:
             self.index, self.unfinished = summary.index, summary.more
             start = call.forgotten if call.generation == summary.generation else 0
             self._forget(summary.forgotten[self.forgotten - start :])
             self.streams |= {stream.name: stream for stream in summary.streams}
-            self.owners |= summary.owners
+            self.simulation_of |= summary.simulation_of
             self.projects |= summary.projects
             self.wholes |= {whole.name: whole for whole in summary.wholes}
             self.members |= summary.members
@@ -59,9 +54,9 @@ class Heard:
             gone = forgotten_names(traces)
             for name in [name for name in self.streams if name_hash(name) in gone]:
                 del self.streams[name], self.members[name], self.extents[name]
-                self.owners.pop(name, None)
+                self.simulation_of.pop(name, None)
                 self.projects.pop(name, None)
-            self.wholes = {name: self.wholes[name] for name in self.owners.values()}
+            self.wholes = {name: self.wholes[name] for name in self.simulation_of.values()}
 
     def hidden_from(self, projects: Projects) -> set[str]:
         """Names of streams."""
@@ -70,5 +65,5 @@ class Heard:
 
     def as_users_see(self, projects: Projects) -> list[StreamListing]:
         shown = self.streams.keys() - self.hidden_from(projects)
-        names = sorted({self.owners.get(name, name) for name in shown})
+        names = sorted({self.simulation_of.get(name, name) for name in shown})
         return [self.wholes.get(name) or self.streams[name] for name in names]

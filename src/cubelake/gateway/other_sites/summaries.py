@@ -12,18 +12,13 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Owner
 from cubelake.catalog.state.tables import VARIABLES_A_PAGE
-from cubelake.catalog.summaries.times import (
-    TimeExtent,
-    unpack_members,
-)
+from cubelake.catalog.summaries.times import TimeExtent, unpack_members
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.other_sites.heard import Heard
 from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.other_sites.summarizing import (
-    Summarize,
-)
+from cubelake.gateway.other_sites.summarizing import Summarize
 from cubelake.host.process import until_tick
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
@@ -74,9 +69,8 @@ class Summaries:
 
     async def listing(self, projects: Projects) -> Listing:
         names, sites = list(self._routes.sites), []
-        for name, fresh in zip(
-            names, await asyncio.gather(*map(self._refresh, names)), strict=True
-        ):
+        answered = await asyncio.gather(*map(self._refresh, names))
+        for name, fresh in zip(names, answered, strict=True):
             heard = self._heard[name]
             sites.append(SiteListing(name, fresh, heard.when, heard.as_users_see(projects)))
         return Listing(sites)
@@ -130,7 +124,7 @@ class Summaries:
                 stream,
                 packed(heard.members[name]),
                 heard.extents[name],
-                heard.owners.get(name, name),
+                heard.simulation_of.get(name, name),
             )
             for name, stream in heard.streams.items()
             if stream.steps
@@ -141,7 +135,7 @@ class Summaries:
         heard, more = self._heard.setdefault(name, Heard()), True
         with contextlib.suppress(Unavailable):
             while more:
-                call = Summarize(heard.generation, heard.index, heard.forgotten, True)
+                call = Summarize(heard.generation, heard.index, heard.forgotten, with_projects=True)
                 summary = await self._routes.ask(name, call, expected=3.0)
                 heard.take(call, summary)
                 more = summary.more

@@ -12,12 +12,7 @@ from cubelake.catalog.records import Owner
 from cubelake.catalog.state.roster import Roster
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.summaries.listing import StreamKeys, keys_of, list_streams
-from cubelake.catalog.summaries.times import (
-    TimeExtent,
-    extents_of,
-    is_uniform,
-    pack_members,
-)
+from cubelake.catalog.summaries.times import TimeExtent, extents_of, is_uniform, pack_members
 from cubelake.catalog.view import View
 from cubelake.grib.naming.streams import is_operational_forecast
 from cubelake.host.process import Pacer
@@ -47,7 +42,7 @@ class Summary(msgspec.Struct):
     extents: dict[str, list[TimeExtent]] = {}  # by stream, unless it is uniform
     forgotten: bytes = b""  # the end of the catalog's traces, from where the caller had got to
     # Of simulations with side streams: each stream's simulation, and each simulation as one.
-    owners: dict[str, str] = {}
+    simulation_of: dict[str, str] = {}
     wholes: list[StreamListing] = []
     projects: dict[str, Owner] = {}  # by stream, of those that have one
 
@@ -93,7 +88,7 @@ class Summarizer:
                 keys, summary.members[stream.name], by_run, same_axes = self._shape(view, stream)
                 listed = list_streams(stream.name, view.last_change(stream.name), [stream], keys)
                 summary.streams.append(listed)
-                if stream.source not in summary.owners.values():
+                if stream.source not in summary.simulation_of.values():
                     self._add_whole(view, stream.source, summary)
                 if listed.steps and not (same_axes and is_uniform(stream, listed.steps)):
                     summary.extents[stream.name] = extents_of(stream, by_run)
@@ -111,7 +106,7 @@ class Summarizer:
             numbers = np.unique(np.concatenate([stream.roster.variables for stream in streams]))
             keys = keys_of(view, numbers.tolist())
             summary.wholes.append(list_streams(name, simulation.last, streams, keys))
-            summary.owners |= {stream.name: name for stream in streams}
+            summary.simulation_of |= {stream.name: name for stream in streams}
 
     def _shape(self, view: View, stream: Stream) -> Shaped:
         if stream.roster not in self._shapes:

@@ -7,6 +7,7 @@ pinned while the asking gateway holds it, and is read only as fast as that asks.
 import asyncio
 import contextlib
 from dataclasses import dataclass, field
+from functools import partial
 
 import msgspec
 
@@ -67,13 +68,14 @@ class SiteReads:
         threads: Threads,
     ) -> None:
         self._site_name, self._catalog, self._reader = site_name, catalog, reader
-        self._settings, self._threads = settings, threads
+        self._settings = settings
         self._held: dict[str, Snapshot] = {}
         self._plans = Plans(site_name, settings.most_fields)
         self._batcher = Batcher(site_name, catalog, reader, settings, threads)
         self._opened = asyncio.Event()
         self._batch_turns = FairQueue(BATCH_TURNS)
-        self._reducing_turns = reducing_turns(section)
+        turns = reducing_turns(section)
+        self._new_reducer = partial(Reducer, site_name, reader, settings, threads, turns=turns)
         self.handlers: Handlers = {
             OpenResult: self._open,
             HoldResult: self._hold,
@@ -99,19 +101,7 @@ class SiteReads:
             count = len(batches.row_ranges)
             if call.request.reduce and batches.reads:
                 # What to read is known only once the entry gateway has judged all results.
-                snapshot.reducer, count = (
-                    Reducer(
-                        self._site_name,
-                        self._reader,
-                        self._settings,
-                        self._threads,
-                        plan,
-                        call,
-                        batches,
-                        self._reducing_turns,
-                    ),
-                    1,
-                )
+                snapshot.reducer, count = self._new_reducer(plan, call, batches), 1
             if call.want == "cost" or not count:
                 return Reply(Opened(pack(plan.site_result), cost, 0, 0, batches.gaps, history))
             if len(batches.row_ranges) == 1:

@@ -1,6 +1,6 @@
 """`extend` and `withdraw`: every site is asked what it holds, and then those that hold any act."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Commit, FieldSelection, Lengthen, Publish, Withdraw
@@ -25,7 +25,7 @@ from cubelake.query.window import time_text
 from cubelake.transport.server import Handlers
 
 LONGEST_REASON = 500
-Permit = Callable[[str], None]  # raises unless the caller may change that site
+CheckRight = Callable[[str], None]  # raises unless the caller may change that site
 
 
 class Amender:
@@ -34,7 +34,7 @@ class Amender:
         self.handlers: Handlers = {Amend: self._amend}
 
     async def extend(
-        self, steps: StepQuery, expires: float, permit: Permit, site: str | None
+        self, steps: StepQuery, expires: float, permit: CheckRight, site: str | None
     ) -> Extended:
         """Whatever can be kept longer is, even if the call then fails for the rest."""
         found, silent = await self._look(steps, site)
@@ -64,7 +64,7 @@ class Amender:
             )
         return Extended(live, expired, expires)
 
-    async def withdraw(self, steps: StepQuery, reason: str, permit: Permit) -> Withdrawn:
+    async def withdraw(self, steps: StepQuery, reason: str, permit: CheckRight) -> Withdrawn:
         """Nothing changes unless every site has answered. Doing it twice is safe."""
         if not (reason.strip() and len(reason) <= LONGEST_REASON and reason.isprintable()):
             raise BadRequest(f"a reason is 1 to {LONGEST_REASON} printable characters")
@@ -77,7 +77,7 @@ class Amender:
         found = {name: one for name, one in found.items() if one.live or one.withdrawn}
         if not found:
             raise NotFound(f"the lake has no live {_described(steps)}")
-        _check_one_is_meant(steps, {n: k for one in found.values() for n, k in one.keys.items()})
+        _check_one_is_meant(steps, found.values())
         for name in found:
             permit(name)
         done, failed = await self._ask(list(found), Amend(steps, withdrawal_reason=reason))
@@ -93,7 +93,7 @@ class Amender:
             raise Unavailable(f"nothing was published, since {', '.join(silent)} cannot be asked")
         if not found:
             raise NotFound(f"the lake has no {_described(steps)}")
-        _check_one_is_meant(steps, {n: k for one in found.values() for n, k in one.keys.items()})
+        _check_one_is_meant(steps, found.values())
         if not all(one.whole for one in found.values()):
             raise BadRequest("a simulation is published whole, and the selector names only a part")
         done, failed = await self._ask(list(found), Amend(steps, publish=True))
@@ -161,8 +161,9 @@ def _names_times(steps: StepQuery) -> bool:
     return steps.first > 1 or steps.last is not None
 
 
-def _check_one_is_meant(steps: StepQuery, simulations: dict[str, dict[str, str]]) -> None:
+def _check_one_is_meant(steps: StepQuery, found: Iterable[StepCounts]) -> None:
     """Several may be changed at once only by giving every key in which they differ."""
+    simulations = {name: keys for one in found for name, keys in one.keys.items()}
     if len(simulations) < 2 or not steps.request or steps.request.streams:
         return
     names = sorted({name for keys in simulations.values() for name in keys})

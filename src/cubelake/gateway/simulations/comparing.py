@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 import numpy as np
+from cachetools import LRUCache
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteWriter, Record, Restart
@@ -81,7 +82,7 @@ class Comparer:
         self._catalog, self._gateways, self._routes = catalog, gateways, routes
         self._reader, self._settings = reader, settings
         # By site and name: until when it need not be asked again, and its links' outages so far.
-        self._absences: dict[tuple[str, str], tuple[float, int]] = {}
+        self._absences = LRUCache[tuple[str, str], tuple[float, int]](ABSENCES_KEPT)
         self._overdue: dict[str, float] = {}  # by site: until when it counts as silent
         self.handlers: Handlers = {
             Survey: self._survey,
@@ -93,11 +94,9 @@ class Comparer:
 
     @property
     def others(self) -> list[str]:
-        return [
-            name
-            for name in self._routes.sites
-            if name != self._routes.here and self._catalog.format >= 2
-        ]
+        """The sites to compare with: none until this one uses format 2."""
+        sites = self._routes.sites if self._catalog.format >= 2 else ()
+        return [name for name in sites if name != self._routes.here]
 
     async def look_elsewhere(self, keys: dict[Run, list[Key]], *, ahead: bool) -> Elsewhere:
         """`ahead`: at later steps too, as a restart must. A site that cannot be asked is silent."""
@@ -160,12 +159,9 @@ class Comparer:
         spans = [Span(run, min(own), max(own)) for run, own in moments.items()]
         spans = [span for span in spans if ahead or not self._lacks(name, span.run.name, outages)]
         try:
-            for span, held in zip(
-                spans, await self.survey(name, spans) if spans else [], strict=True
-            ):
+            surveyed = await self.survey(name, spans) if spans else []
+            for span, held in zip(spans, surveyed, strict=True):
                 run = span.run
-                if len(self._absences) >= ABSENCES_KEPT:
-                    self._absences.clear()
                 lasts = 0.0 if held.anything else runtime().monotonic() + ABSENCE_HOLDS
                 self._absences[name, run.name] = lasts, outages
                 if held.head:
@@ -176,20 +172,16 @@ class Comparer:
                     for place, digest in compared.digests.items():
                         found.digests.setdefault(keys[run][place], {})[name] = digest
                     for number, last in zip(numbers, compared.latest, strict=True):
-                        if last:
-                            found.latest[run, number] = max(
-                                last, found.latest.get((run, number), last)
-                            )
+                        if last and last >= found.latest.get((run, number), last):
+                            found.latest[run, number] = last
         except Unavailable:
             found.silent.append(name)
 
     def _lacks(self, name: str, simulation: str, outages: int) -> bool:
         """A site that begins to write it says so first, unless the link is down then."""
         until, outages_then = self._absences.get((name, simulation), (0.0, 0))
-        unchanged = outages == outages_then and not self._catalog.view.is_written_at(
-            simulation, name
-        )
-        return unchanged and runtime().monotonic() < until
+        written = self._catalog.view.is_written_at(simulation, name)
+        return outages == outages_then and not written and runtime().monotonic() < until
 
     async def _propose(self, records: Sequence[Record]) -> None:
         await asyncio.gather(*map(self._catalog.propose, records))

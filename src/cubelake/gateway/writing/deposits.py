@@ -18,28 +18,22 @@ from cubelake.protocol.deposits import Permit
 ROOM_WAIT = 10.0
 INDEX_WAIT = 330.0  # ecCodes may have to decode it.
 TICKET_BYTES = 16
+
+
+def _section(number: int, content: bytes) -> bytes:
+    return (5 + len(content)).to_bytes(4, "big") + bytes([number]) + content
+
+
 # A stand-in is a GRIB2 message, so that an upload stays a stream of them. These are its sections
 # 1 to 6, as short as can be. Its data are the ticket and the node's name.
-_SECTIONS = (
-    b"".join(
-        (5 + len(content)).to_bytes(4, "big") + bytes([number]) + content
-        for number, content in [
-            (1, b"cubelake deposit"),
-            (3, bytes(9)),
-            (4, bytes(6)),
-            (5, bytes(6)),
-        ]
-    )
-    + b"\0\0\0\x06\x06\xff"
-)
+_CONTENTS = {1: b"cubelake deposit", 3: bytes(9), 4: bytes(6), 5: bytes(6), 6: b"\xff"}
+_SECTIONS = b"".join(_section(number, content) for number, content in _CONTENTS.items())
 _DATA_AT = 16 + len(_SECTIONS) + 5
 
 
 async def permit(node: NodeLink, size: int) -> Permit:
     ticket = await node.writes.ask(calls.ExpectDeposit(size), ROOM_WAIT)
-    data = ticket + node.name.encode()
-    section = (5 + len(data)).to_bytes(4, "big") + b"\x07" + data
-    stand_in = join_grib2(b"GRIB\0\0\0\x02", _SECTIONS, section)
+    stand_in = join_grib2(b"GRIB\0\0\0\x02", _SECTIONS, _section(7, ticket + node.name.encode()))
     return Permit(node.section.host, node.section.port, ticket, stand_in)
 
 
@@ -60,10 +54,13 @@ class Deposited:
         self._first = self.holders[0]
 
     async def examine(self, overrides: dict[str, str]) -> tuple[FieldHeader, table.FieldSummary]:
-        """From the bytes that the node has, whatever the writer said of them before."""
+        """Names and indexes it from the node's bytes, whatever the writer said of them before.
+
+        The header is read without the values, so its `packing` means nothing.
+        """
         node = self._first.writes
         start = await node.ask(calls.ReadDepositHeader(self.ticket), ROOM_WAIT)
-        header = await name_field(self._upload_threads, start, overrides)
+        header = await self._upload_threads.run(grib.describe, start, overrides)
         return header, await node.ask(calls.IndexDeposit(self.ticket, header.grid.size), INDEX_WAIT)
 
     async def copy_to(self, nodes: list[NodeLink], timeout: float) -> None:
@@ -82,10 +79,3 @@ class Deposited:
     async def _drop(self, node: NodeLink) -> None:
         with contextlib.suppress(Unavailable):
             await node.writes.ask(calls.DropDeposit(self.ticket), ROOM_WAIT)
-
-
-async def name_field(
-    upload_threads: Threads, header: Buffer, overrides: dict[str, str]
-) -> FieldHeader:
-    """Of a message without its values, so the packing that it gives means nothing."""
-    return await upload_threads.run(grib.describe, header, overrides)

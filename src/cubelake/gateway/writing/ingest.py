@@ -1,7 +1,9 @@
 """Saves an upload at this site."""
 
 from collections.abc import AsyncIterator
+from functools import partial
 
+from cubelake import grib
 from cubelake.catalog.log.replica import Replica
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Forbidden
@@ -54,12 +56,15 @@ class Ingest:
         volumes: Volumes,
         committer: Committer,
     ) -> None:
-        self._comparer, self._summaries = comparer, summaries
         self.volumes, self.committer, self.intake = volumes, committer, Intake()
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
-        self._reader, self._settings, self._upload_threads = reader, settings, upload_threads
-        self._background = background
+        self._settings, self._upload_threads = settings, upload_threads
         self._uploads: set[Upload] = set()
+        self._new_upload = partial(
+            Upload, catalog, nodes, reader, settings, upload_threads, background, volumes
+        )
+        self._new_parts = partial(Parts, catalog, nodes, reader, committer)
+        self._find_owners = partial(find_owners, catalog, comparer, summaries)
 
     def lag(self) -> float:
         return max((runtime().monotonic() - upload.began for upload in self._uploads), default=0.0)
@@ -75,42 +80,20 @@ class Ingest:
             await self._catalog.require_format(2, "`supersede`, or sending files in parts,")
         if terms.project is not None:
             await self._catalog.require_format(2, "a project")
-        upload = Upload(
-            self._catalog,
-            self._nodes,
-            self._reader,
-            self._settings,
-            self._upload_threads,
-            self._background,
-            self.volumes,
-            terms,
-            self._uploads,
-        )
+        upload = self._new_upload(terms, self._uploads)
         self._uploads.add(upload)
         brought = self.intake.total
         try:
             fields = await upload.receive(self._counted(chunks))
             if terms.running:
                 self._check_one_step(fields)
-            owners = await find_owners(
-                self._catalog, self._comparer, self._summaries, fields, terms
-            )
+            owners = await self._find_owners(fields, terms)
             with self._catalog.pinned():
                 expires = self.expiry(terms.expires)
                 if terms.part is None:
                     receipt = await self.committer.commit(fields, terms, owners, expires)
                 else:
-                    parts = Parts(
-                        self._catalog,
-                        self._nodes,
-                        self._reader,
-                        self.committer,
-                        fields,
-                        terms,
-                        owners,
-                        expires,
-                    )
-                    receipt = await parts.commit()
+                    receipt = await self._new_parts(fields, terms, owners, expires).commit()
             assert receipt
             await self._catalog.until_visible()  # A replay proposes nothing.
             if declared:
@@ -127,7 +110,7 @@ class Ingest:
     async def permit(self, header: Buffer, size: int, terms: Terms) -> Permit:
         """The header only says which node is best. What is saved is named again, from its bytes."""
         await self._catalog.require_format(2, "Sending a field straight to a node")
-        named = await deposits.name_field(self._upload_threads, header, terms.overrides)
+        named = await self._upload_threads.run(grib.describe, header, terms.overrides)
         source = (terms.stream or named.stream, terms.part)
         nodes = self.volumes.likely_nodes(source, named.variable.identity, size)
         return await deposits.permit(runtime().random.choice(nodes), size)
@@ -150,10 +133,9 @@ class Ingest:
 
     def _check(self, terms: Terms) -> None:
         self.expiry(terms.expires)
-        if terms.project is not None and not is_member(
-            terms.projects, check_project(terms.project)
-        ):
-            raise Forbidden(f"this token is not a member of the project {terms.project}")
+        project = terms.project
+        if project is not None and not is_member(terms.projects, check_project(project)):
+            raise Forbidden(f"this token is not a member of the project {project}")
         if terms.stream is not None:
             check_name("stream", terms.stream)
         if terms.part is None and terms.of is None:

@@ -98,15 +98,15 @@ class Committer:
                 appends_for(steps, expires),
                 lengthenings(view, replayed, expires),
                 dict(sizes),
-                next(iter(completes), None),
-                list(completes[1:]),
-                restarts,
-                restarts_seen if self._catalog.format >= 2 else None,
-                self._nodes.now() if self._catalog.format >= 2 else 0.0,
-                owners.for_commit({name: own[0] for (name, _), own in steps.items()}, charges),
-                any(elsewhere.is_ahead(run, own) for run, own in keys.items()),
-                terms.upload if steps and self._catalog.format >= 2 else 0,
+                completes=next(iter(completes), None),
+                also_completes=list(completes[1:]),
+                restarts=restarts,
+                ownership=owners.for_commit(steps, charges),
+                behind=any(elsewhere.is_ahead(run, own) for run, own in keys.items()),
             )
+            if view.format >= 2:
+                record.restarts_seen, record.at = restarts_seen, self._nodes.now()
+                record.upload = terms.upload if steps else 0
             if not (steps or record.lengthen or completes):
                 if len((await self._catalog.sync()).restarts) != restarts_seen:
                     continue
@@ -120,13 +120,10 @@ class Committer:
                 await abandon_later(self._catalog, dict.fromkeys(firsts, record.at))
             if restarts:
                 await self._comparer.tell_others(restarts_of(self._catalog.view, set(runs)))
-            sides = {step.stream for step in told if step.status == "saved"} - {
-                one.stream for one in fields
-            }
+            saved_in = {step.stream for step in told if steps and step.status == "saved"}
+            sides = sorted(saved_in - {one.stream for one in fields})
             size = sum(one.size for one in fields)
-            return Receipt(
-                self._nodes.site, told, sorted(sides) if steps else [], len(fields), size
-            )
+            return Receipt(self._nodes.site, told, sides, len(fields), size)
         raise Unavailable("other writers kept changing the stream; send the step again")
 
     async def _settle_rivalry(
@@ -142,9 +139,7 @@ class Committer:
         alike: set[Key] = {one.key for one, _ in sorting.replayed}
         alike.update(one.key for one in sorting.gone)
         for one, digest in zip(doubled, await digests_of(self._reader, doubled), strict=True):
-            rivals = [
-                name for name, theirs in elsewhere.digests[one.key].items() if theirs != digest
-            ]
+            rivals = [site for site, held in elsewhere.digests[one.key].items() if held != digest]
             if not rivals:
                 alike.add(one.key)
             elif not terms.supersede:

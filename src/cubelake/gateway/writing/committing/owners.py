@@ -47,10 +47,10 @@ class Owners:
         return dict(charges)
 
     def for_commit(
-        self, streams: dict[str, UploadedField], charges: dict[str, int]
+        self, steps: dict[tuple[str, int], list[UploadedField]], charges: dict[str, int]
     ) -> Ownership | None:
-        """`streams`: a field of each stream that is appended to."""
-        owned = {name: self.by_name.get(one.stream, OPEN) for name, one in streams.items()}
+        """`steps`: the new fields, by the stream and sequence that they are to have."""
+        owned = {name: self.by_name.get(own[0].stream, OPEN) for (name, _), own in steps.items()}
         owned = {name: owner for name, owner in owned.items() if owner.project}
         return Ownership(owned, self.by_keys, charges) if self.by_keys else None
 
@@ -72,9 +72,7 @@ async def find_owners(
         return Owners()
     samples = list({(one.stream, one.variable): one for one in fields}.values())
     names = sorted({one.stream for one in samples})
-    known = all(map(view.owner_by_name, names)) and all(
-        view.streams_of(f.variable) for f in samples
-    )
+    known = all(view.owner_by_name(one.stream) and view.streams_of(one.variable) for one in samples)
     if not (terms.project or view.has_projects) and (known or not comparer.others):
         return Owners()
     defaults: defaultdict[str, set[str]] = defaultdict(set)  # by stream. A grid file has none.

@@ -1,6 +1,7 @@
 """Steps from several writers: each part is staged, and whoever finds them all commits."""
 
 import asyncio
+import itertools
 from collections import defaultdict
 from dataclasses import replace
 
@@ -77,17 +78,20 @@ class Parts:
         return min([own.at, *(other.at for other in others if not own.replaces(other))])
 
     def _stage(self, step: str, fields: list[UploadedField]) -> StagePart:
-        assert self._terms.part is not None and self._terms.of is not None
+        terms = self._terms
+        assert terms.part is not None and terms.of is not None
         rows = [(one.variable, *(one.address or (0, 0, 0)), one.size) for one in fields]
         sums = sorted(f"{one.variable}".encode() + (one.digest or b"") for one in fields)
-        place, table = (
-            (step, self._terms.part, self._terms.of),
-            np.array(rows, STAGED_FIELD).tobytes(),
-        )
-        upload = self._terms.upload if self._catalog.format >= 2 else 0
-        now = self._nodes.now()
         return StagePart(
-            *place, digest(b"".join(sums)), table, self._expires, now, upload, self._terms.supersede
+            step,
+            terms.part,
+            terms.of,
+            digest=digest(b"".join(sums)),
+            fields=np.array(rows, STAGED_FIELD).tobytes(),
+            expires=self._expires,
+            at=self._nodes.now(),
+            upload=terms.upload if self._catalog.format >= 2 else 0,
+            supersedes=terms.supersede,
         )
 
     async def _settle_those_there(self) -> None:
@@ -116,31 +120,21 @@ class Parts:
             )
 
     async def _stage_or_complete(self) -> None:
-        staged = self._catalog.view.staged
-        among = {
-            s: staged[s]
-            for s in self._waiting
-            if s in staged and _is_among(staged[s], self._own[s])
-        }
+        """Stages any part that is not staged yet. Once all are, commits the whole steps."""
+        staged, own = self._catalog.view.staged, self._own
+        begun = [step for step in self._waiting if step in staged]
+        among = {step: staged[step] for step in begun if _is_among(staged[step], own[step])}
         self._staged_once.update(among)
         if unstaged := [step for step in self._waiting if step not in among]:
-            volumes = {
-                one.address[VOLUME] for s in unstaged for one in self._waiting[s] if one.address
-            }
-            if not volumes <= self._catalog.view.open_volumes:
+            addresses = filter(None, (one.address for s in unstaged for one in self._waiting[s]))
+            if not {address[VOLUME] for address in addresses} <= self._catalog.view.open_volumes:
                 raise Unavailable("the part could not be staged; send it again")
-            outcomes = await asyncio.gather(
-                *[self._catalog.propose(self._own[s]) for s in unstaged]
-            )
-            self._staged_once.update(
-                s for s, taken in zip(unstaged, outcomes, strict=True) if taken
-            )
+            taken = await asyncio.gather(*[self._catalog.propose(own[s]) for s in unstaged])
+            self._staged_once.update(itertools.compress(unstaged, taken))
             return
-        whole = {step: own for step, own in among.items() if len(own.parts) >= self._own[step].of}
-        pending = [self._pending(step) for step in among if step not in whole]
-        self._settle(
-            [step for step in among if step not in whole], Receipt(self._nodes.site, pending)
-        )
+        whole = {step: one for step, one in among.items() if len(one.parts) >= own[step].of}
+        pending = [step for step in among if step not in whole]
+        self._settle(pending, Receipt(self._nodes.site, list(map(self._pending, pending))))
         if whole:
             self._settle(list(whole), await self._complete(whole))
 

@@ -85,10 +85,11 @@ def check_continues(view: View, run: Run, first: Key, elsewhere: Elsewhere) -> N
     It would leap over the new run, or go on from where another site has just got to.
     """
     known = [one for one in view.restarts_of(run.name, run.project) if one.restart.run == run.base]
-    variable, streams = view.variable(first[0]), _streams_of(view, run)
+    number, moment = first
+    variable, streams = view.variable(number), _streams_of(view, run)
     for one in known:
         restart, members = one.restart, one.restart.members
-        if not (one.replaced and first[1] > one.replaced):
+        if not (one.replaced and moment > one.replaced):
             continue
         since = min(later.entry for later in known if later.restart.issued >= restart.issued)
         if any(s.ends >= one.replaced and s.last > s.last_at(since - 1) for s in streams):
@@ -97,7 +98,7 @@ def check_continues(view: View, run: Run, first: Key, elsewhere: Elsewhere) -> N
         is_member = members is None or variable.key.get(MEMBER_KEY) in members
         if is_member and here < one.replaced and there <= one.replaced:
             raise Conflict(
-                f"{key_text(variable.key_at(*first[1]))} would continue steps that a restart at"
+                f"{key_text(variable.key_at(*moment))} would continue steps that a restart at"
                 f" {restart.site} has superseded. If it belongs to the new run, pass `supersede`"
             )
 
