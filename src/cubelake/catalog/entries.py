@@ -51,7 +51,7 @@ def fits_format_1(value: Any) -> bool:
 
 
 def compress(plain: bytes, version: int) -> bytes:
-    """A version byte, then zlib, whose checksum guards the rest."""
+    """A version byte, then zlib's output, whose checksum guards the content."""
     return bytes([version]) + zlib.compress(plain, 1)
 
 
@@ -64,7 +64,7 @@ def decompress(stored: bytes) -> bytes:
 
 
 def encode_entry(records: Iterable[r.Record], version: int = NEWEST_FORMAT) -> bytes:
-    """No two entries are equal, so a proposer that lost its reply can look for its own."""
+    """Random bytes make each entry unique, so a proposer that lost its reply can find it."""
     records = list(records)
     version = max([version, *(one.format for one in records if isinstance(one, r.Upgrade))])
     return compress(msgspec.msgpack.encode((runtime().random.randbytes(12), records)), version)

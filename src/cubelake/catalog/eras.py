@@ -20,7 +20,7 @@ class Era(NamedTuple):
 
 
 class Mark(NamedTuple):
-    """A place in one history."""
+    """A position in one history of the catalog."""
 
     entry: int
     era: int  # 0 if it is not known
@@ -49,6 +49,6 @@ def mark_at(eras: list[Era], index: int) -> Mark:
 
 
 def contradicts(eras: list[Era], mark: Mark) -> bool:
-    """Whether the mark is surely of another history. This one must have reached it."""
+    """Whether the mark is surely of another history. The log must have reached its index."""
     own = mark_at(eras, mark.entry).era
     return bool(own and mark.era and own != mark.era)

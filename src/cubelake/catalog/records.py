@@ -29,7 +29,7 @@ class Upgrade(Record):
 
 
 class BeginEra(Record):
-    """See eras.py."""
+    """Names the history from this entry on. See eras.py."""
 
     name: int
 
@@ -41,20 +41,20 @@ class Anchor(Record):
 
 
 class Identify(Record):
-    """Whose catalog this is. The first one holds."""
+    """Says whose catalog this is. Only the first such record has any effect."""
 
     lake: str  # random, and on the label of each of the site's disks
     site: str
 
 
 class ListGateways(Record):
-    """Those whom a read asks for the latest entries. See log/siblings.py."""
+    """The gateways that a read asks for the latest entries. See log/siblings.py."""
 
     identities: list[str]
 
 
 class Enrol(Record):
-    """A new disk and its name, which no other may have had, or a known one under another node."""
+    """Gives a new disk a name that no other has had, or moves a known disk to another node."""
 
     serial: str
     name: str
@@ -148,7 +148,7 @@ class StagePart(Record, tag="Stage"):
     supersedes: bool = False
 
     def replaces(self, other: "StagePart") -> bool:
-        """Whether the other, of the same step, must have been left by an earlier job."""
+        """Whether another part of the same step must have been left by an earlier job."""
         again = other.part == self.part and other.digest != self.digest
         return self.supersedes and (again or not other.supersedes)
 
@@ -166,7 +166,7 @@ class Restart(Record):
     site: str
     issued: float  # later than any other of the simulation that its site had heard of
     entry: int = 0  # in its own site's log, once it has been applied there
-    project: str = ""  # It leaves alone what another has under the same keys.
+    project: str = ""  # Another project's fields are left alone.
     only_elsewhere: bool = False  # Its own site had nothing to supersede, but could not ask all.
 
 
@@ -250,7 +250,7 @@ class Declare(Record):
 
 
 class Relabelling(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
-    """From each of the steps `firsts` on, a variable's fields are those of another."""
+    """From each step of `firsts` on, a variable's fields belong to the one in `becomes`."""
 
     variable: int
     firsts: list[int]
@@ -261,7 +261,7 @@ class Relabel(Record):
     """Some of a stream's variables have been read again from their messages."""
 
     stream: str
-    unread: tuple[int, int]  # its entry in Tables.unread, as the proposer saw it
+    unread: tuple[int, int]  # the stream's row of Tables.unread, as the proposer saw it
     next: int | None  # the first variable that is still to be read
     changes: list[Relabelling]
 
@@ -278,7 +278,7 @@ class Expire(Record):
 
 
 class Forget(Record):
-    """Those of these streams that have wholly expired, and have no volume left."""
+    """Forget those of these streams that have wholly expired, and have no volume left."""
 
     streams: list[str]
 
@@ -289,7 +289,7 @@ class MoveCursor(Record):
     sequence: int
     subject: str = ""  # whose it is. Format 1 knows only cursors that everyone shares.
     ahead: tuple[tuple[int, int], ...] = ()  # as in a Bookmark
-    events: int = 0  # heard of all logs, if that is not `sequence`
+    events: int = 0  # heard from all logs together, if that is not `sequence`
 
 
 class DropCursor(Record):

@@ -26,7 +26,7 @@ class StorageView:
 
     @property
     def index(self) -> int:
-        """Of the last entry."""
+        """The index of the last entry."""
         return self._state.index
 
     @property
@@ -43,7 +43,7 @@ class StorageView:
 
     @property
     def disks(self) -> Mapping[str, Enrolled]:
-        """By serial."""
+        """The enrolled disks, by serial."""
         return self._tables.disks
 
     @property
@@ -68,12 +68,12 @@ class StorageView:
 
     @property
     def volumes_on(self) -> Mapping[str, Set[int]]:
-        """By disk. Empty for a disk that it does not know."""
+        """The volumes on each disk. Empty for a disk that the catalog does not know."""
         return self._state.volumes_on
 
     @property
     def by_holders(self) -> Mapping[int, Set[int]]:
-        """The volumes that are on so many disks."""
+        """The unsealed volumes, by the number of disks that they are on."""
         return self._state.by_holders
 
     @property
@@ -83,7 +83,7 @@ class StorageView:
 
     @property
     def stripes_of(self) -> Mapping[int, Set[int]]:
-        """By family: the lowest variable of their volumes."""
+        """The stripes of each family, which is the lowest variable of their volumes."""
         return self._state.stripes_of
 
     @property
@@ -108,15 +108,15 @@ class StorageView:
         return set(self._state.staged_fields()["volume"].tolist())
 
     def unsealed_bytes(self) -> int:
-        """Of GRIB, in the volumes that have copies."""
+        """The bytes of GRIB in the volumes that have copies."""
         return sum(self._tables.volumes[number].bytes for number in self.unsealed)
 
     def empty_stripes(self) -> list[int]:
-        """Those that no volume is in: any more, or yet."""
+        """The stripes that no volume is in any more, or yet."""
         return sorted(self._state.empty_stripes)
 
     def first_variable(self, number: int) -> int:
-        """The lowest that has a field in the volume."""
+        """The lowest variable that has a field in the volume."""
         lowest = []
         for name, first, last in self._tables.volumes[number].spans:
             stream = self._tables.streams[name]
@@ -126,7 +126,7 @@ class StorageView:
         return int(min(lowest, default=0))
 
     def last_expiry(self, number: int) -> float:
-        """Of any step that may have a field in the volume."""
+        """The latest expiry of any step that may have a field in the volume."""
         ends = [0.0]
         for name, first, last in self._tables.volumes[number].spans:
             stream = self._tables.streams[name]
@@ -162,12 +162,12 @@ class StorageView:
         return round(np.array([one.bytes / one.fields for one in records])[which] @ counts)
 
     def volumes_with_expired_steps(self) -> Iterator[list[int]]:
-        """A stream at a time, so that the caller can pause."""
+        """Yields one stream's volumes at a time, so that the caller can pause."""
         for stream in list(self._tables.streams.values()):
             yield sorted(stream.volumes_with_expired_steps())
 
     def expiries_due(self, now: float) -> list[float]:
-        """The first of each stream that has one, ascending."""
+        """The first expiry of each stream that has one due, ascending."""
         return [when for when, _ in self._state.live_streams.up_to(now)]
 
     def due_to_be_forgotten(self) -> list[str]:

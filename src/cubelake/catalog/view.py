@@ -38,19 +38,19 @@ class View(StorageView):
         super().__init__(state)
         self.as_of: int | None = None  # the last entry that counts, for `match` and `locate`
         self._projects: Collection[str] | None = None
-        self.whole = self  # that it was narrowed from
+        self.whole = self  # the view that it was narrowed from
 
     def narrowed(
         self, member_of: Collection[str] | None = None, as_of: int | None = None
     ) -> "View":
-        """For a reader of only these projects and of open data, or as of an earlier entry."""
+        """The view of a reader in only these projects, or as of an earlier entry."""
         view = copy.copy(self)
         view._projects, view.as_of = member_of, as_of
         return view
 
     @property
     def numbers(self) -> Mapping[Identity, int]:
-        """Of variables."""
+        """The number of each variable."""
         return self._state.numbers
 
     @property
@@ -91,7 +91,7 @@ class View(StorageView):
         return found if self.as_of is None and not self.closed else self._narrow(found)
 
     def values_of(self, key: str) -> tuple[str, ...]:
-        """To search with. They include those that the reader may not see."""
+        """The stored values of a key, including those that the reader may not see."""
         return self._state.searchable.values_of(key)
 
     def version_of(self, variables: list[int]) -> object:
@@ -141,7 +141,7 @@ class View(StorageView):
         return numbering.streams_of(self._tables, simulation)
 
     def streams_by_default_name(self, name: str) -> list[Stream]:
-        """Those with variables whose keys give that name, apart from any run's time."""
+        """The streams with variables whose keys give that name, apart from any run's time."""
         return [s for s in self._state.by_default_name.get(name, ()) if self.may_see(s.source)]
 
     def is_terminated(self, name: str) -> bool:
@@ -149,7 +149,7 @@ class View(StorageView):
         return simulation is not None and numbering.is_terminated(self._tables, simulation)
 
     def last_change(self, name: str) -> int:
-        """0 if the site has never had such a simulation."""
+        """The number of a simulation's last change, or 0 if the site has never had it."""
         if simulation := self.simulation(name):
             return simulation.last
         hidden = name in self._tables.simulations or name in self._tables.streams
@@ -173,7 +173,7 @@ class View(StorageView):
     def last_of_series(
         self, variables: Sequence[Variable], first: Moment, last: tuple[float, float]
     ) -> list[Moment | None]:
-        """Of each one's latest readable field within those moments, on whatever grid."""
+        """Each variable's latest readable moment within those bounds, on whatever grid."""
         numbers, knowns = self._state.numbers, self._tables.variables
         names = {simulation_name(variable) for variable in variables}
         streams = (stream for name in names for stream in self.streams_by_default_name(name))
@@ -191,7 +191,7 @@ class View(StorageView):
     def _last_readable(
         self, variables: Iterable[int], first: Moment, last: tuple[float, float]
     ) -> dict[int, Moment]:
-        """For each that has a readable field within those moments, its latest."""
+        """The latest readable moment within those bounds, of each variable that has one."""
         knowns, found = self._tables.variables, dict[int, Moment]()
         reaching = [n for n in variables if (latest := knowns[n].latest) and latest >= first]
         for stream in self.streams_holding(reaching):
@@ -220,7 +220,7 @@ class View(StorageView):
         return self._tables.quotas
 
     def count_by_project(self) -> dict[str, int]:
-        """Of simulations."""
+        """How many simulations each project has."""
         return {project: len(names) for project, names in self._state.by_project.items()}
 
     def owner_by_name(self, stream: str) -> Owner | None:
@@ -250,7 +250,7 @@ class View(StorageView):
 
     @property
     def restarts(self) -> Sequence[Restarted]:
-        """Of every site, in the order in which this one applied them."""
+        """The restarts of every site, in the order in which this one applied them."""
         return self._tables.restarts
 
     def restarts_of(self, default_name: str, project: str | None = None) -> list[Restarted]:
@@ -285,7 +285,7 @@ class View(StorageView):
         return self._state.streams_holding(variables)
 
     def count_streams(self) -> int:
-        """As users see them."""
+        """How many simulations the reader may see."""
         hidden = sum(len(self._state.unpublished[project]) for project in self.closed)
         return len(self._tables.simulations or self._tables.streams) - hidden
 
@@ -308,7 +308,7 @@ class View(StorageView):
     # For summaries
 
     def streams_changed_since(self, index: int) -> list[Stream]:
-        """In the order of their last changes."""
+        """The streams that a later entry has changed, in the order of their last changes."""
         return [self._tables.streams[name] for _, name in self._state.by_change.above(index)]
 
     @property
@@ -317,7 +317,7 @@ class View(StorageView):
         return self._tables.reshaped
 
     def page(self, number: int) -> dict[int, Known]:
-        """Those of its variables that have had a field, and none that the reader may not see."""
+        """The page's variables that have had a field, and that the reader may see."""
         first = number * VARIABLES_A_PAGE
         knowns = enumerate(self._tables.variables[first : first + VARIABLES_A_PAGE], first)
         page = {n: known for n, known in knowns if known.latest}
@@ -328,11 +328,11 @@ class View(StorageView):
 
     @property
     def forgotten(self) -> bytes:
-        """See forgetting.py. It only grows."""
+        """The traces of forgotten streams, which only grow. See forgetting.py."""
         return self._tables.forgotten
 
     def _narrow(self, matches: list[Match]) -> list[Match]:
-        """As if what the reader may not see, and what came later, had never been saved."""
+        """The matches as if what the reader may not see, or came later, was never saved."""
         groups: dict[int, list[Match]] = {}
         for match in matches:
             groups.setdefault(id(match.streams), []).append(match)
@@ -357,7 +357,7 @@ class View(StorageView):
 
 
 def is_asked(request: Request, stream: Stream) -> bool:
-    """By its `source`."""
+    """Whether the request's `source`, if it has one, names the stream or its simulation."""
     names = request.streams
     return names is None or stream.source in names or stream.name in names
 

@@ -44,7 +44,7 @@ class LogReplicas:
 
     @property
     def enough(self) -> int:
-        """So many nodes that every entry is on one of them."""
+        """How many nodes must answer for every entry to be on at least one of them."""
         return len(self._nodes.all) - self._nodes.log_quorum + 1
 
     def highest(self) -> int:
@@ -53,11 +53,11 @@ class LogReplicas:
         return max((max(vitals.logged, vitals.told) for vitals in heard), default=0)
 
     def common_format(self) -> int:
-        """The newest that every node reads."""
+        """The newest format that every node reads."""
         return min(node.reads_format for node in self._nodes.all.values())
 
     async def hear(self, *, replicated: bool) -> str | None:
-        """Why `highest` may not cover every acknowledged entry, if so."""
+        """Asks the nodes. Returns a reason if `highest` may miss an acknowledged entry."""
         await self._nodes.look_for_restarts()
         return self._doubt(self._nodes.up(), replicated=replicated)
 
@@ -94,7 +94,7 @@ class LogReplicas:
         return await self.recall(heard, history), history.entries
 
     def check_owner(self, state: State) -> None:
-        """Until a gateway has read the log, its nodes are accepted for agreeing with each other."""
+        """Raises Unavailable if the catalog and a node's disk belong to different lakes."""
         lake = state.tables.lake
         for node in self._nodes.up() if lake else ():
             if node.vitals and node.vitals.lake not in ("", lake):
@@ -154,7 +154,7 @@ class LogReplicas:
             )
 
     async def _spread(self, call: SaveLog, body: bytes) -> None:
-        """Onto `log_copies` nodes, or all that answer, but never fewer than the quorum.
+        """Syncs it on `log_copies` nodes, or all that answer, but at least the quorum.
 
         A node that lags far behind the fastest gets a stand-in, so a hung disk holds up no commit.
         """
@@ -199,7 +199,7 @@ class LogReplicas:
 
 
 def longest_history(dumps: list[LogDump]) -> LogHistory:
-    """Where a store that was set back gave one index out twice, the commoner entry is taken."""
+    """The longest log in the dumps. Where two entries have one index, the commoner wins."""
     logs: defaultdict[int, dict[int, Counter[bytes]]] = defaultdict(dict)
     for dump in dumps:
         for generation, index, entry in dump.entries:

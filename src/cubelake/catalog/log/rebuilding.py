@@ -37,7 +37,7 @@ def new_generation() -> int:
 async def rebuild_store(
     store: LogStore, page: Page, log_replicas: LogReplicas, served: Callable[[], Mark]
 ) -> None:
-    """`page` shows it empty, or older than the nodes. A new site starts this way too."""
+    """Refills a store that is empty or behind the nodes. A new site starts this way too."""
     checkpoint, entries = await log_replicas.recover()
     state = await asyncio.to_thread(replay, checkpoint, entries)
     if not state.has_passed(served()):

@@ -80,7 +80,7 @@ class Replica:
         self._pins: Counter[int] = Counter()
 
     async def preload(self) -> None:
-        """The store's checkpoint, if it is at hand. Like any other, it is trusted only later."""
+        """Loads the store's checkpoint early, if that is quick. It is not yet trusted."""
         with contextlib.suppress(Exception):  # The first sync meets the same trouble, and says so.
             async with asyncio.timeout(PRELOAD_WAIT):
                 page = await self.store.read(0)
@@ -97,7 +97,7 @@ class Replica:
 
     @property
     def format(self) -> int:
-        """That the site uses. It only rises, so a gateway that lags errs on the safe side."""
+        """The site's format. It only rises, so a gateway that lags errs on the safe side."""
         return self.state.tables.format
 
     @property
@@ -139,7 +139,7 @@ class Replica:
             await asyncio.sleep(seconds)
 
     def apply_committed(self, first: int, entries: list[bytes]) -> None:
-        """Entries that a sibling has applied."""
+        """Applies entries that another gateway of the site has applied."""
         self._apply(self.state, first, entries)
 
     def _is_current(self) -> bool:
@@ -186,7 +186,7 @@ class Replica:
         return len(checkpoint.state)
 
     async def recollect(self, call: Recollect, body: memoryview) -> Reply[Memory]:
-        """For a rescue. The state outlives a store that is lost."""
+        """Gives a rescue this gateway's state, which outlives a store that is lost."""
         if not self.state.generation:
             raise Unavailable("this gateway has not read the catalog")
         ready, checkpoint = self.ready, await snapshot(self.state)
@@ -228,7 +228,10 @@ class Replica:
         return [records.BeginEra(new_era())] if self.format >= 2 else []
 
     async def _decide(self, entry: bytes, batch: list[Waiter[Record, int]]) -> list[int]:
-        """An entry moves to a later index only once another has been seen at the earlier one."""
+        """Appends the entry to the log, and returns the outcome of each record.
+
+        It tries a later index only once another entry has been seen at the earlier one.
+        """
         if len(entry) > ENTRY_LIMIT:
             raise TooLarge("too many fields for one commit: send fewer steps at a time")
         if not self.ready:
@@ -311,13 +314,16 @@ class Replica:
                 await self._anchor(state, page)
 
     def _refute(self, generation: int, reason: str) -> NoReturn:
-        """The next read rebuilds the store from the nodes."""
+        """Stops trusting the store, so that the next read rebuilds it from the nodes."""
         self._refuted, self._trusted = generation, False
         raise Unavailable(f"the store is damaged or has lost entries: {reason}")
 
     @contextlib.contextmanager
     def _reading_from(self, generation: int) -> Iterator[None]:
-        """Bytes of a newer format are on the nodes too, so for those the rebuild fails as well."""
+        """Takes bytes that cannot be decoded for damage to the store.
+
+        If they are only of a newer format, the nodes have the same, and the rebuild fails too.
+        """
         try:
             yield
         except Unavailable:
@@ -352,7 +358,7 @@ class Replica:
                 self.view = View(self.state)
 
     async def _anchor(self, state: State, page: Page) -> None:
-        """A generation vouches for nothing until nodes could rebuild it."""
+        """Copies a new generation's checkpoint to the nodes. It is not used before that."""
         if page.committed < page.head:
             await self._finish_pending(page)
         elif state.index == page.head:

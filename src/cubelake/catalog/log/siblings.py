@@ -85,7 +85,7 @@ class Siblings:
         return await first_of([self._from_siblings, catalog.sync], STORE_AFTER)
 
     def _to_ask(self) -> list[GatewayLink] | None:
-        """All others on the list. None if it may be outdated, or any of them is out of reach."""
+        """The other listed gateways. None if the list may be old, or one of them is down."""
         catalog = self._catalog
         listed, age = catalog.state.tables.gateways, runtime().monotonic() - catalog.store_read_at
         links = [link for link in self._gateways.siblings if link.up and link.identity in listed]
@@ -116,7 +116,7 @@ class Siblings:
         catalog.apply_committed(mark.entry + 1, news)
 
     async def _tell(self, call: AskNews, body: memoryview) -> list[bytes] | None:
-        """A gateway is ready only once it has read the store, and so all that it knew before."""
+        """Only a ready gateway answers, since one that has just started may lack entries."""
         catalog, state = self._catalog, self._catalog.state
         parted = call.mark.entry <= state.index and not state.has_passed(call.mark)
         if parted or not catalog.ready or call.generation != state.generation:

@@ -43,7 +43,7 @@ def stage(state: State, record: r.StagePart) -> bool:
 
 
 def _unstage(state: State, step: str, begun: float) -> list[int] | None:
-    """The volumes that its parts are in, or None if that step is no longer staged."""
+    """Drops a staged step. Returns the volumes of its parts, or None if it has gone already."""
     staged = state.tables.staged.get(step)
     if staged is None or staged.begun != begun:
         return None
@@ -135,7 +135,7 @@ def _log_steps(state: State, record: r.Commit) -> None:
 
 
 def _remember_uploads(tables: Tables, uploads: list[int], appends: list[r.Append]) -> None:
-    """So that a retry is recognised even if its steps have since expired or been withdrawn."""
+    """Lets a retry be recognised even if its steps have since expired or been withdrawn."""
     spans = tuple((one.stream, one.after + 1, one.after + len(one.expires)) for one in appends)
     for upload in filter(None, dict.fromkeys(uploads)):
         tables.uploads[upload] = tables.uploads.get(upload, ()) + spans

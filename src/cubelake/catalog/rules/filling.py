@@ -50,7 +50,7 @@ def full_at(state: State, now: float, room: float) -> float | None:
 
 
 def _expiring(state: State, now: float) -> np.ndarray:
-    """The bytes held now that will have gone by each of AHEAD."""
+    """How many of the bytes held now will have expired by each time of AHEAD."""
     streams = [state.tables.streams[name] for name in state.live_streams]
     expiries = np.frombuffer(b"".join(stream.expiries for stream in streams), "<f8")
     owners = np.repeat(np.arange(len(streams)), [len(stream.expiries) // 8 for stream in streams])

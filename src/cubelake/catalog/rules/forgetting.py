@@ -36,14 +36,14 @@ def forgotten_steps(tables: Tables, name: str) -> int:
 
 
 def is_spent(stream: Stream) -> bool:
-    """Every step has expired, and every volume was dropped."""
+    """Whether every step has expired, and every volume was dropped."""
     if stream.expiries or stream.terminated:
         return False
     return not table_of(b"".join(stream.tracks))[:, IN_VOLUME].any()
 
 
 def due(state: State) -> list[str]:
-    """Those that expired first, once there are enough."""
+    """The spent streams to forget, oldest first. It gives none until enough have gathered."""
     streams = state.tables.streams
     if len(streams) - len(state.live_streams) < SPENT_KEPT + FORGOTTEN_AT_ONCE:
         return []

@@ -16,7 +16,7 @@ Fields = np.ndarray  # of FIELD, by sequence
 
 
 def fields_of(stream: Stream, variable: int) -> Fields:
-    """Expired ones too. Those of a reclaimed volume have the address (0, 0, 0)."""
+    """The variable's fields, expired ones too. A dropped volume's are at (0, 0, 0)."""
     track, column = stream.roster.seat(variable) or (None, 0)
     extents = table_of(b"" if track is None else stream.tracks[track])
     fields = np.zeros(extents[:, LENGTH].sum(), FIELD)
@@ -29,7 +29,7 @@ def fields_of(stream: Stream, variable: int) -> Fields:
 
 
 def relabel(stream: Stream, changes: list[Relabelling], last: int) -> dict[int, Fields]:
-    """Of the steps up to `last`. Returns all that each variable concerned now has in the stream."""
+    """Changes the steps up to `last`. Returns all the fields of each variable concerned."""
     held: dict[int, Fields] = {}
 
     def own(variable: int) -> Fields:
@@ -53,7 +53,7 @@ def relabel(stream: Stream, changes: list[Relabelling], last: int) -> dict[int, 
 
 
 def _reseat(stream: Stream, held: dict[int, Fields]) -> None:
-    """Variables with the same extents share a track again, and one with no field leaves."""
+    """Rebuilds the roster: equal extents share a track, and a variable with no field leaves."""
     seats = stream.roster.table[:, ~np.isin(stream.roster.variables, list(held))].astype(np.int64)
     tracks = list(stream.tracks)
     numbers = {track: number for number, track in enumerate(tracks)}

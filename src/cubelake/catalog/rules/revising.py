@@ -13,7 +13,7 @@ from cubelake.query import Cadence
 
 
 def begin(tables: Tables) -> None:
-    """All that an older release has named is now to be read again."""
+    """Marks every field that an older release named, so that it is read again."""
     tables.unread = {name: (0, own.last) for name, own in tables.streams.items() if own.expiries}
     tables.outdated = set(range(len(tables.variables)))
     tables.staged_by_older = set(tables.staged)
@@ -83,7 +83,7 @@ def _hold(state: State, stream: Stream, number: int, sequences: np.ndarray, is_n
 
 
 def _let_go(state: State, stream: Stream, number: int) -> None:
-    """A variable that no stream holds any more is as if it had only been defined."""
+    """Takes the variable out of the stream. If no other has it, searches no longer find it."""
     state.streams_of[number] = tuple(own for own in state.streams_of[number] if own is not stream)
     if not state.streams_of[number]:
         variable = state.tables.variables[number].variable

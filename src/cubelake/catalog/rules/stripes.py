@@ -23,7 +23,7 @@ def begin(state: State, record: r.BeginStripe) -> int:
 
 
 def seal(state: State, record: r.Seal) -> bool:
-    """A volume that was dropped meanwhile leaves its slot empty."""
+    """Moves volumes into their stripe. One that was dropped meanwhile leaves its slot empty."""
     volumes = state.tables.volumes
     draft = volumes.get(record.stripe)
     if not (draft and draft.stripe) or draft.stripe.shard_bytes:
@@ -50,7 +50,7 @@ def seal(state: State, record: r.Seal) -> bool:
 
 
 def leave(state: State, volume: Volume, successor: int = 0) -> None:
-    """The volume is dropped or sealed again, so its slot in any stripe is dead."""
+    """Empties the volume's slot in its stripe, if any, as it is dropped or sealed again."""
     holder = state.tables.volumes.get(volume.sealed_in)
     if holder and (stripe := holder.stripe):
         slots = (*stripe.volumes[: volume.slot], 0, *stripe.volumes[volume.slot + 1 :])

@@ -11,7 +11,11 @@ Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
 
 
 class Bookmark(NamedTuple):
-    """A site that hears of a restart late logs its withdrawals late. They are told ahead."""
+    """The numbers of the changes that have been heard.
+
+    They can have gaps: a site that learns of a restart late logs its withdrawals after later
+    steps, and subscribers are told of the withdrawals first.
+    """
 
     after: Count = 0  # all up to this number
     ahead: tuple[tuple[Count, Count], ...] = ()  # and these later ones, first and last

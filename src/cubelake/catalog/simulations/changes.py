@@ -27,12 +27,12 @@ class Change(NamedTuple):
 
     @property
     def variables(self) -> frozenset[int] | None:
-        """Those withdrawn, unless the whole step was."""
+        """The variables that were withdrawn, or None if the whole step was."""
         return self.hiding.variables if self.hiding else None
 
     @property
     def is_rivalled(self) -> bool:
-        """A withdrawal of a step for which another site had other bytes."""
+        """Whether it withdraws a step for which another site had other bytes."""
         ranges = self.hiding.rivalled if self.hiding else ()
         return any(first <= self.sequence <= last for first, last in ranges)
 
@@ -78,7 +78,7 @@ def last_withdrawal(simulation: SimulationRow) -> int:
 
 
 class WholeLog:
-    """Columns, by the number of a change. Number 0 and those of forgotten streams are blank."""
+    """The log as arrays, indexed by a change's number. Forgotten streams' changes are blank."""
 
     def __init__(self, tables: Tables, simulation: SimulationRow) -> None:
         size = simulation.last + 1
@@ -99,18 +99,18 @@ class WholeLog:
 
     @functools.cached_property
     def _by_step(self) -> Ints:
-        """Only from the earliest withdrawn step to the latest, which is mostly a few."""
+        """The changes between the first and last withdrawn moments, sorted by moment."""
         bases, withdrawn = self.moments.base, self.moments.base[self.withdraws]
         near = (bases >= withdrawn.min()) & (bases <= withdrawn.max())
         known = np.flatnonzero(near & (self.place >= 0))
         return known[np.lexsort((self.moments.lead[known], bases[known]))]
 
     def previous(self) -> Ints:
-        """The change before each withdrawal that is of the same moment."""
+        """For each withdrawal, the number of the change before it with the same moment."""
         return self._paired(self._by_step[1:], self._by_step[:-1])
 
     def next_among(self, chosen: Flags) -> Ints:
-        """The first chosen withdrawal after each change that is of the same moment, or 0."""
+        """For each change, the first chosen withdrawal of its moment after it, or 0."""
         if not chosen.any():
             return np.zeros(len(chosen), np.int64)
         order = self._by_step

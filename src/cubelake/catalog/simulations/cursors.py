@@ -8,7 +8,7 @@ MOST_CURSORS = 1000  # of one subject, at one site
 
 
 def position(tables: Tables, subject: str, stream: str, name: str) -> CursorPart:
-    """Whoever has not moved it starts from format 1's cursor of that name, which has no owner."""
+    """Until its subject moves it, a cursor is where format 1's shared one of that name is."""
     shared = tables.cursors.get(stream, {}).get(name, 0)
     kept = tables.own_cursors.get(subject, {}).get((stream, name), shared)
     return CursorPart(Bookmark(kept), kept) if isinstance(kept, int) else kept
@@ -49,6 +49,6 @@ def drop(tables: Tables, record: DropCursor) -> bool:
 
 
 def drop_useless(tables: Tables) -> None:
-    """Format 1 took a cursor at 0 for any name at all, which says no more than having none."""
+    """Drops format 1's cursors that stand at 0, which mean the same as having none."""
     moved = {s: {n: at for n, at in named.items() if at} for s, named in tables.cursors.items()}
     tables.cursors = {stream: named for stream, named in moved.items() if named}

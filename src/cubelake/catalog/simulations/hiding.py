@@ -37,7 +37,7 @@ def end_of(run: int | None) -> tuple[float, float]:
 
 
 def supersedes(restart: Restart, variable: Variable, moment: Moment) -> bool:
-    """At the restart's own site."""
+    """Whether the restart replaces this field at the restart's own site."""
     reached = restart.start <= moment <= end_of(restart.run) and not restart.only_elsewhere
     return reached and is_among(restart, variable)
 
@@ -48,7 +48,7 @@ def is_known(state: State, restart: Restart) -> bool:
 
 
 def apply_restart(state: State, restart: Restart) -> bool:
-    """News of it may come late. What was saved here since a later restart then stays."""
+    """Hides what it replaces. If it comes late, steps saved since a later restart stay."""
     if is_known(state, restart):
         return False
     known = [
@@ -90,7 +90,7 @@ def apply_withdrawal(state: State, record: Withdraw) -> None:
 
 
 def cadences(variables: Iterable[int], streams: Iterable[Stream]) -> dict[int, bytes]:
-    """Of all that these streams have held, but for what a restart has superseded."""
+    """Each variable's cadence in these streams, leaving out steps that were superseded."""
     found = dict.fromkeys(variables, Cadence())
     for stream in streams:
         current = stream.without_withdrawals()
@@ -104,7 +104,7 @@ def cadences(variables: Iterable[int], streams: Iterable[Stream]) -> dict[int, b
 
 
 def _last_changes(state: State, restart: Restart) -> dict[str, int]:
-    """Not of an operational forecast's other runs, which are thousands."""
+    """The last change of each simulation concerned. Other forecast runs are left out."""
     own = restart.name if restart.run is None else run_name(restart.name, restart.run)
     names = (stream.source for stream in state.by_default_name.get(restart.name, ()))
     return {
@@ -120,7 +120,7 @@ def _hide(
     kind: Literal["withdrawn", "superseded"],
     reason: str,
 ) -> Moment | None:
-    """Returns the latest step that lost a field."""
+    """Hides the fields and logs that. Returns the latest step that lost a field."""
     hidden: defaultdict[str, list[tuple[Stream, Ints]]] = defaultdict(list)
     touched: set[int] = set()
     by_stream: defaultdict[str, list[FieldSelection]] = defaultdict(list)
@@ -150,7 +150,10 @@ def _rivalled(state: State, stream: Stream) -> Ranges:
 
 
 def _hidings(stream: Stream, selections: list[FieldSelection], blank: Hiding) -> tuple[Hiding, ...]:
-    """Only of fields that could be read. Steps with none left get one that names no variables."""
+    """The hidings that take out those of the selected fields which can still be read.
+
+    Steps that are left with no field get one that names no variables, and so hides them whole.
+    """
     everything, none = stream.roster.variables.tolist(), np.zeros(0, np.int64)
     partial = []
     for selection in selections:
@@ -169,7 +172,7 @@ def _hidings(stream: Stream, selections: list[FieldSelection], blank: Hiding) ->
 
 
 def _retake_cadences(state: State, variables: list[int]) -> None:
-    """A run may begin again with another output frequency."""
+    """Works the cadences out afresh, since a run may begin again with another frequency."""
     for number, cadence in cadences(variables, state.streams_holding(variables)).items():
         state.tables.variables[number] = replace(state.tables.variables[number], cadence=cadence)
     state.note_reshaped(variables)

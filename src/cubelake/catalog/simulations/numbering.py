@@ -57,7 +57,7 @@ def is_terminated(tables: Tables, simulation: SimulationRow) -> bool:
 
 
 def of_one_stream(stream: Stream) -> SimulationRow:
-    """As format 1 has it, where each stream is followed by itself."""
+    """A stream as a simulation of its own, which is how format 1 shows it."""
     log = ONE_ROW.pack(1, stream.last, 0, 1, ChangeKind.STEP)
     return SimulationRow(stream.name, (stream.name,), stream.last, stream.ends, log)
 
@@ -70,7 +70,7 @@ def owner_of(tables: Tables, stream: str) -> str:
 
 
 def enter(state: State, stream: Stream, numbers_used: int = 0) -> None:
-    """A stream that is new, or new to format 2."""
+    """Adds a stream to its simulation, when it is new or the site takes up format 2."""
     stream.simulation = name = owner_of(state.tables, stream.name)
     simulation = state.tables.simulations.get(name) or SimulationRow(name, last=numbers_used)
     state.put_simulation(name, replace(simulation, streams=(*simulation.streams, stream.name)))
@@ -84,7 +84,7 @@ def learn_names(state: State, stream: Stream, variables: Iterable[Variable]) -> 
 
 
 def begin(state: State) -> None:
-    """For the streams of format 1. Steps of side streams, never announced, become backfills."""
+    """Gives format 1's streams their logs. The steps of side streams become backfills."""
     tables, samples = state.tables, {}
     for stream in sorted(tables.streams.values(), key=lambda one: (len(one.name), one.name)):
         if stream.roster not in samples:
@@ -108,7 +108,7 @@ def begin(state: State) -> None:
 
 
 def log_saved(state: State, name: str, steps: list[tuple[Moment, Stream, int]]) -> None:
-    """The new steps of one commit, which are in their streams already."""
+    """Logs the new steps of one commit, which are in their streams already."""
     simulation = state.tables.simulations[name]
     head, changes = simulation.head, []
     steps.sort(key=lambda step: step[0])
@@ -124,7 +124,7 @@ def log_saved(state: State, name: str, steps: list[tuple[Moment, Stream, int]]) 
 
 
 def log_hidden(state: State, name: str, steps: list[tuple[Stream, Ints]]) -> None:
-    """One change for each moment, however many streams held it."""
+    """Logs one withdrawal for each moment, however many streams held it."""
     simulation = state.tables.simulations[name]
     by_moment: dict[Moment, Logged] = {}
     for stream, sequences in steps:
@@ -138,7 +138,7 @@ def log_hidden(state: State, name: str, steps: list[tuple[Stream, Ints]]) -> Non
 
 
 def has_step(streams: Iterable[Stream], moment: Moment) -> bool:
-    """One that can be read."""
+    """Whether any of the streams has a step at that moment which can be read."""
     found = ((s, s.find(moment)) for s in streams if s.begins <= moment <= s.ends)
     return any(at and s.expiry(at) and not s.is_hidden(None, at) for s, at in found)
 
@@ -146,7 +146,7 @@ def has_step(streams: Iterable[Stream], moment: Moment) -> bool:
 def latest_step(
     streams: Iterable[Stream], first: tuple[float, float], last: tuple[float, float]
 ) -> Moment | None:
-    """Of those that are not hidden, expired or not."""
+    """The latest step between two moments that is not hidden. It may have expired."""
     ends = []
     for stream in _reaching(streams, first, last):
         if not stream.hidings and stream.ends <= last:
@@ -176,7 +176,7 @@ def share_expiry(state: State, stream: Stream, sequences: Ints) -> None:
 
 
 def read_log(tables: Tables, simulation: SimulationRow, first: int, last: int) -> dict[int, Logged]:
-    """By number. Those of forgotten streams are left out."""
+    """The changes `first` to `last`, by number. Those of forgotten streams are left out."""
     rows, changes = np.frombuffer(simulation.log, LOG_ROW), {}
     rows = rows[(rows["number"] <= last) & (rows["number"] + rows["count"] > first)]
     for start, count, place, sequence, kind in rows.tolist():
@@ -187,7 +187,7 @@ def read_log(tables: Tables, simulation: SimulationRow, first: int, last: int) -
 
 
 def numbers_of(simulation: SimulationRow, stream: str, sequences: Ints) -> Ints:
-    """The changes that saved these steps of one of its streams."""
+    """The numbers of the changes that saved these steps of one of its streams."""
     rows = np.frombuffer(simulation.log, LOG_ROW)
     place = simulation.streams.index(stream)
     rows = rows[(rows["place"] == place) & (rows["kind"] != ChangeKind.WITHDRAWAL)]

@@ -11,7 +11,7 @@ SCOPES_KEPT = 256
 
 
 def owner_by_name(tables: Tables, stream: str) -> Owner | None:
-    """Of the simulation that steps saved under that name would join."""
+    """The owner of the simulation that steps saved under that name would join."""
     known = tables.streams.get(stream)
     name = known.source if known else numbering.owner_of(tables, stream)
     simulation = tables.simulations.get(name)
@@ -19,7 +19,7 @@ def owner_by_name(tables: Tables, stream: str) -> Owner | None:
 
 
 def project_by_keys(state: State, default_name: str) -> str | None:
-    """All that a site has under one default name is of one project. None if it has nothing."""
+    """The one project that has data under a default name here. None if there is no data."""
     streams = state.by_default_name.get(default_name)
     return state.tables.simulations[streams[0].source].project if streams else None
 
@@ -36,7 +36,7 @@ def has_room(state: State, project: str, more: int) -> bool:
 
 
 def allows(state: State, ownership: Ownership, streams: list[str]) -> bool:
-    """Whether what the proposer saw still holds."""
+    """Whether the owners and quotas that a commit's proposer saw still hold."""
     for stream in streams:
         owner = owner_by_name(state.tables, stream)
         if owner and owner.project != ownership.of_stream(stream).project:
@@ -48,7 +48,7 @@ def allows(state: State, ownership: Ownership, streams: list[str]) -> bool:
 
 
 def give(state: State, name: str, owner: Owner) -> None:
-    """For a simulation that has just begun."""
+    """Sets the project of a simulation that has just begun."""
     simulation = state.tables.simulations[name]
     if owner.project and not simulation.project:
         given = replace(simulation, project=owner.project, published=owner.published)
@@ -71,7 +71,7 @@ def set_quota(tables: Tables, project: str, most: int | None) -> None:
 
 
 def variables_behind(state: State, closed: frozenset[str]) -> frozenset[int]:
-    """Those that only unpublished simulations of these projects have."""
+    """The variables that only unpublished simulations of these projects have."""
     if closed not in state.scoped:
         if len(state.scoped) >= SCOPES_KEPT:
             state.scoped = {}

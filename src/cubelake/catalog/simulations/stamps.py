@@ -18,7 +18,7 @@ class Stamps:
 
     @property
     def first(self) -> float:
-        """0 if the simulation is older than its stamps."""
+        """When the first change was saved, or 0 if the simulation is older than its stamps."""
         return self.of(1)[0] or 0.0
 
     def of(self, number: int) -> tuple[float | None, bool]:
@@ -31,7 +31,7 @@ class Stamps:
 
 
 def stamp(state: State, name: str, after: int, at: float, *, behind: bool = False) -> None:
-    """The simulation's changes after that number were saved at this time."""
+    """Notes that the simulation's changes after that number were saved at this time."""
     simulation = state.tables.simulations[name]
     if at and simulation.last > after:
         packed = simulation.stamps + STAMP.pack(after + 1, simulation.last, at, behind)

@@ -47,7 +47,7 @@ def pack(tables: Tables) -> bytes:
 
 
 def unpack(packed: bytes) -> Tables:
-    """Texts that repeat are made one object, which more than halves the memory."""
+    """Texts that repeat become one object, which more than halves the memory."""
     sections = msgspec.msgpack.decode(packed, type=PackedTables)
     rosters = [Roster.of(one) for one in _join(sections.rosters, list[bytes])]
     tables = msgspec.msgpack.decode(decompress(sections.rest), type=Tables)

@@ -17,7 +17,7 @@ SEQUENCE_BITS = 31
 
 
 def add_extent(track: bytes, extent: tuple[int, ...]) -> bytes:
-    """Lengthens the last extent where the new one continues it."""
+    """Appends an extent to a track, or lengthens the last where the new one continues it."""
     if track:
         first, length, spacing, volume, column, at = EXTENT.unpack_from(
             track, len(track) - EXTENT.size
@@ -31,7 +31,7 @@ def add_extent(track: bytes, extent: tuple[int, ...]) -> bytes:
 
 
 def begun_by(track: bytes, sequence: int) -> int:
-    """How many of its extents begin at or before a step."""
+    """How many of the track's extents begin at or before a step."""
     return bisect.bisect_right(memoryview(track).cast("q")[FIRST::6], sequence)
 
 

@@ -81,7 +81,7 @@ class State:
         self.open_volumes: set[int] = set()
         self.opened_by: defaultdict[Writer, set[int]] = defaultdict(set)
         self.volumes_on: defaultdict[str, set[int]] = defaultdict(set)
-        self.by_holders: defaultdict[int, set[int]] = defaultdict(set)  # volumes with so many
+        self.by_holders: defaultdict[int, set[int]] = defaultdict(set)  # by number of disks
         self.unsealed: dict[int, None] = {}  # volumes with copies
         self.stripes_of: dict[int, set[int]] = {}  # by family
         self.empty_stripes: set[int] = set()
@@ -96,7 +96,7 @@ class State:
         return replace(self.tables.snapshot(), packed_at=self.index)
 
     def mark(self, index: int | None = None) -> Mark:
-        """Of this entry, or of an earlier one."""
+        """The mark of the last entry, or of an earlier one."""
         return mark_at(self.tables.eras, self.index if index is None else index)
 
     def has_passed(self, mark: Mark) -> bool:
@@ -136,7 +136,7 @@ class State:
         self._regroup(variables, lambda before: before + streams)
 
     def remove_streams(self, streams: list[Stream]) -> list[int]:
-        """Returns the variables that no stream holds any more."""
+        """Forgets them. Returns the variables that no stream holds any more."""
         names = {stream.name for stream in streams}
         for name in names:
             del self.tables.streams[name]
@@ -153,7 +153,7 @@ class State:
         return [variable for variable in variables if not self.streams_of[variable]]
 
     def put_simulation(self, name: str, simulation: SimulationRow | None) -> None:
-        """None forgets it."""
+        """Stores the row and indexes its project. None forgets the simulation."""
         before = self.tables.simulations.get(name)
         was, now = (one and (one.project, one.published) for one in (before, simulation))
         if was != now and any(one and one.project for one in (before, simulation)):
@@ -195,7 +195,7 @@ class State:
             self.shrunk[number] = self.index
 
     def put_volume(self, number: int, volume: Volume | None) -> None:
-        """For any change of its disks or writer. None forgets it."""
+        """Stores the row and indexes its disks and writer. None forgets the volume."""
         if before := self.tables.volumes.get(number):
             for disk in before.disks:
                 self.volumes_on[disk].remove(number)
@@ -215,7 +215,7 @@ class State:
             self.shrunk.pop(number, None)
 
     def holdings(self, disk: str) -> int:
-        """The digest of its volumes. Worked out when first asked for, and then kept up to date."""
+        """The digest of a disk's volumes. Once asked for, it is kept up to date."""
         if disk not in self._holdings:
             self._holdings[disk] = digest_volumes(self.volumes_on[disk])
         return self._holdings[disk]
@@ -260,13 +260,13 @@ class State:
         return np.column_stack([own["column"], own["position"]])
 
     def staged_fields(self) -> np.ndarray:
-        """Rows of STAGED_FIELD."""
+        """The fields of all unfinished steps, as rows of STAGED_FIELD."""
         steps = self.tables.staged.values()
         packed = b"".join(part.fields for step in steps for part in step.parts.values())
         return np.frombuffer(packed, STAGED_FIELD)
 
     def _steps(self, streams: Streams, moment: Moment) -> list[tuple[Stream, int]]:
-        """Remembered, because a step's many variables ask the same of the same many streams."""
+        """The streams' steps at a moment. Cached, as all of a step's variables ask alike."""
         steps = self._steps_at.get((id(streams), moment))
         if steps is None:
             if len(self._steps_at) >= REMEMBERED_MOMENTS:

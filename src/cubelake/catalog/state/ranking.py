@@ -19,7 +19,7 @@ class Ranking:
         return len(self._ranks)
 
     def put(self, name: str, rank: float | None) -> None:
-        """None takes it out."""
+        """Sets the name's rank. None takes the name out."""
         if name in self._ranks:
             del self._pairs[bisect.bisect_left(self._pairs, (self._ranks.pop(name), name))]
         if rank is not None:

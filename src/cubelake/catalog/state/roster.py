@@ -1,4 +1,4 @@
-"""A stream's variables, and where each of them sits."""
+"""A stream's variables, with the track and the column of each."""
 
 import bisect
 import weakref
@@ -46,7 +46,7 @@ class Roster:
         return Seat(tracks[at], columns[at]) if found else None
 
     def seating(self, variables: Ints, columns: Ints) -> tuple[Ints, Ints]:
-        """A copy of the table with the strangers among these added, and where each of these is."""
+        """A copy of the table with any new variables added, and each variable's place in it."""
         table, at = self.table, np.searchsorted(self.variables, variables)
         known = self.variables.take(at, mode="clip") == variables if table.size else at < 0
         if known.all():
@@ -56,7 +56,7 @@ class Roster:
         return table, np.searchsorted(table[VARIABLE], variables)
 
     def columns_on(self, tracks: Ints) -> Ints:
-        """Those of each track's variables, end to end."""
+        """The columns of each track's variables, end to end."""
         counts, starts = self.sizes[tracks], np.cumsum(self.sizes) - self.sizes
         return self._columns_by_track[aranges(starts[tracks], counts)]
 

@@ -1,4 +1,4 @@
-"""One stream's steps and where their fields lie, in space that follows its irregularities."""
+"""One stream's steps and where their fields lie. Regular steps take almost no memory."""
 
 import bisect
 import copy
@@ -53,7 +53,7 @@ def sequences_in(ranges: Ranges) -> Ints:
 
 
 def timeline_rows(counts: Ints, stretches: NDArray[np.void], skipped: Ints | int = 0) -> Ints:
-    """So many steps of each stretch, after those skipped, as `Moments.pack` would give them."""
+    """Rows in the form of `Moments.pack`: `counts` steps of each stretch, after `skipped`."""
     base_stride, lead_stride = stretches["base_stride"], stretches["lead_stride"]
     base = stretches["base"] + skipped * base_stride
     lead = stretches["lead"] + skipped * lead_stride
@@ -71,7 +71,7 @@ class Hiding(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
     rivalled: Ranges = ()  # steps of the stream for which another site had other bytes then
 
     def covers(self, variable: int | None) -> bool:
-        """With None: whether it takes whole steps."""
+        """Whether it hides that variable, or with None, whether it hides whole steps."""
         return self.variables is None or variable in self.variables
 
     def has_step(self, sequence: int) -> bool:
@@ -116,7 +116,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         return self.simulation or self.name
 
     def last_at(self, entry: int) -> int:
-        """Its last sequence after that entry. Expired steps count as saved long before."""
+        """Its last sequence as of that entry. Expired steps count as saved long before."""
         if entry < self.born:
             return 0
         savings = np.frombuffer(self.savings, SAVING)
@@ -166,12 +166,12 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         return sequences
 
     def readable(self, variable: int | None, sequences: Ints) -> Ints:
-        """Those that are live and not hidden. With None: in which some variable may be so."""
+        """The steps in which the variable is live and not hidden. With None, any may be."""
         own = sequences if variable is None else self.steps_of(variable, sequences)
         return self.unhidden(variable, own[self.are_live(own)])
 
     def alike(self, variables: Iterable[int]) -> list[list[int]]:
-        """Those that it has, in groups that have the same steps and hidings."""
+        """Groups those of the variables that it has, by their tracks and hidings."""
         groups: defaultdict[tuple[int, ...], list[int]] = defaultdict(list)
         for variable in variables:
             if seat := self.roster.seat(variable):
@@ -257,7 +257,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         self.next_expiry = min(self.next_expiry, *expires)
 
     def add_extents(self, variables: Ints, extents: Ints) -> list[int]:
-        """Each extent is of that variable. Returns the variables that are new to the stream."""
+        """Adds one extent for each of `variables`. Returns those that are new to it."""
         order = np.argsort(variables, kind="stable")
         bounds = np.flatnonzero(np.diff(variables[order], prepend=-1, append=-1))
         extents, distinct = extents[order], variables[order[bounds[:-1]]]
@@ -287,14 +287,14 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         return distinct[were_on == NO_TRACK].tolist()
 
     def lengthen(self, sequences: Ints, expires: float | NDArray[np.float64]) -> None:
-        """Those that are live."""
+        """Keeps those of the steps that are live until at least `expires`."""
         expiries, live = self.expiry_array().copy(), self.are_live(sequences)
         kept = sequences[live] - self.first_kept
         expiries[kept] = np.maximum(expiries[kept], np.broadcast_to(expires, len(live))[live])
         self._set_expiries(expiries)
 
     def expire(self, now: float) -> list[int]:
-        """Returns the volumes that held the steps which this expired. Some step must be due."""
+        """Expires the steps that are due, of which there must be one. Returns their volumes."""
         expiries = self.expiry_array().copy()
         due = np.flatnonzero((expiries != EXPIRED) & (expiries <= now))
         expiries[due] = EXPIRED
@@ -307,7 +307,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         return extents[counts > 0, IN_VOLUME].tolist()
 
     def volumes_with_expired_steps(self) -> set[int]:
-        """Those not yet dropped. In a rolling stream, that is the few where expiry has got to."""
+        """Those not yet dropped, which in a rolling stream are only the oldest few."""
         gaps = np.flatnonzero(self.expiry_array() == EXPIRED) + self.first_kept
         extents, _ = self.extents_around(1, int(gaps.max(initial=self.first_kept - 1)))
         spent = (extents[:, FIRST] < self.first_kept) | (count_held(extents, gaps) > 0)

@@ -41,7 +41,7 @@ class Volume(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
     disks: tuple[str, ...]
     placed: int  # the index of the entry that last changed `disks`
     writer: Writer | None  # None once closed
-    spans: tuple[Span, ...] = ()  # that have fields in it
+    spans: tuple[Span, ...] = ()  # the steps that have fields in it
     fields: int = 0
     bytes: int = 0
     sealed_in: int = 0  # a stripe. It then has disks only after a lost field was restored.
@@ -66,7 +66,7 @@ class Staged(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
 class SimulationRow(
     msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True
 ):
-    """All that the site has saved under one name. See simulations.py."""
+    """All that the site has saved under one name. See simulations/numbering.py."""
 
     name: str
     streams: tuple[str, ...] = ()  # a forgotten one leaves an empty name

@@ -34,7 +34,7 @@ def keys_of(view: View, numbers: Iterable[int]) -> StreamKeys:
 
 
 def list_streams(name: str, last: int, streams: list[Stream], keys: StreamKeys) -> StreamListing:
-    """Where steps have expired or are hidden, bytes take every field at its stream's mean size."""
+    """The streams as one listing. Where steps are gone, bytes are estimated from the mean."""
     live = [s.readable(None, np.arange(s.first_kept, s.last + 1)) for s in streams]
     pairs = list(zip(streams, live, strict=True))
     expiries = np.concatenate([s.expiry_array()[own - s.first_kept] for s, own in pairs])

@@ -16,7 +16,7 @@ class TimeExtent(msgspec.Struct, frozen=True, array_like=True):
     """Variables that have the same live steps, within one stream and one operational run."""
 
     members: bytes  # their numbers, packed
-    corners: tuple[Moment, ...]  # among which are the earliest and latest, by any reckoning
+    corners: tuple[Moment, ...]  # the first and last by base, by valid time and by lead
     steps: int
     first_expiry: float
     last_expiry: float
@@ -56,7 +56,7 @@ def extents_of(stream: Stream, by_run: bool) -> list[TimeExtent]:
 
 
 def _variables_by_steps(stream: Stream, live: Ints) -> dict[bytes | None, Ints]:
-    """By the places in `live` of the steps that they hold; None for all."""
+    """Groups the variables by the places in `live` of their steps. None stands for all."""
     alike: dict[bytes | None, list[int]] = {}
     if stream.hidings:
         for numbers in stream.alike(stream.roster.variables.tolist()):

@@ -182,7 +182,7 @@ class Member:
         self._condemn("etcd cannot run on it")
 
     async def _excuse(self) -> str | None:
-        """A directory is to blame only if this very etcd has served from it, and runs on others."""
+        """Why the directory is not to blame: etcd runs on no other, or has been replaced."""
         if fault := await self._etcd.fault():
             return fault
         before, now = self._directory.ran_with(), await asyncio.to_thread(self._etcd.version)

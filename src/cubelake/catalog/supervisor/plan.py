@@ -46,7 +46,7 @@ def make_plan(
 
 
 def _logs_of_one_cluster(surveys: Mapping[str, DirectoryState]) -> dict[str, RaftLog]:
-    """Those of the cluster that most members belong to. Terms mean nothing across clusters."""
+    """The logs of the cluster that most members are in. Terms differ between clusters."""
     logs = {name: survey.log for name, survey in surveys.items() if survey.log}
     clusters = [log.cluster_id for log in logs.values()]
     commonest = max(clusters, key=clusters.count, default=None)

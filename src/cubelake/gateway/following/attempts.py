@@ -16,7 +16,7 @@ from cubelake.model.moments import Moment
 
 
 class Applied(NamedTuple):
-    """A restart, at this site."""
+    """A restart, as this site applied it."""
 
     issued: float
     start: Moment
@@ -29,7 +29,7 @@ class AttemptRank(NamedTuple):
 
 
 class Attempts:
-    """Without the whole log, no change asked about may be a withdrawal."""
+    """Ranks changes by attempt. `log` may be None only if none of them is a withdrawal."""
 
     def __init__(self, restarts: list[Applied], log: WholeLog | None) -> None:
         restarts = sorted(restarts, key=lambda one: one.after)
@@ -55,7 +55,7 @@ class Attempts:
         return np.minimum(logged, self._replaced_by[numbers]), self._replaced_by[numbers] <= logged
 
     def _logged_in(self, numbers: Ints) -> NDArray[np.float64]:
-        """The latest attempt that the site knew of then."""
+        """The latest attempt that the site knew of when it logged each change."""
         return self._latest[np.searchsorted(self._afters, numbers)]
 
     def _first_to_replace(self, log: WholeLog, restarts: list[Applied]) -> NDArray[np.float64]:

@@ -12,13 +12,13 @@ from cubelake.transport import Call
 
 
 class Followed(msgspec.Struct):
-    """A name, or a selector."""
+    """What a subscriber follows: a name, or a selector."""
 
     name: str | None = None
     request: Request | None = None
 
     def cursor_name(self, name: str) -> str:
-        """Two selectors over one simulation do not share a cursor."""
+        """Adds a hash of the selector, so that two selectors do not share a cursor."""
         if self.request is None:
             return name
         selecting = msgspec.msgpack.encode(self.request, order="sorted")
@@ -74,14 +74,16 @@ class Looked(msgspec.Struct):
     mark: str
     index: int  # of the catalog
     alternatives: dict[str, list[str]] = {}  # to a selector that matches nothing
-    sequence: int = 0  # that the named cursor has reached, by this site's part of it
+    sequence: int = 0  # of the named cursor, as far as this site's part of it shows
 
 
 class Look(Call[Looked]):
+    """Asks a site for the changes that the subscriber has not heard."""
+
     followed: Followed
     projects: Projects
     bookmarks: dict[str, Bookmark]  # by source
-    mark: str  # that came with those
+    mark: str  # of the site's catalog when the bookmarks were given
     limit: int  # of all entries
     in_full: bool = False
     cursor: tuple[str, str] | None = None  # a subject and a name, to start from as well
@@ -98,7 +100,7 @@ class AwaitChange(Call[None]):
 
 
 class AwaitEvents(Call[Events]):
-    """One site's events, as format 1 has them. Only of open data."""
+    """Asks for one site's events as format 1 has them, which are only of open data."""
 
     stream: str
     after: int

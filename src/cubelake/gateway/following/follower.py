@@ -42,7 +42,7 @@ GONE_KEPT = 64  # sources in a position that their site no longer has
 
 
 class Follower:
-    """For one call. `named_site` is the site that the subscriber named, if any."""
+    """Serves one call of a subscriber, who may have named a site as `named_site`."""
 
     def __init__(
         self,
@@ -69,7 +69,7 @@ class Follower:
     async def poll(
         self, after: int | Position, cursor: str | None, wait: float, most: int = EVENTS_A_CALL
     ) -> Events:
-        """Raises Unavailable rather than say that there is nothing new, if that is not known."""
+        """The next events. If a silent site may have some, it raises Unavailable."""
         if (name := self._followed.name) and isinstance(after, int) and (at := self._at_format_1()):
             call = AwaitEvents(name, after, cursor, wait, self._reader.subject)
             return await self._routes.ask(at, call, wait + 1)
@@ -107,7 +107,7 @@ class Follower:
             return Events(start, events, position.text(), notice, bool(alone), kept)
 
     async def save_cursor(self, name: str, to: int | Position, since: Position | None) -> int:
-        """Each site keeps the part in its own logs. Returns the sequence that it has reached."""
+        """Moves the cursor at each site that has a part of it. Returns its sequence."""
         stream = self._followed.name
         if stream and isinstance(to, int) and (at := self._at_format_1()):
             return await self._save(Cursor(at, stream, name, to))
@@ -145,7 +145,7 @@ class Follower:
         return (await self._routes.ask(cursor.site, call, 1.0)).sequence
 
     async def _find(self, sequence: int) -> Position:
-        """Where a subscriber stands that has heard so many events."""
+        """The position of a subscriber that has heard so many events."""
         position = Position()
         while position.sequence < sequence:
             simulations = await self._look(position, None, 1 if not self._looks else EVENTS_A_CALL)
@@ -173,7 +173,7 @@ class Follower:
         return position
 
     async def _look(self, position: Position, cursor: str | None, most: int) -> list[list[Log]]:
-        """The logs of each simulation, from the position on."""
+        """Asks every site. Returns the logs of each simulation, from the position on."""
         named = (self._reader.subject, self._followed.cursor_name(cursor)) if cursor else None
 
         async def look(site: str) -> Looked | None:
@@ -264,7 +264,7 @@ class Follower:
         return events, moved
 
     async def _wait(self, seconds: float) -> None:
-        """Until any site that answered has news, or fails."""
+        """Waits until any site that answered has news, or fails."""
         calls = {
             site: AwaitChange(
                 self._followed,
@@ -284,7 +284,7 @@ class Follower:
             abandon(waits)
 
     async def _ask(self, site: str, call: Call[R], wait: float) -> R | None:
-        """None if the site is silent."""
+        """The site's reply, or None if it is silent."""
         with contextlib.suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(wait + self._settings.site_deadline):
                 if not self._is_older(site):
@@ -295,7 +295,7 @@ class Follower:
         return site != self._routes.here and self._routes.runs_format_1(site)
 
     def _at_format_1(self) -> str | None:
-        """The one site to follow as format 1 did, where a site that matters knows no other way."""
+        """The site to follow alone, if the one that holds the name still uses format 1."""
         name = self._followed.name or ""
         holders = [s for s in self._names if self._summaries.holds(s, name, self._reader.sees)]
         here = self._routes.here
@@ -304,13 +304,13 @@ class Follower:
         return at if is_old else None
 
     def _beyond(self, sequence: int, last: int) -> CubelakeError:
-        """The rest may be at a silent site."""
+        """The error for a sequence past the end, unless a silent site may have the rest."""
         if self._awaited:
             return self._unavailable()
         return past_the_head(sequence, self._described(), last)
 
     def _insist_on_all(self, logs: list[Log]) -> None:
-        """Events cannot be counted while a silent site may have had some of them."""
+        """Raises if a silent site may have had some events, as they cannot be counted then."""
         if self._awaited and not (logs and all(self._doubt.spares(k.source.began) for k in logs)):
             raise self._unavailable()
 

@@ -27,12 +27,12 @@ Variables = frozenset[int]
 class Doubt:
     """What is not known about the sites that did not answer."""
 
-    silent: bool = False  # some site that the subscriber waits for
-    holder: bool = False  # and it is known to hold what is followed
+    silent: bool = False  # a site that the subscriber waits for did not answer
+    holder: bool = False  # such a site is known to hold what is followed
     lacked_until: float = 0.0  # when they were all last heard to hold none of it
 
     def spares(self, saved_at: float | None) -> bool:
-        """Whether they can have nothing from before then."""
+        """Whether the silent sites are known to have nothing from before that time."""
         return not self.holder and saved_at is not None and saved_at < self.lacked_until
 
 
@@ -74,7 +74,10 @@ class Log:
 
 
 class Told:
-    """The steps that the subscriber has, and from which logs. Those must be read in full."""
+    """The steps that the subscriber has been told of, and from which logs.
+
+    The logs must have been looked at `in_full`.
+    """
 
     def __init__(self, logs: list[Log]) -> None:
         self._logs = logs
@@ -104,7 +107,7 @@ class Told:
         return any(other is not log and other.withdrawing[entry.moment] > 0 for other in holders)
 
     def take(self, log: Log, entry: Entry, moment: Moment) -> EventKind | None:
-        """The kind of event, or None if the subscriber has no use for one."""
+        """Notes a change. Returns its kind of event, or None if the subscriber needs none."""
         others = {k: own for k, own in self._steps.get(moment, {}).items() if k is not log}
         if entry.kind == "withdrawn":
             return self._withdraw(log, entry, moment, others)
@@ -134,7 +137,7 @@ class Told:
         return "backfill" if entry.rivalled else None  # The subscriber may have read these bytes.
 
     def _is_outdated(self, log: Log, entry: Entry, others: dict[Log, Variables]) -> bool:
-        """A hidden step is, if another log has taken its place or gone on past its withdrawal."""
+        """Whether another log has replaced a hidden step, or gone on past its withdrawal."""
         if not entry.undone_by or (entry.moment and self.has(log, entry.moment)):
             return False
         if any(own & log.variables[entry.stream] for own in others.values()):
@@ -196,7 +199,7 @@ def merge(logs: list[Log], position: Position, doubt: Doubt) -> Iterator[Event |
 
 
 def _first_unshared_restart(logs: list[Log]) -> float:
-    """That one site has applied and another has not."""
+    """When the first restart was issued that one site has applied and another has not."""
     known: defaultdict[str, list[set[float]]] = defaultdict(list)
     for log in logs if len(logs) > 1 else ():
         for name, issued in log.source.restarts.items():
@@ -206,7 +209,7 @@ def _first_unshared_restart(logs: list[Log]) -> float:
 
 
 def _next_of(unread: list[Log], told: Told | None) -> Log:
-    """Each rule narrows the choice for the next, since together they are no order."""
+    """The log whose change is told next. Each rule narrows the choice for the following one."""
     if len(unread) == 1:
         return unread[0]
     earliest = min(_turn(log.entries[0]) for log in unread)
@@ -232,12 +235,12 @@ def _turn(entry: Entry) -> tuple[float, bool]:
 
 
 def _is_plain_step(entry: Entry) -> bool:
-    """Such steps are told in their own order, whenever they were saved."""
+    """Plain steps are told in the order of their moments, whenever they were saved."""
     return entry.kind == "step" and not (entry.behind or entry.hidden)
 
 
 def _is_due(log: Log, alone: bool, head: LatestStep | None, doubt: Doubt) -> bool:
-    """Whether no change that belongs before it can still be unseen."""
+    """Whether the log's next change can be told, as none that belongs before it is unseen."""
     entry, settled = log.entries[0], log.is_settled
     if settled and (not doubt.silent or doubt.spares(entry.saved_at)):
         return True

@@ -1,4 +1,4 @@
-"""Where a subscriber stands in the logs of all sites. It holds this as text."""
+"""Where a subscriber stands in the logs of all sites. The subscriber keeps it, as text."""
 
 import base64
 import zlib

@@ -108,7 +108,10 @@ class SourceReader:
         return source
 
     def _add_past(self, source: SiteSource, log: WholeLog, unheard: Ints) -> None:
-        """A step that has lost some variables stands with none, so nothing passes for its copy."""
+        """Adds the steps that were heard and still stand, with the variables of each.
+
+        A step that has lost some variables is given none, so no other step passes for its copy.
+        """
         heard = np.ones(source.last + 1, bool)
         heard[unheard] = False
         source.withdrawing = log.moments[log.withdraws & ~heard].pack()
@@ -198,7 +201,7 @@ def _reaches(stream: Stream, run: int | None) -> bool:
 
 
 def _follows(change: Change, streams: list[Stream], is_run: bool) -> bool:
-    """Whether the site had a step just before it, by a spacing that other steps bear out."""
+    """Whether the site had the step just before this one, going by its other steps' spacing."""
     stream, at, moment = change.stream, change.sequence, change.moment
     if not (stream and moment):
         return False

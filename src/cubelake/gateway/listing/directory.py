@@ -28,7 +28,7 @@ class LiveFields:
         return [Missing({}, "unreachable", None, site) for site in self.silent]
 
     def not_found(self, what: str) -> CubelakeError:
-        """Only if every site has answered is a thing known to be absent."""
+        """The error for something absent, which is certain only if every site answered."""
         if not self.silent:
             return NotFound(f"there is no {what}")
         message = f"no site that answered has a {what}, but {', '.join(self.silent)} is unreachable"
@@ -72,7 +72,7 @@ class Directory:
     def _gather(
         self, streams: dict[str, list[StreamSummary]], hidden: dict[str, set[str]]
     ) -> dict[str, list[GroupSteps]]:
-        """Only streams that have changed are divided again."""
+        """Groups the streams' parts by simulation. Unchanged streams are not divided again."""
         before, divided = self._divided, {}
         for site, own_summaries in streams.items():
             for summary in own_summaries:

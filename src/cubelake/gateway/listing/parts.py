@@ -31,7 +31,7 @@ class VariableGroup:
 
     @functools.cached_property
     def keys(self) -> list[dict[str, str]]:
-        """Those that name the simulation. There are several for a control and its members."""
+        """The keys that name the simulation. A control and its members have different ones."""
         distinct = {tuple(simulation_keys(variable).items()) for variable in self.variables}
         return list(map(dict, sorted(distinct)))
 

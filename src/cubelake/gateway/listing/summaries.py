@@ -26,7 +26,7 @@ def natural(value: str) -> tuple[float, str]:
 
 
 def names_of(params: dict[str, Variable]) -> dict[str, str]:
-    """By id: a name that a request can use for that parameter alone."""
+    """For each param's id, a name by which a request gets that parameter alone."""
     uses = Counter(variable.short_name for variable in params.values())
     return {
         id: id if own.short_name in UNNAMED or uses[own.short_name] > 1 else own.short_name
@@ -96,7 +96,7 @@ def _parameters(
 
 
 def cross_products(keys: list[dict[str, str]]) -> list[dict[str, list[str]]]:
-    """Few products that together hold exactly these keys."""
+    """A few cross products of values that together hold exactly these keys."""
     products = []
     for names, alike in grouped(keys, lambda key: tuple(sorted(key))).items():
         rows = list(dict.fromkeys(tuple((key[name],) for name in names) for key in alike))

@@ -63,7 +63,7 @@ class Access:
         return len(revoked), math.fsum(revoked.values())
 
     async def time_of_issue(self, subject: str, site: str | None) -> float:
-        """By the site's clocks, as last heard and so never ahead of them."""
+        """The time for a new token: by the site's clocks, and never ahead of them."""
         names = [revocation_name(scope, None, subject) for scope in (None, site)]
         return await self._after_revocations(names, self._nodes.now())
 
@@ -86,12 +86,12 @@ class Access:
                 await self._tell([name], dict(revoked))
 
     async def _after_revocations(self, names: list[str], when: float) -> float:
-        """So that revoking, issuing and revoking again keep their order, however quick."""
+        """A time after any revocation of these names, so that quick orders keep their order."""
         revoked = (await self._catalog.sync()).revoked
         return max(when, *(math.nextafter(revoked.get(name, 0.0), math.inf) for name in names))
 
     async def _tell(self, sites: list[str], revoked: dict[str, float]) -> Collection[str]:
-        """Returns those that heard."""
+        """Sends the revocations to the sites. Returns the sites that took them."""
         call = MergeRevocations(revoked)
         return await answers_from(sites, lambda site: self._routes.ask(site, call, expected=1.0))
 

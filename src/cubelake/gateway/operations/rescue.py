@@ -85,7 +85,7 @@ class Findings:
 
 @contextlib.asynccontextmanager
 async def reach_site(config: LakeConfig, gateway: str) -> AsyncIterator[tuple[Replica, Nodes]]:
-    """With that gateway's credentials. Nothing of a gateway runs, and the catalog is not read."""
+    """Connects to the site with that gateway's credentials, without reading the catalog."""
     background = Background()
     catalog, nodes = open_storage(config, gateway, Credentials.of(config, gateway), background)
     try:
@@ -100,7 +100,7 @@ async def reach_site(config: LakeConfig, gateway: str) -> AsyncIterator[tuple[Re
 
 
 async def survey(config: LakeConfig, gateway: str, catalog: Replica, nodes: Nodes) -> Findings:
-    """Changes nothing."""
+    """Finds what the nodes and gateways still have of the catalog. Changes nothing."""
     site, credentials = config.locate(gateway)[0], Credentials.of(config, gateway)
     if (await catalog.store.read(0)).generation:
         raise BadRequest(f"{site} has a catalog, and only an empty store can be rescued")
@@ -145,7 +145,7 @@ async def survey(config: LakeConfig, gateway: str, catalog: Replica, nodes: Node
 
 
 async def save_unrecorded(findings: Findings, folder: Path) -> int:
-    """As GRIB, a file for each volume, since upkeep will free them. Returns how many are intact."""
+    """Saves the fields that upkeep will free, a GRIB file a volume. Returns how many."""
     saved = 0
     folder.mkdir(parents=True, exist_ok=True)
     if any(folder.iterdir()):
@@ -167,7 +167,7 @@ async def save_unrecorded(findings: Findings, folder: Path) -> int:
 
 
 async def install(store: LogStore, findings: Findings) -> None:
-    """Gateways load it as they would any rebuilt catalog."""
+    """Writes the rescued catalog to the store, where gateways load it as any rebuilt one."""
     state = findings.state
     lost_from, state.index = state.index + 1, max(state.index, findings.known) + LEAP
     if state.tables.format >= 2:
@@ -201,7 +201,10 @@ def _allow_for_lost_entries(
 
 
 def _put_stripes_back(state: State, stripes: dict[int, FoundStripe]) -> None:
-    """Their volumes' copies may be gone. What is left of any other is kept aside, not freed."""
+    """Records the stripes found on the nodes, since their volumes' copies may be gone.
+
+    A stripe with no known volume is left out. Upkeep keeps its shards aside.
+    """
     for number in sorted(state.empty_stripes):
         rules.apply(state, records.Drop(number))
     for number, stripe in stripes.items():
@@ -218,7 +221,7 @@ def _put_stripes_back(state: State, stripes: dict[int, FoundStripe]) -> None:
 
 
 def _name_of_disk(state: State, node: NodeLink) -> str:
-    """The entry that enrolled it may be among those that were lost."""
+    """The name of the node's disk, which is enrolled again if that entry was lost."""
     if state.tables.format >= 2 and node.vitals and node.vitals.lake:
         for name in (node.name, new_disk_name(node.name, node.serial)):
             rules.apply(state, records.Enrol(node.serial, name, node.name))
@@ -234,7 +237,7 @@ def _replay_what_applies(checkpoint: Checkpoint, entries: list[bytes]) -> tuple[
 
 
 async def _find_unrecorded(findings: Findings) -> None:
-    """Only a volume that was open, or unknown, or held a part of a step, can have any."""
+    """Finds the fields that the state does not name: in open, unknown or staging volumes."""
     state, tables = findings.state, findings.state.tables
     unsure = state.open_volumes.union(state.staged_fields()["volume"].tolist())
     for node, numbers in findings.held.items():
@@ -258,7 +261,7 @@ async def _find_unrecorded(findings: Findings) -> None:
 async def _copy_fields(
     node: NodeLink, volume: int, places: list[tuple[int, int]], file: BinaryIO, holders: bytes
 ) -> set[tuple[int, int]]:
-    """Returns those that the node had intact."""
+    """Writes the messages to the file. Returns the places of those that the node had intact."""
     copied: set[tuple[int, int]] = set()
     at = 0
     while asked := places[at : at + FETCH_FIELDS]:

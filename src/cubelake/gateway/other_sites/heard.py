@@ -59,7 +59,7 @@ class Heard:
             self.wholes = {name: self.wholes[name] for name in self.simulation_of.values()}
 
     def hidden_from(self, projects: Projects) -> set[str]:
-        """Names of streams."""
+        """The names of the streams that a reader in these projects may not see."""
         closed = ((name, owner) for name, owner in self.projects.items() if not owner.published)
         return {name for name, owner in closed if not is_member(projects, owner.project)}
 

@@ -48,7 +48,7 @@ class Routes:
         return name
 
     def runs_format_1(self, site: str) -> bool:
-        """Whether it answers, but only through gateways of the first release."""
+        """Whether the site answers, but only through gateways of the first release."""
         links = self._gateways.partners(site)
         return bool(links) and all(link.reads_format < 2 for link in links)
 
@@ -72,5 +72,5 @@ class Routes:
         return await first_of(attempts, hedging, self._gateways.hedges)
 
     async def ask(self, name: str, call: Call[R], expected: float = 0.0) -> R:
-        """For calls that are safe to make twice."""
+        """Calls the site. The call must be safe to make twice."""
         return (await self.through_any(name, lambda route: route.call(call), expected)).value

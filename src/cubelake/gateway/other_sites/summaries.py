@@ -31,7 +31,7 @@ _decode_page = msgspec.msgpack.Decoder(dict[int, Sighting]).decode
 
 
 class PackedSightings(NamedTuple):
-    """Those of one stream. Equal for streams of the same variables."""
+    """One stream's variables, still packed. Equal for streams of the same variables."""
 
     members: bytes
     pages: tuple[bytes, ...]
@@ -57,7 +57,7 @@ class Summaries:
         await all_of([self._refresh_if_moved(name) for name in self._routes.sites])
 
     async def _refresh_if_moved(self, name: str) -> None:
-        """Heartbeats say how far each site's catalog has come."""
+        """Asks a site only if its heartbeats show that its catalog has changed."""
         heard = self._heard.get(name)
         applied = [link.presence.applied for link in self._gateways.partners(name) if link.presence]
         if name == self._routes.here and self._catalog.ready:  # Until then its view is empty.
@@ -95,12 +95,12 @@ class Summaries:
         return self._heard[name].hidden_from(projects)
 
     def holds(self, name: str, stream: str, projects: Projects) -> bool:
-        """As last heard, and as far as this reader may know."""
+        """Whether the site was last heard to have that stream, and the reader may see it."""
         heard = self._heard.get(name) or Heard()
         return stream in heard.streams and stream not in heard.hidden_from(projects)
 
     def owner_of(self, stream: str) -> Owner | None:
-        """If another site was heard to have it in a project."""
+        """The stream's owner, if another site was heard to have it in a project."""
         others = (heard for name, heard in self._heard.items() if name != self._routes.here)
         return next(filter(None, (heard.projects.get(stream) for heard in others)), None)
 
@@ -111,7 +111,7 @@ class Summaries:
         return whole - 2 * self._settings.heartbeat if whole else 0.0
 
     def live_streams(self, name: str) -> list[StreamSummary]:
-        """As last heard."""
+        """The site's streams that had live steps when it was last heard."""
         heard = self._heard[name]
 
         @functools.cache
@@ -131,7 +131,7 @@ class Summaries:
         ]
 
     async def _refresh(self, name: str) -> bool:
-        """Whether the site answered."""
+        """Fetches the site's changes. Returns whether the site answered."""
         heard, more = self._heard.setdefault(name, Heard()), True
         with contextlib.suppress(Unavailable):
             while more:

@@ -57,7 +57,7 @@ class Summarize(Call[Summary]):
 
 
 class Summarizer:
-    """What it works out is kept for all who ask."""
+    """Answers `Summarize`. What it works out is cached for all who ask."""
 
     def __init__(self, catalog: Replica) -> None:
         self._catalog = catalog

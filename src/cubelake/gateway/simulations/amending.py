@@ -36,7 +36,7 @@ class Amender:
     async def extend(
         self, steps: StepQuery, expires: float, permit: CheckRight, site: str | None
     ) -> Extended:
-        """Whatever can be kept longer is, even if the call then fails for the rest."""
+        """Keeps the steps for longer wherever it can, even if it then fails for the rest."""
         found, silent = await self._look(steps, site)
         for name in found:
             permit(name)
@@ -104,7 +104,7 @@ class Amender:
     async def _look(
         self, steps: StepQuery, only: str | None
     ) -> tuple[dict[str, StepCounts], list[str]]:
-        """What the sites that hold any of it have, and which did not answer."""
+        """What each site that holds any of the steps has, and the sites that did not answer."""
         asked = [only] if only else (steps.request and steps.request.sites)
         names = [*map(self._routes.check_site, asked or self._routes.sites)]
         found, silent = await self._ask(names, Amend(steps))
@@ -155,7 +155,7 @@ def _described(steps: StepQuery) -> str:
 
 
 def _names_times(steps: StepQuery) -> bool:
-    """Otherwise all that is left is meant, as of a run whose first steps have long gone."""
+    """Whether it asks for certain times. If not, it means whatever has not expired."""
     if request := steps.request:
         return bool(request.valid) or not all(axis.every for axis in request.axes.values())
     return steps.first > 1 or steps.last is not None

@@ -17,7 +17,7 @@ class Run(NamedTuple):
 
     name: str
     base: int | None  # of an operational forecast, each of whose runs is a simulation
-    project: str = ""  # What another has under the same keys is no part of it.
+    project: str = ""  # Another project's fields under the same keys are no part of it.
 
 
 class Span(NamedTuple):
@@ -40,7 +40,7 @@ class Holder(NamedTuple):
 
 
 class FindOwners(Call[dict[str, Holder]]):
-    """Of those default names that the site has."""
+    """Asks for the owner of each of these default names that the site has."""
 
     names: list[str]
 
@@ -51,7 +51,10 @@ class Surveyed(msgspec.Struct):
 
 
 class Survey(Call[Surveyed]):
-    """It also tells the site that the caller writes these simulations, and of their restarts."""
+    """Asks what the site holds of some spans.
+
+    It also tells the site that the caller writes these simulations, and of their restarts.
+    """
 
     caller: str
     spans: list[Span]
@@ -83,7 +86,7 @@ class ListRestarts(Call[tuple[int, list[Restart]]]):
 
 
 class StepQuery(msgspec.Struct):
-    """A name, or a selector."""
+    """Some steps, by a name or a selector."""
 
     name: str | None = None
     request: Request | None = None
@@ -106,7 +109,7 @@ class StepCounts(msgspec.Struct):
 
 
 class Amend(Call[StepCounts]):
-    """With no change, it only looks."""
+    """Extends, withdraws or publishes the steps. With none of those, it only counts them."""
 
     steps: StepQuery
     expires: float | None = None

@@ -99,7 +99,7 @@ class Comparer:
         return [name for name in sites if name != self._routes.here]
 
     async def look_elsewhere(self, keys: dict[Run, list[Key]], *, ahead: bool) -> Elsewhere:
-        """`ahead`: at later steps too, as a restart must. A site that cannot be asked is silent."""
+        """Asks the other sites for these keys. With `ahead`, for their later steps too."""
         found = Elsewhere()
         if keys and self.others:
             await self._catalog.current()
@@ -107,7 +107,7 @@ class Comparer:
         return found
 
     async def owners_elsewhere(self, names: list[str]) -> dict[str, list[Holder]]:
-        """By default name, from the sites that can be asked."""
+        """The owners of these default names, at the sites that can be asked."""
         found: dict[str, list[Holder]] = {}
         asked = self.others if names else ()
         answers = await answers_from(asked, lambda site: self.ask(site, FindOwners(names)))
@@ -117,7 +117,7 @@ class Comparer:
         return found
 
     async def survey(self, name: str, spans: list[Span]) -> list[Held]:
-        """Both sites first learn of each other's restarts of these simulations."""
+        """What a site holds of the spans. The two sites also exchange their restarts."""
         own = restarts_of(self._catalog.view, {span.run for span in spans})
         surveyed = await self.ask(name, Survey(self._routes.here, spans, own))
         await self.adopt(surveyed.restarts)
@@ -131,14 +131,14 @@ class Comparer:
         return await self.ask(name, Compare(span, variables, which, moments), len(keys) / 1e4)
 
     async def tell_others(self, restarts: list[Restart]) -> None:
-        """Those that cannot be told ask for themselves when they can."""
+        """Sends the restarts to the other sites. One that misses them asks for them later."""
         await answers_from(self.others, lambda name: self.ask(name, Tell(restarts)))
 
     async def adopt(self, restarts: Sequence[Restart]) -> None:
         await self._propose([one for one in restarts if not self._catalog.view.knows_of(one)])
 
     async def ask(self, name: str, call: Call[R], work: float = 0.0) -> R:
-        """`work`: the seconds that it may take, beyond those of any call.
+        """Calls a site. `work` is the seconds that it may take beyond those of any call.
 
         A site that has just timed out is not asked, so that an upload waits for it only once.
         """
@@ -178,7 +178,10 @@ class Comparer:
             found.silent.append(name)
 
     def _lacks(self, name: str, simulation: str, outages: int) -> bool:
-        """A site that begins to write it says so first, unless the link is down then."""
+        """Whether the site lately had none of it, and would have said so if it had begun.
+
+        It cannot say so while the link is down, so an outage ends this certainty.
+        """
         until, outages_then = self._absences.get((name, simulation), (0.0, 0))
         written = self._catalog.view.is_written_at(simulation, name)
         return outages == outages_then and not written and runtime().monotonic() < until

@@ -51,7 +51,7 @@ class Reconciler:
                 await self._compare_new_steps(name)
 
     async def recheck_rivals(self) -> None:
-        """One of the two may have been withdrawn, been superseded or expired."""
+        """Clears the rivalries in which either side is withdrawn, superseded or expired."""
         for (default_name, name), packed in list(self._catalog.view.rivals.items()):
             with contextlib.suppress(Unavailable):
                 if name in self._others():
@@ -122,7 +122,7 @@ class Reconciler:
 async def note_rivals(
     routes: Routes, default_name: str, holders: tuple[str, str], moments: Collection[Moment]
 ) -> bool:
-    """At both sites. Returns whether both could be told."""
+    """Has both sites record the rivalry. Returns whether both could be told."""
     log.warning(
         "%s and %s hold other bytes for %d steps of %s", *holders, len(moments), default_name
     )

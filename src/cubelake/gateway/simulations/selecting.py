@@ -18,7 +18,7 @@ from cubelake.security.tokens import Projects, is_member
 
 
 class Chosen(NamedTuple):
-    """Of one stream, and of variables that have the same steps."""
+    """Steps of one stream, for variables that all have them."""
 
     stream: Stream
     variables: frozenset[int] | None  # None for whole steps
@@ -43,7 +43,7 @@ def select(view: View, steps: StepQuery) -> list[Chosen]:
 
 
 def count(view: View, chosen: list[Chosen]) -> StepCounts:
-    """A step that lies in several streams counts once."""
+    """Counts the chosen steps. One that lies in several streams counts once."""
 
     def moments(steps: Callable[[Chosen], Ints]) -> np.ndarray:
         own = (one.stream.moments(steps(one)).sortable() for one in chosen)
@@ -75,7 +75,7 @@ def is_foreign(view: View, chosen: list[Chosen], projects: Projects) -> bool:
 
 
 def is_whole(view: View, chosen: list[Chosen]) -> bool:
-    """Whether they hold every readable field of their simulations."""
+    """Whether the chosen steps hold every readable field of their simulations."""
     covered: defaultdict[str, set[int]] = defaultdict(set)
     for one in chosen:
         if len(one.readable) == len(one.stream.readable(one.sample, one.stream.all_steps())):
@@ -86,7 +86,7 @@ def is_whole(view: View, chosen: list[Chosen]) -> bool:
 
 
 def _by_name(view: View, name: str) -> list[Chosen]:
-    """What was saved under it, and what has it as its default name."""
+    """The steps that were saved under the name, or that have it as their default name."""
     simulation = view.simulation(name)
     own = view.streams_in(simulation) if simulation else []
     whole = {stream.name: stream for stream in [*own, *view.streams_by_default_name(name)]}

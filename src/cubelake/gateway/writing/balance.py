@@ -28,7 +28,7 @@ class Intake:
         self._rate.set(self.rate() + size / MEMORY, runtime().monotonic())
 
     def lighter(self, step: int, meanwhile: int, rates: Mapping[str, float]) -> str | None:
-        """A gateway with less to do than this would have without the step's writer.
+        """A gateway that is less busy than this one would be without the step's writer.
 
         `meanwhile` is what all uploads brought while the step's bytes came.
         """

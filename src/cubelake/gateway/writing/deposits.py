@@ -64,14 +64,14 @@ class Deposited:
         return header, await node.ask(calls.IndexDeposit(self.ticket, header.grid.size), INDEX_WAIT)
 
     async def copy_to(self, nodes: list[NodeLink], timeout: float) -> None:
-        """A failure blames nobody, as either end may be at fault. The next attempt will tell."""
+        """Has the nodes fetch it. A failure shuns neither end, as either may be at fault."""
         others, finishes = [node for node in nodes if node is not self._first], list[float]()
         self.holders += others
         call = calls.CopyDeposit(self.ticket, self._first.source)
         await all_of([node.race(node.writes.ask(call, timeout), finishes) for node in others])
 
     def release(self) -> None:
-        """A node that is not told drops it after a minute or so."""
+        """Tells its holders to drop it. One that is not told does so after about a minute."""
         for node in self.holders:
             self._background.spawn(self._drop(node))
         self.holders = []

@@ -20,7 +20,7 @@ WAY_ON = "To replace the run from there on, pass `supersede`"
 
 
 class Files(NamedTuple):
-    """All those of one call, which may take several uploads."""
+    """What is known of all the files of one call, which may take several uploads."""
 
     written: float  # the latest of their modification times
     last: Moment
@@ -59,7 +59,7 @@ class UploadedField:
 
 @dataclass
 class Sorting:
-    """Each key is in one of the first four."""
+    """An upload's fields by kind. Each key is in exactly one of the first four."""
 
     new: list[UploadedField] = field(default_factory=list)
     replayed: list[tuple[UploadedField, Saved]] = field(default_factory=list)
@@ -74,7 +74,7 @@ def key_of(view: View, one: UploadedField) -> str:
 
 
 def by_run(view: View, fields: list[UploadedField]) -> dict[Run, list[UploadedField]]:
-    """Grid files are left out: each site keeps its own."""
+    """Groups fields by simulation. Grid files are left out, since each site keeps its own."""
     variables = {number: view.variable(number) for number in {one.variable for one in fields}}
     names = {
         number: (simulation_name(variable), is_operational_forecast(variable))
@@ -92,7 +92,7 @@ def by_run(view: View, fields: list[UploadedField]) -> dict[Run, list[UploadedFi
 async def sort_out(
     catalog: Replica, reader: FieldReader, fields: list[UploadedField], terms: Terms
 ) -> Sorting:
-    """Raises Conflict if a key comes with other bytes than it has here or, without leave, had."""
+    """Compares the fields with those saved. Other bytes are a Conflict, without `supersede`."""
     view, sorting = catalog.view, Sorting()
     firsts: dict[tuple[int, Moment], UploadedField] = {}
     pairs: list[tuple[UploadedField, UploadedField | Saved]] = []
@@ -146,5 +146,5 @@ async def digests_of(reader: FieldReader, fields: list[UploadedField]) -> list[b
 
 
 def _source(one: UploadedField | Saved) -> bytes | Address | None:
-    """Its digest, or where to ask for that."""
+    """The field's digest, or the address at which to ask for that."""
     return (one.digest if isinstance(one, UploadedField) else None) or one.address

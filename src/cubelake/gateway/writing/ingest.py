@@ -108,7 +108,7 @@ class Ingest:
             upload.finish(committed=receipt is not None)
 
     async def permit(self, header: Buffer, size: int, terms: Terms) -> Permit:
-        """The header only says which node is best. What is saved is named again, from its bytes."""
+        """Lets a writer send a field to the node that suits its header. It is named later."""
         await self._catalog.require_format(2, "Sending a field straight to a node")
         named = await self._upload_threads.run(grib.describe, header, terms.overrides)
         source = (terms.stream or named.stream, terms.part)

@@ -24,7 +24,7 @@ class Contexts:
         self._tracks: dict[tuple[str, int], Context | None] = {}
 
     def number(self, variable: int, streams: list[Stream]) -> int:
-        """In `found`, or -1. `streams` are all that hold the variable within `bounds`."""
+        """Its context's number in `found`, or -1. `streams` are all that hold it nearby."""
         if len(streams) > MOST_STREAMS:
             return -1
         if id(streams) not in self._rosters:
@@ -73,7 +73,7 @@ def _track(stream: Stream, variable: int) -> int:
 
 
 def _steps(stream: Stream, start: int, stop: int) -> bytes | None:
-    """The stream's own, packed straight from its stretches."""
+    """The stream's moments from `start` to `stop`, packed. None if they take too many rows."""
     stretches = np.frombuffer(stream.stretches, STRETCH_ROW)
     first = stretches["first"]
     begin = np.maximum(first, start)

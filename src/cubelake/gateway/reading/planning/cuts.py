@@ -36,7 +36,7 @@ class Clipped(NamedTuple):
 
 
 class Choice(NamedTuple):
-    """Of some steps, those that are asked for and live."""
+    """Which of some steps are asked for and live."""
 
     taken: Ints | None  # None for all
     timeline: int
@@ -64,7 +64,7 @@ class Cutter:
         self._whole: dict[tuple[str, Timing], bytes] = {}  # timelines
 
     def survey(self, streams: list[Stream], timing: Timing) -> None:
-        """Finds all at once the short, regular streams of which every step is taken."""
+        """A fast path: finds at once the short, regular streams of which every step is taken."""
         if len(streams) < MANY_STREAMS or (id(streams), timing) in self._surveyed:
             return
         self._surveyed.add((id(streams), timing))
@@ -82,7 +82,7 @@ class Cutter:
             self._windows[short[at].name] = 1, short[at].last + 1
 
     def cut(self, stream: Stream, track: int, timing: Timing) -> tuple[bytes, Cut]:
-        """With the extents that its slices number."""
+        """The track's extents in the times asked, and the cut whose slices refer to them."""
         if found := self._tracks.get((stream.name, track, timing)):
             return found
         start, stop = self._window(stream)

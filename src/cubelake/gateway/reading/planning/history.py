@@ -61,7 +61,7 @@ def _rivals(view: View, result: SiteResult, names: list[str]) -> Iterator[Missin
 
 
 class Historian:
-    """A planner takes hidden fields for expired ones. This keeps the two apart for the verdict."""
+    """Lets the planner treat hidden fields as expired, and notes why each is really gone."""
 
     def __init__(self, as_of: int | None, streams: list[Stream], past: PlannedHistory) -> None:
         self.is_needed = as_of is not None or any(stream.hidings for stream in streams)
@@ -79,7 +79,7 @@ class Historian:
         return self._veiled[kind]
 
     def note_gone(self, place: int, variable: Variable, stream: Stream, gone: bytes) -> None:
-        """Of the series at that place in the result. `stream` is as the planner had it."""
+        """Notes why the series at that place in the result lacks the moments `gone`."""
         if (stream.name, gone) not in self._splits:
             self._splits[stream.name, gone] = self._split(stream, Moments.unpack(gone))
         for reason, moments in self._splits[stream.name, gone]:
@@ -112,7 +112,7 @@ class Historian:
 
 
 def _veiled(stream: Stream, variable: int) -> Stream:
-    """Under a name of its own, since a cutter remembers streams by name."""
+    """A copy with hidden steps expired. It is renamed, as the cutter caches by name."""
     covers = [hiding.covers(variable) for hiding in stream.hidings]
     if not covers:
         return stream

@@ -51,7 +51,7 @@ class Narrowed(NamedTuple):
 
 
 class Planner:
-    """Takes its snapshot when it is made. Later entries do not show in the plan.
+    """Copies what it needs of the catalog when it is made, so later entries do not show.
 
     Whatever it reads of the state must be among `plans.Sources`, or a stale plan would be reused.
     """
@@ -87,7 +87,7 @@ class Planner:
         return self._plan
 
     async def plan_in_turns(self) -> Plan:
-        """For the event loop. The snapshot must be pinned meanwhile."""
+        """Plans with pauses for the event loop. The snapshot must be pinned meanwhile."""
         pacer = Pacer(turn=0.008, pause=0.001)  # Most plans end within one turn.
         for _ in self._work():
             await pacer.rest()
@@ -160,14 +160,14 @@ class Planner:
 
 
 def _holes(request: Request, matches: list[Match], others: list[Match]) -> list[Sighting]:
-    """The judge sees only the members and levels asked for. Their siblings are known here."""
+    """Members and levels that were asked for and are absent, though their siblings are stored."""
     asked, siblings = (list(map(attrgetter("known.variable"), own)) for own in (matches, others))
     holes = holes_beside(request, asked, siblings, list(map(attrgetter("known.cadence"), others)))
     return [Sighting(joined(request, own.variable).variable, own.cadence) for own in holes]
 
 
 def _base_bounds(request: Request, knowns: Iterable[Known]) -> tuple[int, int]:
-    """Which runs can reach a valid time depends on the steps that they have."""
+    """The first and last run times that the request reaches, given the stored steps."""
     low, high = request.base_bounds()
     if not request.valid:
         return low, high

@@ -58,7 +58,7 @@ class Plans:
         self._kept: LRUCache[bytes, _Kept] = LRUCache(KEPT_BYTES, lambda kept: kept.size)
 
     async def plan(self, view: View, request: Request) -> Plan:
-        """The catalog must be pinned. The caller may set the SiteResult's members, but no more."""
+        """The catalog must be pinned. The caller may replace the result's members only."""
         refuse_passing_over(view, request)
         if view.whole is not self._view:
             self._view = view.whole

@@ -62,7 +62,7 @@ class Committer:
         expires: float,
         completes: Sequence[tuple[str, float]] = (),
     ) -> Receipt | None:
-        """None if a staged step that this `completes` was settled by someone else."""
+        """Saves the fields as steps. None if someone else settled a step of `completes`."""
         restored = set[Step]()
         alone = not (terms.supersede or self._comparer.others or self._catalog.view.restarts)
         runs = {} if alone else by_run(self._catalog.view, fields)
@@ -175,7 +175,7 @@ class Committer:
             )
 
     def _replace(self, sorting: Sorting, restarts: list[Restart]) -> set[Key]:
-        """From a restart on every field is new, even one whose bytes are the same as before."""
+        """Counts all fields from a restart on as new, even unchanged ones. Returns their keys."""
         view = self._catalog.view
         sent = [*sorting.new, *sorting.differing, *(one for one, _ in sorting.replayed)]
         replacing = {

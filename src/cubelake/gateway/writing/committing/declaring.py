@@ -11,7 +11,7 @@ from cubelake.query.parse.schedules import Declared, schedule_of
 
 
 async def declare(catalog: Replica, declared: list[Declared], variables: list[int]) -> None:
-    """Proposes nothing if that would change nothing, as for every step but a run's first."""
+    """Records the schedules that are new, which they are only for a run's first step."""
 
     @cache
     def is_news(cadence: bytes, schedule: Schedule) -> bool:

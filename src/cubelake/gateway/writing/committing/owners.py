@@ -25,7 +25,7 @@ class Owners:
         return self.by_name.get(one.stream, OPEN).project
 
     def check(self, view: View) -> None:
-        """Another writer may have begun the simulation meanwhile."""
+        """Raises Unavailable if another project's writer has begun the simulation meanwhile."""
         named = ((view.owner_by_name(name), own.project) for name, own in self.by_name.items())
         if any(now and now.project != project for now, project in named) or any(
             view.project_by_keys(name) not in (None, own) for name, own in self.by_keys.items()
@@ -62,7 +62,7 @@ async def find_owners(
     fields: list[UploadedField],
     terms: Terms,
 ) -> Owners:
-    """What this site has decides. A simulation that is new here is whose it is elsewhere."""
+    """This site's records decide. A simulation that is new here has its owner elsewhere."""
     view = catalog.view
     if view.format < 2:
         heard_of = (summaries.owner_of(name) for name in {one.stream for one in fields})
@@ -109,7 +109,7 @@ async def find_owners(
 
 
 def _choose(projects: set[str], terms: Terms, name: str) -> str:
-    """`projects` are those that have the name or the keys already; "" for open data."""
+    """The upload's project. `projects` already have its name or keys; "" is open data."""
     if not all(is_member(terms.projects, project) for project in projects):
         raise Forbidden(NOT_YOURS)
     wanted = projects | ({terms.project} if terms.project else set())

@@ -72,7 +72,7 @@ class Parts:
         raise Unavailable("the part could not be staged; send it again")
 
     def _restarted(self, step: str) -> float:
-        """When the first of the new job's parts of it came. Each writer sends steps in order."""
+        """When the new job's first part of the step came. Each writer sends steps in order."""
         own, staged = self._own[step], self._catalog.view.staged.get(step)
         others = staged.parts.values() if staged else ()
         return min([own.at, *(other.at for other in others if not own.replaces(other))])
@@ -95,7 +95,10 @@ class Parts:
         )
 
     async def _settle_those_there(self) -> None:
-        """A replay, or too late. With `supersede`, a step that is there may be the old run's."""
+        """Settles the steps that are saved already, so that this part is a replay or late.
+
+        With `supersede`, a saved step may be the old run's, and is not settled for that alone.
+        """
         view, supersede = self._catalog.view, self._terms.supersede
         there = [
             step
@@ -154,8 +157,10 @@ class Parts:
             raise
 
     async def _withdraw_if_mixed(self, step: str, staged: Staged) -> None:
-        """Every writer has gone past it. If one has other bytes for it than are saved, the
-        others' parts made the step with one that a dead job had left."""
+        """Withdraws a step that was completed with a part which a dead job had left.
+
+        That shows once every writer has gone past it, and one still waits with other bytes for it.
+        """
         sent = [one for one in fields_of(step, staged) if one.address]
         sorting = await sort_out(self._catalog, self._reader, sent, Terms(supersede=True))
         saved = (self._catalog.view.locate(*one.key) for one in sorting.differing)

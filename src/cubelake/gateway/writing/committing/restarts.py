@@ -27,7 +27,7 @@ def restart_for(
     now: float,
     files: Files | None,
 ) -> Restart | None:
-    """It begins at the first field that differs from, or comes before, what its variable has.
+    """A restart from the first field that differs from, or comes before, what is stored.
 
     So a writer may pass `supersede` with every step or file, and send any of them twice.
     `alike` are the keys that the lake already has with the same bytes.
@@ -64,9 +64,9 @@ def restart_for(
 def _check_in_order(
     view: View, run: Run, known: list[Restart], files: Files, elsewhere: Elsewhere
 ) -> None:
-    """Files that were on disk before later steps were saved are hardly a restart after those.
+    """Refuses files that would hide steps which were saved after the files were written.
 
-    Yet they may be a third run's. Hiding or keeping the later steps could each be wrong.
+    They may be an earlier part of this run, or a third run, so either choice could be wrong.
     """
     streams = _streams_of(view, run)
     beginnings = [(one.start, one.issued) for one in known if not one.only_elsewhere][-1:]
@@ -80,9 +80,9 @@ def _check_in_order(
 
 
 def check_continues(view: View, run: Run, first: Key, elsewhere: Elsewhere) -> None:
-    """The job that a restart replaced may still be writing.
+    """Refuses a step that seems to come from the job which a restart replaced.
 
-    It would leap over the new run, or go on from where another site has just got to.
+    Such a step would leap over the new run, or go on from where another site has just got to.
     """
     known = [one for one in view.restarts_of(run.name, run.project) if one.restart.run == run.base]
     number, moment = first

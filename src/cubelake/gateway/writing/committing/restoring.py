@@ -42,9 +42,9 @@ class Restorer:
             raise Unavailable("the lost field's volume has just been sealed; send it again")
 
     async def _with_copies(self, number: int, size: int) -> int | None:
-        """A stripe never changes, so a volume in one gets copies again, and is later sealed anew.
+        """Gives a sealed volume copies again, since a stripe never changes.
 
-        Returns the entry that placed those, if it is in a stripe.
+        Returns the entry that placed them, or None if the volume is not in a stripe.
         """
         volume = self._catalog.view.volumes.get(number)
         if volume and volume.sealed_in and not volume.disks:

@@ -28,7 +28,7 @@ async def abandon(catalog: Replica, steps: Iterable[tuple[str, float]]) -> None:
 
 
 async def abandon_later(catalog: Replica, restarts: Mapping[str, float]) -> None:
-    """The steps after these that were begun before their times. A job that died left them."""
+    """Drops the staged steps that a dead job left: later ones, begun before the restart."""
     begun = [(step, staged.begun) for step, staged in catalog.view.staged.items()]
     left = {
         (step, at)
@@ -71,6 +71,6 @@ def _follows(step: str, other: str) -> bool:
 
 
 def first_steps(fields: Iterable[UploadedField], owners: Owners) -> list[str]:
-    """Of each stream."""
+    """The name of each stream's earliest step among the fields."""
     firsts = {one.stream: one for one in sorted(fields, key=lambda one: one.moment, reverse=True)}
     return [step_name(one, owners) for one in firsts.values()]

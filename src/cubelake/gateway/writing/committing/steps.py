@@ -29,7 +29,7 @@ def is_there(view: View, name: str, moment: Moment) -> bool:
 def number_steps(
     view: View, new: list[UploadedField], terms: Terms, replacing: Container[tuple[int, Moment]]
 ) -> dict[Step, list[UploadedField]]:
-    """`replacing`: the keys whose steps a restart is about to supersede."""
+    """Gives each step a stream and a sequence. A restart supersedes the keys `replacing`."""
     groups: defaultdict[str, defaultdict[Moment, list[UploadedField]]] = defaultdict(
         lambda: defaultdict(list)
     )
@@ -70,7 +70,7 @@ def _unterminated(view: View, asked: str, terms: Terms) -> str:
 
 
 def _stream_for(view: View, name: str, streams: list[Stream], first: UploadedField) -> Stream:
-    """Of those that end earlier: one that has the variable, and of those the one that ends last."""
+    """Of the streams that end earlier, the latest, preferring one that has the variable."""
     if fitting := [stream for stream in streams if stream.accepts(first.moment)]:
         return max(fitting, key=lambda s: (bool(s.roster.seat(first.variable)), s.ends, s.born))
     if not streams and not view.stream(name):
@@ -112,7 +112,7 @@ def lengthenings(view: View, replayed: Iterable[Step], expires: float) -> list[L
 
 
 def receipts(view: View, counts: Counter[Step], saved: Container[Step]) -> list[StepReceipt]:
-    """One for each step of a simulation, however many streams hold its fields."""
+    """One receipt for each step of a simulation, however many streams hold its fields."""
     found: dict[tuple[str, Moment], StepReceipt] = {}
     for stream, sequences in _by_stream(view, counts):
         simulation = view.simulation(stream.source)

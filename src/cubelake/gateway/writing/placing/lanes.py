@@ -18,7 +18,7 @@ class LastSaved(NamedTuple):
 
 
 def past_of(view: View, name: str, variable: Identity) -> LastSaved:
-    """In the stream of that name, or else in the newest that has it, such as the last run's."""
+    """Looks in the stream of that name, or else in the newest one that has the variable."""
     number = view.numbers.get(variable)
     if number is None or not view.streams_of(number):
         return LastSaved()
@@ -54,7 +54,7 @@ class Lanes:
         self.of[variable] = lane
 
     def _with_room(self, past: LastSaved, *, is_first: bool) -> Lane:
-        """The first variable from a volume gets a new lane, if whole steps will need that many."""
+        """The lightest lane, or a new one if that is full or whole steps will need more."""
         lanes = self._all
         lightest = min(lanes, key=lambda lane: lane.step_bytes, default=None)
         needs_more = is_first and len(lanes) * self._lane_bytes < past.step_bytes

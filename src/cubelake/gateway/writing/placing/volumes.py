@@ -30,7 +30,7 @@ Source = tuple[str, int | None]  # stream and part
 
 @dataclass
 class WriterPace:
-    """Of one source, across its volumes."""
+    """How often one source sends fields, across its volumes."""
 
     last: float
     gap: float = 0.0  # the longest between its recent fields
@@ -67,7 +67,7 @@ class OpenVolume:
         return list(self.disks.values())
 
     def has_restarted_node(self) -> bool:
-        """It may have lost fields that are yet to commit, and repair sees those on closing."""
+        """Such a node may have lost uncommitted fields. Closing lets repair see that."""
         return any(n.vitals and n.vitals.incarnation != at for n, at in self.incarnations.items())
 
     def allot(self, variable: Identity, size: int) -> Address:
@@ -87,7 +87,7 @@ class OpenVolume:
 
 @dataclass
 class Writing:
-    """Of one source."""
+    """One source's lanes, and the open volume of each."""
 
     lanes: Lanes
     volumes: dict[Lane, OpenVolume] = field(default_factory=dict)
@@ -155,7 +155,7 @@ class Volumes:
         return volume
 
     def likely_nodes(self, source: Source, variable: Identity, size: int) -> list[NodeLink]:
-        """Those that a field would go to, as far as can be told without opening a volume."""
+        """The nodes that a field would go to, as far as is known without opening a volume."""
         writing = self._sources.get(source)
         lane = writing and writing.lanes.of.get(variable)
         volume = writing.volumes.get(lane) if writing and lane else None
@@ -206,7 +206,7 @@ class Volumes:
         return is_slow or (not volume.uploads and now - volume.used > pause)
 
     def _has_expired(self, volume: OpenVolume) -> bool:
-        """All that it holds, and its writer has paused."""
+        """Whether all that it holds has expired, and its writer has paused."""
         if runtime().monotonic() - volume.used < SPENT_PAUSE:
             return False
         view = self._catalog.view
