@@ -31,6 +31,22 @@ had just stopped, passes for that. The site waits `repair_after` for the silent 
 Waiting for ever would make every power cut with one dead disk an outage until an operator comes.
 If the node does return, the fork is detected, as below. Sequences will have been used twice by then.
 
+## Journals that passed for originals
+
+A journal with no stamp is believed, because those of the first release have none. In the simulator's seed 21560 a damaged journal
+started again without one, its machine was rolled back, and acknowledged steps were lost. The full seed breaks 27 rules on c5362cd.
+With a stamp written at the reset, it meets the same faults, waits for the slow node, and breaks none. Reading the code then gave four more ways.
+
+| Way | Now |
+| --- | --- |
+| The journal is damaged while it counts as a copy | No record is written before a stamp is |
+| The one write of the stamp, at the start, fails | The same |
+| The stamp cannot be read at the start | The journal counts as a copy |
+| `rsync` puts back only the write-ahead log, since no other file has changed | The stamp has that file's inode too |
+
+What still shows no sign: a copy of a first release's journal, a write-ahead log that is overwritten in place, and one that is deleted or damaged while its node is down.
+These pass for a disk that was set back block by block.
+
 ## Detecting a fork
 
 A chain of hashes over the entries was the first idea. An entry is encoded before its index is known,

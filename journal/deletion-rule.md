@@ -44,8 +44,34 @@ It is worked out from the folder, so a restart does not reset it. I considered e
 because a node that returns after a long outage trips it. But the check that says "verified" is the very
 code that the brake distrusts. Only drains are exempt. Expiry goes on while it is stopped, on strays too.
 
+## Shards that the catalog has no use for
+
+Two seeds of c5362cd reported that the lake had removed a shard that a live field needed. We suspected a recent change to repair. It had no part in either.
+
+| Seed | What happened |
+| --- | --- |
+| 20361 | Two of four disks were emptied, so a 2+2 stripe could bear no loss. Its volumes were being sealed again as 1+2, and all three shards were in place when the builder was killed. That stripe was never recorded, so it was deleted unchecked |
+| 22102 | A disk was set back by 100 s. It lacked its shard of stripe 360, but had one of the long dropped stripe 52, with the same volumes and code, and so the same bytes. That was put aside 1.6 s before repair made the other |
+
+In neither was a shard touched that a read or a repair could use, so one could call the judge too strict. We changed the lake.
+In 20361 one more dead disk would have left the deleted shards as the only bytes of those fields, and this rule exists for the cases that nobody foresaw.
+
+The old check followed the catalog's list of a stripe's successors. That list is empty for a stripe that was never sealed, goes when
+the stripe is dropped, and is a dead end once the successor is dropped too. Every shard's header names its volumes, so that is now asked: an unused
+shard goes when each of them that still lives has all its copies, or all its shards. With the change switched on just before the deletion, both seeds pass.
+
+Reading the other paths gave two more, which no seed had shown.
+
+| Path | Weakness | Now |
+| --- | --- | --- |
+| A second copy of a shard | It went on the word of that shard's holder alone. In a short 1+2 stripe it is one of three whole copies | It waits for the whole stripe if there are as many strays as data shards. Fewer cannot raise the margin, and repair may need their disks |
+| The same | A late `Delete` could take the shard from a disk that had since become its holder, and had vouched for it | The reread sets the node's fence, as a fill does |
+
 ## Misses
 
+- Nothing reads or adopts an unused stripe. Its shards are kept, but only a person could get fields from them.
+- A stray shard of a dropped stripe now costs a reread of the stripe that has its volumes.
+- A holder of whole copies is fenced by its fill, and not when it vouches. A late `Delete` in between can leave two copies of three until the next stock-taking.
 - A node that was down when a volume was dropped is told that it expired only if the same janitor still
   remembers (4,096 drops). Otherwise those bytes wait aside for the three days.
 - While a gateway of the first release leads, it does not say what expired, so new nodes keep that aside too.

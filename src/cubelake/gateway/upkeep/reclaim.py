@@ -105,7 +105,7 @@ class Reclaimer:
         if await self._catalog.propose(Drop(number)):
             self._sealer.forget(number)
             call = Delete([number], self._catalog.view.index, "replaced")
-            nodes = self._nodes.answering(disks)
+            nodes = self._nodes.answering([*disks, *self._strays.disks_with(number)])
             with self._strays.deleting():
                 await asyncio.gather(
                     *[node.control.ask(call, CALL_WAIT) for node in nodes.values()]

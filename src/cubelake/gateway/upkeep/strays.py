@@ -233,10 +233,13 @@ class Strays:
         if fate in (Stray.LEAVE, Stray.WAIT):
             return fate is Stray.LEAVE
         node = self._nodes.by_disk[disk]
+        stopped = bool(node.vitals and node.vitals.held)
         if not (volume and layout):
+            expired = self._expired.get(number)
+            if stopped and expired is None:
+                return True  # The node would refuse, so nothing is reread for it.
             if self._catalog.format >= 2 and not await self.can_do_without(number, [disk]):
                 return False
-            expired = self._expired.get(number)
             call = Delete(
                 [number], index, "unnamed" if expired is None else "expired", expired or b""
             )
@@ -244,7 +247,7 @@ class Strays:
         else:
             kept, expired = (slices.tobytes() for slices in view.contents(number))
             drained = health.disks[disk].draining
-            stopped = bool(node.vitals and node.vitals.held) and not drained
+            stopped &= not drained
             check = Verify(number, kept, reread=not stopped)
             if fate is Stray.ADOPT or not await self._is_complete(layout, check):
                 return await self._adopt(node, Place(number, volume.placed, [*layout.disks, disk]))
