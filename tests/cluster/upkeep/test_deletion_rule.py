@@ -52,6 +52,13 @@ def test_what_was_put_aside_can_be_saved_and_brought_back(make_cluster, run_cli,
     (saved,) = (tmp_path / "out").iterdir()
     assert saved.read_bytes() == RUN.steps(range(3))
 
+    shard = cluster.data(away) / "v1" / "aside" / "1-99-unnamed-ab" / "99.shard"
+    shard.parent.mkdir()
+    shard.write_bytes(b"a part of each of many fields")
+    refused = run_cli(*cleanup, "--save", tmp_path / "again", "--free", check=False)
+    assert refused.returncode and "1 shard" in refused.stderr
+    assert [path.name for path in (tmp_path / "again").iterdir()] == [saved.name]
+    assert list(shard.parent.iterdir()) == [shard]
     cluster.stop(*holders)
     for name in holders:
         shutil.rmtree(cluster.data(name) / "v1" / "volumes")

@@ -1,6 +1,7 @@
 """`cleanup`: what a node has put aside, and the operator's say in it."""
 
 import asyncio
+import os
 from contextlib import closing
 from pathlib import Path
 
@@ -11,7 +12,8 @@ from cubelake.config import NodeConfig, load_config
 from cubelake.errors import BadRequest
 from cubelake.node.calls import Cleanup, CleanupReport
 from cubelake.node.copies.volume import VolumeCopy
-from cubelake.node.storage.disk import LAYOUT
+from cubelake.node.storage.disk import LAYOUT, shard_file
+from cubelake.node.storage.files import sync_folder
 from cubelake.node.storage.removal import list_aside, sound_fields
 from cubelake.node.table import LENGTH
 from cubelake.transport import Credentials, Peer
@@ -45,8 +47,13 @@ def cleanup(
     if restore and free:
         raise BadRequest("give either --restore or --free")
     if save:
-        saved = _save_as_grib(Path(section.data) / LAYOUT, save)
+        saved, shards = _save_as_grib(Path(section.data) / LAYOUT, save)
         click.echo(f"Saved {counted(saved, 'field')} in {save}.")
+        unsaved = f"{counted(shards, 'shard')} of sealed volumes, which cannot be saved as GRIB"
+        if shards and free:
+            raise BadRequest(f"nothing was freed, since {name} also keeps {unsaved}")
+        if shards:
+            click.echo(f"NOT saved: {unsaved}.", err=True)
 
     async def ask() -> CleanupReport:
         with closing(Peer(name, section.host, section.port, Credentials.of(lake, name))) as peer:
@@ -69,17 +76,23 @@ def cleanup(
         click.echo("Its clean-up is unusually large, and has stopped. If all is well: --go-on.")
 
 
-def _save_as_grib(root: Path, folder: Path) -> int:
-    """A file for each thing that was kept. Returns how many fields were intact."""
+def _save_as_grib(root: Path, folder: Path) -> tuple[int, int]:
+    """A file for each copy that was kept. Returns the intact fields, and the shards left out."""
     if not root.is_dir():
         raise BadRequest(f"{root.parent} holds no disk: run this on the node's machine")
     folder.mkdir(parents=True, exist_ok=True)
-    saved = 0
+    saved = shards = 0
     for source, kept in list_aside(root).items():
+        if shard_file(source, kept.volume).exists():
+            shards += 1
+            continue
         volume = VolumeCopy(source, kept.volume)
         with (folder / f"{source.name}.grib").open("wb") as file:
             for entries, records in sound_fields(volume, volume.entries()):
                 for length, record in zip(entries[:, LENGTH], records, strict=True):
                     file.write(record[:length])
                 saved += len(records)
-    return saved
+            file.flush()
+            os.fsync(file.fileno())  # --free may follow at once.
+    sync_folder(folder)
+    return saved, shards
