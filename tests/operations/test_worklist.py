@@ -1,5 +1,8 @@
 import asyncio
 
+import pytest
+
+from cubelake.errors import Unavailable
 from cubelake.gateway.upkeep import worklist
 from cubelake.gateway.upkeep.worklist import Worklist
 from cubelake.host.process import Background
@@ -62,3 +65,23 @@ def test_urgent_work_that_keeps_coming_back_keeps_nothing_else_out():
         return True
 
     assert {50, 100} <= set(work_through(prepare, react)[:30])
+
+
+@pytest.mark.parametrize("hangs", [True, False])
+def test_a_job_that_does_not_succeed_is_logged(monkeypatch, caplog, hangs):
+    monkeypatch.setattr(worklist, "REMIND_EVERY", 0.01)
+
+    async def repair(number):
+        while hangs:
+            await asyncio.sleep(1)
+        raise Unavailable("no room")
+
+    async def main():
+        Worklist(repair, 1, Background()).add([7])
+        async with asyncio.timeout(60):
+            while not caplog.messages:
+                await asyncio.sleep(0.01)
+
+    asyncio.run(main())
+    assert caplog.messages[0].startswith("repair of volume 7 is unfinished")
+    assert caplog.messages[0].endswith("it is running" if hangs else "no room")

@@ -311,12 +311,13 @@ class Janitor:
         """For a few of the volumes that are short of disks, in turn."""
         short, repairs = self.repairer.short, self.repairer.worklist
         spare = {disk.name for disk in health.up() if disk.free and not disk.draining}
+        empty = set(self._catalog.view.empty_stripes())  # Repair leaves these as they are.
         for _ in range(min(len(short), SHORT_A_LOOK)):
             number, _ = short.popitem(last=False)
             layout = self._locator.layout_of(number)
             if layout and decisions.is_short(layout, health):
                 short[number] = None
-                if spare.difference(layout.disks) and number not in repairs:
+                if spare.difference(layout.disks) and number not in repairs and number not in empty:
                     repairs.add([number], urgent=True)
 
     async def _forget_removed(self, view: View) -> None:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
 from cubelake.config import SiteConfig
-from cubelake.errors import CubelakeError
+from cubelake.errors import CubelakeError, Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.upkeep import decisions
@@ -63,7 +63,8 @@ class Repairer:
         if layout is None:
             return True
         if not (self._gateways.siblings_agree() or self._nodes.by_disk.keys() >= set(layout.disks)):
-            return False  # A disk that is unknown here may be new, not removed.
+            # A disk that is unknown here may be new, not removed.
+            raise Unavailable("the site's gateways run on different configs")
         if isinstance(layout, SealedLayout):
             if decisions.is_short(layout, self._nodes.health()):
                 self.short[number] = None

@@ -1,13 +1,17 @@
 """Volumes that need some job done, a few at a time."""
 
 import asyncio
+import logging
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Iterable
 
+from cubelake.errors import Unavailable
 from cubelake.host.process import Background
 from cubelake.runtime import runtime
 
+log = logging.getLogger(__name__)
 RETRY_PAUSE = 2.0
+REMIND_EVERY = 60.0  # of the oldest job that has begun and not succeeded
 # A second, so that a long list takes a small part of the event loop.
 STARTS, SWEEP_STARTS = 100, 20
 BURST = 8
@@ -36,7 +40,7 @@ class Worklist:
     def __init__(
         self, job: Callable[[int], Awaitable[bool]], workers: int, background: Background
     ) -> None:
-        self._job = job
+        self._job, self._name = job, job.__name__.strip("_")
         self._workers = workers
         self._background = background
         self._urgent: OrderedDict[int, None] = OrderedDict()
@@ -50,6 +54,9 @@ class Worklist:
         self._starts, self._sweep_starts = Allowance(STARTS), Allowance(SWEEP_STARTS)
         self._urgent_in_a_row = 0
         self._timer: asyncio.TimerHandle | None = None
+        self._begun: dict[int, float] = {}  # when, of those that have not succeeded since
+        self._errors: dict[int, str] = {}
+        self._reminder: asyncio.TimerHandle | None = None
 
     def __len__(self) -> int:
         return sum(map(len, (*self._waiting, self._sweep, self._running, self._resting)))
@@ -80,6 +87,8 @@ class Worklist:
     def clear(self) -> None:
         for numbers in (*self._waiting, self._sweep, self._again, self._resting):
             numbers.clear()
+        self._begun.clear()
+        self._errors.clear()
 
     def _start(self) -> None:
         while len(self._running) < self._workers and (self._sweep or any(self._waiting)):
@@ -114,13 +123,20 @@ class Worklist:
         return number
 
     async def _run(self, number: int) -> None:
-        done = False
+        done, loop = False, asyncio.get_running_loop()
+        self._begun.setdefault(number, runtime().monotonic())
+        self._reminder = self._reminder or loop.call_later(REMIND_EVERY, self._remind)
         try:
             done = await self._job(number)
+            self._errors.pop(number, None)
+        except Unavailable as error:
+            self._errors[number] = str(error)
+            raise
         finally:
             self._running.remove(number)
             self._swept.discard(number)
-            loop = asyncio.get_running_loop()
+            if done:
+                self._begun.pop(number, None)
             if number in self._again:
                 self._again.remove(number)
                 self._routine[number] = None
@@ -133,3 +149,15 @@ class Worklist:
         if number in self._resting:
             self._resting.remove(number)
             self.add([number])
+
+    def _remind(self) -> None:
+        """So that a job is never silent, whether it hangs, fails or waits."""
+        self._reminder = None
+        if not self._begun:
+            return
+        self._reminder = asyncio.get_running_loop().call_later(REMIND_EVERY, self._remind)
+        number, began = next(iter(self._begun.items()))
+        if (age := runtime().monotonic() - began) >= REMIND_EVERY:
+            state = "it is running" if number in self._running else "it will be tried again"
+            text = "%s of volume %d is unfinished after %d s, with %d jobs waiting: %s"
+            log.warning(text, self._name, number, age, len(self), self._errors.get(number, state))

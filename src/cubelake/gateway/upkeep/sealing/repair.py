@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
-from cubelake.errors import CubelakeError
+from cubelake.errors import CubelakeError, Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.upkeep.losses import LossRecord
@@ -59,8 +59,8 @@ class StripeRepairer:
             return True
         asked = self._nodes.answering([*layout.disks, *self._strays.disks_with(number)])
         reports = await inspect(self._nodes, number, asked)
-        if len(reports) < len(asked):
-            return False
+        if silent := asked.keys() - reports.keys():
+            raise Unavailable(f"{min(silent)} does not say which shard it has")
         health = self._nodes.health()
         # A disk with a shard of another history is in nobody's way but its own.
         found = {disk: one.shard(stripe.mark) for disk, one in reports.items() if one.info}
