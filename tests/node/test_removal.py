@@ -1,6 +1,7 @@
 """What a node frees at once, what it keeps aside, and that nothing else can delete a field."""
 
 import ast
+import asyncio
 import os
 from pathlib import Path
 
@@ -10,7 +11,8 @@ import cubelake
 from cubelake.config import Settings
 from cubelake.errors import Conflict
 from cubelake.model.slices import slices_at
-from cubelake.node.calls import Delete, Release
+from cubelake.node.calls import Delete, Fill, Release
+from cubelake.node.copies.repairing import CopyRepairer
 from cubelake.node.copies.volume import volume_files
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.removal import USUAL_VOLUMES, Remover
@@ -158,3 +160,14 @@ def test_a_table_that_a_power_cut_left_without_its_data_is_still_a_volume(disk):
     disk = Disk(disk.root.parent, None)
     assert disk.numbers() == [1]
     assert disk.volume(1) and 1 in disk.damage
+
+
+def test_a_volume_is_unsettled_until_an_abandoned_part_of_it_is_freed(disk):
+    """The catalog has no trace of that part, and the janitor may die before it frees it."""
+    remover, repairer = Remover(disk, Settings()), CopyRepairer(disk, None, Settings())
+    remover.release(Release(1, slices(*range(6)), others=True))
+    disk.finished.add(1)
+    fill = Fill(1, 0, slices(*range(5)), [], closed=True)
+    assert asyncio.run(repairer.fill(fill)) == 0 and disk.unsettled() == [1]
+    remover.release(Release(1, fill.slices, others=True))
+    assert asyncio.run(repairer.fill(fill)) == 0 and disk.unsettled() == []

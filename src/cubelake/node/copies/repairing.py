@@ -134,9 +134,14 @@ class CopyRepairer:
         damage -= reported.difference((wanted.address_keys()).tolist())  # repaired
         if not (len(wanted) or damage):
             self._disk.damage.pop(call.volume, None)
-            if call.closed and self._disk.holds(call.volume):
+            if call.closed and await asyncio.to_thread(self._holds_no_others, call):
                 self._disk.whole.add(call.volume)
         return len(wanted)
+
+    def _holds_no_others(self, call: Fill) -> bool:
+        """Only this disk could tell a new janitor that an abandoned part has yet to be freed."""
+        volume, named = self._disk.volume(call.volume), table_of(call.slices)[:, COUNT].sum()
+        return volume is not None and bool(len(volume.entries()) == named)
 
     async def verify(self, call: Verify) -> int:
         """The table is read again too, since a restart would know only what that file says."""
