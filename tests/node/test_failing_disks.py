@@ -126,6 +126,31 @@ def test_a_node_is_down_while_its_disk_gives_errors(tmp_path, monkeypatch, code,
     watchdog.check()
 
 
+def test_calls_of_other_nodes_fail_once_the_disk_is_in_trouble(tmp_path, monkeypatch):
+    def fail(fd):
+        raise OSError(errno.EIO, "the reason")
+
+    async def main():
+        watchdog, disk_answers = Watchdog(), asyncio.Event()
+        ask = watchdog.guard(disk_answers.wait)
+        running = asyncio.create_task(ask())
+        await asyncio.sleep(0)
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "fdatasync", fail)
+            watchdog.probe(tmp_path)
+        with contextlib.suppress(Unavailable):
+            watchdog.check()
+        for call in (running, ask()):
+            with pytest.raises(Unavailable, match="the reason"):
+                await asyncio.wait_for(call, 60)
+        watchdog.probe(tmp_path)
+        watchdog.check()
+        disk_answers.set()
+        assert await ask()
+
+    asyncio.run(main())
+
+
 def test_a_journal_that_has_lost_rows_starts_again(tmp_path):
     journal = Journal(tmp_path)
     journal.take(1, 5, ENTRY, b"first", era=7)

@@ -114,7 +114,7 @@ class Node:
 
     def handlers(self) -> dict[type, Handler]:
         disk = self.disk
-        return {
+        handlers: dict[type, Handler] = {
             calls.Pulse: self._pulse,
             calls.Read: traced(self._read, lambda call: call.request, SLOW_READ),
             calls.AppendFields: threaded(self._append, self._writers),
@@ -146,6 +146,7 @@ class Node:
                 None,
             ),
         }
+        return handlers | {kind: self.watchdog.guard(handlers[kind]) for kind in FOR_NODES}
 
     async def look_after_disk(self) -> None:
         """Not before it is accepted, so that another lake's disk stays as it is."""

@@ -5,10 +5,11 @@ that is computing, or that a slow disk wakes now and then, uses the processor. O
 on a hung disk uses none at all.
 """
 
+import asyncio
 import errno
 import logging
 import tempfile
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor, Future
 from dataclasses import dataclass
 from pathlib import Path
@@ -37,6 +38,7 @@ class Watchdog:
     def __init__(self) -> None:
         self.trouble: str | None = None
         self._running: dict[int, _Work] = {}
+        self._calls: dict[int, asyncio.Timeout] = {}  # that fail once the disk is in trouble
         self._looked = runtime().monotonic()
         self._failure: str | None = None  # of the last probe
 
@@ -60,6 +62,24 @@ class Watchdog:
                 pool.shutdown(wait, cancel_futures=cancel_futures)
 
         return Pool()
+
+    def guard(self, handler: Callable[..., Awaitable[T]]) -> Callable[..., Awaitable[T]]:
+        """For calls of other nodes, which send no heartbeats and would wait out their timeouts."""
+
+        async def guarded(*arguments: Any) -> T:
+            if self.trouble:
+                raise Unavailable(self.trouble)
+            limit = asyncio.timeout(None)
+            try:
+                async with limit:
+                    self._calls[id(limit)] = limit
+                    return await handler(*arguments)
+            except TimeoutError:
+                raise Unavailable(self.trouble or "its disk did not answer") from None
+            finally:
+                self._calls.pop(id(limit), None)
+
+        return guarded
 
     def probe(self, folder: Path) -> None:
         """Writes, syncs and reads a file that has no name. Run it in one of the pools."""
@@ -85,4 +105,6 @@ class Watchdog:
         if self.trouble != before:
             log.warning(self.trouble or "its disk answers again")
         if self.trouble:
+            while self._calls:
+                self._calls.popitem()[1].reschedule(0)
             raise Unavailable(self.trouble)
