@@ -1,12 +1,15 @@
 """Codes, placement, repair plans and merging, as pure functions."""
 
 import random
+from collections import Counter
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
+from cubelake.catalog.state.tables import Stripe, Volume
 from cubelake.gateway.upkeep.decisions import safety
-from cubelake.gateway.upkeep.sealing import plan
+from cubelake.gateway.upkeep.sealing import balance, plan
 from cubelake.gateway.upkeep.sealing.plan import Decay, Unit
 from cubelake.layout import DiskHealth, SealedLayout, SiteHealth
 from cubelake.layout.sealed import (
@@ -17,6 +20,7 @@ from cubelake.layout.sealed import (
     site_code,
     underfilled,
 )
+from cubelake.node.storage.removal import USUAL_VOLUMES
 
 
 def site(count, domains=None, **changes):
@@ -124,3 +128,13 @@ def test_dead_bytes_are_rewritten_only_where_that_pays():
     assert not is_worth(0.2, 1 << 35, dead_for=1e5)
     assert not is_worth(0.9, 1 << 35, lives_for=600)
     assert is_worth(0.01, 1 << 20, dead_for=20)
+
+
+def test_a_round_of_moves_cannot_stop_the_clean_up_of_a_disk_that_gives():
+    old = tuple(f"n{at}" for at in range(6))
+    sizes = {f"n{at}": {"free": 1 << 40, "used": (at < 6) << 30} for at in range(30)}
+    stripe = Stripe(4, 0, volumes=(1,), shard_bytes=1 << 20)
+    volumes = dict.fromkeys(range(1000), Volume(old, 0, None, stripe=stripe))
+    view = SimpleNamespace(volumes=volumes, volumes_on=dict.fromkeys(old, volumes))
+    given = Counter(giver for _, giver, _ in balance.moves(view, site(30, **sizes)))
+    assert given.keys() == set(old) and max(given.values()) < USUAL_VOLUMES

@@ -7,7 +7,9 @@ from cubelake.catalog.view import View
 from cubelake.layout import SealedLayout, SiteHealth
 from cubelake.layout.sealed import underfilled
 
-MOVES_A_DISK = 8  # onto it, in one round
+# Onto it or off it, in one round. A new janitor takes the last round's old shards for surplus,
+# and twice as many of those can stop a disk's clean-up.
+MOVES_A_DISK = 8
 GIVERS = 4  # the fullest disks, whose stripes are looked through
 LEAST_GAP = 1 << 20  # bytes between two disks. Their journals alone differ by less.
 
@@ -19,7 +21,7 @@ def moves(view: View, health: SiteHealth) -> Iterator[tuple[int, str, str]]:
     """
     if not all(disk.up and not disk.draining for disk in health.disks.values()):
         return
-    disks, gained, moved = health.up(), Counter[str](), set[int]()
+    disks, gained, given, moved = health.up(), Counter[str](), Counter[str](), set[int]()
 
     def fill(name: str, more: int = 0) -> float:
         disk = health.disks[name]
@@ -27,15 +29,17 @@ def moves(view: View, health: SiteHealth) -> Iterator[tuple[int, str, str]]:
 
     for taker in underfilled(disks):
         left = MOVES_A_DISK
-        for giver in sorted(disks, key=lambda disk: -fill(disk.name))[:GIVERS]:
+        givers = (disk for disk in disks if given[disk.name] < MOVES_A_DISK)
+        for giver in sorted(givers, key=lambda disk: -fill(disk.name))[:GIVERS]:
             if not left or giver.used - taker.used < LEAST_GAP:
                 break
             for _, number, size, layout in sorted(_stripes_on(view, giver.name)):
                 evens_out = fill(taker.name, size) <= fill(giver.name, -size)
-                is_free = left and evens_out and number not in moved
-                if is_free and layout.may_move(health, giver.name, taker.name):
+                is_free = left and given[giver.name] < MOVES_A_DISK and number not in moved
+                if is_free and evens_out and layout.may_move(health, giver.name, taker.name):
                     gained.update({taker.name: size, giver.name: -size})
                     moved.add(number)
+                    given[giver.name] += 1
                     left -= 1
                     yield number, giver.name, taker.name
 
