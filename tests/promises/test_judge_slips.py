@@ -145,6 +145,19 @@ def test_a_hung_disk_may_cost_seconds_and_must_be_marked():
     }
 
 
+def test_a_hang_is_excused_only_just_after_its_site_lost_two_other_disks():
+    hung, slow = fault("hung-disk"), write(13, "replayed", took=19)
+    site, rule = hung.targets[0], "a disk that hangs or fails costs more than seconds"
+
+    def loss(targets, ago):
+        end = hung.start - ago
+        return r.Fault(kind="spoil-shards", targets=targets, start=end - 1, end=end)
+
+    assert not rules(loss([site, "b", "c"], 1), hung, slow)
+    for other in (loss([site, "b"], 1), loss(["far", "b", "c"], 1), loss([site, "b", "c"], 21)):
+        assert rule in rules(other, hung, slow)
+
+
 def test_a_foreign_disk_must_not_change():
     assert not rules(r.Inspection(20, "node", []))
     assert rules(r.Inspection(20, "node", ["v1/ballast"])) == {"another lake's disk is changed"}

@@ -7,6 +7,9 @@ from checks.promises.judge.history import History
 from checks.promises.judge.progress import is_served, only_site
 from checks.promises.record import DISK_DEADLINE, Fault, Inspection, Look, Read
 
+LOSSES = ("empty-two-disks", "spoil-shards", "foreign-disk")  # which may strike two disks
+REPAIR_WITHIN = 20.0
+
 
 def judge_hardware(history: History) -> Iterator[Finding]:
     for inspection in history.all(Inspection):
@@ -18,8 +21,19 @@ def judge_hardware(history: History) -> Iterator[Finding]:
             rule = "the status does not mark a node whose disk hangs or fails"
             yield Finding(Promise.PROGRESS, rule, str(look), look.start)
     for fault in history.all(Fault):
-        if fault.kind in ("hung-disk", "failing-disk"):
+        if fault.kind in ("hung-disk", "failing-disk") and not _is_third_disk(history, fault):
             yield from _delays(history, fault)
+
+
+def _is_third_disk(history: History, fault: Fault) -> bool:
+    """A hang may begin before repair has ended, and some fields are then on that disk alone."""
+    return fault.kind == "hung-disk" and any(
+        loss.kind in LOSSES
+        and loss.targets[0] == fault.targets[0]
+        and len(loss.targets[1:]) == 2
+        and loss.end <= fault.start < loss.end + REPAIR_WITHIN
+        for loss in history.all(Fault)
+    )
 
 
 def _delays(history: History, fault: Fault) -> Iterator[Finding]:
