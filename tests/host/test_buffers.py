@@ -1,3 +1,4 @@
+import platform
 import subprocess
 import sys
 
@@ -66,3 +67,19 @@ def test_a_page_starts_where_it_is_asked_for(size):
         view = recycler.take(size, page_at)
         assert len(view) == size
         assert not (address(view) + page_at) % buffers.PAGE
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="it is about glibc's heaps")
+def test_what_one_of_a_servers_threads_frees_serves_the_others():
+    program = """
+import psutil
+from concurrent.futures import ThreadPoolExecutor
+from cubelake.host.buffers import keep_freed_memory
+
+keep_freed_memory()
+before, threads = psutil.Process().memory_info().rss, [ThreadPoolExecutor(1) for _ in range(8)]
+for thread in threads:
+    thread.submit(lambda: len([b"x" * size for size in [4_000_000] * 10])).result()
+print(psutil.Process().memory_info().rss - before)
+"""
+    assert int(subprocess.check_output([sys.executable, "-c", program])) < 2 * 40e6

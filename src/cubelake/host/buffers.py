@@ -7,6 +7,7 @@ import threading
 import time
 import weakref
 from collections import deque
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -15,12 +16,16 @@ GRAIN = 8 << 20  # smaller buffers are left to malloc, which recycles them itsel
 MOST_IDLE_BYTES = 512 << 20
 KEPT_FOR = 5.0
 KEPT_BY_MALLOC = 128 << 20
-M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3
+M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
 
 
 def keep_freed_memory() -> None:
-    """For servers. glibc would hand each batch's pages back, and fault them in for the next."""
+    """For servers. glibc would hand each batch's pages back, and fault them in for the next.
+
+    All threads share one heap. With eight heaps a core, each would keep the most that it ever held.
+    """
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(M_ARENA_MAX, 1)
         mallopt(M_MMAP_THRESHOLD, GRAIN)
         mallopt(M_TRIM_THRESHOLD, KEPT_BY_MALLOC)
 
@@ -87,6 +92,16 @@ class Recycler:
 
 
 take = Recycler().take
+
+
+def joined(parts: Sequence[bytes | bytearray | memoryview]) -> memoryview:
+    """End to end, in a buffer that is used again. One part is not copied."""
+    if len(parts) == 1:
+        return memoryview(parts[0])
+    whole = take(sum(map(len, parts)))
+    if parts:
+        np.concatenate([np.frombuffer(part, np.uint8) for part in parts], out=np.asarray(whole))
+    return whole
 
 
 def take_pages(size: int) -> memoryview:
