@@ -187,13 +187,21 @@ def address_of(buffer: Buffer) -> int:
     return np.frombuffer(buffer, np.uint8).ctypes.data
 
 
-def read_ranges(fd: int, ranges: Ints) -> memoryview:
-    """Rows of offset and length, end to end. A cold disk is given them all at once."""
+def read_ranges(
+    fds: int | Ints, ranges: Ints, out: memoryview | None = None, ahead: int = 0
+) -> memoryview:
+    """Rows of offset and length, end to end. A cold disk is given them all at once.
+
+    With `ahead`, whole blocks of so many bytes go into the page cache.
+    """
     ranges = _packed(ranges).reshape(-1, 2)
     if ranges.min(initial=0) < 0 or ranges.max(initial=0) >> 44:
         raise ValueError("an offset or a length is out of range")
-    _, lengths = ranges.T
-    out = buffers.take(int(lengths.sum()))
-    if not _native.read_ranges(fd, ranges, out):
+    table, size = np.empty((len(ranges), 3), np.int64), int(ranges[:, 1].sum())
+    table[:, 0], table[:, 1:] = fds, ranges
+    out = buffers.take(size) if out is None else out
+    if out.nbytes != size:
+        raise ValueError("the ranges do not fit their buffer")
+    if not _native.read_ranges(table, out, ahead):
         raise OSError("the file is cut short or cannot be read")
     return out

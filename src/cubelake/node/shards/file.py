@@ -15,6 +15,7 @@ from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer, Ints, aranges
 from cubelake.node.calls import LENGTH, OFFSET, ShardInfo
 from cubelake.node.copies.uncached import read_range, write_range
+from cubelake.node.shards.scattered import BATCH, ScatteredReader
 from cubelake.node.storage.files import read_into, write_at
 from cubelake.runtime import runtime
 
@@ -83,14 +84,15 @@ class Shard:
         self.fd = self._file.fileno()
         if hasattr(os, "posix_fadvise"):  # Reads announce their own ranges, and need no others.
             os.posix_fadvise(self.fd, 0, 0, os.POSIX_FADV_RANDOM)
-        self.info, head, self._body_at = self._read_header()
+        self.info, head, self.body_at = self._read_header()
         if self.info.stripe != stripe:
             raise DamagedShard
         start, data = self.info.index * self.info.length, self.info.index < self.info.data_shards
         if self.info.data_shards == 1:  # Each shard is then the whole body.
             start, data = 0, True
         stop = start + self.info.length * data
-        self.sealed = sealed.Sealed(head, self.fd, start, stop, self._body_at, self.info.length)
+        self.sealed = sealed.Sealed(head, self.fd, start, stop, self.body_at, self.info.length)
+        self.scattered = ScatteredReader(self.fd, direct=self.info.length >= UNCACHED_FROM)
 
     def head(self) -> bytes:
         """From the disk. Raises DamagedShard if a restart could not open the file."""
@@ -99,14 +101,10 @@ class Shard:
             raise DamagedShard
         return self._read_header()[1]
 
-    def read(self, ranges: Ints) -> Buffer:
-        """Unchecked. Raises OSError."""
-        return sealed.read_ranges(self.fd, ranges[:, OFFSET:] + (self._body_at, 0))
-
     def forget(self, blocks: Ints) -> None:
         """Drops them from the page cache, where they may have gone bad."""
         for block in blocks.tolist() if hasattr(os, "posix_fadvise") else ():
-            start = (self._body_at + block * BLOCK) // PAGE * PAGE
+            start = (self.body_at + block * BLOCK) // PAGE * PAGE
             os.posix_fadvise(self.fd, start, BLOCK + PAGE, os.POSIX_FADV_DONTNEED)
 
     def reread(self, blocks: Ints) -> Iterator[tuple[int, Buffer | None]]:
@@ -122,15 +120,15 @@ class Shard:
         for block, length in zip(blocks.tolist(), lengths, strict=True):
             own, view = view[:length], view[length:]
             sums = checksums(self.info, block, own)
-            write_blocks(self.fd, self._body_at, self.info, block, own, sums)
+            write_blocks(self.fd, self.body_at, self.info, block, own, sums)
         runtime().fdatasync(self.fd)
 
     def _reread(self, first: int, count: int) -> list[Buffer | None]:
-        offset = self._body_at + first * BLOCK
+        offset = self.body_at + first * BLOCK
         size = min(count * BLOCK, self.info.length - first * BLOCK)
         data = read_range(self.fd, offset, size, direct=self.info.length >= UNCACHED_FROM)
         sums = memoryview(bytearray(count * SUM_BYTES))
-        sums_at = self._body_at + self.info.length + first * SUM_BYTES
+        sums_at = self.body_at + self.info.length + first * SUM_BYTES
         if data is None or not read_into(self.fd, sums, sums_at):
             if count == 1:
                 return [None]
@@ -154,6 +152,15 @@ class Shard:
         except msgspec.DecodeError:
             raise DamagedShard from None
         return info, rest[info_length:], end
+
+
+def read_unchecked(shards: list[Shard], counts: Ints, ranges: Ints) -> Buffer:
+    """So many of the ranges from each shard in turn. Raises OSError."""
+    fds, starts = np.array([(shard.fd, shard.body_at) for shard in shards]).repeat(counts, 0).T
+    ranges = np.column_stack([ranges[:, OFFSET] + starts, ranges[:, LENGTH]])
+    if len(shards) == 1 and len(ranges) > BATCH:
+        return shards[0].scattered.read(ranges)
+    return sealed.read_ranges(fds, ranges)
 
 
 def blocks_of(ranges: Ints) -> Ints:

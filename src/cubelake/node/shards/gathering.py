@@ -13,10 +13,12 @@ import numpy as np
 
 from cubelake import sealed
 from cubelake.errors import Unavailable
+from cubelake.flow.fair_queue import FairQueue, Turn
 from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Hedging, Pace, first_of, hedge_delay
 from cubelake.flow.right_of_way import RightOfWay
 from cubelake.flow.stragglers import LATE_CALLS, Stragglers
 from cubelake.flow.tasks import abandon, all_of
+from cubelake.host import buffers
 from cubelake.model.arrays import Buffer, Flags, Ints, aranges
 from cubelake.node.calls import (
     LENGTH,
@@ -38,6 +40,8 @@ PATIENT_DELAY = 2.0  # before a call that can wait is made of another node too
 CALL_WAIT, RANGE_WAIT, LEAST_RATE = 10.0, 3e-3, 5e6
 BULK_BYTES = 1 << 20  # from which a call takes a connection that small ones do not wait on
 MOST_SHARDS = 256
+# Reads that want this much of other nodes take turns, until so much is being gathered.
+QUEUED_FROM, MOST_GATHERED = 16 << 20, 128 << 20
 code_of = cache(sealed.Code)
 _decode_holders = msgspec.msgpack.Decoder(list[Holders]).decode
 
@@ -54,6 +58,7 @@ class Peers:
         self.own_name = own_name
         self.hedges, self.stragglers = HedgeBudget(REBUILD_COST), Stragglers[str]()
         self.readers = RightOfWay()  # at this node
+        self.gathering = FairQueue(MOST_GATHERED)
         self._paces = Pace(), Pace()  # of small calls, and of large
         self._credentials, self._read_own = credentials, read_own
         self._peers: dict[tuple[str, str, int, bool], Peer] = {}
@@ -255,6 +260,7 @@ class Gatherer:
     def __init__(self, peers: Peers, holders: bytes) -> None:
         self._peers, self._packed = peers, holders
         self._groups: dict[tuple[int, int, bool], StripeGroup] = {}
+        self._turn: Turn | None = None
 
     @property
     def unreached(self) -> bool:
@@ -262,6 +268,9 @@ class Gatherer:
 
     async def get(self, wanted: Wanted) -> Buffer:
         """One call for each shard, however many stripes."""
+        if not self._turn and (size := int(wanted.ranges[:, LENGTH].sum())) >= QUEUED_FROM:
+            self._turn = self._peers.gathering.turn("", size, size)
+            await self._turn.wait()
         ranges, keys = self._by_shard(wanted)
         edges = [0, *(np.flatnonzero(np.diff(keys)) + 1).tolist(), len(keys)]
         order, sizes = keys[edges[:-1]].tolist(), np.add.reduceat(ranges[:, LENGTH], edges[:-1])
@@ -277,7 +286,11 @@ class Gatherer:
         for key, size in zip(order, sizes.tolist(), strict=True):
             parts.append(left[key][:size])
             left[key] = left[key][size:]
-        return b"".join(parts)
+        return buffers.joined(parts)
+
+    def close(self) -> None:
+        if self._turn:
+            self._turn.end()
 
     @cached_property
     def _holders(self) -> dict[int, Holders]:

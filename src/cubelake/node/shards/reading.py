@@ -1,6 +1,7 @@
 """Reads sealed fields. The work is a generator, so that no thread waits for another node."""
 
 import asyncio
+import contextlib
 from collections.abc import Generator, Mapping
 from concurrent.futures import Executor
 from typing import TypeVar
@@ -28,8 +29,9 @@ FETCH_BYTES = 8 << 20
 async def drive(steps: Steps[T], pool: Executor | None, gatherer: Gatherer) -> T:
     """With a healthy stripe and cells in this node's shard, that is one turn on a thread."""
     loop, got = asyncio.get_running_loop(), None
-    while isinstance(outcome := await loop.run_in_executor(pool, _step, steps, got), Wanted):
-        got = await gatherer.get(outcome)
+    with contextlib.closing(gatherer):
+        while isinstance(outcome := await loop.run_in_executor(pool, _step, steps, got), Wanted):
+            got = await gatherer.get(outcome)
     return outcome
 
 

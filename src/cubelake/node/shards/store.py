@@ -5,14 +5,13 @@ import io
 import logging
 import os
 from collections.abc import Iterable, Iterator
-from itertools import groupby
 from pathlib import Path
 
 import numpy as np
 
 from cubelake import sealed
 from cubelake.errors import Conflict, StorageFull, Unavailable
-from cubelake.model.arrays import Buffer, Flags, Ints
+from cubelake.model.arrays import Buffer, Flags, Ints, changes
 from cubelake.node.calls import OFFSET, STRIPE, ReadShards, ShardInfo, ShardReport
 from cubelake.node.shards import file
 from cubelake.node.shards.file import BLOCK, DamagedShard, Shard
@@ -86,12 +85,18 @@ class ShardStore:
 
     def serve(self, call: ReadShards) -> Reply[bytes]:
         ranges = call.table
-        groups = [(stripe, len([*own])) for stripe, own in groupby(ranges[:, STRIPE].tolist())]
-        shards = self.open_all(stripe for stripe, _ in groups)
-        sound, parts, start = np.ones(len(ranges), bool), [], 0
-        for stripe, count in groups:
-            own, start = slice(start, start + count), start + count
-            parts.append(self._read(shards.get(stripe), ranges[own], call, sound[own]))
+        firsts = changes(ranges[:, STRIPE])
+        stripes, counts = ranges[firsts, STRIPE].tolist(), np.diff(firsts, append=len(ranges))
+        found = {
+            n: one for n, one in self.open_all(stripes).items() if one.info.index == call.index
+        }
+        sound, parts = np.ones(len(ranges), bool), []
+        if not call.verify and found.keys() == set(stripes):
+            with contextlib.suppress(OSError):  # All together, or each would wait for the disk.
+                parts = [file.read_unchecked([found[n] for n in stripes], counts, ranges)]
+        for stripe, first, count in () if parts else zip(stripes, firsts, counts, strict=True):
+            own = slice(first, first + count)
+            parts.append(self._read(found.get(stripe), ranges[own], call, sound[own]))
         self._disk.counters["shard_read_bytes"] += sum(map(len, parts))
         return Reply(sound.tobytes(), parts)
 
@@ -141,10 +146,10 @@ class ShardStore:
     def _read(self, shard: Shard | None, ranges: Ints, call: ReadShards, sound: Flags) -> Buffer:
         """Clears the flags of those that it cannot give."""
         blocks: dict[int, Buffer] = {}
-        if shard and shard.info.index == call.index:
+        if shard:
             if not call.verify:
                 with contextlib.suppress(OSError):
-                    return shard.read(ranges)
+                    return file.read_unchecked([shard], np.array([len(ranges)]), ranges)
             doubted = file.blocks_of(ranges)
             if not call.haste:  # A reader found them bad.
                 shard.forget(doubted)

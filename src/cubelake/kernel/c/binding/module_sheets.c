@@ -301,12 +301,12 @@ static PyObject *py_restore(PyObject *module, PyObject *args) {
 }
 
 static PyObject *py_read_ranges(PyObject *module, PyObject *args) {
-    int fd;
     Py_buffer ranges, out;
-    if (!PyArg_ParseTuple(args, "iy*w*", &fd, &ranges, &out)) return NULL;
+    long long ahead;
+    if (!PyArg_ParseTuple(args, "y*w*L", &ranges, &out, &ahead)) return NULL;
     bool read;
     Py_BEGIN_ALLOW_THREADS
-    read = read_ranges(fd, ranges.buf, ranges.len / (2 * sizeof(int64_t)), out.buf);
+    read = read_ranges(ranges.buf, ranges.len / sizeof(FileRange), out.buf, ahead);
     Py_END_ALLOW_THREADS
     RELEASE(&ranges, &out);
     return PyBool_FromLong(read);

@@ -159,17 +159,23 @@ bool is_in_memory(int fd) {
 #endif
 }
 
-bool read_ranges(int fd, const int64_t *ranges, size_t count, uint8_t *out) {
-    for (; count > 1 && read_cached(fd, ranges[0], ranges[1], out); ranges += 2, count--)
-        out += ranges[1];
-    Announcer announcer = {fd, SMALL_GAP};
-    if (count > MANY_RANGES) pthread_mutex_lock(&announcing_many);
-    for (size_t i = 0; count > 1 && i < count; i++)
-        announce(&announcer, ranges[2 * i], ranges[2 * i + 1]);
+bool read_ranges(const FileRange *range, size_t count, uint8_t *out, int64_t ahead) {
+    const FileRange *end = range + count;
+    for (; range + 1 < end && read_cached(range->fd, range->offset, range->length, out); range++)
+        out += range->length;
+    Announcer announcer = {-1};
+    bool many = end - range > MANY_RANGES;
+    if (many) pthread_mutex_lock(&announcing_many);
+    for (const FileRange *one = range; range + 1 < end && one < end; one++) {
+        if (one->fd != announcer.fd) flush(&announcer), announcer.fd = one->fd;
+        announcer.gap = one->length > SMALL_GAP ? CHUNK_GAP : SMALL_GAP;
+        int64_t block = MAX(ahead, 1), start = one->offset / block * block;
+        announce(&announcer, start, divide_up(one->offset + one->length, block) * block - start);
+    }
     flush(&announcer);
-    if (count > MANY_RANGES) pthread_mutex_unlock(&announcing_many);
-    for (size_t i = 0; i < count; out += ranges[2 * i++ + 1])
-        if (!read_fully(fd, ranges[2 * i], ranges[2 * i + 1], out)) return false;
+    if (many) pthread_mutex_unlock(&announcing_many);
+    for (; range < end; out += range++->length)
+        if (!read_fully(range->fd, range->offset, range->length, out)) return false;
     return true;
 }
 
@@ -332,8 +338,10 @@ static void plan(Reading *reading, Job *job, const Taker *taker) {
     const Extent *extents = reading->extents.at;
     for (size_t i = job->first_extent; i < job->stop_extent; i++)
         require(reading, job, extents[i]);
-    /* If it has many of its own too, they are read while the other nodes read theirs. */
-    if (!job->waiting || job->stop_extent - job->first_extent <= MANY_RANGES) return;
+    /* Many of its own are wanted too. They are then read while the other nodes read theirs, and
+     * small ones in the way that suits the disk. */
+    bool are_small = job->by_table && bytes / runs * spanned <= count * SMALL_GAP;
+    if (!(job->waiting || are_small) || job->stop_extent - job->first_extent <= MANY_RANGES) return;
     for (size_t i = job->first_extent; i < job->stop_extent; i++)
         if (is_local(job->held, extents[i]) && !find_patch(reading, job, extents[i]))
             want(reading, job, extents[i], false);

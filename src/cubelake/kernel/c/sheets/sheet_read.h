@@ -90,5 +90,9 @@ void run_jobs(Reading *reading, const Taker *taker);
 
 void reading_free(Reading *reading);
 
-/* Ranges of a file as (offset, length), end to end. A cold disk gets them all at once. */
-bool read_ranges(int fd, const int64_t *ranges, size_t count, uint8_t *out);
+typedef struct {
+    int64_t fd, offset, length;
+} FileRange;
+
+/* End to end. A cold disk gets them all at once, each widened to whole blocks of `ahead` bytes. */
+bool read_ranges(const FileRange *ranges, size_t count, uint8_t *out, int64_t ahead);

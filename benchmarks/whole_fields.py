@@ -1,0 +1,151 @@
+"""Whole 100 MB fields and a one-step map, from cold disks. Every answer is checked.
+
+It uses only the public interface, so it also runs on a release that has no sealing.
+"""
+
+import itertools
+import os
+import re
+import statistics
+import struct
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+from pathlib import Path
+from typing import Any
+
+import click
+import numpy as np
+import psutil
+from sealing import FIRST_DAY, SITE
+
+from cubelake.config import Settings
+from cubelake.grib import decode
+from cubelake.grib.messages.sections import only_field
+from cubelake.grib.synthetic import climate_field
+from cubelake.local import LocalCluster
+
+DATE_AT = 12  # in section 1
+EUROPE = {"type": "boundingbox", "points": [[35, -10], [71, 40]]}
+Check = Callable[[], None]
+
+
+class Archive:
+    """One field under many dates, since making it takes longer than saving it."""
+
+    def __init__(self, lake: Any, kept: Path) -> None:
+        if not kept.exists():
+            kept.write_bytes(climate_field("icon", "t", FIRST_DAY, nside=2048))
+        self._lake, self._message = lake, bytearray(kept.read_bytes())
+        self._values = decode(self._message)
+
+    def message(self, day: int) -> bytearray:
+        date = (FIRST_DAY + timedelta(day)).timetuple()[:3]
+        section = only_field(memoryview(self._message)).identification
+        struct.pack_into(">H2B", section, DATE_AT, *date)
+        return self._message
+
+    def fill(self, steps: int) -> None:
+        for day in range(steps):
+            with self._lake.step(set={"expver": "huge"}) as step:
+                step.put(self.message(day))
+        if hasattr(self._lake, "seal"):
+            self._lake.seal()
+
+    def download(self, first: int, count: int = 1) -> Check:
+        path = Path(f"/dev/shm/cubelake-{os.getpid()}-{first}.grib")
+        self._lake.download(self._request(first, count), path)
+
+        def check() -> None:
+            with path.open("rb") as file:
+                path.unlink()
+                for day in range(first, first + count):
+                    assert file.read(len(self._message)) == self.message(day)
+                assert not file.read(1)
+
+        return check
+
+    def analysts(self, first: int, count: int) -> Check:
+        with ThreadPoolExecutor(count) as threads:
+            checks = list(threads.map(self.download, range(first, first + count)))
+        return lambda: [check() for check in checks] and None
+
+    def map(self, day: int) -> Check:
+        (series,) = self._lake.extract(self._request(day, 1), feature=EUROPE).series()
+        return lambda: np.testing.assert_array_equal(series.values[0], self._values[series.index])
+
+    def _request(self, first: int, count: int) -> dict[str, Any]:
+        days = (FIRST_DAY + timedelta(day) for day in range(first, first + count))
+        return {"expver": "huge", "param": "t", "date": [f"{day:%Y%m%d}" for day in days]}
+
+
+def evict(folder: Path) -> None:
+    for path in folder.glob("data/*/v1/*/*"):
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def spent(servers: list[psutil.Process]) -> np.ndarray:
+    """Seconds, the servers' CPU seconds, and all this machine's disk reads and their MB."""
+    disks = psutil.disk_io_counters()
+    cpu = sum(sum(one.cpu_times()[:2]) for one in servers)
+    return np.array([time.perf_counter(), cpu, disks.read_count, disks.read_bytes / 1e6])
+
+
+def peak_memory(nodes: list[psutil.Process]) -> int:
+    """MB, of the largest since the last call."""
+    peaks = []
+    for folder in (Path(f"/proc/{node.pid}") for node in nodes):
+        peaks.append(int(re.findall(r"VmHWM:\s+(\d+)", (folder / "status").read_text())[0]))
+        (folder / "clear_refs").write_text("5")
+    return max(peaks) // 1000
+
+
+@click.command(context_settings={"show_default": True})
+@click.argument("folder", type=Path)
+@click.option("--nodes", default=14)
+@click.option("--steps", default=64, help="Each needs 0.6 GB at first, and 0.14 once sealed.")
+@click.option("--repeats", default=3)
+@click.option("--dead", default=0, help="Nodes that are killed first.")
+@click.option("--only", help="The start of a case's name.")
+def main(folder: Path, nodes: int, steps: int, repeats: int, dead: int, only: str | None) -> None:
+    """FOLDER gets a site with TLS, which later runs use again."""
+    wanted = {"seal_after": 600, "series_copy": False, "scrub_rate": 1, "repair_after": 3600}
+    settings = {name: value for name, value in wanted.items() if hasattr(Settings(), name)}
+    with LocalCluster(folder) as cluster:
+        known = cluster.config_path.exists()
+        cluster.up(sites=(SITE,), gateways=1, nodes=nodes, tls=True, settings=settings)
+        archive = Archive(cluster.connect(), folder / "field.grib")
+        if not known:
+            archive.fill(steps)
+        cluster.kill(*cluster.names(role="node")[:dead])
+        time.sleep(4 * bool(dead))
+        running = {
+            name: psutil.Process(pid) for name in cluster.names() if (pid := cluster.pid(name))
+        }
+        storing = [running[name] for name in cluster.names(role="node") if name in running]
+        cases: dict[str, Callable[[int], Check]] = {
+            "One field": archive.download,
+            "Europe": archive.map,
+            "16 consecutive fields": lambda day: archive.download(day, 16),
+            "8 analysts, a field each": lambda day: archive.analysts(day, 8),
+        }
+        days = itertools.cycle(range(1, steps - 15, 23))
+        click.echo("| Median | Seconds | CPU | Disk reads | MB read | Largest node, MB |")
+        for name, case in cases.items():
+            seen = []
+            for _ in range(repeats if name.startswith(only or "") else 0):
+                evict(folder)
+                before = spent([*running.values()])
+                check = case(next(days))
+                seen.append(spent([*running.values()]) - before)
+                check()
+            if seen:
+                figures = map(statistics.median, zip(*seen, strict=True))
+                row = "| {} | {:.2f} | {:.2f} | {:,.0f} | {:,.0f} | {} |"
+                click.echo(row.format(name, *figures, peak_memory(storing)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,88 @@
+"""Reads one step of a large sheet: a kilobyte from each of thousands of chunks.
+
+A fast disk skips what lies between them. One that allows few operations a second is quicker
+reading through it. Each read finds out which, by trying both.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from cubelake import sealed
+from cubelake.host import buffers
+from cubelake.model.arrays import Ints
+from cubelake.node.copies.uncached import read_range
+from cubelake.runtime import runtime
+
+BATCH = 256  # ranges that are read one way. No more than this are not worth a choice.
+QUICK_RANGE = 2e-4  # seconds. At this pace a 100 MB field is read in time anyway.
+NEIGHBOURS = 8  # steps between two reads, up to which one follows the other
+AHEAD_FROM = 3  # such reads in a row
+AHEAD_BYTES = 32 << 10  # that each disk read then brings into the page cache
+THROUGH_BYTES = 8 << 20  # read through at a time
+WIDEST_GAP = 1 << 20  # that is read through. It takes a disk operation of its own.
+
+
+@dataclass
+class Costs:
+    """What one read has found so far. It starts from hopeful guesses, so that each way is tried."""
+
+    ranges: int = 1
+    skipping: float = 0.0  # seconds for those
+    bytes: int = 1
+    through: float = 0.3e-9  # seconds for those
+
+    def favour_through(self, ranges: int, spanned: int, steps: float) -> bool:
+        """`steps` share the cost of skipping. Only a clear gain is worth the disk's bandwidth."""
+        a_range, a_byte = self.skipping / self.ranges, self.through / self.bytes
+        return a_range > QUICK_RANGE and a_range * ranges / steps > 2 * a_byte * spanned
+
+
+class ScatteredReader:
+    """Of one file. Its threads take turns, so that each times only its own reads."""
+
+    def __init__(self, fd: int, *, direct: bool) -> None:
+        self._fd, self._direct, self._turn = fd, direct, runtime().lock()
+        self._last_start = self._in_a_row = 0
+
+    def read(self, ranges: Ints) -> memoryview:
+        """Rows of offset and length, end to end. Raises OSError."""
+        starts, lengths = ranges.T
+        usual = float(lengths.mean())
+        follows = abs(starts[0] - self._last_start) <= NEIGHBOURS * usual
+        self._last_start = starts[0]
+        self._in_a_row = in_a_row = self._in_a_row + 1 if follows else 1
+        ahead = AHEAD_BYTES * (in_a_row >= AHEAD_FROM)
+        # Reading ahead also serves later steps. As many are expected as there have been.
+        steps, costs = max(1, min(in_a_row, ahead / usual)), Costs()
+        out = left = buffers.take(int(lengths.sum()))
+        for batch in np.split(ranges, range(BATCH, len(ranges), BATCH)):
+            size, spanned = int(batch[:, 1].sum()), int(_gaps(batch).clip(0, WIDEST_GAP).sum())
+            with self._turn:
+                began = runtime().monotonic()
+                if costs.favour_through(len(batch), size + spanned, steps):
+                    self._read_through(batch, left)
+                    costs.bytes += size + spanned
+                    costs.through += runtime().monotonic() - began
+                else:
+                    sealed.read_ranges(self._fd, batch, left[:size], ahead)
+                    costs.ranges += len(batch)
+                    costs.skipping += runtime().monotonic() - began
+            left = left[size:]
+        return out
+
+    def _read_through(self, ranges: Ints, out: memoryview) -> None:
+        gaps, done = _gaps(ranges), 0
+        apart = (gaps < 0) | (gaps > WIDEST_GAP) | (np.diff(ranges[:, 0] // THROUGH_BYTES) != 0)
+        for span in np.split(ranges, np.flatnonzero(apart) + 1):
+            first = int(span[0, 0])
+            data = read_range(self._fd, first, int(span[-1].sum()) - first, direct=self._direct)
+            if data is None:
+                raise OSError("the file is cut short or cannot be read")
+            for start, length in (span - (first, 0)).tolist():
+                out[done : done + length], done = data[start : start + length], done + length
+
+
+def _gaps(ranges: Ints) -> Ints:
+    starts, lengths = ranges.T
+    return np.diff(starts) - lengths[:-1]

@@ -1,0 +1,57 @@
+import asyncio
+
+import msgspec
+import numpy as np
+
+from cubelake.node.calls import Holders, ShardInfo, SourceNode
+from cubelake.node.shards import gathering
+from cubelake.node.shards.gathering import Gatherer, Peers, Wanted
+from cubelake.node.shards.reading import drive
+from cubelake.transport import Reply
+
+INFO = ShardInfo(
+    stripe=1,
+    index=0,
+    data_shards=1,
+    parity_shards=0,
+    length=1 << 20,
+    mark=0,
+    cuts=[],
+    volumes=[],
+    family=0,
+    fields=1,
+    bytes=1,
+)
+HOLDERS = msgspec.msgpack.encode([Holders([1], [SourceNode("own", "", 0)], [])])
+
+
+def test_large_reads_take_turns_and_small_ones_pass_them(monkeypatch):
+    monkeypatch.setattr(gathering, "QUEUED_FROM", 50)
+    monkeypatch.setattr(gathering, "MOST_GATHERED", 150)
+
+    def steps(size):
+        return len((yield Wanted(np.array([[1, 0, size, 0]]), {1: INFO})))
+
+    async def scene():
+        asked, disk = asyncio.Queue(), asyncio.Event()
+
+        async def read_own(call):
+            asked.put_nowait(size := int(call.table[0, -1]))
+            await disk.wait()
+            return Reply(b"\1", [bytes(size)])
+
+        peers, reads = Peers(None, "own", read_own), []
+        for size, is_let_in in [(100, True), (101, True), (102, False), (103, False), (9, True)]:
+            reads.append(asyncio.create_task(drive(steps(size), None, Gatherer(peers, HOLDERS))))
+            if is_let_in:
+                assert await asked.get() == size
+            while size > 50 and peers.gathering.present < sum(range(100, size + 1)):
+                await asyncio.sleep(0)
+        assert asked.empty()
+        reads[0].cancel()
+        assert await asked.get() == 102
+        disk.set()
+        assert await asyncio.gather(*reads[1:]) == [101, 102, 103, 9]
+        assert not peers.gathering.present
+
+    asyncio.run(scene())
