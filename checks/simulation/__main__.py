@@ -1,30 +1,23 @@
-"""The command line. Each seed runs in a fork of this process, so all begin alike."""
+"""The command line."""
 
 import contextlib
 import importlib
 import io
 import os
-import pickle
 import resource
-import shutil
+import signal
 import sys
-import tempfile
-import traceback
 from collections import Counter
-from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import NoReturn
 
 import click
 
+from checks.simulation.forks import STOPS, Outcome, in_forks
 from checks.simulation.machine import install
-
-if TYPE_CHECKING:
-    from checks.simulation.run import Outcome
 
 ENVIRONMENT = {"PYTHONHASHSEED": "0", "TZ": "UTC", "OPENBLAS_NUM_THREADS": "1"}
 LIBRARIES = ("aiohttp.web", "eccodes", "numpy", "prometheus_client", "pyproj")  # keep real locks
-MEMORY_DISK = Path("/dev/shm")
 
 
 @click.command()
@@ -67,68 +60,46 @@ def main(
         bugs.BUGS[bug]()
     install.freeze_for_real()
 
-    def simulate(seed: int, folder: Path) -> "Outcome":
+    def simulate(seed: int, folder: Path) -> Outcome:
         with contextlib.redirect_stdout(io.StringIO() if seeds > 1 else sys.stdout):
-            outcome = run.simulate(seed, seconds, faults, folder)
-        if keep and (outcome.broken or seeds == 1):
-            shutil.copytree(folder, keep / str(seed), dirs_exist_ok=True)
-        return outcome
+            return run.simulate(seed, seconds, faults, folder)
 
+    for number in STOPS:
+        signal.signal(number, _stop)
     outcomes = []
-    for outcome in _in_forks(simulate, range(seed, seed + seeds), jobs):
-        outcomes.append(outcome)
-        if seeds > 1:
-            verdict = "; ".join(outcome.broken) or "kept"
-            click.echo(f"seed {outcome.seed}: {outcome.digest} {verdict}")
-    _report(outcomes)
-    sys.exit(any(outcome.broken for outcome in outcomes))
+    with contextlib.suppress(KeyboardInterrupt):
+        for outcome in in_forks(simulate, range(seed, seed + seeds), jobs, keep):
+            outcomes.append(outcome)
+            if seeds > 1:
+                verdict = "; ".join(outcome.broken) or "kept"
+                click.echo(f"seed {outcome.seed}: {outcome.digest} {verdict}")
+            if outcome.broken or seeds == 1:
+                click.echo(outcome.report)
+    if outcomes:
+        click.echo(_totals(outcomes) if seeds > 1 else f"{_speed(outcomes)}\n{outcomes[0].digest}")
+    sys.exit(len(outcomes) < seeds or any(outcome.broken for outcome in outcomes))
 
 
-def _in_forks(
-    simulate: Callable[[int, Path], "Outcome"], seeds: range, jobs: int
-) -> Iterator["Outcome"]:
-    from checks.simulation.run import Outcome
-
-    running: dict[int, tuple[int, Path]] = {}
-    waiting = list(reversed(seeds))
-    place = MEMORY_DISK if os.access(MEMORY_DISK, os.W_OK) else Path(tempfile.gettempdir())
-    while waiting or running:
-        if waiting and len(running) < jobs:
-            seed = waiting.pop()
-            folder = place / f"cubelake-{os.getpid():08}-{seed:010}"  # always as long
-            folder.mkdir(mode=0o700)
-            if not (pid := os.fork()):
-                try:
-                    (folder / "outcome").write_bytes(pickle.dumps(simulate(seed, folder)))
-                except BaseException:
-                    traceback.print_exc()
-                sys.stdout.flush()
-                os._exit(0)
-            running[pid] = seed, folder
-            continue
-        pid, status = os.wait()
-        seed, folder = running.pop(pid)
-        if (folder / "outcome").exists():
-            yield pickle.loads((folder / "outcome").read_bytes())
-        else:
-            yield Outcome(seed, "", [f"the simulator died with status {status}"])
-        shutil.rmtree(folder)
+def _stop(*_: object) -> NoReturn:
+    for number in STOPS:
+        signal.signal(number, signal.SIG_IGN)
+    raise KeyboardInterrupt
 
 
-def _report(outcomes: list["Outcome"]) -> None:
-    used = resource.getrusage(resource.RUSAGE_CHILDREN)
+def _speed(outcomes: list[Outcome]) -> str:
     simulated = sum(outcome.seconds for outcome in outcomes)
-    speed = f"{simulated:,.0f} simulated seconds, {simulated / (used.ru_utime + used.ru_stime):.1f}"
-    if len(outcomes) == 1:
-        (outcome,) = outcomes
-        click.echo(f"{outcome.report or outcome.broken[0]}\n{speed} a CPU second\n{outcome.digest}")
-        return
+    used = sum(outcome.cpu_seconds for outcome in outcomes)
+    return f"{simulated:,.0f} simulated seconds, {simulated / used:.2f} a CPU second"
+
+
+def _totals(outcomes: list[Outcome]) -> str:
     faults = sum((outcome.faults for outcome in outcomes), Counter[str]())
-    click.echo(", ".join(f"{kind} {count:,}" for kind, count in faults.most_common()))
-    click.echo(
-        f"{len(outcomes):,} seeds, {faults.total():,} faults, "
-        f"{sum(outcome.calls for outcome in outcomes):,} calls, {speed} a CPU second. "
-        f"{sum(bool(outcome.broken) for outcome in outcomes):,} seeds broke a promise."
+    broken = sorted(outcome.seed for outcome in outcomes if outcome.broken)
+    return (
+        ", ".join(f"{kind} {count:,}" for kind, count in faults.most_common())
+        + f"\n{len(outcomes):,} seeds, {faults.total():,} faults, "
+        f"{sum(outcome.calls for outcome in outcomes):,} calls, {_speed(outcomes)}. "
+        f"{len(broken):,} seeds broke a promise{f': {broken}' if broken else '.'}"
     )
 
 

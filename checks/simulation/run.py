@@ -9,7 +9,6 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -31,6 +30,7 @@ from checks.promises.workload.clients import Target
 from checks.promises.workload.sweep import sweep
 from checks.simulation.copies import Watch
 from checks.simulation.faults import KINDS
+from checks.simulation.forks import Outcome, show_life
 from checks.simulation.machine.scheduler import Process, Thread, world
 from checks.simulation.rig import SimulatedRig
 from checks.simulation.servers import Logs
@@ -44,18 +44,9 @@ ANALYSTS = 2
 SITE_RESTS = 1.0, 3.0  # With the first, faults meet recoveries. With the second, more is served.
 SPREAD_BYTES = range(100, 1 << 20)  # Answers are small too, and most should go in parts.
 TRACEBACK = re.compile(rb'"traceback": .*')  # which says where the code lies
-COLLECT_EVERY = 20.0  # seconds between collections of garbage
-
-
-@dataclass
-class Outcome:
-    seed: int
-    report: str
-    broken: list[str]  # the rules
-    faults: Counter[str] = field(default_factory=Counter)
-    calls: int = 0
-    seconds: float = 0.0  # simulated
-    digest: str = ""  # of all that clients saw and servers logged, with its times
+OVERTIME = 1200.0  # seconds, which is longer than all the waits for recovery together
+COLLECT_EVERY = 2.0  # seconds between collections of young garbage
+FULL_EVERY = 50  # collections
 
 
 def simulate(seed: int, seconds: float, kinds: Sequence[str], folder: Path) -> Outcome:
@@ -73,12 +64,15 @@ def simulate(seed: int, seconds: float, kinds: Sequence[str], folder: Path) -> O
     disks.leave_room = rig.leave_room
     _collect_garbage()
     watches: list[Watch] = []
-    world.run(
-        Thread(Process("operator"), lambda: watches.append(_operate(rig, seed, seconds, kinds)))
+    operator = Thread(
+        Process("operator"), lambda: watches.append(_operate(rig, seed, seconds, kinds))
     )
+    world.run(operator, until=began + seconds + OVERTIME)
     logs.save(folder / "logs")
     if world.crashes:
         return Outcome(seed, "\n".join(world.crashes), ["a thread crashed"])
+    if not operator.finished:
+        return Outcome(seed, f"The operator waits at:\n{operator.stack()}", ["the run never ends"])
     verdict = judge(History(record.load(folder / "record")))
     verdict.findings += watches[0].judge(verdict.history)
     return _conclude(seed, verdict, folder, world.now - began)
@@ -118,9 +112,10 @@ def _operate(rig: SimulatedRig, seed: int, seconds: float, kinds: Sequence[str])
     return watch
 
 
-def _collect_garbage() -> None:
-    gc.collect()
-    world.after(COLLECT_EVERY, _collect_garbage)
+def _collect_garbage(count: int = 0) -> None:
+    show_life()
+    gc.collect(1 if count % FULL_EVERY else 2)
+    world.after(COLLECT_EVERY, _collect_garbage, count + 1)
 
 
 def _conclude(seed: int, verdict: Verdict, folder: Path, seconds: float) -> Outcome:

@@ -104,6 +104,7 @@ class Logs(logging.Handler):
         self.lines: defaultdict[str, list[str]] = defaultdict(list)
 
     def emit(self, record: logging.LogRecord) -> None:
+        record.created = world.wall_time()  # From Python 3.13 on, it is the real time.
         name = world.thread.process.name if world.thread else "collector"
         self.lines[name].append(JsonLines(name).format(record))
 

@@ -7,13 +7,17 @@ import pkgutil
 import sys
 import zlib
 from collections.abc import Callable
+from functools import cache, lru_cache
 from typing import Any
+
+import yaml
 
 import cubelake
 from checks.simulation.machine.install import Datetime, rebind
 from checks.simulation.machine.network import network
 from checks.simulation.machine.scheduler import numbered_hash
 from cubelake.config import LakeConfig
+from cubelake.grib import codes
 from cubelake.grib.isolation import Children
 from cubelake.host import process
 from cubelake.local import ports
@@ -28,10 +32,19 @@ def put_in_place() -> None:
     rebind(datetime.datetime, Datetime)
     rebind(ports.reserve_port, itertools.count(ports.PORTS.start).__next__)
     rebind(ports.is_listening, network.listeners.__contains__)
+    process.log_as("simulator")
     rebind(process.log_as, lambda name: None)
     Children.call = _call_in_this_process  # type: ignore[method-assign]
     LakeConfig.fingerprint = _fingerprint  # type: ignore[method-assign]
     _number_objects()
+    _remember_what_is_pure()
+
+
+def _remember_what_is_pure() -> None:
+    """Several servers decode each message, and all of them parse the same config."""
+    decode = lru_cache(2048)(codes.decode)
+    rebind(codes.decode, lambda message: decode(bytes(message)).copy())
+    yaml.load = cache(yaml.load)
 
 
 def _call_in_this_process(self: Children, function: Callable[..., Any], *arguments: Any) -> Any:

@@ -1,17 +1,23 @@
 """An asyncio event loop that waits in virtual time, and connects over the simulated network."""
 
+# mypy: disable-error-code="assignment, override"
+
 import asyncio
-import contextlib
-import contextvars
 import functools
-from collections.abc import Iterable
+from collections import deque
+from collections.abc import Callable, Iterable
+from contextvars import Context, copy_context
+from heapq import heappop, heappush
 from typing import Any
+
+import msgspec
 
 from checks.simulation.machine.network import DISTANT_HOST, HOST, WINDOW, End, network
 from checks.simulation.machine.scheduler import current, numbered_hash, world
 from checks.simulation.machine.threads import ThreadPool
 
 TURN_TIME = 2e-4  # the mean that a few busy turns of the loop take together
+RESOLUTION = 1e-9  # of timers
 
 
 class Task(asyncio.Task[Any]):
@@ -22,14 +28,37 @@ class Future(asyncio.Future[Any]):
     __hash__ = numbered_hash
 
 
+class Handle(msgspec.Struct):
+    """A callback that is due, or a timer."""
+
+    callback: Callable[..., object] | None
+    arguments: tuple[Any, ...]
+    context: Context
+    due: float = 0.0
+
+    def cancel(self) -> None:
+        self.callback, self.arguments = None, ()
+
+    def cancelled(self) -> bool:
+        return self.callback is None
+
+    def when(self) -> float:
+        return self.due
+
+
 class Loop(asyncio.BaseEventLoop):
+    """Runs callbacks in asyncio's order, without its checks, which cost more than most of them."""
+
+    _ready: deque[Handle]
+    _stopping: bool
+    get_debug = bool  # False, without a call in Python
+
     def __init__(self) -> None:
         super().__init__()
-        self._selector = self
         self._thread = current()
-        self._context = contextvars.copy_context()
+        self._context = copy_context()
         self._default_executor = ThreadPool()
-        self.set_task_factory(lambda loop, work, **options: Task(work, loop=loop, **options))
+        self._timers: list[tuple[float, int, Handle]] = []
 
     def time(self) -> float:
         return world.now
@@ -37,11 +66,52 @@ class Loop(asyncio.BaseEventLoop):
     def create_future(self) -> asyncio.Future[Any]:
         return Future(loop=self)
 
-    def call_soon_threadsafe(self, callback: Any, *arguments: Any, context: Any = None) -> Any:  # type: ignore[override]
+    def create_task(self, work: Any, **options: Any) -> Any:
+        return Task(work, loop=self, **options)
+
+    def call_soon(self, callback: Any, *arguments: Any, context: Any = None) -> Any:
+        handle = Handle(callback, arguments, copy_context() if context is None else context)
+        self._ready.append(handle)
+        return handle
+
+    def call_soon_threadsafe(self, callback: Any, *arguments: Any, context: Any = None) -> Any:
         """The caller may be another process, whose context holds another runtime."""
-        return super().call_soon_threadsafe(
-            callback, *arguments, context=self._context if context is None else context
-        )
+        handle = Handle(callback, arguments, self._context if context is None else context)
+        self._ready.append(handle)
+        self._thread.wake()
+        return handle
+
+    def call_later(self, delay: float, callback: Any, *arguments: Any, context: Any = None) -> Any:
+        return self.call_at(world.now + delay, callback, *arguments, context=context)
+
+    def call_at(self, when: float, callback: Any, *arguments: Any, context: Any = None) -> Any:
+        handle = Handle(callback, arguments, copy_context() if context is None else context, when)
+        heappush(self._timers, (when, next(world.numbers), handle))
+        return handle
+
+    def _run_once(self) -> None:
+        """Every turn until it is stopped."""
+        ready, timers, thread, draw = self._ready, self._timers, self._thread, world.dice.random
+        while True:
+            if not (ready or self._stopping):
+                while timers and timers[0][2].callback is None:
+                    heappop(timers)
+                thread.wait(timers[0][0] - world.now if timers else None)
+            elif draw() < 0.1:
+                thread.sleep(world.jitter(TURN_TIME))
+            while timers and timers[0][0] < world.now + RESOLUTION:
+                ready.append(heappop(timers)[2])
+            for _ in range(len(ready)):
+                handle = ready.popleft()
+                if (callback := handle.callback) is not None:
+                    try:
+                        handle.context.run(callback, *handle.arguments)
+                    except (Exception, asyncio.CancelledError) as error:
+                        message = f"Exception in callback {getattr(callback, '__qualname__', '')}"
+                        self.call_exception_handler({"message": message, "exception": error})
+            handle = callback = None  # or they would outlive their turn
+            if self._stopping:
+                return
 
     def set_default_executor(self, executor: Any) -> None:
         self._default_executor = executor
@@ -49,26 +119,13 @@ class Loop(asyncio.BaseEventLoop):
     async def shutdown_default_executor(self, *_: object) -> None:
         """Its threads end with the process."""
 
-    def select(self, timeout: float | None) -> list[None]:
-        if timeout != 0:
-            self._thread.wait(timeout)
-        elif world.dice.random() < 0.1:
-            self._thread.sleep(world.jitter(TURN_TIME))
-        return []
-
-    def _process_events(self, events: list[None]) -> None:
-        pass
-
-    def _write_to_self(self) -> None:
-        self._thread.wake()
-
-    def add_signal_handler(self, number: int, handler: Any, *arguments: Any) -> None:  # type: ignore[override]
+    def add_signal_handler(self, number: int, handler: Any, *arguments: Any) -> None:
         notify = functools.partial(self.call_soon_threadsafe, handler, *arguments)
         self._thread.process.signal_handlers[number] = notify
 
-    async def create_connection(self, protocol: Any, host: str, port: int, **_: Any) -> Any:  # type: ignore[override]
+    async def create_connection(self, protocol: Any, host: str, port: int, **_: Any) -> Any:
         end, changed = End(self._thread.process, port), asyncio.Event()
-        end.on_change = lambda: self.is_closed() or self.call_soon_threadsafe(changed.set)
+        end.on_change = lambda: self.call_soon_threadsafe(changed.set)
         try:
             await changed.wait()
             if not end.connected:
@@ -79,7 +136,7 @@ class Loop(asyncio.BaseEventLoop):
         transport = Transport(self, end, protocol())
         return transport, transport.get_protocol()
 
-    async def create_server(self, protocol: Any, host: str, port: int, **_: Any) -> Any:  # type: ignore[override]
+    async def create_server(self, protocol: Any, host: str, port: int, **_: Any) -> Any:
         def accept(end: End) -> None:
             self.call_soon_threadsafe(lambda: Transport(self, end, protocol()))
 
@@ -125,7 +182,7 @@ class Transport(asyncio.Transport):
     def writelines(self, parts: Iterable[Any]) -> None:
         if not self._closing:
             self._end.send(b"".join(parts))
-            if not self._writing_paused and self.get_write_buffer_size() > self._high_water:
+            if self._end.unread - WINDOW > self._high_water and not self._writing_paused:
                 self._writing_paused = True
                 self._protocol.pause_writing()
 
@@ -164,11 +221,10 @@ class Transport(asyncio.Transport):
         if not self._closing:
             self._closing = True
             self._end.close(reset=reset)
-            with contextlib.suppress(RuntimeError):  # the loop is closed
-                self._loop.call_soon_threadsafe(self._protocol.connection_lost, error)
+            self._loop.call_soon_threadsafe(self._protocol.connection_lost, error)
 
     def _look_soon(self) -> None:
-        if not self._look_due and not self._loop.is_closed():
+        if not self._look_due:
             self._look_due = True
             self._loop.call_soon_threadsafe(self._look)
 

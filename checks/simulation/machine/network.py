@@ -1,7 +1,7 @@
 """TCP as its users see it: bytes in order, a window, delays, silence and resets."""
 
 import contextlib
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
@@ -31,12 +31,12 @@ class Network:
     def __init__(self) -> None:
         self.listeners: dict[int, tuple[Process, Callable[[End], None]]] = {}
         self.without_power: set[int] = set()  # ports that answer nothing, not even a refusal
-        self._paths: dict[tuple[str, str], Path] = {}
+        self._paths: dict[tuple[str, str], Path] = defaultdict(Path)
         self._owners: dict[int, Process] = {}  # who last listened at each port
         self._losses: dict[tuple[str, int], float] = {}  # by the caller's name and the port
 
     def path(self, source: str, target: str) -> Path:
-        return self._paths.setdefault((source, target), Path())
+        return self._paths[source, target]
 
     def listen(self, port: int, accept: Callable[["End"], None]) -> None:
         if port in self.listeners:
@@ -67,7 +67,9 @@ class Network:
         """How long the next packet from this end takes, or None if it is lost."""
         source, target = end.process, end.peer.process if end.peer else self._owners.get(end.port)
         delay = world.jitter(LOCAL_DELAY)
-        loss = self._losses.get((source.name, end.port), 0.0) if end.calling else 0.0
+        loss = (
+            self._losses.get((source.name, end.port), 0.0) if self._losses and end.calling else 0.0
+        )
         if target and source.site and target.site and source.site != target.site:
             path = self.path(source.site, target.site)
             delay, loss = delay + path.delay, 1.0 if path.cut else max(loss, path.loss)
@@ -157,7 +159,8 @@ class End:
     def _arrive(self, first: tuple[float, Packet]) -> None:
         if self._outbox and self._outbox[0] is first:
             self._outbox.popleft()
-            self._transmit()
+            if self._outbox:
+                self._transmit()
             self.peer._take(first[1]) if self.peer else self._knock()
 
     def _knock(self) -> None:

@@ -8,6 +8,7 @@ import asyncio
 import contextvars
 import heapq
 import itertools
+import math
 import random
 import sys
 import traceback
@@ -32,17 +33,17 @@ class Process:
         self.signal_handlers: dict[int, Callable[[], object]] = {}
         # Each closes something that the kernel would. It is told whether the power was cut.
         self.at_death: dict[object, Callable[[bool], object]] = {}
-        self._held_back: list[Thread] | None = None  # those that fell due during a pause
+        self.held_back: list[Thread] | None = None  # those that fell due during a pause
 
     @property
     def paused(self) -> bool:
-        return self._held_back is not None
+        return self.held_back is not None
 
     def pause(self) -> None:
-        self._held_back = self._held_back or []
+        self.held_back = self.held_back or []
 
     def resume(self) -> None:
-        due, self._held_back = self._held_back or [], None
+        due, self.held_back = self.held_back or [], None
         for thread in due:
             world.after(world.jitter(WAKE_DELAY), thread.run)
 
@@ -54,11 +55,6 @@ class Process:
             while self.at_death:
                 self.at_death.popitem()[1](power_cut)
 
-    def hold_back(self, thread: "Thread") -> bool:
-        if self._held_back is not None:
-            self._held_back.append(thread)
-        return self.paused or not self.alive
-
 
 class Thread:
     def __init__(self, process: Process, work: Callable[[], object]) -> None:
@@ -68,20 +64,21 @@ class Thread:
         self.turns = 0
         self.finished = False
         self.joiners: list[Thread] = []
-        self.greenlet = greenlet.greenlet(lambda: self._live(work), world.greenlet)
-        self.greenlet.gr_context = contextvars.copy_context()  # which holds a server's runtime
+        self._work = work
+        self._context = contextvars.copy_context()  # which holds a server's runtime
+        self._greenlet: greenlet.greenlet | None = None
         self._generator_hooks: tuple[Any, ...] = (None, None)
-        self._wait = 0  # counts waits, so that the timer of an earlier one wakes nothing
         self._waiting = False
+        self._deadline = self._alarm = math.inf  # An alarm that rings early is set again.
         process.threads[self] = None
         world.after(world.jitter(WAKE_DELAY), self.run)
 
     def wait(self, timeout: float | None = None) -> None:
         """Until `wake` or the timeout."""
-        self._wait += 1
         self._waiting = True
-        if timeout is not None:
-            world.after(timeout, self._time_out, self._wait)
+        self._deadline = math.inf if timeout is None else world.now + timeout
+        if self._deadline < self._alarm:
+            self._set_alarm()
         self._leave()
 
     def wake(self) -> None:
@@ -98,33 +95,63 @@ class Thread:
             self._leave()
 
     def run(self) -> None:
-        if not self.process.hold_back(self):
+        process = self.process
+        if process.held_back is not None:
+            process.held_back.append(self)
+        elif process.alive:
             world.thread = self
             self.turns += 1
             asyncio._set_running_loop(self.loop)
             sys.set_asyncgen_hooks(*self._generator_hooks)
-            self.greenlet.switch()
+            if self._greenlet is None:
+                self._greenlet = _spares.pop() if _spares else greenlet.greenlet(_carry_threads)
+            self._greenlet.switch()
             world.thread = None
 
-    def _time_out(self, wait: int) -> None:
-        if self._waiting and wait == self._wait:
-            self._waiting = False
-            self.run()
-
-    def _leave(self) -> None:
-        self.loop = asyncio._get_running_loop()
-        self._generator_hooks = tuple(sys.get_asyncgen_hooks())
-        world.greenlet.switch()
-
-    def _live(self, work: Callable[[], object]) -> None:
+    def live(self) -> None:
         try:
-            work()
+            self._context.run(self._work)
         except Exception:
             world.crashes.append(f"a thread of {self.process.name}: {traceback.format_exc()}")
         self.finished = True
-        del self.process.threads[self]
-        for thread in self.joiners:
-            thread.wake()
+        del self.process.threads[self], self._work
+        wake(self.joiners)
+
+    def stack(self) -> str:
+        return "".join(traceback.format_stack(self._greenlet and self._greenlet.gr_frame))
+
+    def _set_alarm(self) -> None:
+        self._alarm = self._deadline
+        world.after(self._alarm - world.now, self._ring, self._alarm)
+
+    def _ring(self, alarm: float) -> None:
+        if alarm == self._alarm:
+            self._alarm = math.inf
+            if self._waiting and self._deadline <= alarm:
+                self._waiting = False
+                self.run()
+            elif self._waiting and self._deadline < math.inf:
+                self._set_alarm()
+
+    def _leave(self) -> None:
+        if (loop := asyncio._get_running_loop()) is not self.loop:
+            self.loop, self._generator_hooks = loop, tuple(sys.get_asyncgen_hooks())
+        if sys.version_info >= (3, 14) and loop and (task := asyncio.current_task(loop)):
+            asyncio._leave_task(loop, task)  # which is kept for the real thread, not for the loop
+            world.greenlet.switch()
+            asyncio._enter_task(loop, task)
+        else:
+            world.greenlet.switch()
+
+
+_spares: list[greenlet.greenlet] = []  # A new one costs more than most of a pool's jobs.
+
+
+def _carry_threads() -> NoReturn:
+    while True:
+        current().live()
+        _spares.append(greenlet.getcurrent())
+        world.greenlet.switch()
 
 
 class World:
@@ -154,10 +181,11 @@ class World:
     def after(self, delay: float, action: Callable[..., object], *arguments: Any) -> None:
         heapq.heappush(self._due, (self.now + float(delay), next(self.numbers), action, arguments))
 
-    def run(self, main: Thread) -> None:
-        while not main.finished:
+    def run(self, main: Thread, until: float = math.inf) -> None:
+        while not main.finished and self.now < until:
             at, _, action, arguments = heapq.heappop(self._due)
-            self.now = max(self.now, at)
+            if at > self.now:
+                self.now = at
             action(*arguments)
 
 
@@ -168,11 +196,9 @@ def current() -> Thread:
 
 def numbered_hash(self: Any) -> int:
     """By order of first use. Hashed by address, a set would be in another order in each run."""
-    try:
-        return self._number
-    except AttributeError:
-        object.__setattr__(self, "_number", next(world.numbers))  # It may be frozen.
-        return self._number
+    if not (number := getattr(self, "_number", 0)):
+        object.__setattr__(self, "_number", number := next(world.numbers))  # It may be frozen.
+    return number
 
 
 def wait_until(ready: Callable[[], object], waiters: list[Thread], timeout: float | None) -> bool:

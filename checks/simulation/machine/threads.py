@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import Executor, Future
+from functools import partial
 from typing import Any
 
 from checks.simulation.machine import scheduler
@@ -53,6 +54,9 @@ class RLock:
         if not self._depth:
             self._lock.release()
 
+    def locked(self) -> bool:
+        return self._lock.locked()
+
     def _is_owned(self) -> bool:
         """`threading.Condition` asks this."""
         return self._depth > 0 and self._owner is world.thread
@@ -87,6 +91,27 @@ class Thread:
         wait_until(lambda: self._thread.finished, self._thread.joiners, timeout)
 
 
+class Monitor(list[scheduler.Thread]):
+    """A condition that needs no lock, since a future's methods give way only where they wait."""
+
+    __enter__ = __exit__ = acquire = release = "".format  # does nothing, without a call in Python
+
+    def wait(self, timeout: float | None = None) -> None:
+        self.append(thread := current())
+        thread.wait(timeout)
+        self.remove(thread)
+
+    def notify_all(self) -> None:
+        wake(self)
+
+
+class Job(Future[Any]):
+    _state, _result, _exception = "PENDING", None, None
+
+    def __init__(self) -> None:
+        vars(self).update(_condition=Monitor(), _waiters=[], _done_callbacks=[])
+
+
 class ThreadPool(Executor):
     def __init__(self, max_workers: int | None = None, *_: object, **__: object) -> None:
         """Names and initializers are for real threads."""
@@ -99,8 +124,7 @@ class ThreadPool(Executor):
     def submit(self, work: Callable[..., Any], /, *arguments: Any, **options: Any) -> Future[Any]:
         if self._closed:
             raise RuntimeError("cannot schedule new futures after shutdown")
-        future: Future[Any] = Future()
-        self._queue.append((future, lambda: work(*arguments, **options)))
+        self._queue.append((future := Job(), partial(work, *arguments, **options)))
         process = current().process
         if (workers := self._workers.get(process, 0)) < self._most:
             self._workers[process] = workers + 1
