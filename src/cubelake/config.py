@@ -2,7 +2,7 @@
 
 import zlib
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
@@ -105,6 +105,12 @@ class Settings(Section):
     result_lifetime: float = 3600.0  # a Polytope result can be fetched for this long
 
 
+class ProcessEntry(NamedTuple):
+    site: str
+    role: Literal["gateway", "node", "catalog"]
+    section: GatewayConfig | NodeConfig | MemberConfig
+
+
 class LakeConfig(Section):
     version: int
     sites: dict[str, SiteConfig]
@@ -134,22 +140,17 @@ class LakeConfig(Section):
     def secret(self) -> bytes:
         return Path(self.secret_file).read_bytes().strip()
 
-    def locate(
-        self, name: str
-    ) -> tuple[
-        str, Literal["gateway", "node", "catalog"], GatewayConfig | NodeConfig | MemberConfig
-    ]:
-        """The site, role and section of the process with this name."""
+    def locate(self, name: str) -> ProcessEntry:
         for site_name, site in self.sites.items():
             for gateway in site.gateways:
                 if gateway.name == name:
-                    return site_name, "gateway", gateway
+                    return ProcessEntry(site_name, "gateway", gateway)
             for node in site.nodes:
                 if node.name == name:
-                    return site_name, "node", node
+                    return ProcessEntry(site_name, "node", node)
             for member in site.members:
                 if member.name == name:
-                    return site_name, "catalog", member
+                    return ProcessEntry(site_name, "catalog", member)
         raise BadRequest(f"the config has no process named {name!r}")
 
 

@@ -5,15 +5,13 @@ import os
 import random
 import time
 import zlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 
 from cubelake.client.inputs.requests import RequestLike, encode_query
-from cubelake.client.net.connection import Endpoint
-from cubelake.client.net.exchange import Exchange
 from cubelake.client.net.gateways import Endpoints, Recipe, target
 from cubelake.client.net.tokens import checked_token
 from cubelake.client.progress import Progress, reporting
@@ -28,7 +26,6 @@ from cubelake.client.write.affinity import Affinity
 from cubelake.client.write.options import Expiry, as_texts, expiry_text, ingest_target
 from cubelake.client.write.sealing import seal_sites
 from cubelake.client.write.step import Step
-from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
 from cubelake.protocol.api import (
     Cost,
@@ -42,15 +39,13 @@ from cubelake.protocol.api import (
     Withdrawn,
 )
 from cubelake.protocol.simulations import Simulations
-from cubelake.protocol.status import ProjectUse, SealProgress
+from cubelake.protocol.status import ProjectUse
 from cubelake.query import jsonable
-from cubelake.query.events import split_selector
 
 if TYPE_CHECKING:
     import xarray
 
 
-T = TypeVar("T")
 PathLike = str | os.PathLike[str]
 WRITERS_KEPT = 1024  # streams and parts whose gateway is remembered
 
@@ -124,17 +119,14 @@ class Lake:
             request, partial, feature, reduce, as_of, join, grid=grid, interpolation=interpolation
         )
         with reporting(progress, "extracting") as report:
-            result = self._ask(
-                "/v1/extract",
-                query,
-                lambda answer: assemble(
-                    answer,
-                    progress=report,
-                    memory_limit=self._memory_limit,
-                    most_values=most_values,
-                    asked=SentQuery(query, self.download),
-                ),
+            read = functools.partial(
+                assemble,
+                progress=report,
+                memory_limit=self._memory_limit,
+                most_values=most_values,
+                asked=SentQuery(query, self.download),
             )
+            result = self._gateways.read_frames("/v1/extract", query, read)
         result.query = query
         result.seconds = time.perf_counter() - began
         return result
@@ -166,14 +158,13 @@ class Lake:
     ) -> Download | GribBytes:
         """The original messages in key order: written to `path`, or else returned as bytes."""
         query = encode_query(request, partial, as_of=as_of, join=join)
+        ask = functools.partial(self._gateways.read_frames, "/v1/download", query)
         with reporting(progress, "downloading") as report:
             if path is None:
-                return self._ask("/v1/download", query, lambda got: download_bytes(got, report))
+                return ask(lambda got: download_bytes(got, report))
             file = Path(path).expanduser()
             with drafting(file) as draft:
-                return self._ask(
-                    "/v1/download", query, lambda got: download_file(got, file, draft, report)
-                )
+                return ask(lambda got: download_file(got, file, draft, report))
 
     def cost(
         self,
@@ -195,7 +186,8 @@ class Lake:
         as_of: str | None = None,
     ) -> Keys:
         """Every stored key that matches. A key left out of the selector matches anything."""
-        return self._ask("/v1/keys", encode_query(selector or {}, partial, as_of=as_of), Keys)
+        query = encode_query(selector or {}, partial, as_of=as_of)
+        return self._gateways.read_frames("/v1/keys", query, Keys)
 
     def simulations(self, search: str | None = None, *, name: str | None = None) -> Simulations:
         """What exists, where, and until when. `search` takes words, and key=value.
@@ -326,19 +318,12 @@ class Lake:
 
     def drain(self, node: str, site: str | None = None, drain: bool = True) -> dict[str, Any]:
         """Have a node's copies moved elsewhere. `drain=False` puts it back in service."""
-        return self.call(
-            "POST", "/v1/admin/drain", {"node": node, "drain": drain}, site or self.site
-        )
+        order = {"node": node, "drain": drain}
+        return self.call("POST", "/v1/admin/drain", order, site or self.site)
 
     def seal(self, site: str | None = None, timeout: float | None = None) -> None:
         """Seal now whatever can be, at one site or all. Returns once its copies are freed."""
-
-        def order(name: str, before: int | None) -> SealProgress:
-            return msgspec.convert(
-                self.call("POST", "/v1/admin/seal", {"before": before}, name), SealProgress
-            )
-
-        seal_sites(order, [site] if site else self.sites, timeout)
+        seal_sites(self._gateways, [site] if site else self.sites, timeout)
 
     def issue_token(
         self,
@@ -350,12 +335,7 @@ class Lake:
         projects: Sequence[str] = (),
     ) -> dict[str, Any]:
         """A new token, as an admin. A `site` limits what it may change to that site."""
-        order: dict[str, Any] = {
-            "subject": subject,
-            "role": role,
-            "site": site,
-            "lifetime": lifetime,
-        }
+        order: dict[str, Any] = dict(subject=subject, role=role, site=site, lifetime=lifetime)
         if projects:
             order["projects"] = [projects] if isinstance(projects, str) else list(projects)
         return self.call("POST", "/v1/admin/tokens", order, self.site)
@@ -381,17 +361,10 @@ class Lake:
         It starts at the beginning, after an event's position or sequence, or at the named cursor.
         With a feature, each event has its `result`.
         """
-        if cursor is not None and after:
-            raise BadRequest("start from after= or from cursor=, not both")
-        after = int(after) if isinstance(after, str) and after.isdecimal() else after
-        start = None if cursor is not None else after or 0
-        name = self._as_name(stream)
-        query = encode_query({} if name else stream, False, feature, reduce)
-        keys, extraction = split_selector(msgspec.json.decode(query)["request"])
-        selector = None if name else msgspec.json.encode(keys).decode()
-        followed = Interest(name, selector, site and self._gateways.site_named(site), extraction)
+        site = site and self._gateways.site_named(site)
+        followed = Interest.of(self._as_name(stream), stream, site, feature, reduce)
         extract = functools.partial(self.extract, partial=True)
-        return Subscription(self._gateways, followed, start, cursor, timeout, extract)
+        return Subscription(self._gateways, followed, after, cursor, timeout, extract)
 
     def _as_name(self, given: str | Mapping[str, Any]) -> str | None:
         """None for a selector. Text with = is one, unless a simulation has it as its name."""
@@ -401,16 +374,6 @@ class Lake:
             return given
         names = (stream.name for site in self.ls().sites for stream in site.streams)
         return given if given in names else None
-
-    def _ask(self, path: str, query: bytes, read: Callable[[Exchange], T]) -> T:
-        def attempt(endpoint: Endpoint) -> T:
-            with self._gateways.open(endpoint, "POST", path, query) as exchange:
-                exchange.await_reply()
-                answer = read(exchange)
-                exchange.read_rest()
-                return answer
-
-        return self._gateways.call(attempt)
 
 
 @functools.lru_cache(16)

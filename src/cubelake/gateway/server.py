@@ -52,7 +52,7 @@ async def serve(
     sys.setswitchinterval(0.0005)  # Ingest threads must not hold up the event loop.
     gateway = Gateway(config_path, name)
     config = gateway.gateways.config
-    section = config.locate(name)[2]
+    section = config.locate(name).section
     assert isinstance(section, GatewayConfig)
     address = tls.listen_address(config, section)
     await _load_undisturbed(gateway.catalog)

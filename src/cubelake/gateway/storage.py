@@ -17,7 +17,7 @@ from cubelake.transport import Credentials
 def open_storage(
     config: LakeConfig, gateway: str, credentials: Credentials, background: Background
 ) -> tuple[Replica, Nodes]:
-    site, settings = config.locate(gateway)[0], config.settings
+    site, settings = config.locate(gateway).site, config.settings
     store = open_store(config, site, gateway)
     nodes = Nodes(site, credentials, settings, background, _Register(site, lambda: catalog))
     log_replicas = LogReplicas(nodes, lambda: catalog.view.draining, settings.repair_after)

@@ -85,7 +85,7 @@ class LocalCluster:
         return config.url(gateways[0])
 
     def data(self, name: str) -> Path:
-        return Path(self.config.locate(name)[2].data)
+        return Path(self.config.locate(name).section.data)
 
     def pid(self, name: str) -> int | None:
         """None unless the process is running or paused."""
@@ -184,7 +184,7 @@ class LocalCluster:
                 return self.wait_acquainted(*names)
             if time.monotonic() > deadline:
                 # An unhealthy gateway is usually waiting for one of the others.
-                culprit = min(waiting, key=lambda name: config.locate(name)[1] == "gateway")
+                culprit = min(waiting, key=lambda name: config.locate(name).role == "gateway")
                 raise self.failure(culprit, f"was not ready within {timeout:g} s")
             time.sleep(0.1)
 
@@ -195,7 +195,7 @@ class LocalCluster:
         """
         config, deadline = self.config, time.monotonic() + ACQUAINT_WAIT
         cut = {frozenset(spec.sites) for spec in self.links.specs() if spec.cut_from}
-        site_of = {name: config.locate(name)[0] for name in self.names()}
+        site_of = {name: config.locate(name).site for name in self.names()}
         running = {name for name in site_of if self._runs(name)}
         gateways = self._running_gateways()
 
@@ -264,7 +264,7 @@ class LocalCluster:
         self.processes.spawn(name, ["cubelake", "serve", str(self.config_path), name], env)
 
     def _is_ready(self, config: LakeConfig, name: str) -> bool:
-        section = config.locate(name)[2]
+        section = config.locate(name).section
         if self.processes.is_paused(name):
             return True
         if not isinstance(section, GatewayConfig):

@@ -110,7 +110,7 @@ class Gateways:
         background: Background,
         greeting: Callable[[], Greet],
     ) -> None:
-        self.name, self.site = name, config.locate(name)[0]
+        self.name, self.site = name, config.locate(name).site
         [self.identity] = [
             identity_of(g) for g in config.sites[self.site].gateways if g.name == name
         ]

@@ -8,6 +8,7 @@ from pathlib import Path
 import click
 
 from cubelake.cli.display import counted, print_table, size_text, time_text
+from cubelake.cli.options import config_argument
 from cubelake.config import NodeConfig, load_config
 from cubelake.errors import BadRequest
 from cubelake.node.calls import Cleanup, CleanupReport
@@ -27,7 +28,7 @@ REASONS = {
 
 
 @click.command()
-@click.argument("config", type=click.Path(dir_okay=False, path_type=Path))
+@config_argument
 @click.argument("name")
 @click.option("--go-on", is_flag=True, help="Let a clean-up that has stopped continue.")
 @click.option("--restore", is_flag=True, help="Put all that was kept back into its volumes.")
@@ -41,7 +42,7 @@ def cleanup(
     Run it on the machine of the node NAME, whose certificate it uses.
     """
     lake = load_config(config)
-    section = lake.locate(name)[2]
+    section = lake.locate(name).section
     if not isinstance(section, NodeConfig):
         raise BadRequest(f"{name} is not a storage node")
     if restore and free:

@@ -18,7 +18,7 @@ def drain(lake: str, node: str, site: str | None, undo: bool) -> None:
     """Move a node's copies to the other nodes."""
     with open_lake(lake, site) as connected:
         if site is None and "://" not in lake:
-            site = load_config(Path(lake, "lake.yaml")).locate(node)[0]
+            site = load_config(Path(lake, "lake.yaml")).locate(node).site
         connected.drain(node, site, not undo)
     state = "is back in service" if undo else "is draining; `cubelake status` shows what is left"
     click.echo(f"{node} {state}.")

@@ -9,6 +9,7 @@ from typing import TypeVar
 import click
 
 from cubelake.catalog.supervisor import GetStatus
+from cubelake.cli.options import config_argument
 from cubelake.config import GatewayConfig, LakeConfig, NodeConfig, load_config
 from cubelake.errors import Unavailable
 from cubelake.membership.gateways import Greet
@@ -21,7 +22,7 @@ RETRY_PAUSE = 0.25
 
 
 @click.command()
-@click.argument("config", type=click.Path(dir_okay=False, path_type=Path))
+@config_argument
 @click.argument("name")
 @click.option("--wait", default=0.0, metavar="SECONDS", help="Keep asking for this long.")
 def health(config: Path, name: str, wait: float) -> None:
@@ -38,7 +39,7 @@ def health(config: Path, name: str, wait: float) -> None:
 
 
 async def _complaint(config: LakeConfig, name: str) -> str | None:
-    section = config.locate(name)[2]
+    section = config.locate(name).section
 
     async def ask(port: int, call: Call[R]) -> R:
         with closing(Peer(name, section.host, port, Credentials.of(config, name))) as peer:

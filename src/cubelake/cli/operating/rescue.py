@@ -9,6 +9,7 @@ from pathlib import Path
 import click
 
 from cubelake.cli.display import counted, print_table, printable, size_text, time_text
+from cubelake.cli.options import config_argument
 from cubelake.config import LakeConfig, load_config
 from cubelake.errors import BadRequest
 from cubelake.gateway.operations.rescue import (
@@ -23,7 +24,7 @@ from cubelake.model.moments import time_key
 
 
 @click.command()
-@click.argument("config", type=click.Path(dir_okay=False, path_type=Path))
+@config_argument
 @click.argument("gateway")
 @click.option(
     "--accept-loss",
@@ -38,7 +39,7 @@ def rescue(config: Path, gateway: str, folder: Path | None) -> None:
     certificate it uses, and leave running gateways running: they may remember the catalog.
     """
     lake = load_config(config)
-    if lake.locate(gateway)[1] != "gateway":
+    if lake.locate(gateway).role != "gateway":
         raise BadRequest(f"{gateway} is not a gateway")
     asyncio.run(_rescue(lake, gateway, folder))
 
@@ -55,7 +56,7 @@ async def _rescue(config: LakeConfig, gateway: str, folder: Path | None) -> None
             damaged = f" {fields - saved:,} more had no intact copy." if saved < fields else ""
             click.echo(f"Saved {counted(saved, 'field')} in {folder}.{damaged}")
         await install(catalog.store, findings)
-        site = config.locate(gateway)[0]
+        site = config.locate(gateway).site
         click.echo(f"{site} has a catalog again. `cubelake settle` waits for its copies.")
 
 

@@ -5,12 +5,13 @@ from pathlib import Path
 
 import click
 
+from cubelake.cli.options import config_argument
 from cubelake.config import load_config
 from cubelake.host.extras import require_servers
 
 
 @click.command()
-@click.argument("config", type=click.Path(dir_okay=False, path_type=Path))
+@config_argument
 @click.argument("name")
 def serve(config: Path, name: str) -> None:
     """Run one gateway, node or catalog member.
@@ -23,7 +24,7 @@ def serve(config: Path, name: str) -> None:
     from cubelake.host.buffers import keep_freed_memory
     from cubelake.runtime import Runtime
 
-    _, role, _ = load_config(config).locate(name)
+    role = load_config(config).locate(name).role
     # Nodes keep their volumes open and gateways their clients; the usual 1,024 is too few.
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     if most_files != resource.RLIM_INFINITY:

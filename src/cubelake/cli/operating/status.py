@@ -1,7 +1,7 @@
 """`status`: what runs, and what each site's gateway says of it."""
 
 import json
-import math
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -21,7 +21,7 @@ from cubelake.cli.display import (
 )
 from cubelake.cli.options import json_option
 from cubelake.errors import Unavailable
-from cubelake.protocol.status import NodeStatus, SiteStatus
+from cubelake.protocol.status import CatalogStatus, NodeStatus, SiteStatus
 
 Report = dict[str, Any]
 SEALED_SIZE = 1.1  # about, beside the GRIB
@@ -69,7 +69,11 @@ def _ask(lake: "cubelake.Lake", site: str) -> Report:
 def _print_site(name: str, report: Report) -> None:
     click.secho(printable(f"{name}  {report['url']}"), bold=True)
     seen = msgspec.convert(report, SiteStatus) if report["reachable"] else None
-    for line in _summary(seen) if seen else [f"UNREACHABLE: {report['error']}"]:
+    if seen:
+        lines = [*_catalog_lines(seen.catalog), *_space_lines(seen), *_health_lines(seen)]
+    else:
+        lines = [f"UNREACHABLE: {report['error']}"]
+    for line in lines:
         click.echo(printable(f"  {line}"))
     processes = {process["name"]: process for process in report.get("processes", [])}
     nodes = {node.name: node for node in seen.nodes} if seen else {}
@@ -103,66 +107,62 @@ def _disk(node: NodeStatus | None) -> list[str]:
     return [*sizes, f"{node.volumes:,}{damage}", f"{node.clock_offset:+z.1f} s" if node.up else ""]
 
 
-def _summary(seen: SiteStatus) -> list[str]:
-    catalog = seen.catalog
+def _catalog_lines(catalog: CatalogStatus) -> Iterator[str]:
+    state = "available" if catalog.available else "UNAVAILABLE"
+    held = f"{counted(catalog.streams, 'stream')}, {counted(catalog.live_steps, 'step')}"
+    yield f"catalog: {state}, {held}, format {catalog.format}"
+    if catalog.trouble:
+        yield f"trouble: {catalog.trouble}"
+    if catalog.upgrade_waits_for:
+        yield f"upgrade: waits for {', '.join(catalog.upgrade_waits_for)}"
+    if catalog.streams_to_reread:
+        yield f"upgrade: {counted(catalog.streams_to_reread, 'stream')} to read again"
+    members = [m.name if m.healthy else f"{m.name} (NOT READY: {m.note})" for m in catalog.members]
+    if members:
+        yield f"members: {', '.join(members)}"
+
+
+def _space_lines(seen: SiteStatus) -> Iterator[str]:
+    used = sum(node.used_bytes for node in seen.nodes if node.up)
+    free = sum(node.free_bytes for node in seen.nodes if node.up and not node.draining)
+    data, parity = seen.code or (1, seen.copies - 1)
+    cost = (data + parity) / data * (SEALED_SIZE if seen.code else 1)
+    room = f"room for {size_text(int(free / cost))} of GRIB, {cost:.2g} times over"
+    yield f"space:   {size_text(used)} used, {size_text(free)} free: {room}"
+    when = time_text(seen.full_at) if seen.full_at else "not within 30 years"
+    daily = size_text(round(seen.intake * 86400))
+    yield f"full:    {when}, at {daily} of GRIB a day, expiry counted"
+    for one in seen.projects:
+        kept = size_text(one.bytes) + ("" if one.quota is None else f" of {size_text(one.quota)}")
+        yield f"project: {one.project} keeps {kept} in {counted(one.simulations, 'simulation')}"
+    if seen.code:
+        code = f"{data}+{parity} shards, of which any {parity} may be lost"
+        yield f"sealing: {seen.unsealed_share:.0%} not yet sealed; {code}"
+
+
+def _health_lines(seen: SiteStatus) -> Iterator[str]:
+    waiting = f"{seen.repairs_waiting - seen.repairs_sweeping:,} checks or repairs waiting"
+    routine = f", {seen.repairs_sweeping:,} for a routine check" if seen.repairs_sweeping else ""
+    yield f"copies:  {seen.missing_copies:,} missing, {waiting}{routine}"
+    if seen.lost_fields:
+        streams = ", ".join(seen.lost_streams)
+        yield f"LOST:    {counted(seen.lost_fields, 'field')}. Send again: {streams}"
+    for job in seen.failing_jobs:
+        yield f"FAILING: {job.job} on {job.process}: {job.error}"
+    yield from (f"{_down(n) + ':':<8} {n.name}: {n.trouble}" for n in seen.nodes if n.trouble)
+    for node in seen.nodes:
+        if node.held_volumes:
+            yield f"STOPPED: {node.name}: its clean-up is unusually large. See `cubelake cleanup`"
+    if aside := sum(node.aside_bytes for node in seen.nodes if node.up):
+        yield f"aside:   {size_text(aside)}, removed and kept for now"
     last = "not seen" if seen.since_last_step is None else f"{seen.since_last_step:,.0f} s ago"
+    pending = counted(seen.catalog.pending_steps, "step")
+    yield f"ingest:  lag {seen.ingest_lag:.1f} s, last step {last}, {pending} lacking parts"
     links = [
         f"{link.gateway} {f'{link.round_trip * 1e3:.0f} ms' if link.up else 'DOWN'}"
         + ("" if link.same_config else " (ANOTHER CONFIG)")
         for link in seen.links
     ]
-    used = sum(node.used_bytes for node in seen.nodes if node.up)
-    aside = sum(node.aside_bytes for node in seen.nodes if node.up)
-    free = sum(node.free_bytes for node in seen.nodes if node.up and not node.draining)
-    members = [m.name if m.healthy else f"{m.name} (NOT READY: {m.note})" for m in catalog.members]
-    lost = f"{counted(seen.lost_fields, 'field')}. Send again: {', '.join(seen.lost_streams)}"
-    data, parity = seen.code or (1, seen.copies - 1)
-    cost = (data + parity) / data * (SEALED_SIZE if seen.code else 1)
-    code = f"{data}+{parity} shards, of which any {parity} may be lost"
-    ending = (
-        seen.certificate_end if (seen.certificate_end or math.inf) < seen.time + RENEW else None
-    )
-    return [
-        f"catalog: {'available' if catalog.available else 'UNAVAILABLE'},"
-        f" {counted(catalog.streams, 'stream')}, {counted(catalog.live_steps, 'step')},"
-        f" format {catalog.format}",
-        *([f"trouble: {catalog.trouble}"] if catalog.trouble else []),
-        *(
-            [f"upgrade: waits for {', '.join(older)}"]
-            if (older := catalog.upgrade_waits_for)
-            else []
-        ),
-        *(
-            [f"upgrade: {counted(unread, 'stream')} to read again"]
-            if (unread := catalog.streams_to_reread)
-            else []
-        ),
-        *([f"members: {', '.join(members)}"] if members else []),
-        f"space:   {size_text(used)} used, {size_text(free)} free:"
-        f" room for {size_text(int(free / cost))} of GRIB, {cost:.2g} times over",
-        f"full:    {time_text(seen.full_at) if seen.full_at else 'not within 30 years'},"
-        f" at {size_text(round(seen.intake * 86400))} of GRIB a day, expiry counted",
-        *(
-            f"project: {one.project} keeps {size_text(one.bytes)}"
-            + ("" if one.quota is None else f" of {size_text(one.quota)}")
-            + f" in {counted(one.simulations, 'simulation')}"
-            for one in seen.projects
-        ),
-        *([f"sealing: {seen.unsealed_share:.0%} not yet sealed; {code}"] if seen.code else []),
-        f"copies:  {seen.missing_copies:,} missing,"
-        f" {seen.repairs_waiting - seen.repairs_sweeping:,} checks or repairs waiting"
-        + (f", {seen.repairs_sweeping:,} for a routine check" if seen.repairs_sweeping else ""),
-        *([f"LOST:    {lost}"] if seen.lost_fields else []),
-        *(f"FAILING: {one.job} on {one.process}: {one.error}" for one in seen.failing_jobs),
-        *(f"{_down(n) + ':':<8} {n.name}: {n.trouble}" for n in seen.nodes if n.trouble),
-        *(
-            f"STOPPED: {node.name}: its clean-up is unusually large. See `cubelake cleanup`"
-            for node in seen.nodes
-            if node.held_volumes
-        ),
-        *([f"aside:   {size_text(aside)}, removed and kept for now"] if aside else []),
-        f"ingest:  lag {seen.ingest_lag:.1f} s, last step {last},"
-        f" {counted(catalog.pending_steps, 'step')} lacking parts",
-        f"links from {seen.gateway}: {', '.join(links) or 'none'}",
-        *([f"RENEW THE CERTIFICATES: this gateway's ends {time_text(ending)}"] if ending else []),
-    ]
+    yield f"links from {seen.gateway}: {', '.join(links) or 'none'}"
+    if seen.certificate_end and seen.certificate_end < seen.time + RENEW:
+        yield f"RENEW THE CERTIFICATES: this gateway's ends {time_text(seen.certificate_end)}"

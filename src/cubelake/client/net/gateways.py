@@ -188,6 +188,18 @@ class Endpoints:
 
         return self.call(attempt, site=site, relayed=path.startswith(RELAYED_ROUTES))
 
+    def read_frames(self, path: str, query: bytes, read: Callable[[Exchange], T]) -> T:
+        """Posts a query, and has `read` take the answer. It starts again if the gateway fails."""
+
+        def attempt(endpoint: Endpoint) -> T:
+            with self.open(endpoint, "POST", path, query) as exchange:
+                exchange.await_reply()
+                answer = read(exchange)
+                exchange.read_rest()
+                return answer
+
+        return self.call(attempt)
+
     def call(
         self,
         attempt: Callable[[Endpoint], T],

@@ -100,16 +100,11 @@ def _check_size(values: int, most: int | None) -> None:
 
 def _width(site_result: SiteResult, grid: str) -> int:
     """The rows of a reduction never arrive."""
-    return (
-        site_result.cells[grid].count if grid in site_result.cells and not site_result.reach else 0
-    )
+    cells = None if site_result.reach else site_result.cells.get(grid)
+    return cells.count if cells else 0
 
 
 def _values_in(site_result: SiteResult) -> int:
-    """Once points are repeated as asked."""
-    asked = {grid: places_in(own) for grid, own in site_result.cells.items()}
-    return (
-        0
-        if site_result.reach
-        else sum(site_result.rows[grid] * cells for grid, cells in asked.items())
-    )
+    """How many values it brings, once points are repeated as asked. 0 for a reduction."""
+    cells = {} if site_result.reach else site_result.cells
+    return sum(site_result.rows[grid] * places_in(own) for grid, own in cells.items())

@@ -60,11 +60,8 @@ def download_bytes(source: ByteSource, progress: Progress | None) -> GribBytes:
     places, end = _spool(source, spool, progress)
     arrived = spool.getbuffer()
     grib = GribBytes(b"".join(arrived[start:stop] for start, stop in _joined(places)))
-    grib.lengths, grib.missing, grib.snapshot = (
-        places[:, LENGTH].tolist(),
-        end.missing,
-        end.snapshot,
-    )
+    grib.lengths = places[:, LENGTH].tolist()
+    grib.missing, grib.snapshot = end.missing, end.snapshot
     return grib
 
 

@@ -10,13 +10,14 @@ from typing import Any
 
 import msgspec
 
+from cubelake.client.inputs.requests import RequestLike, encode_query
 from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.gateways import Endpoints, target
 from cubelake.client.result import Result
 from cubelake.errors import BadRequest, CubelakeError, NotFound, Overloaded, Unavailable
 from cubelake.protocol.api import CursorMove, Event, EventKind, Events
 from cubelake.query import parse_request
-from cubelake.query.events import check_reached, check_stepwise, request_for
+from cubelake.query.events import check_reached, check_stepwise, request_for, split_selector
 
 LONG_POLL = 20.0  # seconds
 PAUSE = 0.25  # after every gateway has failed
@@ -51,6 +52,17 @@ class Interest:
     site: str | None
     extraction: dict[str, Any]
 
+    @classmethod
+    def of(
+        cls, name: str | None, selector: RequestLike, site: str | None, feature: Any, reduce: Any
+    ) -> "Interest":
+        """The selector counts only if there is no name."""
+        query = encode_query({} if name else selector, False, feature, reduce)
+        keys, extraction = split_selector(msgspec.json.decode(query)["request"])
+        if extraction:
+            check_stepwise(parse_request(extraction))
+        return cls(name, None if name else msgspec.json.encode(keys).decode(), site, extraction)
+
 
 class Subscription(Iterator[StepEvent]):
     """Waits through any outage. With `timeout`, it ends once no step has come for that long."""
@@ -64,8 +76,10 @@ class Subscription(Iterator[StepEvent]):
         timeout: float | None,
         extract: Callable[[dict[str, Any]], Result],
     ) -> None:
-        if followed.extraction:
-            check_stepwise(parse_request(followed.extraction))
+        if cursor is not None and after:
+            raise BadRequest("start from after= or from cursor=, not both")
+        after = int(after) if isinstance(after, str) and after.isdecimal() else after
+        after = None if cursor is not None else after or 0
         self._gateways, self._followed, self._cursor = gateways, followed, cursor
         self._extract = extract
         self._timeout = math.inf if timeout is None else timeout

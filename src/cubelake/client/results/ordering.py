@@ -32,7 +32,7 @@ def rank_of(identity: Identity, first: Fragment) -> tuple:
 
 
 def ranks_at_once(variables: list[Variable]) -> list[tuple[int, ...]] | None:
-    """For each, numbers that sort as its key does. Thousands are ranked a column at a time.
+    """For each variable, numbers that sort as its key does, found a column at a time.
 
     None unless all have the same keys and axes, and agree on the soft keys.
     """

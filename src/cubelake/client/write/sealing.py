@@ -1,8 +1,9 @@
 """Repeats an order to seal until each site has carried it out."""
 
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
+from cubelake.client.net.gateways import Endpoints
 from cubelake.errors import Unavailable
 from cubelake.protocol.status import SealProgress
 
@@ -10,9 +11,11 @@ LOOK_EVERY = 0.25
 OBSTACLE_WAIT = 60.0  # A node that is restarting is waited for.
 
 
-def seal_sites(
-    order: Callable[[str, int | None], SealProgress], sites: Iterable[str], timeout: float | None
-) -> None:
+def seal_sites(gateways: Endpoints, sites: Iterable[str], timeout: float | None) -> None:
+    def order(site: str, before: int | None) -> SealProgress:
+        name = gateways.site_named(site)
+        return gateways.json(SealProgress, "POST", "/v1/admin/seal", {"before": before}, name)
+
     began = time.monotonic()
     left = {site: order(site, None) for site in sites}
     moved = dict.fromkeys(left, began)

@@ -29,7 +29,7 @@ class Converter:
     def __init__(self, config: LakeConfig, gateway: str) -> None:
         settings = config.settings
         self._deadline = settings.request_deadline
-        self._folder = Path(config.locate(gateway)[2].data, "spool").absolute()
+        self._folder = Path(config.locate(gateway).section.data, "spool").absolute()
         shutil.rmtree(self._folder, ignore_errors=True)  # what an earlier run left
         # Apart, since a process cannot take back its priority, and so that small jobs keep theirs.
         self._small_workers = Workers(config, gateway, settings.format_workers, SMALL_NICENESS)

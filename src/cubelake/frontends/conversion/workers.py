@@ -16,7 +16,7 @@ WORKER = f"{__package__}.worker"  # by name, so that the gateway imports none of
 
 class Workers:
     def __init__(self, config: LakeConfig, gateway: str, size: int, niceness: int) -> None:
-        site = config.locate(gateway)[0]
+        site = config.locate(gateway).site
         [own] = [each for each in config.sites[site].gateways if each.name == gateway]
         authority = TlsFiles.of(config.tls.folder, own.name).authority if config.tls else None
         facts = f"{gateway}-formats", niceness, site, config.url(own), authority

@@ -197,9 +197,8 @@ def valid_times(text: str) -> str:
 
 def _format(name: str) -> Format:
     known = {offered.lower(): form for offered, form in OUTPUT_FORMATS.items()}
-    if form := (known | dict.fromkeys(("json", "covjson"), known["coveragejson"])).get(
-        name.lower()
-    ):
+    known["json"] = known["covjson"] = "covjson"
+    if form := known.get(name.lower()):
         return form
     raise BadRequest(f"`f` must be one of {', '.join(OUTPUT_FORMATS)}")
 

@@ -89,7 +89,7 @@ async def api(request: web.Request) -> web.Response:
 
 @routes.get("/edr/collections")
 async def collections(request: web.Request) -> web.Response:
-    caller(request)
+    projects = projects_of(request)
     given = _options(request, "bbox", "datetime", "limit")
     if "bbox" in given:
         read_box(given["bbox"])  # Every collection's extent is given as the globe.
@@ -104,15 +104,15 @@ async def collections(request: web.Request) -> web.Response:
         found = list(filter(is_within, listed.collections.values()))
         return documents.listing(_root(request), found, listed.survey)
 
-    listed = await request.app[COLLECTIONS].list(projects_of(request))
+    listed = await request.app[COLLECTIONS].list(projects)
     return _marked(await request.app[GATEWAY].threads.run(describe, listed), listed)
 
 
 @routes.get("/edr/collections/{id}")
 async def collection(request: web.Request) -> web.Response:
-    caller(request)
+    projects = projects_of(request)
     _options(request)
-    listed = await request.app[COLLECTIONS].list(projects_of(request))
+    listed = await request.app[COLLECTIONS].list(projects)
     found = listed.find(request.match_info["id"])
     return _marked(documents.describe(_root(request), found, listed.survey), listed)
 

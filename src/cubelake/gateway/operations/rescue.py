@@ -89,7 +89,7 @@ async def reach_site(config: LakeConfig, gateway: str) -> AsyncIterator[tuple[Re
     background = Background()
     catalog, nodes = open_storage(config, gateway, Credentials.of(config, gateway), background)
     try:
-        nodes.configure(config.sites[config.locate(gateway)[0]])
+        nodes.configure(config.sites[config.locate(gateway).site])
         await nodes.look_for_restarts()
         yield catalog, nodes
     finally:
@@ -101,7 +101,7 @@ async def reach_site(config: LakeConfig, gateway: str) -> AsyncIterator[tuple[Re
 
 async def survey(config: LakeConfig, gateway: str, catalog: Replica, nodes: Nodes) -> Findings:
     """Finds what the nodes and gateways still have of the catalog. Changes nothing."""
-    site, credentials = config.locate(gateway)[0], Credentials.of(config, gateway)
+    site, credentials = config.locate(gateway).site, Credentials.of(config, gateway)
     if (await catalog.store.read(0)).generation:
         raise BadRequest(f"{site} has a catalog, and only an empty store can be rescued")
     gateways = config.sites[site].gateways

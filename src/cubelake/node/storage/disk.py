@@ -44,7 +44,7 @@ def shard_file(folder: Path, stripe: int) -> Path:
 
 
 class Disk:
-    """A stripe of which it has a shard counts as one of its volumes, but `volume` is None."""
+    """Holds copies and shards. A shard's stripe counts as a volume, but `volume` gives None."""
 
     def __init__(self, data: Path, capacity: int | None) -> None:
         readable = {f"v{number}": number for number in range(OLDEST_FORMAT, NEWEST_FORMAT + 1)}
@@ -84,7 +84,7 @@ class Disk:
         self._lock = runtime().lock()
 
     def upgrade(self, newer: int) -> None:
-        """From here on the disk may hold what that format adds."""
+        """Marks the disk as one that may hold what that format adds."""
         with contextlib.suppress(OSError):  # A full disk stays as it is, and is asked again.
             (self.root.parent / f"v{newer}").mkdir(exist_ok=True)
             sync_folder(self.root.parent)
@@ -122,14 +122,14 @@ class Disk:
             return self._load(number) if is_copy else None
 
     def open_shards(self, numbers: Iterable[int]) -> tuple[dict[int, Shard], list[int]]:
-        """Of these, the shards that are open, and the stripes of those that are not."""
+        """The open shards of these stripes, and the stripes whose shards are not open."""
         with self._lock:
             found = {n: self._open_shards.use(n) for n in self._stripes.intersection(numbers)}
         closed = sorted(stripe for stripe, shard in found.items() if shard is None)
         return {stripe: shard for stripe, shard in found.items() if shard}, closed
 
     def peek_shard(self, stripe: int) -> Shard | None:
-        """If it is open. It takes no lock, which a thread may hold while it waits for the disk."""
+        """The shard, if it is open. It takes no lock, as a thread at the disk may hold that."""
         return self._open_shards.peek(stripe)
 
     @property
@@ -137,7 +137,7 @@ class Disk:
         return not self._open_shards.has_overflowed
 
     def keep_shard_open(self, stripe: int, shard: Shard, changes: int) -> None:
-        """Unless its file may have been replaced since `shard_changes` was that."""
+        """Caches it, unless a shard file was replaced since `shard_changes` was `changes`."""
         with self._lock:
             if changes == self.shard_changes:
                 self._open_shards.put(stripe, shard, shard.sealed.memory)
@@ -152,10 +152,7 @@ class Disk:
         size = _stored(path)
         with self._lock:
             path.rename(shard_file(self.folder, stripe))
-            if stripe not in self._sizes:
-                self.holdings ^= digest_volumes([stripe])
-            self.field_bytes += size - self._sizes.get(stripe, 0)
-            self._sizes[stripe] = size
+            self._set_size(stripe, size)
             self._stripes.add(stripe)
             self.shard_changes += 1
             self._open_shards.pop(stripe)
@@ -164,7 +161,7 @@ class Disk:
                 self.damage[stripe] = damaged
 
     def announce(self, numbers: Iterable[int]) -> None:
-        """That these volumes will be opened next."""
+        """Starts reading the tables of volumes that will be opened next."""
         closed = [number for number in numbers if number not in self._recent]
         announce([volume_files(self.folder, number)[1] for number in closed])
 
@@ -175,8 +172,7 @@ class Disk:
             with self._lock:
                 volume = self._load(number)
                 if number not in self._sizes:
-                    self._sizes[number] = 0
-                    self.holdings ^= digest_volumes([number])
+                    self._set_size(number, 0)
             volume.append(entries, records, index)
         self.recount(volume)
         self.counters["written_bytes"] += size
@@ -184,9 +180,7 @@ class Disk:
     def recount(self, volume: VolumeCopy) -> None:
         with self._lock:
             if volume.number in self._sizes:
-                size = volume.stored_bytes()
-                self.field_bytes += size - self._sizes[volume.number]
-                self._sizes[volume.number] = size
+                self._set_size(volume.number, volume.stored_bytes())
             if self._open.get(volume.number) is volume:
                 self._keep_open(volume)
 
@@ -200,9 +194,7 @@ class Disk:
             for path in files:
                 path.rename(self.folder / path.name)
             sync_folder(self.folder)
-            self._sizes[number] = size
-            self.field_bytes += size
-            self.holdings ^= digest_volumes([number])
+            self._set_size(number, size)
             self.finished.discard(number)  # so that the janitor finds it unsettled
         return True
 
@@ -225,13 +217,20 @@ class Disk:
         del last_reference  # Closing frees the blocks, which is too slow to do under the lock.
 
     def report_damage(self, volume: VolumeCopy, entries: Ints) -> None:
-        """Those that were released or replaced since they were looked up are no damage."""
+        """Notes damaged fields, but not those released or replaced since they were read."""
         current = np.isin(entries[:, OFFSET], volume.entries()[:, OFFSET])
         if current.any():
             log.warning("volume %d has %d damaged fields", volume.number, current.sum())
             self.counters["damaged_fields"] += int(current.sum())
             keys = address_keys(entries[current]).tolist()
             self.damage.setdefault(volume.number, set()).update(keys)
+
+    def _set_size(self, number: int, size: int) -> None:
+        """Counts a volume in, or counts it anew. The lock must be held."""
+        if number not in self._sizes:
+            self.holdings ^= digest_volumes([number])
+        self.field_bytes += size - self._sizes.get(number, 0)
+        self._sizes[number] = size
 
     def _load(self, number: int) -> VolumeCopy:
         if volume := self._recent.use(number):
@@ -247,7 +246,7 @@ class Disk:
         return volume
 
     def _keep_open(self, volume: VolumeCopy) -> None:
-        """Its table takes about as much memory as disk."""
+        """Caches the volume. Its table takes about as much memory as disk."""
         with contextlib.suppress(OSError):
             size = volume_files(self.folder, volume.number)[1].stat().st_size
             self._recent.put(volume.number, volume, size)

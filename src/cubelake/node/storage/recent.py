@@ -14,7 +14,7 @@ BUDGET = 128 << 20  # bytes of memory, unless the fewest take more
 
 
 def announce(paths: list[Path], length: int = 0) -> None:
-    """Starts the disk on each file's first bytes, or all, so that opening them waits only once."""
+    """Has the kernel read ahead in all the files, so that opening them waits only once."""
     for path in paths if len(paths) > 1 and hasattr(os, "posix_fadvise") else ():
         with contextlib.suppress(OSError), path.open("rb", buffering=0) as file:
             os.posix_fadvise(file.fileno(), 0, length, os.POSIX_FADV_WILLNEED)
@@ -35,7 +35,7 @@ class Recent(Generic[K, V]):
         return key in self._held
 
     def peek(self, key: K) -> V | None:
-        """From any thread."""
+        """Looks without counting it as a use, which is safe from any thread."""
         held = self._held.get(key)
         return held[0] if held else None
 

@@ -47,7 +47,7 @@ def is_unusual(lately: Sequence[KeptAside], field_bytes: int, share: float) -> b
 
 
 def list_aside(root: Path) -> dict[Path, KeptAside]:
-    """The oldest first."""
+    """What the disk keeps aside, by folder, the oldest first."""
     found = {}
     for folder in sorted((root / ASIDE).glob("*")):
         if name := FOLDER_NAME.fullmatch(folder.name):
@@ -65,7 +65,7 @@ def sound_fields(volume: VolumeCopy, entries: Ints) -> Iterator[tuple[Ints, list
 
 @contextlib.contextmanager
 def _unavailable_on_failure() -> Iterator[None]:
-    """Even freeing space takes a little. The janitor asks again."""
+    """Even freeing space needs a little of it. After this error the janitor asks again."""
     try:
         yield
     except OSError as error:
@@ -114,7 +114,7 @@ class Remover:
 
     @_unavailable_on_failure()
     def delete(self, number: int, call: Delete) -> bool:
-        """False if the clean-up has stopped, and the volume stays."""
+        """Frees the volume or puts it aside. False if the clean-up has stopped, and it stays."""
         volume, slices = self._disk.volume(number), table_of(call.expired)
         if self._disk.has_shard(number) and call.reason not in AT_ONCE:
             return self._move_aside(number, call.reason)
@@ -132,17 +132,17 @@ class Remover:
         return True
 
     def clear_series_copy(self) -> None:
-        """What the first release derived from the volumes. It would make it again."""
+        """Deletes the first release's time-ordered copy, which holds nothing unique."""
         shutil.rmtree(self._disk.root / "series", ignore_errors=True)
 
     def go_on(self) -> None:
-        """Nothing goes yet: the janitor checks the other copies again, and asks again."""
+        """Lets a stopped clean-up continue. The janitor checks again before anything goes."""
         log.warning("an operator lets the clean-up go on")
         self._permitted_until = runtime().monotonic() + PERMIT_LAPSES
         self.held.clear()
 
     def restore(self) -> None:
-        """Back into their volumes, where the janitor finds a use for them or puts them aside."""
+        """Puts back all that was kept aside. The janitor uses it, or puts it aside again."""
         with self._lock:
             for folder, kept in reversed(list(self._aside.items())):
                 if (shard := shard_file(folder, kept.volume)).exists():
@@ -156,7 +156,7 @@ class Remover:
                 self._free(folder)
 
     def free(self, *, early: bool = False) -> None:
-        """What has been kept for long enough, or with `early`, everything."""
+        """Deletes what has been kept aside for long enough, or with `early`, all of it."""
         with self._lock:
             for folder, kept in list(self._aside.items()):
                 if early or kept.since + self._settings.keep_aside < (self._site_time or 0):
@@ -172,7 +172,7 @@ class Remover:
         return True
 
     def _copy_aside(self, volume: VolumeCopy, entries: Ints) -> bool:
-        """Without room for the copy, they stay where they are until their volume goes."""
+        """Copies the fields aside. Without room, they stay where they are."""
         with self._lock:
             fits = table.sizes(entries).sum() < self._disk.spare()
             if not (fits and self._may_go(volume.number, "unnamed")):

@@ -82,7 +82,7 @@ class Cadence(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     def as_far_as_shown(
         self, axes: tuple[str, ...], dating: Dating, nearby: Callable[[], Moments]
     ) -> "Cadence":
-        """Without any stride of over a day that could as well be a gap.
+        """This cadence, but daily where its stride of over a day could as well be a gap.
 
         One counts if each field's period fills it. Else it must be a month at most, have lasted,
         and be the usual distance between the fields `nearby`, not just divide all distances.

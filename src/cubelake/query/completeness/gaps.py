@@ -106,16 +106,12 @@ def _rest_of_steps(
     steps: dict[str, list[np.ndarray]] = defaultdict(list)
     for number, reason, rows in found:
         if reason == UNREACHABLE:
-            steps[result.series[number].stream].append(_pairs(result, result.series[number])[rows])
+            series = result.series[number]
+            steps[series.stream].append(_moments(result, series).sortable()[rows])
     for number, series in enumerate(result.series):
         if series.stream in steps:
-            rows = np.isin(_pairs(result, series), np.concatenate(steps[series.stream]))
-            yield number, UNREACHABLE, rows
-
-
-def _pairs(result: SiteResult, series: SeriesRows) -> np.ndarray:
-    moments = _moments(result, series)
-    return moments.base + 1j * moments.lead  # exact, and something that numpy can sort
+            taken = np.concatenate(steps[series.stream])
+            yield number, UNREACHABLE, np.isin(_moments(result, series).sortable(), taken)
 
 
 def _moments(result: SiteResult, series: SeriesRows) -> Moments:

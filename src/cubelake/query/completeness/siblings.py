@@ -53,7 +53,7 @@ class SiblingSeries:
         return _families(self._sorting.table, SIBLING_KEYS)
 
     def idle(self, rows: Ints) -> Flags:
-        """Those that deliver nothing and need not, since `all` or a range means what is stored."""
+        """The rows that deliver nothing and need not, as `all` or a range means what is stored."""
         sorting, idle = self._sorting, np.zeros(self._sorting.table.size, bool)
         if not (sorting.every or sorting.ranged) or all(self._lines.values):
             return idle
@@ -102,7 +102,7 @@ class SiblingSeries:
 
 
 def inferred_keys(request: Request) -> list[str]:
-    """Those for members or levels whose values the request leaves to what is stored."""
+    """The keys for members or levels whose values the request leaves to what is stored."""
     asked = ((name, request.keys.get(name)) for name in SIBLING_KEYS)
     return [name for name, values in asked if values and (values.every or values.spans)]
 

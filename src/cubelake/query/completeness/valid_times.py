@@ -73,7 +73,7 @@ class ValidTimes:
         return self._window.contains(valid) & ~self._others_stand_in(moments, valid)
 
     def lacking_instants(self) -> list[int]:
-        """Those asked for at which no field is valid, or is known to be missing."""
+        """The instants asked for at which no field is valid, or is known to be missing."""
         wanted = self._instants + self._ends_without_a_rhythm()
         known = np.concatenate([self._delivered, self._expired, self._reported])
         return np.setdiff1d(wanted, known).tolist() if wanted else []

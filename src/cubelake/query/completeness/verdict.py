@@ -71,14 +71,16 @@ def judge(
     siblings = SiblingSeries(request, sorting, timelines)
     missing, inferred = [] if listing else unjoined(asked, results, sorted(unreachable)), False
     for part in request.parts:
-        hearing = _Hearing(request, part, sorting, siblings, sorted(unreachable), timelines, ledger)
+        judged = _PartJudge(
+            request, part, sorting, siblings, sorted(unreachable), timelines, ledger
+        )
         if listing:
-            hearing.keep_everything()
+            judged.keep_everything()
         else:
-            hearing.decide(asked.selector(part))
-        missing += hearing.missing
-        inferred |= hearing.inferred
-        if listing or not hearing.spelled:
+            judged.decide(asked.selector(part))
+        missing += judged.missing
+        inferred |= judged.inferred
+        if listing or not judged.spelled:
             # A silent site may have begun any stream since it was last heard.
             missing += [Missing(asked.selector(part), "unreachable", None, s) for s in unreachable]
     absent = any(entry.reason == "absent" for entry in missing)
@@ -86,8 +88,8 @@ def judge(
     return Verdict(merge_missing(missing), ledger.omissions(), ledger.twins, hints)
 
 
-class _Hearing:
-    """Judges one part of a request. A case is a matrix of the table's rows, as from Sorting."""
+class _PartJudge:
+    """Judges one part of a request. A case is a matrix of the table's rows, from RowCodes."""
 
     def __init__(
         self,
@@ -193,7 +195,7 @@ class _Hearing:
         return True
 
     def _keys(self, candidate: Candidate, rows: Ints) -> list[tuple[dict[str, str], int]]:
-        """Few that stand for these variables, each with how many."""
+        """A few keys that stand for these variables, each with how many it covers."""
         key = {k: v for k, v in candidate.variable.key.items() if k not in SOFT_KEYS}
         for name in filter(self.request.keys.__contains__, SOFT_KEYS):
             if self.request.keys[name].every or name in candidate.variable.key:
