@@ -1,16 +1,73 @@
-"""Bugs against the promises about simulations. The simulator and the real check plant the same."""
+"""A bug against each promise, for the simulator to plant, and the rules that must catch it."""
 
 # mypy: disable-error-code="assignment, method-assign, return-value"
 
+import contextvars
 from collections.abc import Callable
 from typing import Any
 
 from msgspec.structs import replace
 
+from checks.promises.local import SHORT_TIMERS
+from cubelake import query
+from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import FieldSelection
 from cubelake.catalog.simulations import hiding
+from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.gateway.following import merging
+from cubelake.gateway.following.follower import Follower
+from cubelake.gateway.reading.site_reads import SiteReads
+from cubelake.query.completeness import verdict
+
+
+def expire_kept_steps_early() -> None:
+    """The receipt states two hours, and the janitor waits for a few seconds."""
+    expire = Stream.expire
+    Stream.expire = lambda stream, now: expire(stream, now + 7200)
+
+
+def read_a_stale_catalog() -> None:
+    """A request trusts what its gateway last heard, and does not ask the catalog."""
+    SHORT_TIMERS.update(heartbeat=2.0, silence=8.0)  # so that it hears seldom
+    reading = contextvars.ContextVar("reading", default=False)
+    open_share, current = SiteReads._open, Replica.current
+
+    async def open_hastily(*arguments: Any) -> Any:
+        reading.set(True)
+        return await open_share(*arguments)
+
+    async def current_unless_reading(catalog: Replica) -> View:
+        return catalog.view if reading.get() else await current(catalog)
+
+    SiteReads._open, Replica.current = open_hastily, current_unless_reading
+
+
+def repeat_an_event() -> None:
+    """A subscriber that resumes hears its last step again. The Python client hides this."""
+    poll = Follower.poll
+
+    async def from_one_earlier(follower: Follower, after: Any, *rest: Any) -> Any:
+        return await poll(follower, max(0, after - 1) if isinstance(after, int) else after, *rest)
+
+    Follower.poll = from_one_earlier
+
+
+def keep_quiet_about_lost_sites() -> None:
+    """The keys of a site that does not answer are not listed."""
+    judge = query.judge
+
+    def judge_leniently(*arguments: Any, **options: Any) -> Any:
+        found = judge(*arguments, **options)
+        found.missing[:] = [gap for gap in found.missing if gap.reason != "unreachable"]
+        return found
+
+    query.judge = judge_leniently
+
+
+def prefer_the_first_grid() -> None:
+    """Of two grids that fit a request, one is chosen."""
+    verdict.settle_soft_keys = lambda holdings, *_: holdings[:1]
 
 
 def swallow_backfills() -> None:
@@ -58,7 +115,12 @@ def suggest_a_projects_keys() -> None:
     View.alternatives = lambda view, request: alternatives(view.whole, request)
 
 
-RULES: dict[Callable[[], None], str] = {  # by which the judge must find each
+RULES: dict[Callable[[], None], str] = {
+    expire_kept_steps_early: "a step expires early",
+    read_a_stale_catalog: "a step acknowledged earlier is called absent",
+    repeat_an_event: "a step is announced again",
+    keep_quiet_about_lost_sites: "a key is neither delivered nor listed",
+    prefer_the_first_grid: "one of two fields that fit is chosen without a word",
     swallow_backfills: "a simulation's events are not counted from 1",
     follow_site_by_site: "a simulation's steps are announced out of order",
     keep_the_old_run: "a superseded step is delivered",

@@ -1,16 +1,7 @@
 """On a server's PYTHONPATH, plants the bug that $PLANTED_BUG names. The product has no hooks."""
 
-import contextvars
 import os
 import sys
-
-
-def expire_kept_steps_early():
-    """The receipt states two hours, and the janitor waits for a few seconds."""
-    from cubelake.catalog.state.stream import Stream
-
-    expire = Stream.expire
-    Stream.expire = lambda stream, now: expire(stream, now + 7200)
 
 
 def misround_decoded_fields():
@@ -39,55 +30,6 @@ def spoil_large_fields():
     Deposits._take = spoil
 
 
-def read_a_stale_catalog():
-    """A request trusts what its gateway last heard, and does not ask the catalog."""
-    from cubelake.catalog.log.replica import Replica
-    from cubelake.gateway.reading.site_reads import SiteReads
-
-    reading = contextvars.ContextVar("reading", default=False)
-    open_share, current = SiteReads._open, Replica.current
-
-    async def open_hastily(*arguments):
-        reading.set(True)
-        return await open_share(*arguments)
-
-    async def current_unless_reading(catalog):
-        return catalog.view if reading.get() else await current(catalog)
-
-    SiteReads._open, Replica.current = open_hastily, current_unless_reading
-
-
-def repeat_an_event():
-    """A subscriber that resumes hears its last step again. The Python client hides this."""
-    from cubelake.gateway.following.follower import Follower
-
-    poll = Follower.poll
-
-    async def from_one_earlier(follower, after, *rest):
-        return await poll(follower, max(0, after - 1) if isinstance(after, int) else after, *rest)
-
-    Follower.poll = from_one_earlier
-
-
-def keep_quiet_about_lost_sites():
-    from cubelake import query
-
-    judge = query.judge
-
-    def judge_leniently(*arguments, **options):
-        verdict = judge(*arguments, **options)
-        verdict.missing[:] = [gap for gap in verdict.missing if gap.reason != "unreachable"]
-        return verdict
-
-    query.judge = judge_leniently
-
-
-def prefer_the_first_grid():
-    from cubelake.query.completeness import verdict
-
-    verdict.settle_soft_keys = lambda holdings, *_: holdings[:1]
-
-
 def keep_remains_of_deleted_files():
     """Half a megabyte of noise for each deleted volume, and each table and shard."""
     from pathlib import Path
@@ -104,9 +46,4 @@ def keep_remains_of_deleted_files():
 
 
 if "serve" in sys.orig_argv:
-    if (name := os.environ["PLANTED_BUG"]) in globals():
-        globals()[name]()
-    else:
-        from checks.promises.bugs import BUGS
-
-        BUGS[name]()
+    globals()[os.environ["PLANTED_BUG"]]()
