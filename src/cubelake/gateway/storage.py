@@ -10,7 +10,7 @@ from cubelake.host.process import Background
 from cubelake.membership.belonging import CatalogIdentity
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Enrolled, Register
-from cubelake.node.calls import Pulse
+from cubelake.node.calls import Pulse, Vitals
 from cubelake.transport import Credentials
 
 
@@ -22,8 +22,6 @@ def open_storage(
     nodes = Nodes(site, credentials, settings, background, _Register(site, lambda: catalog))
     log_replicas = LogReplicas(nodes, lambda: catalog.view.draining, settings.repair_after)
     catalog: Replica = Replica(store, log_replicas, settings.site_deadline)
-    nodes.pulse = lambda: Pulse(catalog.format, catalog.fresh_index)
-    nodes.disowned = lambda vitals: catalog.view.disowns(vitals)
     return catalog, nodes
 
 
@@ -35,6 +33,12 @@ class _Register(Register):
         view, trusted = self._catalog().view, self._catalog().ready
         other_site = "" if view.site == self._site else view.site
         return CatalogIdentity(view.lake, view.generation, trusted, view.next_volume, other_site)
+
+    def pulse(self) -> Pulse:
+        return Pulse(self._catalog().format, self._catalog().fresh_index)
+
+    def disowns(self, vitals: Vitals) -> bool:
+        return self._catalog().view.disowns(vitals)
 
     def disks(self) -> Mapping[str, Enrolled]:
         return self._catalog().view.disks

@@ -5,7 +5,7 @@ import functools
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -19,7 +19,7 @@ from cubelake.membership.link import look_for_restarts
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.recognition import POLL, Recogniser
 from cubelake.membership.register import Claim, Enrolled, Register, assign_disks, new_disk_name
-from cubelake.node.calls import Pulse, Vitals
+from cubelake.node.calls import Vitals
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials
 
@@ -48,8 +48,6 @@ class Nodes:
         self.log_copies = self.log_quorum = 1  # of an entry of the catalog's log
         self.gone_since: dict[str, float] = {}  # by disk, as of the last `health`
         self.arrived = asyncio.Event()  # a node has come up; whoever waits for that clears it
-        self.pulse: Callable[[], Pulse] = Pulse
-        self.disowned: Callable[[Vitals], bool] = lambda vitals: False
         self._credentials = credentials
         self._settings = settings
         self._background = background
@@ -207,7 +205,7 @@ class Nodes:
         if is_new := not node.has_accepted(vitals):
             node.disconnect()
         refusal = await self._recogniser.refusal(node, vitals)
-        if refusal := refusal or (FORKED if self.disowned(vitals) else None):
+        if refusal := refusal or (FORKED if self._register.disowns(vitals) else None):
             node.refuse(refusal)
             raise Unavailable(refusal)
         self._require_current(node)
@@ -247,7 +245,8 @@ class Nodes:
 
     async def _pulse(self, node: NodeLink, lake: str, timeout: float) -> Vitals:
         accepted = "" if node.refusal else node.serial
-        call = replace(self.pulse(), accepted=accepted, lake=lake, now=self._passed_lately())
+        pulse = self._register.pulse()
+        call = replace(pulse, accepted=accepted, lake=lake, now=self._passed_lately())
         try:
             node.reported = await node.pulse.ask(call, timeout)
         except Unavailable:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from cubelake.membership.belonging import CatalogIdentity
+from cubelake.node.calls import Pulse, Vitals
 
 
 class Enrolled(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -17,17 +18,25 @@ class Enrolled(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
 
 
 class Register:
-    """As it is before the catalog has been read. A gateway overrides this with its replica."""
+    """What `Nodes` needs of the catalog. These are the answers before it has been read."""
 
     def owner(self) -> CatalogIdentity:
         return CatalogIdentity()
 
+    def pulse(self) -> Pulse:
+        """The heartbeat, with the catalog's format and index."""
+        return Pulse()
+
+    def disowns(self, vitals: Vitals) -> bool:
+        """Whether the node has logged entries of another history of the catalog."""
+        return False
+
     def disks(self) -> Mapping[str, Enrolled]:
-        """By serial. Another object whenever it changes."""
+        """The enrolled disks, by serial. It is another object whenever it changes."""
         return NO_DISKS
 
     def draining(self) -> Container[str]:
-        """Nodes."""
+        """The names of the nodes that are being drained."""
         return ()
 
     def placed_on(self) -> Iterable[str]:

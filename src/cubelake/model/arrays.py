@@ -25,7 +25,7 @@ def aranges(first: Ints | int, counts: Ints) -> Ints:
 
 
 def distinct(values: NDArray[Number]) -> NDArray[Number]:
-    """Ascending. np.unique hashes, which takes 80 times as long on values nearly in order."""
+    """The values once each, ascending. np.unique takes 80 times as long if nearly in order."""
     if len(values) < 2:
         return values
     values = np.sort(values, kind="stable")
@@ -48,7 +48,7 @@ def changes(*columns: Ints) -> Ints:
 
 
 def lengths_from(starts: Ints, end: int) -> Ints:
-    """Of the stretches from each start up to the next, and from the last up to `end`."""
+    """The lengths of the stretches from each start to the next, and from the last to `end`."""
     lengths = np.empty_like(starts)
     lengths[:-1], lengths[-1:] = starts[1:], end
     lengths -= starts

@@ -20,7 +20,7 @@ from cubelake.transport import Call
 
 
 def digest_volumes(numbers: Iterable[int]) -> int:
-    """That of a set. The digest of a change is added, or taken away, by exclusive or."""
+    """A digest of a set of volumes. Exclusive or adds a volume's digest, or takes it away."""
     marks = (xxhash.xxh3_64_intdigest(b"", number) for number in numbers)
     return functools.reduce(operator.xor, marks, 0)
 
@@ -52,12 +52,12 @@ class Vitals(msgspec.Struct):
 
     @property
     def is_blank(self) -> bool:
-        """Nothing on its disk could be another lake's."""
+        """Whether the disk holds nothing that could be another lake's."""
         return not (self.lake or self.logged) and self.holdings == 0
 
 
 class Pulse(Call[Vitals]):
-    """A node too old for the site's format cannot answer, and so counts as down."""
+    """The heartbeat. A node too old for the site's format cannot answer, and counts as down."""
 
     format: int = OLDEST_FORMAT  # that the site uses
     index: int = 0  # that the catalog had reached a moment ago, if the caller can tell
@@ -121,7 +121,7 @@ class Read(Call[Tiles]):
         return 2 if self.reduce or self.holders else 1
 
     def skipped_shards(self) -> int:
-        """A bit for each. Those that no call names fall to the lowest that one does."""
+        """A bit for each shard that is left to another call. The lowest takes the unnamed."""
         if not self.shards:
             return 0
         own, *others = self.shards
@@ -303,7 +303,7 @@ class ShardReport(msgspec.Struct):
     damaged: int  # blocks
 
     def shard(self, mark: int) -> int:
-        """Which one it is, of the stripe with that mark, or else -1."""
+        """Which shard of the stripe with that mark the node has, or else -1."""
         return self.info.index if self.info and self.info.mark == mark else -1
 
     def is_sound(self, mark: int, index: int) -> bool:
@@ -381,7 +381,7 @@ class Cleanup(Call[CleanupReport]):
 
 
 class Inventory(Call[list[int]]):
-    """Its volumes. One is settled once, in this run of the node, it was both filled and trimmed."""
+    """Lists the node's volumes. One is settled if it was filled and trimmed since the start."""
 
     unsettled: bool = False  # only those
 
@@ -419,7 +419,7 @@ class LogDump(msgspec.Struct):
 
     @property
     def is_blank(self) -> bool:
-        """The node may have held more than this, on a disk that is gone."""
+        """Whether the disk is new, so that the node may have logged more on an earlier one."""
         return not (self.floor or self.checkpoints)
 
 
@@ -428,7 +428,7 @@ class DumpLog(Call[LogDump], tag="Testify"):
 
 
 class Recall(Call[None]):
-    """The reply's body is that checkpoint."""
+    """Asks for a checkpoint, which comes as the reply's body."""
 
     generation: int
     index: int

@@ -72,7 +72,7 @@ def joined(first: Collection, others: list[Collection]) -> Collection:
 
 
 def _position(given: Given, crop: Crop) -> Json:
-    return {"type": "position", "points": _points(given, crop)}
+    return {"type": "position", "points": _points(given)}
 
 
 def _radius(given: Given, crop: Crop) -> Json:
@@ -80,11 +80,7 @@ def _radius(given: Given, crop: Crop) -> Json:
     units = given.pop("within-units", "km").lower()  # OWSLib cannot send it.
     if units not in KILOMETRES:
         raise BadRequest(f"`within-units` must be one of {', '.join(KILOMETRES)}")
-    return {
-        "type": "circle",
-        "center": _points(given, crop),
-        "radius_km": within * KILOMETRES[units],
-    }
+    return {"type": "circle", "center": _points(given), "radius_km": within * KILOMETRES[units]}
 
 
 def _area(given: Given, crop: Crop) -> Json:
@@ -130,7 +126,7 @@ FEATURES: dict[str, Callable[[Given, Crop], Json]] = {
 }
 
 
-def _points(given: Given, crop: Crop) -> list[list[float]]:
+def _points(given: Given) -> list[list[float]]:
     points = _geometry(given, "Point", "MultiPoint")
     x, y, z = shapely.get_coordinates(points, include_z=True).T
     if shapely.has_z(points):

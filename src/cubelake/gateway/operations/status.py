@@ -52,7 +52,8 @@ class Reporter:
     ) -> None:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._settings, self._background = settings, background
-        self._forecast: tuple[float, float | None] = 0.0, None  # until when, and its date
+        self._forecast: float | None = None  # of when the site will be full
+        self._forecast_until = 0.0
         self._certificate_end = tls.certificate_end(gateways.config, gateways.name)
         self._supervisors = [
             Peer(member.name, member.host, member.control_port, credentials)
@@ -117,7 +118,7 @@ class Reporter:
             lost_streams=[
                 name for name in losses.streams if not view.closed or view.simulation(name)
             ],
-            failing_jobs=self._failing_jobs(discreet=not manages and self._has_secrets(reader)),
+            failing_jobs=self._failing_jobs(discreet=not manages and bool(view.closed)),
             projects=[project_use(view, n) for n in names if manages or n in reader.projects],
             intake=view.intake(now),
             full_at=self._full_at(now),
@@ -129,24 +130,22 @@ class Reporter:
             else None,
         )
 
-    def _has_secrets(self, reader: Identity) -> bool:
-        return bool(self._catalog.view.narrowed(reader.sees).closed)
-
     def _full_at(self, now: float) -> float | None:
         """A new byte of GRIB is taken to need as much disk as those held do, on average."""
         view, nodes = self._catalog.view, self._nodes
-        if view.count_live_steps() > STEPS_FORECAST_AFRESH and now < self._forecast[0]:
-            return self._forecast[1]
+        if view.count_live_steps() > STEPS_FORECAST_AFRESH and now < self._forecast_until:
+            return self._forecast
         up = nodes.up()
         free = sum(node.free for node in up if node.name not in view.draining)
         used = sum(node.vitals.used - node.vitals.aside for node in up if node.vitals)
         held = view.live_bytes()
         growth = max(used / held, 1.0) if held and used else nodes.copies
-        self._forecast = now + FORECAST_KEPT, view.full_at(now, free / growth) if up else None
-        return self._forecast[1]
+        self._forecast = view.full_at(now, free / growth) if up else None
+        self._forecast_until = now + FORECAST_KEPT
+        return self._forecast
 
     def _failing_jobs(self, *, discreet: bool) -> list[FailingJob]:
-        """An error may name any simulation."""
+        """With `discreet` the errors are left out, since one may name any simulation."""
         failures = {self._gateways.name: self._background.failures.current()}
         failures |= {
             g.name: g.presence.failures for g in self._gateways.siblings if g.up and g.presence
@@ -167,13 +166,12 @@ class Reporter:
         return True
 
     async def _members(self) -> list[MemberStatus]:
+        answers = await statuses(self._supervisors)
         return [
             MemberStatus(peer.name, heard.serving and heard.audited, heard.note)
             if heard
             else MemberStatus(peer.name, False, "it does not answer")
-            for peer, heard in zip(
-                self._supervisors, await statuses(self._supervisors), strict=True
-            )
+            for peer, heard in zip(self._supervisors, answers, strict=True)
         ]
 
     def _link(self, site: str, link: GatewayLink) -> LinkStatus:

@@ -20,7 +20,7 @@ Want = Literal["values", "messages", "keys", "cost"]
 
 
 class ResultHistory(msgspec.Struct):
-    """Of a result. See history.py."""
+    """What a result says of its simulations' past. See planning/history.py."""
 
     mark: str = ""  # of its snapshot; empty at format 1
     gone: list[Gone] = []
@@ -100,7 +100,7 @@ class ReduceBatch(Call[int | ShortBatch]):
 
 
 class Digests(Call[list[bytes | None]]):
-    """Of one variable's fields. Empty for one that has expired, and None if it is lost."""
+    """Asks for digests of one variable's fields. An expired one's is empty, a lost one's None."""
 
     variable: Variable
     moments: bytes

@@ -39,7 +39,7 @@ class Collector:
 
 
 def pack_ranges(message: bytes, mask: Mask) -> bytes:
-    """Of the cells that meet the mask's thresholds. A missing one does not."""
+    """The ranges of cells that meet the mask's thresholds. A missing cell does not."""
     from cubelake.grib import decode  # ecCodes is slow to load
 
     kept = hits(decode(message), mask.thresholds) == 1
