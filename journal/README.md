@@ -76,6 +76,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [What a field means](what-a-field-means.md) | Times and periods are a pure function of the variable, and keys never move |
 | [Rereading](rereading.md) | An upgrade reads every stored header again, and moves fields between variables |
 | [What is due](what-is-due.md) | One judge, which goes by schedules, siblings and cadences that have lasted |
+| [Upkeep that stalls](stalls.md) | Repairs that were starved and not hung, and two other ways in which work was left undone |
 | [The simulator](simulator.md) | Greenlets under a simulated machine, so that the real client, faults and judge run unchanged |
 | [Following](following.md) | A subscriber holds a number for each site's log, and its gateway merges them |
 | [Projects](projects.md) | The holding site narrows its view, so that a hidden run is as if never saved |

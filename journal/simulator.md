@@ -168,12 +168,9 @@ The aim of none is missed. Eight are fixed, and each fix has a test that fails w
 Only 12208 and 12522 were confirmed by running the seed with prints. The others were read from the report and the code.
 Cut to 55 s, seed 21560 passes with its fix, and without it had not recovered when it was stopped. That fix came after the long run.
 
-Six are open. None gave a wrong value or lost a field.
+Six were left open, of which none gave a wrong value or lost a field. Seeds 10994, 10679 and 10095 have [since been explained and fixed](stalls.md).
 
 | Seed, commit | Finding | What is known |
 | --- | --- | --- |
-| 10994, 58a00e8 | Two disks were emptied, and 2 s later all nodes lost power. About 80 stripes then stayed on two of four disks, with 116 repairs waiting | It repeats. After the restart no repair logs anything, so they hang or give up without a word. Calls to nodes do fail when a heartbeat does |
 | 22102 and 20361, c5362cd | The lake removed a shard that a live field needed, once from a stripe that was already short | Not diagnosed. The fix of 12522 makes repair run more often, and may have exposed it |
-| 10095, abf02d4 | With three of four disks out, a download took 19 s, and a field went from two copies to one | Probably the shards of an unfinished stripe were dropped |
 | 24428, c5362cd | Two receipts stated an expiry 1.4 s earlier than asked | Not diagnosed |
-| 10679, abf02d4 | Dead bytes stayed on a disk | Not diagnosed |
