@@ -17,6 +17,7 @@ from checks.simulation.machine.install import Datetime, rebind
 from checks.simulation.machine.network import network
 from checks.simulation.machine.scheduler import numbered_hash
 from cubelake.config import LakeConfig
+from cubelake.gateway.upkeep.sealing import balance
 from cubelake.grib import codes
 from cubelake.grib.isolation import Children
 from cubelake.host import process
@@ -36,6 +37,7 @@ def put_in_place() -> None:
     rebind(process.log_as, lambda name: None)
     Children.call = _call_in_this_process  # type: ignore[method-assign]
     LakeConfig.fingerprint = _fingerprint  # type: ignore[method-assign]
+    balance.LEAST_GAP = 1 << 14  # Or these small disks would never be evened out.
     _number_objects()
     _remember_what_is_pure()
 
