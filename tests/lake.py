@@ -1,5 +1,6 @@
 """Small simulations, and ways to watch a cluster, for tests that go through real processes."""
 
+import shutil
 import time
 from datetime import datetime, timedelta
 
@@ -7,6 +8,7 @@ from cubelake.grib import decode
 from cubelake.grib.synthetic import climate_field
 
 PARAMS = ("2t", "msl")
+COPIES = {"sealing": False}  # for tests that look at copies, which any pause would turn into shards
 BOX = {"type": "boundingbox", "points": [[10, 10], [60, 80]]}
 
 
@@ -48,6 +50,14 @@ def eventually(condition, timeout=90):
         assert time.monotonic() < deadline, "the cluster never got there"
         time.sleep(0.1)
     return found
+
+
+def copy_disk(cluster, node, to):
+    """Of a running node, as a snapshot would take it: no file goes while it is copied."""
+    cluster.pause(node)
+    eventually(lambda: cluster.processes.is_paused(node))
+    shutil.copytree(cluster.data(node), to)
+    cluster.resume(node)
 
 
 def volume_files(cluster, node):

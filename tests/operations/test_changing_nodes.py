@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from cubelake.config import save_config
-from tests.lake import Simulation, eventually, is_mended
+from tests.lake import COPIES, Simulation, eventually, is_mended
 
 RUN = Simulation()
 
@@ -23,7 +23,7 @@ def holders(lake):
 
 @pytest.mark.parametrize("told_by", ["reload", "restart"])
 def test_a_removed_node_s_copies_are_made_anew(make_cluster, run_cli, told_by):
-    cluster = make_cluster(nodes=4, settings={"repair_after": 3600})
+    cluster = make_cluster(nodes=4, settings=COPIES | {"repair_after": 3600})
     with cluster.connect() as lake:
         lake.ingest(RUN.steps(range(4)))
         gone, *others = holders(lake)

@@ -7,7 +7,7 @@ import pytest
 
 import cubelake
 from cubelake.grib.synthetic import climate_field
-from tests.lake import counter, eventually, volume_files
+from tests.lake import COPIES, counter, eventually, volume_files
 from tests.reductions.definition import check
 
 DAYS = [datetime(2001, 1, 1) + timedelta(n) for n in range(31)]
@@ -39,7 +39,7 @@ def test_sealed_fields_give_the_same_bits_with_a_shard_gone(make_cluster):
 
 
 def test_a_field_that_turns_out_lost_starts_another_round(make_cluster):
-    cluster = make_cluster(sites=("kestrel", "orca"), nodes=1, copies=1)
+    cluster = make_cluster(sites=("kestrel", "orca"), nodes=1, copies=1, settings=COPIES)
     lake, fields = cluster.connect(), [climate_field("icon", "2t", day, nside=8) for day in DAYS]
     for start, stop in ((0, 10), (10, 20)):  # Short streams are read through their byte indexes.
         lake.ingest(fields[start:stop], "kestrel", stream=f"from{start}")

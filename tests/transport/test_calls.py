@@ -168,12 +168,11 @@ def test_a_peer_holds_few_large_bodies_and_closing_fails_those_that_wait():
 
 def test_a_large_call_times_out_on_a_peer_that_reads_nothing():
     async def scenario():
-        with socket.create_server(("127.0.0.1", 0)) as deaf:
+        with socket.create_server(("127.0.0.1", port := reserve_port())) as deaf:
             peer = Peer("a", *deaf.getsockname(), CREDENTIALS)
             for _ in range(CARRIERS + 1):
                 with pytest.raises(Unavailable, match="did not answer"):
                     await peer.call(Echo(1), [LARGE] * 64, timeout=0.05)
-            port = deaf.getsockname()[1]
 
         async def echo(call, body):
             return len(body)

@@ -9,7 +9,7 @@ import cubelake
 from cubelake.gateway.writing.committing.commit import Terms
 from cubelake.gateway.writing.upload import Upload
 from tests.cluster.failures.test_unlucky_timing import body, gateway_here, until
-from tests.lake import Simulation, eventually, is_mended, volume_files
+from tests.lake import COPIES, Simulation, eventually, is_mended, volume_files
 
 RUNS = [Simulation(f"{number:04}") for number in range(1, 9)]
 ONE, TWO, THREE = (f"kestrel-node-{n}" for n in range(1, 4))
@@ -66,7 +66,7 @@ def other_lake(make_module_cluster):
 
 
 def test_disks_serve_under_other_nodes_and_other_names_and_nothing_is_copied(make_cluster):
-    cluster = make_cluster(nodes=6)
+    cluster = make_cluster(nodes=6, settings=COPIES)
     with cluster.connect() as lake:
         for run in RUNS:
             lake.ingest(run.steps(range(3)))
@@ -131,7 +131,7 @@ def test_another_lake_s_catalog_is_refused_and_deletes_nothing(make_cluster, oth
 
 
 def test_a_copy_of_a_disk_does_not_count_as_another(make_cluster, run_cli):
-    cluster = make_cluster(settings={"sealing": False})
+    cluster = make_cluster(settings=COPIES)
     lake = cluster.connect()
     lake.ingest(RUNS[0].steps([0]))
     cluster.stop(ONE, THREE)

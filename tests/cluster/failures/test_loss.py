@@ -9,7 +9,7 @@ import cubelake
 from cubelake.errors import PeerBug, Unavailable
 from cubelake.host.process import Background
 from cubelake.transport import Call, Credentials, Peer, Server
-from tests.lake import BOX, Simulation, eventually, is_mended, volume_files
+from tests.lake import BOX, COPIES, Simulation, eventually, is_mended, volume_files
 
 
 def spoil(cluster, site, volume, how):
@@ -38,7 +38,7 @@ def reasons(result):
 
 
 def test_lost_fields_are_listed_withhold_nothing_and_can_be_sent_again(make_cluster):
-    cluster = make_cluster(sites=["kestrel", "orca"])
+    cluster = make_cluster(sites=["kestrel", "orca"], settings=COPIES)
     lake, lost, sound = cluster.connect("kestrel"), Simulation("0001"), Simulation("0002")
     lake.ingest(lost.steps(range(3)), site="orca")
     lake.ingest(sound.steps(range(3)), site="orca")
@@ -86,7 +86,7 @@ def test_unnoticed_damage_is_no_replay_and_only_the_same_bytes_restore_it(make_c
 
 
 def test_fields_on_silent_nodes_withhold_no_others(make_cluster):
-    cluster = make_cluster(nodes=6, settings={"repair_after": 3600})
+    cluster = make_cluster(nodes=6, settings=COPIES | {"repair_after": 3600})
     lake, first, second = cluster.connect(), Simulation("0001"), Simulation("0002")
     lake.ingest(first.steps([0]))
     holders = [node for node in cluster.names(role="node") if volume_files(cluster, node)]

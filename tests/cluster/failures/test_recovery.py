@@ -6,7 +6,7 @@ import threading
 import pytest
 
 import cubelake
-from tests.lake import Simulation, counter, eventually, is_mended, volume_files
+from tests.lake import COPIES, Simulation, copy_disk, counter, eventually, is_mended, volume_files
 
 RUN = Simulation(nside=16)
 ONE, TWO, THREE, FOUR = (f"kestrel-node-{n}" for n in range(1, 5))
@@ -25,7 +25,7 @@ def test_a_node_that_lost_data_misleads_nobody_and_catches_up(make_cluster, tmp_
     cluster = make_cluster()
     lake = cluster.connect()
     lake.ingest(RUN.steps(range(5)))
-    shutil.copytree(cluster.data(ONE), tmp_path / "old")
+    copy_disk(cluster, ONE, tmp_path / "old")
     lake.ingest(RUN.steps(range(5, 10)))
     cluster.kill(ONE)
     shutil.rmtree(cluster.data(ONE))
@@ -39,7 +39,7 @@ def test_a_node_that_lost_data_misleads_nobody_and_catches_up(make_cluster, tmp_
 
 @pytest.mark.parametrize("suffix", [".data", ".table"])
 def test_flipped_bytes_are_found_and_mended(make_cluster, suffix):
-    cluster = make_cluster(settings={"scrub_pause": 0.5})
+    cluster = make_cluster(settings=COPIES | {"scrub_pause": 0.5})
     lake = cluster.connect()
     lake.ingest(RUN.steps(range(10)))
     cluster.kill(ONE)
@@ -147,7 +147,7 @@ def test_a_lost_site_is_refused_or_marked(make_cluster):
 
 
 def test_new_steps_leave_a_slow_node_and_keep_three_copies(make_cluster):
-    cluster = make_cluster(nodes=4, settings={"silence": 30})
+    cluster = make_cluster(nodes=6, settings=COPIES | {"silence": 30})
     lake = cluster.connect()
     lake.ingest(RUN.steps([0]))
     nodes = cluster.names(role="node")
@@ -160,7 +160,7 @@ def test_new_steps_leave_a_slow_node_and_keep_three_copies(make_cluster):
     def holds(node):
         return any(RUN.field(2) in path.read_bytes() for path in volume_files(cluster, node))
 
-    assert [node for node in nodes if not holds(node)] == [slow]
+    assert sum(map(holds, nodes)) == 3 and not holds(slow)
 
 
 def test_a_site_that_looks_mended_can_lose_its_catalog(make_cluster):

@@ -11,12 +11,20 @@ from cubelake.node.storage.disk import Disk
 from cubelake.security.tokens import Identity
 from cubelake.transport import Peer, Server
 from tests.cluster.failures.test_unlucky_timing import ONE, THREE, TWO, body, gateway_here, until
-from tests.lake import Simulation, eventually, is_mended, stored_bytes, volume_files
+from tests.lake import (
+    COPIES,
+    Simulation,
+    copy_disk,
+    eventually,
+    is_mended,
+    stored_bytes,
+    volume_files,
+)
 
 ADMIN = Identity("admin", "admin", None, "", 0.0)
 RUN = Simulation(nside=64)
 GATEWAY = "kestrel-gateway-1"
-QUICK = {"abandon_after": 0.5, "scrub_pause": 0.2, "sealing": False}
+QUICK = COPIES | {"abandon_after": 0.5, "scrub_pause": 0.2}
 
 
 async def mended(gateway):
@@ -52,10 +60,10 @@ def test_a_take_over_and_the_time_after_it_look_at_no_settled_volume(make_cluste
 
 
 def test_a_disk_that_went_back_while_no_gateway_watched_is_filled(make_cluster, tmp_path):
-    cluster = make_cluster()
+    cluster = make_cluster(settings=COPIES)
     lake = cluster.connect()
     lake.ingest(RUN.steps([0]))
-    shutil.copytree(cluster.data(ONE), tmp_path / "old")
+    copy_disk(cluster, ONE, tmp_path / "old")
     lake.ingest(RUN.steps([1]))
     cluster.kill(GATEWAY)
     cluster.start(GATEWAY)  # It closes the volume, and checks it.

@@ -11,11 +11,11 @@ from cubelake.gateway.writing.fields import Terms
 from cubelake.grib import describe
 from cubelake.node.copies.uncached import LARGE_BYTES
 from tests.cluster.failures.test_unlucky_timing import ONE, THREE, TWO, body, gateway_here, until
-from tests.lake import Simulation, eventually, stored_bytes
+from tests.lake import COPIES, Simulation, eventually, stored_bytes
 
 
 def test_large_fields_reach_every_copy_under_tls_and_a_node_that_restarted(make_cluster):
-    cluster, run = make_cluster(tls=True), Simulation(nside=1024)
+    cluster, run = make_cluster(tls=True, settings=COPIES), Simulation(nside=1024)
     lake, fields = cluster.connect(), [run.field(day) for day in range(2)]
     assert min(map(len, fields)) >= LARGE_BYTES
     for field in fields:
@@ -30,7 +30,7 @@ def test_large_fields_reach_every_copy_under_tls_and_a_node_that_restarted(make_
 
 
 def test_a_slow_node_of_three_holds_up_the_acknowledgement_and_no_read(make_cluster):
-    cluster, run = make_cluster(settings={"silence": 60}), Simulation()
+    cluster, run = make_cluster(settings=COPIES | {"silence": 60}), Simulation()
     lake = cluster.connect()
     lake.ingest(run.steps([0]))
     before = stored_bytes(cluster, TWO)

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from tests.lake import PARAMS, Simulation, eventually, is_mended, volume_files
+from tests.lake import COPIES, PARAMS, Simulation, eventually, is_mended, volume_files
 
 
 def holders(cluster):
@@ -14,7 +14,7 @@ def holders(cluster):
 
 
 def test_a_series_keeps_its_nodes_through_restarts_side_streams_and_a_loss(make_cluster):
-    cluster = make_cluster(nodes=9, settings={"lane_step_bytes": 1})
+    cluster = make_cluster(nodes=9, settings=COPIES | {"lane_step_bytes": 1})
     lake, run, days = cluster.connect(), Simulation(), range(12)
     [gateway] = cluster.names(role="gateway")
     for turn, first in enumerate((4, 8, 0)):  # the last opens a side stream
@@ -36,7 +36,7 @@ def test_a_series_keeps_its_nodes_through_restarts_side_streams_and_a_loss(make_
 def test_volumes_close_at_the_size_that_is_set(make_cluster):
     run, days = Simulation(nside=16), range(40)
     size = 9.5 * len(run.field(0))
-    cluster = make_cluster(settings={"lane_step_bytes": 1, "volume_bytes": int(size)})
+    cluster = make_cluster(settings=COPIES | {"lane_step_bytes": 1, "volume_bytes": int(size)})
     lake = cluster.connect()
     lake.ingest(run.steps(days))
     assert 8 <= len(holders(cluster)) <= 12

@@ -105,7 +105,7 @@ def test_each_node_cuts_its_own_part_of_an_area(make_cluster):
 
 
 def test_shards_that_are_lost_or_damaged_come_back_the_same(make_cluster):
-    cluster, lake = sealed_lake(make_cluster, 5)
+    cluster, lake = sealed_lake(make_cluster, 5, repair_after=3600)
     before = {path: path.read_bytes() for path in files(cluster)}
     first, second, third, *_ = before
     cluster.kill(node(1))
