@@ -4,7 +4,8 @@
  * The records passed their checksums and were decoded when sealed, so only bounds are checked.
  *
  * This is compiled once for each size of vector. The file that includes it gives ROWS, TARGET,
- * Vector, V(instruction), IF_GREATER, SIGNS, CUT_BATCH, list_ends(), join_parts(), eights_of(). */
+ * Vector, V(instruction), IF_GREATER, SIGNS, CUT_BATCH, unpackers, list_ends(), join_parts() and
+ * eights_of(). */
 
 #define KEPT_VALUES (2 * USUAL_BLOCK) /* A strip's values lie in at most two blocks. */
 
@@ -27,9 +28,19 @@ typedef struct {
     CcsdsOptions options;
 } Batch;
 
-INLINE uint32_t big_endian(const uint8_t *bytes) {
-    uint32_t word;
-    return memcpy(&word, bytes, sizeof word), __builtin_bswap32(word);
+#define HALF 0x8000 /* Values are kept less this, since only signed words compare in one step. */
+
+#define UNPACK(bits, upper, a, b)                               \
+    (upper ? V(unpackhi_epi##bits)((Vector)(a), (Vector)(b)) \
+           : V(unpacklo_epi##bits)((Vector)(a), (Vector)(b)))
+
+/* Of 16 bytes, given as two words, in every lane. */
+TARGET INLINE Vector sixteen(uint64_t low, uint64_t high) {
+    return UNPACK(64, 0, (Vector){0} + (int64_t)low, (Vector){0} + (int64_t)high);
+}
+
+TARGET INLINE Half big_endian(Half numbers) {
+    return (Half)V(shuffle_epi8)((Vector)numbers, sixteen(0x0405060700010203, 0x0C0D0E0F08090A0B));
 }
 
 /* Takes rows for as long as they are alike. */
@@ -40,18 +51,24 @@ TARGET INLINE void open_batch(const PieceCut *cut, size_t first, Opening opening
     size_t count = MIN(ROWS, cut->row_count - first);
     for (size_t row = 1; (cut->mixed || opening.bit) && row < count; row++)
         if (!are_alike(cut, first, first + row, opening)) count = row;
+    uint16_t padded[ROWS];
+    if (count < ROWS) {
+        for (size_t row = 0; row < ROWS; row++) padded[row] = rows[MIN(row, count - 1)];
+        rows = padded;
+    }
     Numbers states;
-#pragma GCC unroll 4
+#pragma GCC unroll 16
     for (size_t row = 0; row < ROWS; row++) {
-        Bytes record = records[rows[MIN(row, count - 1)]];
-        batch->data[row] = record.at, batch->length.of[row] = record.length;
-        states.of[row] = big_endian(record.at + opening.bit / 8);
+        const Bytes *record = records + rows[row];
+        batch->data[row] = record->at, batch->length.of[row] = record->length;
+        memcpy(states.of + row, record->at + opening.bit / 8, sizeof *states.of);
     }
     /* The next job's scalings, which are needed before any work that could hide the wait. */
-    for (size_t row = 0; row < ROWS; row += 2)
+    for (size_t row = 0; cut->integers && row < ROWS; row += 2)
         __builtin_prefetch(cut->table + *rows + cut->row_count + row);
     for (size_t i = 0; i < 2; i++) { /* as in take_state() */
-        Half state = states.halves[i] << opening.bit % 8, in_run = -(state << bits >> 31);
+        Half state = big_endian(states.halves[i]) << opening.bit % 8;
+        Half in_run = -(state << bits >> 31);
         states.halves[i] = state >> (32 - bits);
         batch->zero_blocks.halves[i] = in_run & state << (bits + 1) >> (32 - CCSDS_RUN_BITS);
         batch->bit.halves[i] = opening.bit + bits + 1 + (in_run & CCSDS_RUN_BITS);
@@ -78,50 +95,52 @@ TARGET static bool take_unusual(Batch *batch, size_t row) {
 }
 
 /* Nearly every block is split: 32 high parts in unary, then 32 low parts of one width. So each is
- * first taken for one, in short loops without branches, whose turns the processor overlaps. */
-TARGET __attribute__((noinline)) static bool take_samples(Batch *restrict batch) {
+ * first taken for one, in short loops without branches, whose turns the processor overlaps.
+ * Gives at least the first `count` samples. */
+TARGET __attribute__((noinline)) static bool take_samples(Batch *restrict batch, size_t count) {
     const unsigned option_bits = batch->options.option_bits;
     const unsigned splits = batch->block ? split_options(&batch->options) : 0;
     /* From byte 32 on, the bit after each unary code. Before them is the first one's start. */
     uint8_t all_ends[ROWS][128] __attribute__((aligned(64)));
-    Numbers options, lows, widths;
+    Numbers bytes, phases, options, lows, widths, keys;
     uint64_t usual = 0;
+    for (size_t i = 0; i < 2; i++) {
+        Half start = batch->bit.halves[i] + option_bits;
+        bytes.halves[i] = start / 8, phases.halves[i] = start % 8;
+    }
 #pragma GCC unroll 2
     for (size_t row = 0; row < ROWS; row++) {
-        size_t bit = batch->bit.of[row], start = bit + option_bits;
-        options.of[row] = big_endian(batch->data[row] + bit / 8);
-        all_ends[row][31] = start % 8;
-        list_ends(batch->data[row] + start / 8, start % 8, all_ends[row] + 32);
+        const uint8_t *data = batch->data[row] + bytes.of[row];
+        memcpy(options.of + row, data - 1, sizeof *options.of); /* or else the record's length */
+        list_ends(data, all_ends[row][31] = phases.of[row], all_ends[row] + 32);
     }
 #pragma GCC unroll 32
     for (size_t row = 0; row < ROWS; row++) lows.of[row] = all_ends[row][31 + USUAL_BLOCK];
     for (size_t i = 0; i < 2; i++) {
-        Half bit = batch->bit.halves[i], first = ((bit + option_bits) & ~7u) + lows.halves[i];
-        Half width = (options.halves[i] << bit % 8 >> (32 - option_bits)) - 1;
-        Half stop = first + USUAL_BLOCK * width;
+        Half bit = batch->bit.halves[i], first = 8 * bytes.halves[i] + lows.halves[i];
+        Half option = big_endian(options.halves[i]) << (8 + phases.halves[i] - option_bits);
+        Half width = (option >> (32 - option_bits)) - 1, stop = first + USUAL_BLOCK * width;
         Half fits = (Half)((width < splits) & (lows.halves[i] != NO_END) &
                            (stop <= 8 * batch->length.halves[i]) &
                            (batch->zero_blocks.halves[i] == 0));
-        lows.halves[i] = first & fits, widths.halves[i] = width & fits;
+        bytes.halves[i] = first / 8 & fits, widths.halves[i] = width & fits;
+        keys.halves[i] = (8 * width + first % 8) * sizeof unpackers[0][0] & fits;
         batch->bit.halves[i] = (stop & fits) | (bit & ~fits);
         usual |= (uint64_t)SIGNS(fits) << i * ROWS / 2;
     }
-#pragma GCC unroll 2
+#pragma GCC unroll 4
     for (size_t row = 0; row < ROWS; row++) {
         const __m256i *ends = (const __m256i *)(all_ends[row] + 32);
         __m256i before = _mm256_loadu_si256((const __m256i *)(all_ends[row] + 31));
-        join_parts(_mm256_add_epi8(*ends, ~before), batch->data[row] + lows.of[row] / 8,
-                   lows.of[row] % 8, widths.of[row], batch->samples[row]);
+        join_parts(_mm256_add_epi8(*ends, ~before), batch->data[row] + bytes.of[row],
+                   (const void *)unpackers + keys.of[row], widths.of[row], count,
+                   batch->samples[row]);
     }
     for (uint64_t left = _bzhi_u64(~usual, batch->count); left; left &= left - 1)
         if (!take_unusual(batch, _tzcnt_u64(left))) return false;
     if (++batch->block == batch->options.interval) batch->block = 0;
     return true;
 }
-
-#define UNPACK(bits, upper, a, b)                               \
-    (upper ? V(unpackhi_epi##bits)((Vector)(a), (Vector)(b)) \
-           : V(unpacklo_epi##bits)((Vector)(a), (Vector)(b)))
 
 /* The samples of 8 cells, from `first` on. */
 TARGET INLINE void transpose(const Batch *batch, size_t first, Vector *eight) {
@@ -144,7 +163,7 @@ TARGET static bool take_simple(Batch *batch, unsigned bits, size_t count, Words 
     for (size_t row = 0; row < batch->count; row++) {
         Bytes record = {batch->data[row], batch->length.of[row]};
         if (!take_group(record, batch->bit.of + row, bits, count, group)) return false;
-        for (size_t i = 0; i < GROUP_VALUES; i++) batch->samples[row][i] = group[i];
+        for (size_t i = 0; i < GROUP_VALUES; i++) batch->samples[row][i] = group[i] ^ HALF;
     }
     for (size_t first = 0; first < count; first += 8)
         transpose(batch, first, (Vector *)values + first);
@@ -153,30 +172,27 @@ TARGET static bool take_simple(Batch *batch, unsigned bits, size_t count, Words 
 
 /* Gives at least the first `count` values of the block. */
 TARGET INLINE void undo_prediction(Batch *batch, size_t count, Words *values) {
-    const uint16_t largest = (1 << batch->options.bits) - 1, half = 0x8000;
-    const uint16_t top = largest ^ half;
-    Words value; /* less a half, since only signed words can be compared in one step */
-    memcpy(&value, batch->last, sizeof value), value ^= half;
+    const uint16_t top = ((1 << batch->options.bits) - 1) ^ HALF;
+    Words value;
+    memcpy(&value, batch->last, sizeof value), value ^= HALF;
     for (size_t first = 0; first < count; first += 8) {
         Vector eight[8];
         transpose(batch, first, eight);
 #pragma GCC unroll 8
         for (unsigned cell = 0; cell < 8; cell++) {
             /* A step that would have no room on one side counts from that end of the range. */
-            Words sample = (Words)eight[cell], step = sample >> 1 ^ -(sample & 1);
-            Words size = (Words)V(abs_epi16)((Vector)step);
-            Words next = IF_GREATER(size ^ half, value, sample ^ half, value + step);
-            value = IF_GREATER(value, size ^ top, sample ^ top, next);
-            values[first + cell] = value ^ half;
+            Words sample = (Words)eight[cell], half = sample >> 1, size = sample - half;
+            Words step = half ^ (half - size);
+            Words next = IF_GREATER(size ^ HALF, value, sample ^ HALF, value + step);
+            values[first + cell] = value = IF_GREATER(value, size ^ top, sample ^ top, next);
         }
     }
-    value ^= half, memcpy(batch->last, &value, sizeof value);
+    value ^= HALF, memcpy(batch->last, &value, sizeof value);
 }
 
 /* Each byte of `indexes` picks one of 16, which are given as two words. */
 TARGET INLINE Words look_up(uint64_t low, uint64_t high, Words indexes) {
-    Vector table = UNPACK(64, 0, (Vector){0} + (int64_t)low, (Vector){0} + (int64_t)high);
-    return (Words)V(shuffle_epi8)(table, (Vector)indexes);
+    return (Words)V(shuffle_epi8)(sixteen(low, high), (Vector)indexes);
 }
 
 TARGET INLINE Words bit_lengths(Words words) {
@@ -191,7 +207,7 @@ TARGET INLINE Words bit_lengths(Words words) {
 TARGET INLINE void pack_eight(const Words *values, Words base, Words spare, Words lift,
                               Vector *packed) {
     const Vector zero = {0};
-    const Vector swap = UNPACK(64, 0, zero + 0x0001020304050607, zero + 0x08090A0B0C0D0E0F);
+    const Vector swap = sixteen(0x0001020304050607, 0x08090A0B0C0D0E0F);
 #pragma GCC unroll 2
     for (unsigned four = 0; four < 2; four++) {
         Vector gap = UNPACK(16, four, spare, zero), twos[4];
@@ -220,8 +236,8 @@ write_records(const Words *values, CellSet present, unsigned cells, size_t count
     Vector least = (Vector)values[0], most = least, packed[2][8];
 #pragma GCC unroll 16
     for (unsigned i = 1; i < STRIP_CELLS; i++)
-        least = V(min_epu16)(least, (Vector)values[i]),
-        most = V(max_epu16)(most, (Vector)values[i]);
+        least = V(min_epi16)(least, (Vector)values[i]),
+        most = V(max_epi16)(most, (Vector)values[i]);
     uint16_t kept = __builtin_popcount(present), masked = kept < cells;
     Words width = bit_lengths((Words)most - (Words)least), rounded = (Words)least & 0xFF00;
     /* The base's low byte can go if that widens no offset. */
@@ -232,7 +248,7 @@ write_records(const Words *values, CellSet present, unsigned cells, size_t count
     if (kept > 8) pack_eight(values + 8, base, spare, lift, packed[1]);
 
     Words form = (fine & SHORT_BASE) | (uint16_t)(masked * MASKED);
-    Words stored = (fine & base) | (~fine & base >> 8);
+    Words stored = (fine & (base ^ HALF)) | (~fine & (base ^ HALF) >> 8);
     Words start = 2 + form + (uint16_t)(masked * sizeof present);
     struct {
         uint16_t first[ROWS], base[ROWS], start[ROWS], second[ROWS], end[ROWS];
@@ -240,6 +256,7 @@ write_records(const Words *values, CellSet present, unsigned cells, size_t count
     Words columns[] = {form << 6 | width, stored, start, start + width,
                        start + ((width * kept + 7) >> 3)};
     memcpy(&own, columns, sizeof own);
+    for (size_t at = 0; at < 32 * ROWS; at += 64) __builtin_prefetch(to + 1024 + at, 1);
     const uint64_t mask = (uint64_t)__builtin_bswap16(present) << 16;
 #pragma GCC unroll 2
     for (size_t row = 0; row < count; to += own.end[row++]) {
@@ -269,7 +286,8 @@ TARGET size_t CUT_BATCH(PieceCut *cut, size_t first, Opening opening) {
         for (; decoded < MIN(needed, rank + __builtin_popcount(present)); decoded += USUAL_BLOCK) {
             Words *block = values + decoded % KEPT_VALUES;
             size_t now = MIN(USUAL_BLOCK, needed - decoded);
-            if (!(is_ccsds ? take_samples(&batch) : take_simple(&batch, coding.bits, now, block)))
+            if (!(is_ccsds ? take_samples(&batch, now)
+                           : take_simple(&batch, coding.bits, now, block)))
                 return 0;
             if (is_ccsds) undo_prediction(&batch, now, block);
         }
@@ -290,7 +308,7 @@ TARGET size_t CUT_BATCH(PieceCut *cut, size_t first, Opening opening) {
         }
         for (unsigned at = 0; at < cells; at++, column += CUT_ROWS) {
             if (has_cell(kept, at)) {
-                Words one = *own++;
+                Words one = *own++ ^ HALF;
                 for (size_t row = 0; row < ROWS; row++) cut->integers[column + row] = one[row];
             } else {
                 memset(cut->missing + column, true, count);

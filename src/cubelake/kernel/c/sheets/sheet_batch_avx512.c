@@ -40,9 +40,8 @@ WIDE INLINE void list_ends(const uint8_t *data, unsigned phase, uint8_t *ends) {
     _mm256_storeu_si256((__m256i *)(ends + __builtin_popcountll(first)), V(castsi512_si256)(late));
 }
 
-WIDE INLINE void join_parts(__m256i highs, const uint8_t *lows, unsigned phase, size_t width,
-                            uint16_t *samples) {
-    const Vector *unpacker = (const Vector *)&unpackers[width][phase];
+WIDE INLINE void join_parts(__m256i highs, const uint8_t *lows, const Vector *unpacker,
+                            size_t width, size_t count, uint16_t *samples) {
     Vector words = V(permutexvar_epi8)(unpacker[0], V(loadu_si512)(lows));
     Vector low = V(multishift_epi64_epi8)(unpacker[1], words);
     *(Vector *)samples = V(shldv_epi16)(V(cvtepu8_epi16)(highs), low, V(set1_epi16)(width));

@@ -63,7 +63,7 @@ INLINE bool starts_batch(const PieceCut *cut, size_t i, Opening *opening) {
     if (i + WORTH_A_BATCH > cut->row_count || !suits || !has_avx2() ||
         !open_record_of(cut->decoder, cut->records[cut->rows[i]], opening))
         return false;
-    for (size_t next = i + 1; next < i + WORTH_A_BATCH; next++)
+    for (size_t next = i + 1; (cut->mixed || opening->bit) && next < i + WORTH_A_BATCH; next++)
         if (!are_alike(cut, i, next, *opening)) return false;
     return true;
 }

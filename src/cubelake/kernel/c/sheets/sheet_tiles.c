@@ -188,17 +188,17 @@ VECTORISED static void add_floats(Tiling *tiling, size_t rows, size_t first) {
     }
 }
 
-/* Each strip grows in a lane of its own, until the lanes are closed up in the tile. */
+/* The first strip grows in the tile, and each other in a lane of its own until it can follow. */
 static bool add_strips(Tiling *tiling, PieceCut *cut) {
     size_t count = cut->count, lane = cut->row_count * LARGEST_RECORD + SLACK;
     uint8_t *lanes = room_in(&tiling->lanes, count * lane);
     if (!lanes) return !(tiling->reading.out_of_memory = true);
     cut->integers = NULL;
-    for (size_t n = 0; n < count; n++) cut->ends[n] = lanes + n * lane;
+    for (size_t n = 0; n < count; n++) cut->ends[n] = n ? lanes + n * lane : tiling->at;
     if (!cut_piece(cut)) return false;
     for (size_t n = 0; n < count; n++) {
-        uint32_t length = cut->ends[n] - (lanes + n * lane);
-        tiling->at = append(tiling->at, lanes + n * lane, length);
+        uint32_t length = cut->ends[n] - (n ? lanes + n * lane : tiling->at);
+        tiling->at = n ? append(tiling->at, lanes + n * lane, length) : cut->ends[0];
         memcpy(tiling->lengths + (tiling->strip - count + n) * sizeof length, &length, 4);
     }
     return true;
