@@ -148,6 +148,34 @@ fragments. A series now finds its place among them by bisection.
 calling, and an old node asks its callers for one, so each node's health check waited 120 s and failed. Restarting on the
 old certificates first, and deploying afterwards, went through on five loopback machines with a write and a read after each.
 
+## Series that are not sealed yet
+
+The 106 ms and 1.8 s above are with `sealing=false`. `worst-gaps/fresh_series.py` asks for a point every 1.3 s under default settings, on one
+site of four nodes, while and after a writer saves. One run each, on four busy cores:
+
+| The wait | 5a6c5d5 | Before | After |
+| --- | --- | --- | --- |
+| 100,800 CCSDS fields in one call | 26 ms, then 10 to 19 | 82 ms, then 27, and 10 to 18 within 3 s | |
+| A live writer of those, with up to 4,300 saved | 7 to 17 ms | 11 to 24 | |
+| 2,000 in complex packing, in one call | 1.1 to 1.8 s for 6 s, then 8 ms | 2.0 to 2.8 s for 22 s, then 6 ms | 33 ms for 13 s, then 6 |
+| A live writer of those, with 1,200 saved | 0.8 to 2.9 s | 1.1 s | 28 ms |
+
+So by default indexed fields cost little: a column has at most 4,096 unsealed steps. What remains there is two system calls a field on cold
+memory, two thirds of 2.7 µs. We left it. The real gap was complex packing, in which all of NCEP's models come. The first release had it too, behind a live writer.
+
+| Option | Verdict |
+| --- | --- |
+| Keep decoded fields in the node's memory | The first read stays slow, and 128 MB hold 64 global fields of a quarter degree |
+| Restate each field at ingest, as its index | Twice the disk until it is sealed, and a new stored format |
+| Close such volumes sooner | Sealing costs 4 ms a field, and small stripes are sealed again as they merge |
+| **Decode templates 5.2 and 5.3 in the kernel** | 140 lines. It needs no index, and checks the whole message against the checksum that every index has had |
+
+We had refused decoders of our own because they must match ecCodes. This one leaves to ecCodes whatever is unusual: no bits, secondary missing values, odd references.
+Of 382 real fields from GFS, GDAS, HRRR and NDFD it took 381, with the same bits, and cut a middle cell 7 to 36 times as fast. We then flipped bits in the tables of 2,914 messages.
+Ingest would refuse 724, the kernel left 765 to ecCodes, and the other 1,425 agreed. JPEG 2000, PNG and second-order packing are still slow until sealed.
+
+Sealing such fields also made a new ecCodes message for each, in three steps. Copying a ready one took restating from 2.5 ms to 1.7.
+
 ## Wrong guesses
 
 - "A command takes a second to start" was a checkout without cached bytecode. Installed, it takes 0.2 to 0.3 s.

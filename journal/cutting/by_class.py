@@ -1,6 +1,6 @@
 """The nodes' CPU for a request of each class, at the mix's pace, with every answer checked.
 
-    python by_class.py LAKE [SECONDS [CLASS...]]
+python by_class.py LAKE [SECONDS [CLASS...]]
 """
 
 import os

@@ -1,6 +1,6 @@
 """Builds of the kernel in turn, in one process, on one node's shards: ns a field, reading included.
 
-    python kernels.py LAKE point|small|full|all ONE.so OTHER.so...
+python kernels.py LAKE point|small|full|all ONE.so OTHER.so...
 """
 
 import importlib.util

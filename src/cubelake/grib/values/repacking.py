@@ -1,11 +1,12 @@
 """Recovers the integers behind a compressed field, and codes them as CCSDS packing does."""
 
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.grib.codes import decode, library, new_message
+from cubelake.grib.codes import decode, library, new_message, opened
 from cubelake.grib.messages.sections import only_field, unsigned
 from cubelake.grib.values.packing import read_packing, read_scaling
 from cubelake.model.arrays import Buffer, Floats, Ints
@@ -59,13 +60,20 @@ def _integers_of(values: Floats, scaling: tuple[float, int, int]) -> Ints:
         return np.rint(np.ldexp(unscaled, -binary_scale)).astype(np.int64)
 
 
-def _code(integers: Ints) -> tuple[bytes, Packing]:
-    """By ecCodes. A zero at the end, which no reader gets to, keeps it from shifting them."""
+@cache
+def _blank() -> bytes:
+    """A row of cells in CCSDS packing. Making one takes as long as coding 50,000 values."""
     with new_message() as handle:
         handle.set("packingType", "grid_ccsds")
+        handle.set("Nj", 1)
+        return bytes(library().codes_get_message(handle.raw))
+
+
+def _code(integers: Ints) -> tuple[bytes, Packing]:
+    """By ecCodes. A zero at the end, which no reader gets to, keeps it from shifting them."""
+    with opened(_blank()) as handle:
         handle.set("bitsPerValue", int(integers.max()).bit_length())
         handle.set("Ni", len(integers) + 1)
-        handle.set("Nj", 1)
         library().codes_set_values(handle.raw, np.append(integers, 0.0))
         field = only_field(library().codes_get_message(handle.raw))
     return bytes(field.data[5:]), read_packing(field, len(integers) + 1)

@@ -1,6 +1,7 @@
 #include "extract.h"
 
 #include "common/bitpack.h"
+#include "complex.h"
 
 /* The work on one field. Its buffers are reused for the next. */
 typedef struct {
@@ -97,6 +98,17 @@ static bool cut_field(Cut *cut, const Batch *batch, Row *row) {
                         header->kind == KIND_CCSDS ? cut_ccsds : cut_simple, cut);
 }
 
+/* Of a field that has no index, but for its message's checksum. */
+static Status cut_message(Cut *cut, const Batch *batch, Row *row) {
+    const uint8_t *message = read_message(&cut->reader);
+    if (!message) return STATUS_DAMAGED;
+    *row = (Row){.integers = cut->integers, .mask = cut->mask};
+    memset(cut->mask, 0, divide_up(batch->cells, 8));
+    bool known = cut_complex(message, cut->reader.field.message_length, batch->ranges,
+                             batch->range_count, cut->integers, cut->mask, row);
+    return known ? STATUS_OK : STATUS_OPAQUE;
+}
+
 Status open_field(Reader *reader, const Batch *batch, size_t i) {
     StoredField field = {batch->fds[i], batch->offsets[i], batch->message_lengths[i],
                          batch->index_lengths[i], batch->seals[i]};
@@ -108,13 +120,14 @@ static ExtractResult cut_fields(Cut *cut, Batch *batch, RowSink sink, void *cont
     uint64_t last_stop = batch->range_count ? batch->ranges[batch->range_count - 1].stop : 0;
     for (size_t i = 0; i < batch->fields; i++) {
         Row row;
-        batch->statuses[i] = open_field(&cut->reader, batch, i);
-        if (batch->statuses[i] != STATUS_OK) continue;
-        if (last_stop > cut->reader.layout.header.cells) return RANGE_OUTSIDE_FIELD;
-        if (cut_field(cut, batch, &row))
-            sink(context, i, &row);
-        else
-            batch->statuses[i] = STATUS_DAMAGED;
+        Status status = open_field(&cut->reader, batch, i);
+        if (status == STATUS_OPAQUE)
+            status = cut_message(cut, batch, &row);
+        else if (status == STATUS_OK && last_stop > cut->reader.layout.header.cells)
+            return RANGE_OUTSIDE_FIELD;
+        else if (status == STATUS_OK && !cut_field(cut, batch, &row))
+            status = STATUS_DAMAGED;
+        if ((batch->statuses[i] = status) == STATUS_OK) sink(context, i, &row);
     }
     batch->read_bytes = cut->reader.read_bytes;
     return cut->reader.out_of_memory ? EXTRACT_NO_MEMORY : EXTRACTED;

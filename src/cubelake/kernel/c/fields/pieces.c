@@ -5,6 +5,8 @@
 #include <errno.h>
 #include <unistd.h>
 
+#include "common/crc32c.h"
+
 #define LARGEST_GAP 8      /* unwanted pieces that are cheaper to read than to skip */
 #define LONGEST_READ 512   /* pieces; keeps a read within the processor's cache */
 
@@ -47,6 +49,14 @@ bool reader_open(Reader *reader, const StoredField *field) {
     return index_layout(layout) && layout->seal == field->seal &&
            layout->length == (uint64_t)field->index_length &&
            layout->header.message_length == (uint64_t)field->message_length;
+}
+
+const uint8_t *read_message(Reader *reader) {
+    const IndexHeader *header = &reader->layout.header;
+    const uint8_t *message = read_into(reader, &reader->pieces, 0, header->message_length);
+    bool sound =
+        message && crc32c(UINT32_MAX, message, header->message_length) == header->message_checksum;
+    return sound ? message : NULL;
 }
 
 /* The entries of `pieces`, and the one that ends them. */

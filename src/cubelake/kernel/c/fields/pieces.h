@@ -49,6 +49,9 @@ bool reader_open(Reader *reader, const StoredField *field);
 bool visit_pieces(Reader *reader, const Table *table, const Range *ranges, size_t count,
                   Visitor visit, void *context);
 
+/* All of it, with SLACK, or NULL for one that is damaged. */
+const uint8_t *read_message(Reader *reader);
+
 void reader_free(Reader *reader);
 
 /* The part of a piece's i-th range that lies in it, counted from the piece's start. */
