@@ -60,7 +60,7 @@ def watch(lake, folder, case):
         (series,) = result.series()
         values, wait = np.ravel(series.values), time.monotonic() - asked
         cell = np.flatnonzero(pool[0] == values[0])
-        assert (pool[:, cell][np.arange(len(values)) % len(pool)].T == values).all(axis=1).any()
+        assert (values == pool[:, cell][np.arange(len(values)) % len(pool)].T).all(axis=1).any()
         print(f"{asked - began:.0f}s {len(values)} {1000 * wait:.0f}", end=" | ", flush=True)
         time.sleep(1.3)
     writer.join()
