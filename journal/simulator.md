@@ -166,11 +166,16 @@ The aim of none is missed. Eight are fixed, and each fix has a test that fails w
 | 12522 | Three stripes stayed a shard short | While a new disk was enrolled, the old one counted as staying for less than one look of the janitor |
 
 Only 12208 and 12522 were confirmed by running the seed with prints. The others were read from the report and the code.
-Cut to 55 s, seed 21560 passes with its fix, and without it had not recovered when it was stopped. That fix came after the long run.
+The fix of 21560 came after the long run, and [the full seed confirms it](believing-a-catalog.md#journals-that-passed-for-originals).
 
 Six were left open, of which none gave a wrong value or lost a field. Seeds 10994, 10679 and 10095 have [since been explained and fixed](stalls.md).
 
-| Seed, commit | Finding | What is known |
+So have the other three, and each passes on c5362cd with its fix.
+
+| Seeds | Finding | Cause |
 | --- | --- | --- |
-| 22102 and 20361, c5362cd | The lake removed a shard that a live field needed, once from a stripe that was already short | Not diagnosed. The fix of 12522 makes repair run more often, and may have exposed it |
-| 24428, c5362cd | Two receipts stated an expiry 1.4 s earlier than asked | Not diagnosed |
+| 20361, 22102 | The lake removed a shard that a live field needed | The [shards of a failed sealing, and of a dropped stripe](deletion-rule.md#shards-that-the-catalog-has-no-use-for), went without a look at the fields in them |
+| 24428 | Two receipts stated an expiry 1.4 s earlier than asked | A gateway was paused with heartbeats under way, and took the clocks in their replies for fresh. A reading now moves a node's clock only if the round trip cannot explain it |
+
+A patched seed that passes proves nothing unless its history is the same up to the finding. Our first reruns of 20361 and 22102 passed
+because they had parted from it earlier, and never met the case. So switch a fix on by virtual time, just before the finding, and compare the prints.
