@@ -44,6 +44,8 @@ def new_era() -> int:
 
 
 def mark_at(eras: list[Era], index: int) -> Mark:
+    if eras and eras[-1].start <= index:  # as for nearly every read
+        return Mark(index, eras[-1].name)
     begun = bisect.bisect_right(eras, index, key=attrgetter("start"))
     return Mark(index, eras[begun - 1].name if begun else 0)
 

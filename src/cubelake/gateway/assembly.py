@@ -185,6 +185,13 @@ class Gateway:
         catalog = self.catalog
         if any(link.name == call.caller for link in self.gateways.siblings):
             catalog.committed_elsewhere = max(catalog.committed_elsewhere, call.index)
+        # Only a site's own status uses the janitor's findings, which take a while to sum up.
+        sites = self.gateways.by_site
+        distant = any(
+            link.name == call.caller
+            for site in sites.keys() - {self.site_name}
+            for link in sites[site]
+        )
         return Presence(
             incarnation=self.gateways.incarnation,
             ready=catalog.ready,
@@ -194,9 +201,9 @@ class Gateway:
             repairs_sweeping=self._janitor.repairs_sweeping,
             config=self.gateways.fingerprint,
             intake=self.ingest.intake.rate(),
-            unwatched=self._janitor.unwatched,
+            unwatched=[] if distant else self._janitor.unwatched,
             reads_format=NEWEST_FORMAT,
             applied=(self.catalog.view.generation, self.catalog.view.index),
-            losses=self._janitor.losses,
+            losses=None if distant else self._janitor.losses,
             failures=self.background.failures.current(),
         )

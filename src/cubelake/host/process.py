@@ -1,13 +1,15 @@
 """What every long-running process needs: logs, background loops and a clean stop."""
 
 import asyncio
+import contextlib
 import json
 import logging
 import math
 import os
 import re
 import signal
-from collections.abc import Awaitable, Callable, Coroutine, Hashable
+import sys
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Mapping
 from contextvars import ContextVar
 from typing import Any, NoReturn
 
@@ -26,32 +28,44 @@ ONE_OFF_SHOWN_FOR = 60.0  # nothing else would clear the failure of a job that i
 class JsonLines(logging.Formatter):
     """One object a line. Facts passed as `extra={"facts": {...}}` become members."""
 
+    installed: "JsonLines | None" = None
+
     def __init__(self, process_name: str) -> None:
         super().__init__()
         self._process_name = process_name
 
     def format(self, record: logging.LogRecord) -> str:
+        facts = getattr(record, "facts", {})
+        if record.exc_info:
+            facts = facts | {"traceback": self.formatException(record.exc_info)}
+        return self.line(record.created, record.levelname.lower(), record.getMessage(), facts)
+
+    def line(self, time: float, level: str, message: str, facts: Mapping[str, object]) -> str:
         line = {
-            "time": round(record.created, 3),
-            "level": record.levelname.lower(),
+            "time": round(time, 3),
+            "level": level,
             "process": self._process_name,
-            "message": record.getMessage(),
-            **getattr(record, "facts", {}),
+            "message": message,
+            **facts,
         }
         if request_id.get():
             line["request"] = request_id.get()
-        if record.exc_info:
-            line["traceback"] = self.formatException(record.exc_info)
         return TOKEN.sub("[token]", json.dumps(line))
 
 
 def log_as(process_name: str) -> None:
-    # No line shows these, and finding them is a third of its cost.
-    logging._srcfile = None
-    logging.logThreads = logging.logProcesses = logging.logMultiprocessing = False
     handler = logging.StreamHandler()
-    handler.setFormatter(JsonLines(process_name))
+    JsonLines.installed = handler.formatter = JsonLines(process_name)
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+
+
+def log_facts(message: str, facts: Mapping[str, object]) -> None:
+    """For the lines that every request leaves, at half the cost of `logging`."""
+    if lines := JsonLines.installed:
+        with contextlib.suppress(OSError):  # A full disk fails no request.
+            sys.stderr.write(lines.line(runtime().wall_time(), "info", message, facts) + "\n")
+    else:
+        log.info(message, extra={"facts": facts})
 
 
 def halt(reason: str) -> NoReturn:

@@ -5,6 +5,7 @@ which may predate the wide AES instructions. This uses the one in `cryptography`
 """
 
 import contextlib
+import functools
 import ipaddress
 import socket
 import struct
@@ -44,6 +45,9 @@ class Session:
         self._connection, self._host = connection, host
         pointers = [*_FUNCTIONS, connection._ssl, connection._into_ssl, connection._from_ssl]
         self.addresses = struct.pack("9P", *(int(_ffi.cast("uintptr_t", p)) for p in pointers))
+        self.encrypt = functools.partial(_native.tls_encrypt, self.addresses)
+        # Gives the bytes put in the room, and whether the peer has ended. It keeps the rest.
+        self.decrypt = functools.partial(_native.tls_decrypt, self.addresses)
 
     def shake_hands(self, received: Buffer = b"") -> bool:
         """Whether the handshake is done. Either way, send what is then `outgoing`."""
@@ -70,15 +74,6 @@ class Session:
         with contextlib.suppress(SSL.Error):
             self._connection.shutdown()
         return self.outgoing()
-
-    def encrypt(self, data: Buffer) -> bytes:
-        if (records := _native.tls_encrypt(self.addresses, data)) is None:
-            raise ConnectionResetError
-        return records
-
-    def decrypt(self, records: Buffer, room: memoryview) -> tuple[int, bool]:
-        """The bytes put in `room`, and whether the peer has ended. It keeps what does not fit."""
-        return _native.tls_decrypt(self.addresses, records, room)
 
 
 class TlsSocket:

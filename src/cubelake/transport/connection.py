@@ -25,7 +25,8 @@ class Connection(asyncio.BufferedProtocol):
 
     def __init__(self) -> None:
         self.transport: asyncio.Transport | None = None
-        self.leaves_machine = False
+        self.loop = asyncio.get_running_loop()
+        self.leaves_machine = self.is_full = False
         self.received = 0
         self._staging = memoryview(bytearray(STAGING_BYTES))
         self._staged = 0
@@ -33,7 +34,6 @@ class Connection(asyncio.BufferedProtocol):
         self._large_filled = 0
         self._large_prefix = (0, 0, 0)
         self._writable = asyncio.Event()
-        self._writable.set()
 
     def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
         raise NotImplementedError
@@ -46,21 +46,19 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.transport = None
-        self._writable.set()
+        self.resume_writing()
 
     def abort(self) -> None:
         if self.transport:
             self.transport.abort()
 
     def pause_writing(self) -> None:
+        self.is_full = True
         self._writable.clear()
 
     def resume_writing(self) -> None:
+        self.is_full = False
         self._writable.set()
-
-    @property
-    def is_full(self) -> bool:
-        return not self._writable.is_set()
 
     async def drain(self) -> None:
         while self.is_full:
@@ -75,9 +73,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def trail(self) -> None:
         """TCP sees a loss by the packets after it. For the last one, it would wait for a timer."""
-        asyncio.get_running_loop().call_later(
-            TRAILER_DELAY, self.send, MessageKind.TRAILER, NO_CALL, b""
-        )
+        self.loop.call_later(TRAILER_DELAY, self.send, MessageKind.TRAILER, NO_CALL, b"")
 
     def get_buffer(self, sizehint: int) -> memoryview:
         if self._large is not None:
@@ -113,5 +109,6 @@ class Connection(asyncio.BufferedProtocol):
                 break
             message = memoryview(bytes(self._staging[start:at]))
             self.on_message(kind, call_id, message[:head], message[head:])
-        self._staging[: self._staged - at] = self._staging[at : self._staged]
+        if at < self._staged:
+            self._staging[: self._staged - at] = self._staging[at : self._staged]
         self._staged -= at

@@ -7,7 +7,7 @@ processor's cache when it is sent, and what waits for a slow reader is not copie
 import asyncio
 import threading  # noqa: TID251 (the simulator has no TLS)
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from typing import Any, cast
 
 from cubelake.model.arrays import Buffer
@@ -42,6 +42,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
     def __init__(self, session: Session, protocol: asyncio.BaseProtocol) -> None:
         self._session, self._protocol = session, protocol
         self._buffered = isinstance(protocol, asyncio.BufferedProtocol)
+        self._records, self._plain = _scratch.records, _scratch.plain
         self._loop = asyncio.get_running_loop()
         self._settled = asyncio.Event()  # The handshake is done, or has failed.
         self._unsent: deque[memoryview] = deque()
@@ -75,13 +76,13 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
             protocol.connection_lost(exc)
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return _scratch.records
+        return self._records
 
     def buffer_updated(self, nbytes: int) -> None:
         if self._shaken:
-            self._deliver(_scratch.records[:nbytes])
+            self._deliver(self._records[:nbytes])
         else:
-            self._shake_hands(_scratch.records[:nbytes])
+            self._shake_hands(self._records[:nbytes])
 
     def eof_received(self) -> bool:
         self.close()
@@ -111,9 +112,13 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
     def write(self, data: Buffer) -> None:
         self.writelines([data])
 
-    def writelines(self, list_of_data: Iterable[Buffer]) -> None:
-        if not self._closing:
-            for part in filter(len, list_of_data):
+    def writelines(self, parts: Sequence[Buffer]) -> None:  # type: ignore[override]
+        if self._closing or self._socket.is_closing():
+            return
+        if not (self._unsent or self._socket_full) and sum(map(len, parts)) <= SLICE_BYTES:
+            self._encrypt(b"".join(parts))
+        else:
+            for part in filter(len, parts):
                 self._unsent.append(view := memoryview(part).cast("B"))
                 self._unsent_bytes += len(view)
             self._send()
@@ -147,7 +152,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
     def _deliver(self, records: Buffer) -> None:
         protocol: Any = self._protocol
         while not self._closing:
-            room = protocol.get_buffer(-1) if self._buffered else _scratch.plain
+            room = protocol.get_buffer(-1) if self._buffered else self._plain
             count, ended = self._session.decrypt(records, room)
             if count and self._buffered:
                 protocol.buffer_updated(count)
@@ -165,10 +170,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
                 return
             if self._socket_full or not self._unsent:
                 break
-            try:
-                self._socket.write(self._session.encrypt(self._next_slice()))
-            except ConnectionError:
-                self.abort()
+            self._encrypt(self._next_slice())
         else:
             self._loop.call_soon(self._send)
         if self._closing and not self._unsent and not self._socket.is_closing():
@@ -180,6 +182,12 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         elif not self._protocol_paused and self._unsent_bytes > self._high_water:
             self._protocol_paused = True
             self._protocol.pause_writing()
+
+    def _encrypt(self, plain: Buffer) -> None:
+        try:
+            self._socket.write(self._session.encrypt(plain))
+        except ConnectionError:
+            self.abort()
 
     def _next_slice(self) -> Buffer:
         parts, room = [], SLICE_BYTES

@@ -1,7 +1,6 @@
 """Makes calls to one process, over kept connections."""
 
 import asyncio
-import contextlib
 import itertools
 from collections.abc import Sequence
 from operator import attrgetter
@@ -21,7 +20,6 @@ from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering
 
 R = TypeVar("R")
 NOT_UNDERSTOOD = "ValidationError"  # begins the reply to a call that could not be decoded
-NO_LIMIT = contextlib.nullcontext()
 _CALLS = attrgetter("calls")
 
 
@@ -106,8 +104,12 @@ class Peer:
         line = min(self._lines, key=_CALLS)
         line.calls += 1
         try:
-            async with NO_LIMIT if timeout is None else asyncio.timeout(timeout):
-                outcome = await self._exchange(line, encode_call(call), body, large_reply)
+            exchange = self._exchange(line, encode_call(call), body, large_reply)
+            if timeout is None:
+                outcome = await exchange
+            else:
+                async with asyncio.timeout(timeout):
+                    outcome = await exchange
         except TimeoutError:
             raise Unavailable(f"{self.name} did not answer in {timeout:g} s") from None
         finally:
@@ -161,7 +163,7 @@ class Peer:
         if not (connection and connection.transport):
             return None
         call_id = next(self._ids) & 0xFFFFFFFF
-        awaited, outcome = Awaited(asyncio.get_running_loop().create_future()), None
+        awaited, outcome = Awaited(connection.loop.create_future()), None
         spread = self._to_spread_over(call_id) if connection.name else []
         for one in (listening := [connection, *spread]):
             one.waiting[call_id] = awaited

@@ -85,7 +85,7 @@ class Answering(Connection):
         self._server.connections.add(self)
         if self._distant:
             self._long_link = LongLink.under(transport)
-        self._eviction = asyncio.get_running_loop().call_later(GREETING_WAIT, self.abort)
+        self._eviction = self.loop.call_later(GREETING_WAIT, self.abort)
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
@@ -100,13 +100,11 @@ class Answering(Connection):
             self._admit(kind, head)
         elif kind == MessageKind.CALL:
             names, self._spread_over = self._spread_over, b""
-            task = asyncio.create_task(self._answer(call_id, head, body, names))
-            self._running[call_id] = task
-            task.add_done_callback(lambda _: self._running.pop(call_id, None))
+            self._running[call_id] = self.loop.create_task(self._answer(call_id, head, body, names))
         elif kind == MessageKind.SPREAD:
             self._spread_over = bytes(head)
         elif kind == MessageKind.CANCEL and call_id in self._running:
-            self._running[call_id].cancel()
+            self._running.pop(call_id).cancel()
         elif kind == MessageKind.FILLER and self._long_link:
             self._name = bytes(head)
             self._server.named[self._name] = self
@@ -120,14 +118,18 @@ class Answering(Connection):
             self.size_limit = self._grant.size_limit
             self._eviction.cancel()
             if lasts := self._grant.lasts:
-                self._eviction = asyncio.get_running_loop().call_later(lasts, self.abort)
+                self._eviction = self.loop.call_later(lasts, self.abort)
         else:
             self.abort()
 
     async def _answer(self, call_id: int, head: memoryview, body: memoryview, names: bytes) -> None:
         assert self._grant
-        kind, reply = await self._server.dispatcher.answer(self._grant, head, body)
-        await self.drain()
+        try:
+            kind, reply = await self._server.dispatcher.answer(self._grant, head, body)
+            if self.is_full:
+                await self.drain()
+        finally:
+            self._running.pop(call_id, None)
         value, size = msgspec.msgpack.encode(reply.value), sum(map(len, reply.buffers))
         if names and size in BURST_BYTES and (lines := self._lines(names)):
             for line, (label, part) in zip(lines, spread(value, reply.buffers), strict=True):

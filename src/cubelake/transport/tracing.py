@@ -1,20 +1,13 @@
 """Log lines that let one request be followed from process to process."""
 
 import asyncio
-import logging
 from collections.abc import Callable
 from typing import Any
 
 from cubelake.errors import CubelakeError
-from cubelake.host.process import request_id
+from cubelake.host.process import log_facts, request_id
 from cubelake.runtime import runtime
 from cubelake.transport.server import Handler
-
-log = logging.getLogger(__name__)
-
-
-def _log_call(extra: dict[str, Any]) -> None:
-    log.info("call", extra=extra)
 
 
 def traced(handler: Handler, id_of: Callable[[Any], str], slow: float = 0.0) -> Handler:
@@ -35,7 +28,7 @@ def traced(handler: Handler, id_of: Callable[[Any], str], slow: float = 0.0) -> 
         finally:
             seconds = runtime().monotonic() - began
             if seconds >= slow or "error" in facts:
-                extra = {"facts": facts | {"seconds": round(seconds, 4)}}
-                asyncio.get_running_loop().call_soon(_log_call, extra)  # after the reply
+                line = facts | {"seconds": round(seconds, 4)}
+                asyncio.get_running_loop().call_soon(log_facts, "call", line)  # after the reply
 
     return handle

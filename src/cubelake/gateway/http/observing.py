@@ -2,16 +2,14 @@
 
 import asyncio
 import contextlib
-import logging
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from cubelake.gateway.http.common import GATEWAY, facts
-from cubelake.host.process import request_id
+from cubelake.host.process import log_facts, request_id
 from cubelake.runtime import runtime
 
-log = logging.getLogger(__name__)
 HUNG_UP = 499  # as nginx has it: the client left before it was answered
 POLLED = {"/v1/health", "/metrics"}  # logged only when they are refused
 
@@ -63,4 +61,4 @@ def _record(request: web.Request, status: int, seconds: float, noted: dict[str, 
             "sent": sent,
             "client": request.remote,
         }
-        log.info("request", extra={"facts": line | noted})
+        log_facts("request", line | noted)

@@ -79,7 +79,7 @@ static PyObject *py_receive(PyObject *module, PyObject *args) {
 
 static PyObject *py_send(PyObject *module, PyObject *args) { return run(send_body, args, "y*iy*"); }
 
-/* The records, or None after a failure. Each is taken out before the next is made, while hot. */
+/* Returns the records. Each is taken out before the next is made, while hot. */
 static PyObject *py_encrypt(PyObject *module, PyObject *args) {
     Py_buffer addresses, plain;
     if (!PyArg_ParseTuple(args, "y*y*", &addresses, &plain)) return NULL;
@@ -96,8 +96,11 @@ static PyObject *py_encrypt(PyObject *module, PyObject *args) {
         done += count;
     }
     if (tls && done < plain.len) tls->clear_errors();
-    if (records && done < plain.len) Py_SETREF(records, Py_NewRef(Py_None));
-    else if (records) _PyBytes_Resize(&records, made);
+    if (records && done < plain.len) {
+        Py_CLEAR(records);
+        PyErr_SetNone(PyExc_ConnectionResetError);
+    }
+    if (records) _PyBytes_Resize(&records, made);
     RELEASE(&addresses, &plain);
     return records;
 }
