@@ -44,7 +44,7 @@ from cubelake.runtime import runtime
 from cubelake.security.tokens import Identity
 from cubelake.transport import Credentials
 
-PROBE_PAUSE = 0.25
+PROBE_PAUSE = 0.5
 
 
 class Gateway:

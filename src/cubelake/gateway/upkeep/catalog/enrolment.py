@@ -14,6 +14,7 @@ from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
 from cubelake.gateway.upkeep.decisions import names_by_contents
+from cubelake.host.process import until_tick
 from cubelake.membership.belonging import CatalogIdentity, lake_of_site
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
@@ -30,7 +31,7 @@ async def enrol_disks(
 ) -> None:
     """One round, once a disk has arrived or a heartbeat has passed."""
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(settings.heartbeat):
+        async with asyncio.timeout(until_tick(settings.heartbeat)):
             await nodes.arrived.wait()
     nodes.arrived.clear()
     if not (nodes.unnamed() or any(_is_due(catalog, gateways, node) for node in nodes.up())):
