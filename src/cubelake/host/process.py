@@ -8,7 +8,6 @@ import math
 import os
 import re
 import signal
-import sys
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Mapping
 from contextvars import ContextVar
 from typing import Any, NoReturn
@@ -27,8 +26,6 @@ ONE_OFF_SHOWN_FOR = 60.0  # nothing else would clear the failure of a job that i
 
 class JsonLines(logging.Formatter):
     """One object a line. Facts passed as `extra={"facts": {...}}` become members."""
-
-    installed: "JsonLines | None" = None
 
     def __init__(self, process_name: str) -> None:
         super().__init__()
@@ -55,15 +52,17 @@ class JsonLines(logging.Formatter):
 
 def log_as(process_name: str) -> None:
     handler = logging.StreamHandler()
-    JsonLines.installed = handler.formatter = JsonLines(process_name)
+    handler.setFormatter(JsonLines(process_name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
 
 
 def log_facts(message: str, facts: Mapping[str, object]) -> None:
     """For the lines that every request leaves, at half the cost of `logging`."""
-    if lines := JsonLines.installed:
+    handler = next(iter(logging.root.handlers), None)
+    if isinstance(handler, logging.StreamHandler) and isinstance(handler.formatter, JsonLines):
+        line = handler.formatter.line(runtime().wall_time(), "info", message, facts)
         with contextlib.suppress(OSError):  # A full disk fails no request.
-            sys.stderr.write(lines.line(runtime().wall_time(), "info", message, facts) + "\n")
+            handler.stream.write(line + "\n")
     else:
         log.info(message, extra={"facts": facts})
 
