@@ -7,6 +7,7 @@ import os
 import resource
 import signal
 import sys
+import warnings
 from collections import Counter
 from pathlib import Path
 from typing import NoReturn
@@ -55,6 +56,7 @@ def main(
         raise click.BadParameter(f"no fault is named {min(unknown)}: {', '.join(KINDS)}")
     if bug and bug not in bugs.BUGS:
         raise click.BadParameter(f"no bug is named {bug}: {', '.join(bugs.BUGS)}")
+    warnings.filterwarnings("ignore", category=UserWarning, module="checks.promises")
     stand_ins.put_in_place()
     if bug:
         bugs.BUGS[bug]()
