@@ -52,7 +52,7 @@ class Gateway:
 
     def __init__(self, config_path: Path, name: str) -> None:
         self._config_path, config = config_path, load_config(config_path)
-        self.site_name, self.settings = site, settings = config.locate(name)[0], config.settings
+        self.site_name, self.settings = site, settings = config.locate(name).site, config.settings
         self.credentials = credentials = Credentials.of(config, name)
         self.background = background = Background()
         self.metrics = Metrics()
@@ -156,7 +156,8 @@ class Gateway:
     def reload(self) -> None:
         """Take up changed nodes, gateways, sites and routes. Settings need a restart."""
         config, name = load_config(self._config_path), self.gateways.name
-        if config.locate(name)[:2] != (self.site_name, "gateway"):
+        entry = config.locate(name)
+        if (entry.site, entry.role) != (self.site_name, "gateway"):
             raise BadRequest(f"the config no longer has {name} as a gateway of {self.site_name}")
         self.nodes.configure(config.sites[self.site_name])
         self.gateways.configure(config)

@@ -66,7 +66,7 @@ def threaded(work: Callable[[Any, memoryview], Any], pool: Executor | None) -> H
 class Node:
     def __init__(self, config: LakeConfig, section: NodeConfig) -> None:
         self.disk = Disk(Path(section.data), section.capacity)
-        self.label = DiskLabel(self.disk.root, config.locate(section.name)[0])
+        self.label = DiskLabel(self.disk.root, config.locate(section.name).site)
         self.accepted = asyncio.Event()  # by a gateway, as a disk of its lake
         self.remover = Remover(self.disk, config.settings)
         self._settings = config.settings
@@ -314,7 +314,7 @@ class Node:
 async def serve(config_path: Path, name: str) -> None:
     log_as(name)
     config = load_config(config_path)
-    section = config.locate(name)[2]
+    section = config.locate(name).section
     assert isinstance(section, NodeConfig)
     address = tls.listen_address(config, section)
     node = Node(config, section)
