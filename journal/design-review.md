@@ -191,3 +191,59 @@ join, since each strip must come exactly once, and the read is then made again t
   A reply of its own would be plainer.
 - `ReducedAnswer` restarts itself by raising `_Reworded` through its base class.
 - `security/sessions.py` uses private members of pyOpenSSL and cryptography, so an upgrade of either can break it.
+
+## Trying to make the servers smaller
+
+The servers had grown from 12,000 lines to over 24,000, so a model that was new to them read for things to remove. It read all of `catalog`,
+the gateway but for `http`, `coordinator` and `upkeep`, the node's copies and storage, the command line, and most of `frontends`, the client's
+network and results, and `query/completeness`. The rest was only searched: with vulture, for repeated lines, and for parameters that get one value.
+
+**The code did not get smaller.** The guess had been a few percent. Vulture found nothing unused, and the mechanisms that looked like twins
+do different jobs. Stating a repeated idea once cost about the lines that it saved.
+
+| Lines | Before | Changed by this work |
+| --- | --- | --- |
+| `gateway` | 12,882 | -54 |
+| `catalog` | 6,934 | +41, much of it docstrings that are now sentences |
+| `node` | 4,277 | -1 |
+| `client`, `frontends`, `query` | 14,540 | -23 |
+| `cli`, `membership`, `config.py` | | +27, with the fault below |
+
+### A fault
+
+`cubelake cleanup --save` took a shard that was kept aside for an empty volume. It wrote an empty file and reported success, so with `--free` it
+**deleted what it had not saved**. It now counts the shards that it leaves out, frees nothing if there are any, and syncs its files first.
+No command yet turns shards that lie aside into GRIB. That takes shards from several nodes, and only a rescue gathers those.
+
+### Changed
+
+| Found | Now |
+| --- | --- |
+| Variables were grouped by the identity of their streams in eight places, one of them a second time in the planner. Their pages were marked as changed in as many | The state has `streams_holding`, `held_only_by` and `note_reshaped`. The planner groups once |
+| Readers and proposals of the catalog each had a list, an event and a timeout | One `WaitingLine`. A failed read no longer has to put its readers back |
+| `Nodes` read the catalog through a register, and through two functions assigned to it later | The register |
+| Four queries of the state that only the view passed on | In the view |
+| "Sealed" meant a storage form, a stream that a rescue had ended, and a value in etcd with its checksum | Sealed, terminated, checked. The byte index still has a `seal` |
+| `config.locate(name)[2]`, `all_about(...)[1]`, `rows[-1][1]`, and a `Commit` of eleven unnamed arguments | Named |
+| `Lake` also read frames, parsed subscriptions and built the order to seal | Its helpers do. It has 382 lines, and `Replica` 380 |
+| A disk counted a volume's size in four places | Once |
+| About 280 docstrings that only finished a function's name, such as "Of those that end earlier" | They say what is returned or done |
+
+The first step left the simulator's digests of four seeds as they were, which is the cheapest proof that a rewrite changes nothing. It cannot
+serve once the order of awaits changes, so ten more runs of 60 s were judged by the promises. Planning, loading and applying catalogs of
+5,000 and 10,000 variables took the same CPU time in three alternating runs: 218-260 ms before and 178-262 after for a plan of 8,000 series.
+
+### What must stay
+
+| Part | Why |
+| --- | --- |
+| The view's 94 methods, most of them one line | They are the one seam through which the catalog is read, and where projects are hidden |
+| Constructors that only keep their arguments | They say what each part can touch. One shared object [was worse](gateway-parts.md) |
+| Reading old fields again (380 lines), 28 tests of the format, and following at format 1 | Upgrades from the first release need them. This is the largest part that can ever go |
+| etcd's supervisor and its reader of the Raft log | Without them an old directory votes |
+| `node/calls.py`, at 434 lines | It holds only messages. As a folder it would need a second list of the same names |
+| Moments, addresses and spans as plain tuples, and slices as matrices | They are made for each field or series, and are stored |
+| `Cutter`'s six caches | Each saves work for each of thousands of series |
+
+Of the first review's complaints, two have not improved. A rough search finds 670 named numbers, 166 of them in the gateway, against 430 and 100.
+And 31 type names are still defined more than once, against 36, though mostly in folders that do not meet.
