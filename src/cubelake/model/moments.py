@@ -12,7 +12,7 @@ from datetime import datetime, timedelta
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.model.arrays import Flags, Ints, ramps, stride_starts
+from cubelake.model.arrays import Flags, Ints, lengths_from, ramps, stride_starts
 
 Moment = tuple[int, int]  # base and lead
 TIME_AXES = ("date", "time", "step", "year", "month")
@@ -48,7 +48,10 @@ class Moments:
         if not len(self):
             return b""
         starts = stride_starts(self.base, self.lead)
-        counts = np.diff(starts, append=len(self))
+        if len(starts) == 1 < len(self):  # the usual case
+            (base, next_base), (lead, next_lead) = self.base[:2].tolist(), self.lead[:2].tolist()
+            return ROW.pack(len(self), base, next_base - base, lead, next_lead - lead)
+        counts = lengths_from(starts, len(self))
         second = starts + (counts > 1)
         base, lead = self.base[starts], self.lead[starts]
         rows = [counts, base, self.base[second] - base, lead, self.lead[second] - lead]

@@ -6,6 +6,9 @@ from operator import attrgetter, itemgetter
 from cubelake.client.results.ledger import Fragment
 from cubelake.model.field import SOFT_KEYS, Identity, Variable
 
+Ranks = list[tuple[int, ...]] | None
+_latest: tuple[list[Variable], Ranks] = [], None  # The next place asked for has the same series.
+
 
 def first_moment(fragment: Fragment) -> tuple[int, int]:
     return moment_at(fragment, 0)
@@ -31,11 +34,18 @@ def rank_of(identity: Identity, first: Fragment) -> tuple:
     return (*filter(None, map(_rank_of_pair, identity[0])),), moment_at(first, 0), identity
 
 
-def ranks_at_once(variables: list[Variable]) -> list[tuple[int, ...]] | None:
+def ranks_at_once(variables: list[Variable]) -> Ranks:
     """For each variable, numbers that sort as its key does, found a column at a time.
 
     None unless all have the same keys and axes, and agree on the soft keys.
     """
+    global _latest
+    if (latest := _latest)[0] != variables:
+        latest = _latest = variables, _rank_by_columns(variables)
+    return latest[1]
+
+
+def _rank_by_columns(variables: list[Variable]) -> Ranks:
     keys = list(map(attrgetter("key"), variables))
     axes = set(map(attrgetter("axes"), variables))
     if len(axes) != 1 or len(set(map(len, keys))) != 1 or len(keys[0]) < 2:

@@ -79,7 +79,10 @@ class Series:
             self.cells, self.interpolation = cells.blend.places, self._blender.method
             name = f"{self.variable.long_name or self.name}, interpolated ({self.interpolation})"
             self.variable = msgspec.structs.replace(self.variable, long_name=name)
-        self.key = self.variable.key.copy()  # Other results may share the variable.
+
+    @cached_property
+    def key(self) -> dict[str, str]:
+        return self.variable.key.copy()  # Other results may share the variable.
 
     @cached_property
     def sites(self) -> list[str]:

@@ -1,10 +1,12 @@
 """When a variable was written at and around the times asked, so that the judge sees its cadence."""
 
 import math
+from operator import attrgetter
 
 import numpy as np
 
-from cubelake.catalog.state.extents import LENGTH, around, sequences_of
+from cubelake.catalog.state.extents import EXTENT, LENGTH, around, sequences_of
+from cubelake.catalog.state.roster import Roster, Seat
 from cubelake.catalog.state.stream import STRETCH, STRETCH_ROW, Stream, sequences_in, timeline_rows
 from cubelake.model.arrays import without
 from cubelake.model.moments import ROW
@@ -13,6 +15,8 @@ from cubelake.protocol.answer import Context
 from cubelake.query.completeness.cadence import NEARBY
 
 MOST_STREAMS, MOST_ROWS = 256, 512  # Past these it is left out, and the finest cadence holds.
+Seats = dict[Roster, Seat]  # of one variable
+_TRACK = attrgetter("track")
 
 
 class Contexts:
@@ -20,18 +24,15 @@ class Contexts:
         self.bounds = bounds[0] - NEARBY, bounds[1] + NEARBY
         self.found: dict[Context, int] = {}
         self._numbers: dict[tuple[object, ...], int] = {}
-        self._rosters: dict[int, list[Stream]] = {}  # a stream for each, by list of streams
         self._tracks: dict[tuple[str, int], Context | None] = {}
 
-    def number(self, variable: int, streams: list[Stream]) -> int:
-        """Its context's number in `found`, or -1. `streams` are all that hold it nearby."""
+    def number(self, seats: Seats, streams: list[Stream]) -> int:
+        """The number in `found` of a variable's context, or -1. `streams` hold it nearby."""
         if len(streams) > MOST_STREAMS:
             return -1
-        if id(streams) not in self._rosters:
-            self._rosters[id(streams)] = list({own.roster: own for own in streams}.values())
-        alike = id(streams), *(_track(own, variable) for own in self._rosters[id(streams)])
+        alike = id(streams), *map(_TRACK, seats.values())
         if alike not in self._numbers:
-            parts = [self._of_track(stream, _track(stream, variable)) for stream in streams]
+            parts = [self._of_track(stream, seats[stream.roster].track) for stream in streams]
             known = [part for part in parts if part]
             context = Context(b"".join(p.own for p in known), b"".join(p.others for p in known))
             fits = len(known) == len(parts) and sum(map(len, context)) <= MOST_ROWS * ROW.size
@@ -45,7 +46,8 @@ class Contexts:
 
     def _look(self, stream: Stream, track: int) -> Context | None:
         packed = stream.tracks[track]
-        has_all = len(stream.tracks) == 1 or table_of(packed)[:, LENGTH].sum() == stream.last
+        lengths = memoryview(packed).cast("q")[LENGTH :: EXTENT.size // 8]
+        has_all = len(stream.tracks) == 1 or sum(lengths) == stream.last
         superseded = [hiding for hiding in stream.hidings if hiding.kind == "superseded"]
         if has_all and len(stream.stretches) == STRETCH.size and not superseded:  # the usual case
             _, base, lead, base_stride, lead_stride = STRETCH.unpack(stream.stretches)
@@ -64,12 +66,6 @@ class Contexts:
         sequences = sequences_of(table_of(around(packed, start, stop - 1)))
         sequences = sequences[(sequences >= start) & (sequences < stop)]
         return Context(stream.moments(sequences).pack(), steps * (len(sequences) < stop - start))
-
-
-def _track(stream: Stream, variable: int) -> int:
-    seat = stream.roster.seat(variable)
-    assert seat
-    return seat.track
 
 
 def _steps(stream: Stream, start: int, stop: int) -> bytes | None:

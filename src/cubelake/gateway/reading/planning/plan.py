@@ -11,6 +11,7 @@ import numpy as np
 
 from cubelake.catalog.state.extents import AT, IN_COLUMN, IN_VOLUME
 from cubelake.catalog.state.indexed import Streams
+from cubelake.catalog.state.roster import Roster
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known
 from cubelake.catalog.view import Match, View, is_asked
@@ -24,7 +25,7 @@ from cubelake.model.field import UNDATED_KEY
 from cubelake.model.slices import COLUMN, COUNT, POSITION, ROW, VOLUME, table_of
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.api import Sighting
-from cubelake.query import Cadence, Request
+from cubelake.query import Cadence, Request, Timing
 from cubelake.query.completeness.siblings import holes_beside, with_siblings
 from cubelake.query.joins import joined
 from cubelake.query.window import Window
@@ -48,6 +49,7 @@ class Narrowed(NamedTuple):
     any_name: str | None
     streams: list[Stream]  # that reach into its times
     nearby: list[Stream]  # and those just before and after
+    rosters: list[Roster]  # of those
 
 
 class Planner:
@@ -72,6 +74,7 @@ class Planner:
         self._candidates: dict[int, Narrowed] = {}
         self._takers: defaultdict[str, list[Taker]] = defaultdict(list)  # by grid, in row order
         self._cadences: dict[bytes, int] = {}
+        self._timings: dict[tuple[str, ...], Timing] = {}  # by axes, which decide unless `valid`
         self._fields = 0
         self._default_names: set[str] = set()
         self._site_result.alternatives = view.alternatives(request)
@@ -110,18 +113,21 @@ class Planner:
             self._plan.slices[grid] = np.concatenate(parts)
 
     def _add_variable(self, number: int, known: Known, narrowed: Narrowed) -> Iterator[None]:
-        result, (any_name, streams, nearby) = self._site_result, narrowed
-        variable, precedence, own_keys = joined(self._request, known.variable)
-        rest = self._contexts.number(number, nearby), precedence, own_keys
+        result, (any_name, streams, nearby, rosters) = self._site_result, narrowed
+        variable, precedence, own_keys = known.variable, 0, None
+        if self._request.join:
+            variable, precedence, own_keys = joined(self._request, variable)
+        seats = {roster: seat for roster in rosters if (seat := roster.seat(number))}
+        rest = self._contexts.number(seats, nearby), precedence, own_keys
         cadence = self._cadences.setdefault(known.cadence, len(self._cadences))
         grid, announced = variable.key["gridspec"], len(result.series)
-        timing = self._request.timing(variable)
+        if self._request.valid or not (timing := self._timings.get(variable.axes)):
+            timing = self._timings[variable.axes] = self._request.timing(variable)
         if self._historian.is_needed:
             streams = self._historian.veil(streams, number)
         self._cutter.survey(streams, timing)
         for stream in streams:
-            seat = stream.roster.seat(number)
-            assert seat
+            seat = seats[stream.roster]
             extents, cut = self._cutter.cut(stream, seat.track, timing)
             if cut.rows or cut.expired:
                 row = result.rows.get(grid, 0)
@@ -153,8 +159,9 @@ class Planner:
             first, last = self._contexts.bounds
             nearby = [copy.copy(s) for s in allowed if s.begins[0] <= last and first <= s.ends[0]]
             near = [s for s in nearby if s.begins[0] <= high and low <= s.ends[0]]
+            rosters = list(dict.fromkeys(stream.roster for stream in nearby))
             self._candidates[id(streams)] = Narrowed(
-                allowed[0].source if allowed else None, near, nearby
+                allowed[0].source if allowed else None, near, nearby, rosters
             )
         return self._candidates[id(streams)]
 
