@@ -198,6 +198,21 @@ def test_runs_merge_into_one_stripe_and_expired_ones_leave_it(make_cluster):
     check_all(lake, days=days[4:])
 
 
+def test_an_order_to_seal_leaves_a_stripe_whose_last_fields_will_soon_expire(make_cluster):
+    cluster = make_cluster(SkippingCluster, settings=ON_DEMAND)
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(range(4)), expires=BRIEF)
+    lake.ingest(RUN.steps(range(4, 8)), expires="50m")
+    lake.seal()
+    shards = files(cluster)
+    cluster.expire_brief_steps()
+    eventually(lambda: lake.status()["catalog"]["live_steps"] == 4)
+    time.sleep(2)  # Too short a wait for upkeep to notice could only make it pass.
+    lake.seal()
+    assert files(cluster) == shards
+    RUN.check_readable(lake, range(4, 8))
+
+
 def test_a_pause_in_ingest_is_enough_and_expiry_frees_it_all(make_cluster):
     cluster = make_cluster(SkippingCluster, settings={"sealing": True, "seal_after": 0.5})
     lake = cluster.connect()

@@ -218,12 +218,10 @@ class Sealer:
         decay = Decay(
             1 - unit.fields / fields, unit.bytes, now - self._dead_since[unit.number], lives_for
         )
-        if now < self._hurried_until:
-            return plan.is_worth_rewriting(decay, pause=0, grace=0)
-        settings = self._settings
-        return plan.is_worth_rewriting(
-            decay, CHEAP_PAUSE * settings.seal_after, settings.abandon_after
-        )
+        # Not a stripe that the order itself made, or in a rolling window it would never end.
+        is_hurried = now < self._hurried_until and unit.number < self._order
+        pause = 0 if is_hurried else CHEAP_PAUSE * self._settings.seal_after
+        return plan.is_worth_rewriting(decay, pause, self._settings.abandon_after)
 
     def _start_all(self, family: int, units: list[Unit], health: SiteHealth) -> None:
         """A family's small volumes wait for its last such job, and so gather."""
