@@ -93,13 +93,14 @@ def spent(servers: list[psutil.Process]) -> np.ndarray:
     return np.array([time.perf_counter(), cpu, disks.read_count, disks.read_bytes / 1e6])
 
 
-def peak_memory(nodes: list[psutil.Process]) -> int:
-    """MB, of the largest since the last call."""
+def peak_memory(cluster: LocalCluster) -> int:
+    """MB, of the largest node since the last call."""
     peaks = []
-    for folder in (Path(f"/proc/{node.pid}") for node in nodes):
+    for pid in filter(None, map(cluster.pid, cluster.names(role="node"))):
+        folder = Path(f"/proc/{pid}")
         peaks.append(int(re.findall(r"VmHWM:\s+(\d+)", (folder / "status").read_text())[0]))
         (folder / "clear_refs").write_text("5")
-    return max(peaks) // 1000
+    return max(peaks) * 1024 // 10**6
 
 
 @click.command(context_settings={"show_default": True})
@@ -121,10 +122,7 @@ def main(folder: Path, nodes: int, steps: int, repeats: int, dead: int, only: st
             archive.fill(steps)
         cluster.kill(*cluster.names(role="node")[:dead])
         time.sleep(4 * bool(dead))
-        running = {
-            name: psutil.Process(pid) for name in cluster.names() if (pid := cluster.pid(name))
-        }
-        storing = [running[name] for name in cluster.names(role="node") if name in running]
+        running = [psutil.Process(pid) for pid in map(cluster.pid, cluster.names()) if pid]
         cases: dict[str, Callable[[int], Check]] = {
             "One field": archive.download,
             "Europe": archive.map,
@@ -137,14 +135,14 @@ def main(folder: Path, nodes: int, steps: int, repeats: int, dead: int, only: st
             seen = []
             for _ in range(repeats if name.startswith(only or "") else 0):
                 evict(folder)
-                before = spent([*running.values()])
+                before = spent(running)
                 check = case(next(days))
-                seen.append(spent([*running.values()]) - before)
+                seen.append(spent(running) - before)
                 check()
             if seen:
                 figures = map(statistics.median, zip(*seen, strict=True))
                 row = "| {} | {:.2f} | {:.2f} | {:,.0f} | {:,.0f} | {} |"
-                click.echo(row.format(name, *figures, peak_memory(storing)))
+                click.echo(row.format(name, *figures, peak_memory(cluster)))
 
 
 if __name__ == "__main__":

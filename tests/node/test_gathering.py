@@ -27,7 +27,7 @@ HOLDERS = msgspec.msgpack.encode([Holders([1], [SourceNode("own", "", 0)], [])])
 
 def test_large_reads_take_turns_and_small_ones_pass_them(monkeypatch):
     monkeypatch.setattr(gathering, "QUEUED_FROM", 50)
-    monkeypatch.setattr(gathering, "MOST_GATHERED", 150)
+    monkeypatch.setattr(gathering, "MOST_BYTES", 150)
 
     def steps(size):
         return len((yield Wanted(np.array([[1, 0, size, 0]]), {1: INFO})))
@@ -42,7 +42,8 @@ def test_large_reads_take_turns_and_small_ones_pass_them(monkeypatch):
 
         peers, reads = Peers(None, "own", read_own), []
         for size, is_let_in in [(100, True), (101, True), (102, False), (103, False), (9, True)]:
-            reads.append(asyncio.create_task(drive(steps(size), None, Gatherer(peers, HOLDERS))))
+            gatherer = Gatherer(peers, HOLDERS, bulk=True)
+            reads.append(asyncio.create_task(drive(steps(size), None, gatherer)))
             if is_let_in:
                 assert await asked.get() == size
             while size > 50 and peers.gathering.present < sum(range(100, size + 1)):

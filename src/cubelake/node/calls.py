@@ -286,6 +286,7 @@ class ReadShards(Call[bytes]):
     ranges: bytes  # int64 rows of (stripe, offset, length)
     verify: bool  # Each range then lies in one block. Otherwise the caller has its own checksums.
     haste: int = 0  # if it is for upkeep, which gives way to users: see RightOfWay
+    bulk: bool = False  # as in Read
 
     @property
     def table(self) -> Ints:

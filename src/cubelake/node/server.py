@@ -22,7 +22,7 @@ from cubelake.node.reads.at_once import AtOnce
 from cubelake.node.reads.reading import Reading
 from cubelake.node.reads.reducing import Reducing
 from cubelake.node.shards.building import Builder
-from cubelake.node.shards.gathering import BULK_BYTES, Gatherer, Peers
+from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.reading import drive, fetch_sealed
 from cubelake.node.shards.repairing import ShardRepairer
 from cubelake.node.shards.store import ShardStore
@@ -210,7 +210,8 @@ class Node:
             return reply
         reading = (Reducing if call.reduce else Reading)(self.disk, call)
         pool = self._reducers if call.reduce else self._bulk_readers if call.bulk else self._readers
-        gatherer = Gatherer(self._peers, call.holders)
+        is_bulk = call.bulk or bool(call.reduce) or call.want == "messages"
+        gatherer = Gatherer(self._peers, call.holders, bulk=is_bulk)
         with contextlib.nullcontext() if call.bulk else self._peers.readers.taken():
             reply = await drive(reading.steps(), pool, gatherer)
         reply.value.unsure = gatherer.unreached
@@ -224,7 +225,7 @@ class Node:
         size, readers = int(call.table[:, calls.LENGTH].sum()), self._peers.readers
         if call.haste:
             await readers.give_way(size, call.haste)
-        pool = None if call.verify else self._bulk_readers if size >= BULK_BYTES else self._readers
+        pool = None if call.verify else self._bulk_readers if call.bulk else self._readers
         with readers.taken() if pool is self._readers else contextlib.nullcontext():
             return await asyncio.get_running_loop().run_in_executor(pool, self.shards.serve, call)
 
@@ -232,7 +233,7 @@ class Node:
         slices = table_of(call.slices)
         stripe = int(slices[0, VOLUME])
         if call.holders and (shard := await asyncio.to_thread(self.shards.get, stripe)):
-            gatherer = Gatherer(self._peers, call.holders)
+            gatherer = Gatherer(self._peers, call.holders, bulk=True)
             return await drive(fetch_sealed(shard, slices), self._builder.pool, gatherer)
         return await asyncio.to_thread(serve_fetch, self.disk, call)
 

@@ -12,7 +12,7 @@ import xxhash
 
 from cubelake import sealed
 from cubelake.host.buffers import PAGE
-from cubelake.model.arrays import Buffer, Ints, aranges
+from cubelake.model.arrays import Buffer, Flags, Ints, aranges
 from cubelake.node.calls import LENGTH, OFFSET, ShardInfo
 from cubelake.node.copies.uncached import read_range, write_range
 from cubelake.node.shards.scattered import BATCH, ScatteredReader
@@ -123,17 +123,23 @@ class Shard:
             write_blocks(self.fd, self.body_at, self.info, block, own, sums)
         runtime().fdatasync(self.fd)
 
-    def _reread(self, first: int, count: int) -> list[Buffer | None]:
-        offset = self.body_at + first * BLOCK
+    def read_run(self, first: int, count: int) -> tuple[Buffer, Flags]:
+        """Consecutive blocks, and which pass their checksums. Raises OSError."""
         size = min(count * BLOCK, self.info.length - first * BLOCK)
-        data = read_range(self.fd, offset, size, direct=self.info.length >= UNCACHED_FROM)
+        data = read_range(
+            self.fd, self.body_at + first * BLOCK, size, direct=self.info.length >= UNCACHED_FROM
+        )
         sums = memoryview(bytearray(count * SUM_BYTES))
         sums_at = self.body_at + self.info.length + first * SUM_BYTES
         if data is None or not read_into(self.fd, sums, sums_at):
-            if count == 1:
-                return [None]
-            return [self._reread(first + at, 1)[0] for at in range(count)]
-        sound = np.frombuffer(checksums(self.info, first, data), "<i8") == sums.cast("q")
+            raise OSError("the file is cut short or cannot be read")
+        return data, np.frombuffer(checksums(self.info, first, data), "<i8") == sums.cast("q")
+
+    def _reread(self, first: int, count: int) -> list[Buffer | None]:
+        try:
+            data, sound = self.read_run(first, count)
+        except OSError:
+            return [self._reread(first + at, 1)[0] if count > 1 else None for at in range(count)]
         return [data[at * BLOCK :][:BLOCK] if ok else None for at, ok in enumerate(sound.tolist())]
 
     def _read_header(self) -> tuple[ShardInfo, bytes, int]:

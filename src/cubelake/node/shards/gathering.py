@@ -38,10 +38,11 @@ from cubelake.transport import Credentials, Peer, Reply
 CALL_COST, RANGE_COST, BYTE_COST = 5e-3, 1e-4, 1e-8  # seconds, which a Pace corrects
 PATIENT_DELAY = 2.0  # before a call that can wait is made of another node too
 CALL_WAIT, RANGE_WAIT, LEAST_RATE = 10.0, 3e-3, 5e6
-BULK_BYTES = 1 << 20  # from which a call takes a connection that small ones do not wait on
+BULK_BYTES = 1 << 20  # from which a thread receives a reply
 MOST_SHARDS = 256
-# Reads that want this much of other nodes take turns, until so much is being gathered.
-QUEUED_FROM, MOST_GATHERED = 16 << 20, 128 << 20
+# Gathering for bulk reads starts only while less is under way, and so does rebuilding for any read.
+MOST_BYTES = 128 << 20
+QUEUED_FROM = 16 << 20  # Less does not wait.
 code_of = cache(sealed.Code)
 _decode_holders = msgspec.msgpack.Decoder(list[Holders]).decode
 
@@ -58,7 +59,7 @@ class Peers:
         self.own_name = own_name
         self.hedges, self.stragglers = HedgeBudget(REBUILD_COST), Stragglers[str]()
         self.readers = RightOfWay()  # at this node
-        self.gathering = FairQueue(MOST_GATHERED)
+        self.gathering, self.rebuilding = FairQueue(MOST_BYTES), FairQueue(MOST_BYTES)
         self._paces = Pace(), Pace()  # of small calls, and of large
         self._credentials, self._read_own = credentials, read_own
         self._peers: dict[tuple[str, str, int, bool], Peer] = {}
@@ -90,7 +91,7 @@ class Peers:
         size, expected = int(ranges[:, LENGTH].sum()), self.expect(ranges)
         is_large = size >= BULK_BYTES
         timeout = CALL_WAIT + RANGE_WAIT * len(ranges) + size / LEAST_RATE
-        peer, began, reply = self.to(source, bulk=is_large), runtime().monotonic(), None
+        peer, began, reply = self.to(source, bulk=call.bulk), runtime().monotonic(), None
         try:
             reply = await peer.call(call, timeout=timeout, large_reply=is_large)
         except Unavailable:
@@ -116,10 +117,18 @@ class StripeGroup:
     """Stripes with the same code and holders."""
 
     def __init__(
-        self, peers: Peers, holders: Holders, info: ShardInfo, *, verify: bool, upkeep: bool = False
+        self,
+        peers: Peers,
+        holders: Holders,
+        info: ShardInfo,
+        *,
+        verify: bool,
+        bulk: bool = False,
+        upkeep: bool = False,
     ) -> None:
         """Upkeep gives way to users, but less for each shard that the stripe has lost."""
         self._haste = max(1, holders.sources.count(None)) ** 2 if upkeep else 0
+        self._bulk = bulk or upkeep
         self._misses = Counter[int]()  # calls that each shard did not answer in time
         self._getting, self._last_got = 0, -math.inf
         self.unreached = False  # A node did not answer, so what is lacking may yet exist.
@@ -161,10 +170,15 @@ class StripeGroup:
             self._misses[index] += bool(partial)
 
     async def rebuild(self, index: int, ranges: Ints) -> Got:
-        answers = await self._gather(index, ranges)
-        if ranges[:, LENGTH].sum() < BULK_BYTES // 16:
-            return self._decode(index, ranges, answers)
-        return await asyncio.to_thread(self._decode, index, ranges, answers)
+        size = int(ranges[:, LENGTH].sum())
+        if size < BULK_BYTES // 16:
+            return self._decode(index, ranges, await self._gather(index, ranges))
+        held = size * self._needed
+        is_queued = held >= QUEUED_FROM and not self._haste  # Upkeep has limits of its own.
+        turn = self._peers.rebuilding.turn(str(self._bulk), held, held) if is_queued else None
+        async with turn or contextlib.nullcontext():
+            answers = await self._gather(index, ranges)
+            return await asyncio.to_thread(self._decode, index, ranges, answers)
 
     async def data_shards(self, ranges: Ints) -> list[Got]:
         """These ranges of each, for the price of rebuilding one."""
@@ -223,7 +237,7 @@ class StripeGroup:
     async def _ask(self, index: int, ranges: Ints) -> Got:
         if (source := self._holders.sources[index]) is None:
             raise Unavailable("that shard's node is down")
-        call = ReadShards(index, ranges.tobytes(), self._verify, self._haste)
+        call = ReadShards(index, ranges.tobytes(), self._verify, self._haste, self._bulk)
         try:
             reply = await self._peers.read(source, call, ranges)
         except Unavailable:
@@ -257,8 +271,8 @@ class Wanted(NamedTuple):
 class Gatherer:
     """For one read. `holders` is decoded only if something is wanted."""
 
-    def __init__(self, peers: Peers, holders: bytes) -> None:
-        self._peers, self._packed = peers, holders
+    def __init__(self, peers: Peers, holders: bytes, *, bulk: bool) -> None:
+        self._peers, self._packed, self._bulk = peers, holders, bulk
         self._groups: dict[tuple[int, int, bool], StripeGroup] = {}
         self._turn: Turn | None = None
 
@@ -268,7 +282,8 @@ class Gatherer:
 
     async def get(self, wanted: Wanted) -> Buffer:
         """One call for each shard, however many stripes."""
-        if not self._turn and (size := int(wanted.ranges[:, LENGTH].sum())) >= QUEUED_FROM:
+        size = int(wanted.ranges[:, LENGTH].sum())
+        if self._bulk and size >= QUEUED_FROM and not self._turn:
             self._turn = self._peers.gathering.turn("", size, size)
             await self._turn.wait()
         ranges, keys = self._by_shard(wanted)
@@ -320,7 +335,9 @@ class Gatherer:
         holders = self._holders[info.stripe]
         key = holders.stripes[0], info.data_shards, verify
         if key not in self._groups:
-            self._groups[key] = StripeGroup(self._peers, holders, info, verify=verify)
+            self._groups[key] = StripeGroup(
+                self._peers, holders, info, verify=verify, bulk=self._bulk
+            )
         first = info.index if info.data_shards == 1 else 0  # Any whole copy will do.
         return list(self._groups).index(key) * MOST_SHARDS + first, info.length
 

@@ -16,6 +16,7 @@ from cubelake.runtime import runtime
 
 BATCH = 256  # ranges that are read one way. No more than this are not worth a choice.
 QUICK_RANGE = 2e-4  # seconds. At this pace a 100 MB field is read in time anyway.
+QUICK_BYTE = 0.3e-9
 NEIGHBOURS = 8  # steps between two reads, up to which one follows the other
 AHEAD_FROM = 3  # such reads in a row
 AHEAD_BYTES = 32 << 10  # that each disk read then brings into the page cache
@@ -27,15 +28,17 @@ WIDEST_GAP = 1 << 20  # that is read through. It takes a disk operation of its o
 class Costs:
     """What one read has found so far. It starts from hopeful guesses, so that each way is tried."""
 
-    ranges: int = 1
+    ranges: int = 0
     skipping: float = 0.0  # seconds for those
-    bytes: int = 1
-    through: float = 0.3e-9  # seconds for those
+    bytes: int = 0
+    through: float = 0.0  # seconds for those
 
     def favour_through(self, ranges: int, spanned: int, steps: float) -> bool:
-        """`steps` share the cost of skipping. Only a clear gain is worth the disk's bandwidth."""
-        a_range, a_byte = self.skipping / self.ranges, self.through / self.bytes
-        return a_range > QUICK_RANGE and a_range * ranges / steps > 2 * a_byte * spanned
+        """`steps` share the cost of skipping."""
+        hoped = 2 * spanned + 1  # bytes, so that one slow batch does not end the trying
+        a_byte = (self.through + hoped * QUICK_BYTE) / (self.bytes + hoped)
+        a_range = self.skipping / max(self.ranges, 1)
+        return a_range > QUICK_RANGE and a_range * ranges / steps > a_byte * spanned
 
 
 class ScatteredReader:

@@ -150,6 +150,12 @@ class ShardStore:
             if not call.verify:
                 with contextlib.suppress(OSError):
                     return file.read_unchecked([shard], np.array([len(ranges)]), ranges)
+            run = ranges[0, OFFSET] // BLOCK + np.arange(len(ranges))
+            if call.haste and np.array_equal(ranges, file.block_ranges(shard.info, run)):
+                with contextlib.suppress(OSError):  # Repair's usual call, which needs no copy.
+                    data, passed = shard.read_run(int(run[0]), len(run))
+                    if passed.all():
+                        return data
             doubted = file.blocks_of(ranges)
             if not call.haste:  # A reader found them bad.
                 shard.forget(doubted)
