@@ -64,9 +64,12 @@ def check_locally(folder: Path, plan: Plan) -> Verdict:
     records = folder / "record"
     rig = Rig(folder / "lake", plan.environment, isolated=plan.isolated)
     recorder, target = record.Recorder(records, "faults"), Target(str(rig.cluster.folder))
-    workload = multiprocessing.get_context("spawn").Process(
+    spawning = multiprocessing.get_context("spawn")
+    under_way = spawning.Event()
+    workload = spawning.Process(
         target=run_workload,
         args=(target, records, plan.seed, plan.seconds, plan.analysts),
+        kwargs={"under_way": under_way},
         daemon=True,
     )
     timers = {} if plan.default_timers else SHORT_TIMERS
@@ -83,6 +86,8 @@ def check_locally(folder: Path, plan: Plan) -> Verdict:
     with rig.cluster:
         rig.up(**shape)
         workload.start()
+        while workload.is_alive() and not under_way.wait(1):
+            pass
         time.sleep(HEAD_START)
         schedule = Schedule(rig, recorder, plan.seed, plan.faults)
         schedule.run(plan.seconds - 2 * HEAD_START)

@@ -10,6 +10,7 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import xxhash
@@ -88,7 +89,7 @@ def _operate(rig: SimulatedRig, seed: int, seconds: float, kinds: Sequence[str])
     records, target = rig.cluster.folder.with_name("record"), Target(str(rig.cluster.folder))
 
     def load(target: Target, folder: Path, seed: int, seconds: float) -> None:
-        options = {"large_fields": False, "formats": False}
+        options: dict[str, Any] = {"large_fields": False, "formats": False}
         run_workload(target, folder, seed, seconds, ANALYSTS, slowness=SLOWNESS, **options)
 
     def fill(another: LocalCluster) -> None:

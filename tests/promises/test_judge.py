@@ -323,6 +323,23 @@ def test_only_an_outage_of_that_site_excuses_many_refusals(sent, kind, targets, 
 
 
 @pytest.mark.parametrize(
+    ("targets", "outage", "excused"),
+    [
+        (["lynx", "orca"], True, True),
+        (["lynx", "orca"], False, False),
+        (["lynx", "kestrel"], True, False),
+    ],
+)
+def test_only_an_outage_on_the_way_to_its_stream_excuses_a_subscriber(targets, outage, excused):
+    run = r.Run(seed=0, expver="test", sites=[], start=0, seconds=60, wall_offset=0)
+    fault = r.Fault(kind="cut-link", targets=targets, start=25, end=50, outage=outage)
+    asked = {"stream": STREAM.id, "entry": "lynx", "after": 0, "cursor": None, "server_sent": True}
+    refused = r.Listen(start=30, end=31, error="unavailable", **asked)
+    findings = judge(History([run, STREAM, fault, refused])).findings
+    assert any("server-sent" in finding.detail for finding in findings) != excused
+
+
+@pytest.mark.parametrize(
     ("at", "upload", "error", "excused"),
     [
         (120, None, "unavailable", True),

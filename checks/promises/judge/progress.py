@@ -115,9 +115,15 @@ def _had_to_be_refused(history: History, call: Call) -> bool:
         site, full = history.streams[call.stream].site, call.error == "storage_full"
         own = (fault for fault in faults if fault.may_be_inside(site))
         return any(fault.kind == "full-disk" if full else fault.outage for fault in own)
-    if not isinstance(call, Read) or not (sites := _silent_sites(call)):
+    if not isinstance(call, Read | Listen) or not (sites := _needed_in_vain(history, call)):
         return False
     return all(any(f.outage and f.may_part(call.entry, site) for f in faults) for site in sites)
+
+
+def _needed_in_vain(history: History, call: Read | Listen) -> set[str]:
+    if isinstance(call, Read):
+        return _silent_sites(call)
+    return {history.streams[call.stream].site} if call.error == "unavailable" else set()
 
 
 def _blames_a_sound_site(history: History, call: Call) -> bool:

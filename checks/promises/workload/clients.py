@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
@@ -22,6 +22,7 @@ from cubelake.client import Lake
 from cubelake.errors import Problem
 
 STREAMS_IN_GENERATION = 12  # `realization=all` covers this many simulations
+T = TypeVar("T")
 
 
 @dataclass(frozen=True)
@@ -162,17 +163,17 @@ class Clients:
     def pick_entry(self, dice: random.Random) -> str:
         return dice.choice(list(self.lakes))
 
-    def at_any_gateway(
-        self, dice: random.Random, entry: str, attempt: Callable[[str], bytes]
-    ) -> bytes:
-        """Of the entry site, for as long as the Python client would try them."""
+    def at_any_gateway(self, dice: random.Random, entry: str, attempt: Callable[[str], T]) -> T:
+        """Of the entry site, for as long as the Python client would, though the run has ended."""
         deadline = time.monotonic() + cubelake.Timeouts().retry
         while True:
             try:
                 return attempt(dice.choice(self.lakes[entry].sites[entry]))
             except cubelake.Unavailable:
-                if time.monotonic() > deadline or not self.rest(dice, 0.3):
+                if time.monotonic() > deadline:
                     raise
+                if not self.rest(dice, 0.3):
+                    time.sleep(0.3)
 
     def rest(self, dice: random.Random, mean: float) -> bool:
         """False once it is time to stop."""

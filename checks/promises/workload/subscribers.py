@@ -12,7 +12,6 @@ from urllib.parse import urlencode
 from checks.promises.record import Ack, Grant, Heard, Listen, day_of
 from checks.promises.workload.clients import Clients, Progress, error_of
 from checks.promises.workload.readers import read, whole_stream
-from cubelake import Timeouts, Unavailable
 from cubelake.client.read.subscription import StepEvent
 
 QUIET = 1.5  # seconds without a step, after which a subscriber gives up
@@ -83,19 +82,14 @@ def follow_event_streams(clients: Clients, dice: random.Random, pace: float) -> 
 def _event_stream(
     clients: Clients, dice: random.Random, progress: Progress, call: Listen
 ) -> Iterator[Iterable[bytes]]:
-    """Tries the entry site's gateways for as long as the Python client would."""
     path = "/v1/events?" + urlencode({"site": progress.stream.site, "stream": progress.name})
     headers = {"Accept": "text/event-stream", "Last-Event-ID": str(call.after)}
     with contextlib.ExitStack() as stack:
-        while True:
-            url = dice.choice(clients.lakes[call.entry].sites[call.entry])
-            try:
-                lines = stack.enter_context(clients.target.get(url, path, headers, QUIET))
-                break
-            except Unavailable:
-                if time.monotonic() > call.start + Timeouts().retry or not clients.rest(dice, 0.3):
-                    raise
-        yield lines
+
+        def connect(url: str) -> Iterable[bytes]:
+            return stack.enter_context(clients.target.get(url, path, headers, QUIET))
+
+        yield clients.at_any_gateway(dice, call.entry, connect)
 
 
 def _server_sent(lines: Iterable[bytes]) -> Iterator[tuple[int, dict[str, Any]]]:
