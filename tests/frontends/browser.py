@@ -6,6 +6,8 @@ import shutil
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+from tests.lake import eventually
+
 BROWSERS = ("chromium", "chromium-browser", "google-chrome")
 QUIET = ["--disable-background-networking", "--disable-component-update", "--disable-quic"]
 DESKTOP = {"viewport": {"width": 1400, "height": 900}}
@@ -37,6 +39,10 @@ def visiting(browser, url, device=DESKTOP):
     assert not faults
 
 
+def in_module(page, name, expression):
+    return page.evaluate(f"import('/static/{name}.js').then(async (it) => {expression})")
+
+
 def sign_in(page, token):
     page.get_by_label("Token").fill(token)
     page.get_by_role("button", name="Sign in").click()
@@ -56,6 +62,8 @@ def choose_only(page, *words):
     for other in page.locator("#simulations :checked").evaluate_all("all => all.map(x => x.name)"):
         if other != name and (ticked := page.locator(f'input[name="{other}"]')).is_checked():
             ticked.uncheck()
+    chosen = "it.current().chosen.map((each) => each.name)"
+    eventually(lambda: in_module(page, "catalog", chosen) == [name])  # Titles are not unique.
     title = card(page, *words).locator(".name").evaluate("name => name.childNodes[1].data")
     expect(page.locator("#ticked")).to_have_text(title)
 

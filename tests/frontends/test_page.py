@@ -23,6 +23,7 @@ from tests.frontends.browser import (
     copied,
     download,
     drop,
+    in_module,
     plotted,
     sign_in,
     type_place,
@@ -30,6 +31,7 @@ from tests.frontends.browser import (
 )
 from tests.frontends.conftest import SHAPE
 from tests.frontends.holdings import DAYS, assert_exact, climate, load, values_at
+from tests.lake import eventually
 from tests.skipping import BRIEF, SkippingCluster
 
 ICON = [climate("icon", "2t", day) for day in DAYS]
@@ -71,10 +73,6 @@ def coarse(day, expver):
 
 def feature(page):
     return json.loads(re.search(r'"feature": (.*),', copied(page, "Python"))[1])
-
-
-def in_module(page, name, expression):
-    return page.evaluate(f"import('/static/{name}.js').then(async (it) => {expression})")
 
 
 def test_signing_in_and_out(visitor, cluster):
@@ -139,6 +137,14 @@ def test_typed_dates_stay_as_typed_and_a_link_shares_every_choice(page, cluster,
         page.reload()
         for each in (other, page):
             assert plotted(each) == curves and each.locator("#title").text_content() == title
+
+
+def test_a_tick_counts_before_the_lake_has_answered(page):
+    page.route("**/v1/simulations*", lambda _: None)
+    first, second = (card(page, *words).get_by_role("checkbox") for words in (DAILY, ["ifs-nemo"]))
+    second.check()
+    first.uncheck()
+    assert in_module(page, "state", "it.state.simulations") == [second.get_attribute("name")]
 
 
 def test_models_on_different_grids_each_name_their_cell(page, cluster):
@@ -212,7 +218,7 @@ def test_the_keyboard_alone_makes_a_polygon(page):
     page.get_by_role("button", name="Polygon").press("Enter")
     for move in ("ArrowLeft", "ArrowUp", "ArrowRight"):
         page.locator("#map").press(move)
-        page.wait_for_function("import('/static/map.js').then(({ view }) => !view.getAnimating())")
+        eventually(lambda: not in_module(page, "map", "it.view.getAnimating()"))
         page.keyboard.press("Enter")
     page.get_by_role("button", name="Finish").press("Enter")
     [corners] = in_module(page, "state", "it.state.place.feature.coordinates")

@@ -91,7 +91,9 @@ def test_workers_start_when_needed_are_replaced_and_end_with_the_gateway(start):
     assert first.ok and worker.nice() > psutil.Process().nice()
     worker.kill()
     eventually(lambda: not worker.is_running())
-    assert http.post("/v1/extract?format=json", json=POINT).content == first.content
+    again = http.post("/v1/extract?format=json", json=POINT)
+    moving = {"snapshot": None}  # Upkeep moves it on.
+    assert again.json() | moving == first.json() | moving
     eventually(lambda: not spooled(cluster))
     assert fetch(http, submit(http, FIELDS)).ok and spooled(cluster)
     [worker] = workers(cluster)

@@ -12,6 +12,7 @@ const MOST_SHOWN = 200;
 
 const growth = new Map(); // by name: a simulation's last time, and when that rose
 let sites = [];
+let cards = new Map(); // by name: the simulations that are listed
 let ticked = new Map(); // by name: the simulation with its parameters, or why it cannot be had
 
 export const title = ({ keys, name }) => IN_TITLE.map((key) => keys[key]).filter(Boolean).join(" · ") || name;
@@ -57,6 +58,7 @@ export function show({ sites: listed, simulations, details, count, fields, bytes
   showSites(listed);
   const isFirst = !ticked.size;
   ticked = details;
+  cards = new Map(simulations.map((each) => [each.name, each]));
   for (const { name, last } of [...simulations, ...details.values()].filter((each) => each.name)) {
     const before = growth.get(name);
     growth.set(name, { last, at: last > before?.last ? Date.now() : before?.at });
@@ -107,7 +109,8 @@ function fitOneRequest(simulations) {
 
 /** Returns whether it is now ticked. The last one stays so. */
 function toggle(simulation) {
-  const others = state.simulations.filter((name) => name !== simulation.name).map((name) => ticked.get(name)).filter((each) => each?.name);
+  const known = (name) => ticked.get(name) ?? cards.get(name); // One that was just ticked has no details yet.
+  const others = state.simulations.filter((name) => name !== simulation.name).map(known).filter((each) => each?.name);
   const isLeaving = state.simulations.includes(simulation.name) && others.length > 0;
   const kept = isLeaving ? others : fitOneRequest([...others, simulation]) ? [...others, simulation] : [simulation];
   const isElsewhen = ({ first, last }) => state.from > words.day(last * 1000) || (state.to && state.to < words.day(first * 1000));
