@@ -1,5 +1,7 @@
 """Each shard's node cuts its own cells, and the tiles join into what one node would give."""
 
+import os
+
 import numpy as np
 import pytest
 
@@ -7,7 +9,6 @@ from cubelake import kernel, sealed
 from cubelake.kernel import sheets
 from cubelake.model.slices import rows_of, slices_at
 from cubelake.node.calls import Read
-from cubelake.sealed.read.fetching import NO_PATCHES
 from tests.kernel.fields import decoded
 from tests.sealed.test_exact import days
 from tests.sealed.volumes import NUMBER, Site
@@ -59,13 +60,32 @@ def test_tiles_that_make_no_whole_are_refused(site):
         assert kernel.join_tiles(first + tiles[1:]) is None
 
 
-def test_a_read_at_once_gives_all_or_leaves_it_to_a_thread(site):
+def at_once(site, addresses, ranges, most=1 << 22, skipped=0):
+    slices = slices_at([(NUMBER, *address) for address in addresses]).tobytes()
+    return sheets.cut_at_once(site.volumes, slices, np.array(ranges).tobytes(), skipped, most)
+
+
+def test_a_read_at_once_leaves_to_a_thread_what_is_large_or_elsewhere(site):
     site.hold(0)
-    slices = slices_at([(NUMBER, *address) for address in site.fields])
+    assert at_once(site, site.fields, [[5, 6]], most=1000) == (None, b"", 0)
+    assert at_once(site, site.fields, [[3000, 3001]]) == (None, b"", 0)
 
-    def left(cell, most):
-        how, ranges = sheets.Cutting(at_once=most), np.array([[cell, cell + 1]])
-        cut = sheets.cut_tile(site.volumes, slices, NO_PATCHES, ranges, how)
-        return len(cut.others), cut.read_bytes
 
-    assert left(5, 1000) == left(3000, 1 << 20) == (3, 0)  # too many bytes; in another shard
+@pytest.mark.parametrize("steps", [range(300), range(70, 130)], ids=["chunks", "runs"])
+def test_a_read_at_once_gives_what_a_thread_would(site, steps):
+    site.hold(1)
+    addresses, skipped = [(1, at) for at in steps], 0b1101
+    how = sheets.Cutting(skipped_shards=skipped)
+    served = site.serve(sealed.values, addresses, RANGES, how)
+    tile, spans, read_bytes = at_once(site, addresses, RANGES, skipped=skipped)
+    if tile is None and not any(map(shows_cache, site.volumes.values())):
+        pytest.skip("this file system cannot be asked without waiting")
+    ((expected_spans, [expected], _),) = served.parts
+    assert (bytes(tile), spans, read_bytes) == (bytes(expected), expected_spans, served.read_bytes)
+
+
+def shows_cache(volume):
+    try:
+        return os.preadv(volume.fd, [bytearray(1)], volume.offset, os.RWF_NOWAIT)
+    except (OSError, AttributeError):
+        return False

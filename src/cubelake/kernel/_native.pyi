@@ -101,9 +101,9 @@ def join_tiles(tiles: tuple[tuple[Buffer, bytes], ...], out: Buffer, /) -> tuple
 def locate(volumes: _Volumes, slices: NDArray[np.int64], plane: int, /) -> _Outcome: ...
 def sealed_tile(
     volumes: _Volumes,
-    slices: NDArray[np.int64],
-    patches: NDArray[np.int64],
-    ranges: NDArray[np.int64],
+    slices: NDArray[np.int64] | bytes,
+    patches: NDArray[np.int64] | bytes,
+    ranges: NDArray[np.int64] | bytes,
     how: tuple[int, bool, int, int],
     take: _Take,
     /,

@@ -143,7 +143,6 @@ class Cutting(NamedTuple):
     plane: int = 0  # of block sums, in place of the values
     floats: bool = False  # Not packed, which is quicker if they stay here.
     skipped_shards: int = 0  # a bit for each whose strips are left empty
-    at_once: int = 0  # If set: the most bytes. It gives up rather than wait for a disk.
 
 
 def cut_tile(
@@ -152,7 +151,19 @@ def cut_tile(
     """`patches` are ascending rows of volume, start, length and the address of those bytes."""
     own = _packed(slices), patches, _packed(ranges)
     take = room_for_floats if how.floats else buffers.take
-    return _outcome(*_native.sealed_tile(volumes, *own, how, take))
+    return _outcome(*_native.sealed_tile(volumes, *own, (*how, 0), take))
+
+
+def cut_at_once(
+    volumes: Mapping[int, OpenBody], slices: bytes, ranges: bytes, skipped_shards: int, most: int
+) -> tuple[Buffer | None, bytes, int]:
+    """The tile, its spans and the bytes read. No tile unless all rows need only so many bytes,
+    and the page cache has those."""
+    how = 0, False, skipped_shards, most
+    tile, spans, others, _, size = _native.sealed_tile(
+        volumes, slices, b"", ranges, how, buffers.take
+    )
+    return None if others else tile, spans, size
 
 
 def sum_regions(

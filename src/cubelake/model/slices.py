@@ -12,12 +12,13 @@ import numpy.ma  # np.unique loads it on first use, which would stall a request 
 
 from cubelake.model.arrays import Buffer, Flags, Ints, aranges, ramps, stride_starts
 
-VOLUME, COLUMN, POSITION, COUNT, STRIDE, ROW = range(6)
+WIDTH = 6
+VOLUME, COLUMN, POSITION, COUNT, STRIDE, ROW = range(WIDTH)
 Address = tuple[int, int, int]
 SLOT_POSITIONS = 1 << 13  # of each column of a stripe, for each volume that is sealed into it
 
 
-def table_of(packed: Buffer, width: int = 6) -> Ints:
+def table_of(packed: Buffer, width: int = WIDTH) -> Ints:
     return np.frombuffer(packed, "<i8").reshape(-1, width)
 
 

@@ -138,7 +138,7 @@ static PyObject *find_parts(Reading *reading, PyObject *volumes, const Py_buffer
     PyObject *kept = PyList_New(0);
     const int64_t *piece = pieces->buf, *end = piece + pieces->len / sizeof *piece;
     const SealedVolume *held = NULL;
-    for (; kept && piece < end; piece += PIECE_WIDTH) {
+    for (; kept && piece + PIECE_WIDTH <= end; piece += PIECE_WIDTH) {
         if (piece == pieces->buf || *piece != piece[-PIECE_WIDTH]) {
             PyObject *number = PyLong_FromLongLong(*piece);
             PyObject *volume = number ? PyDict_GetItemWithError(volumes, number) : NULL;

@@ -228,7 +228,8 @@ static bool load(Reading *reading, Job *job, Extent extent, size_t number, void 
     int64_t offset = offset_of(job->held, extent);
     reading->read_bytes += extent.length;
     if (patch) return memcpy(to, (const void *)(intptr_t)patch->detail, extent.length);
-    if (number != SIZE_MAX && !reading->announced && !job->held->in_memory) {
+    if ((number != SIZE_MAX || reading->at_once) && !reading->announced &&
+        !job->held->in_memory) {
         if (read_cached(job->held->fd, offset, extent.length, to)) return true;
         if (reading->at_once) return !(job->waiting = reading->gave_up = true);
         announce_rest(reading, job, number);
@@ -272,7 +273,7 @@ static void plan_runs(Reading *reading, Job *job, const size_t *pieces, size_t c
         for (size_t end = 0; end < 2; end++) {
             Extent table = table_of(job, pieces[i], end ? job->stop_run : job->first_run);
             require(reading, job, table);
-            if (table.length && is_local(job->held, table))
+            if (table.length && is_local(job->held, table) && !reading->at_once)
                 announce(&announcer, offset_of(job->held, table), table.length);
         }
     }
@@ -327,9 +328,9 @@ static void plan(Reading *reading, Job *job, const Taker *taker) {
     size_t count = COUNT_OF(reading->pieces, size_t);
     job->by_table = 2 * spanned <= runs && bytes / runs * (runs - spanned) > WORTH_A_TABLE;
     if (reading->at_once) {
-        reading->gave_up |= job->by_table || bytes >= reading->at_once;
-        if (reading->gave_up) return;
-        reading->at_once -= bytes;
+        uint64_t cost = MAX(job->by_table ? bytes / runs * spanned : bytes, count * SMALL_GAP);
+        if ((reading->gave_up = cost >= reading->at_once)) return;
+        reading->at_once -= cost;
     }
     job->first_extent = COUNT_OF(reading->extents, Extent);
     (job->by_table ? plan_runs : plan_chunks)(reading, job, reading->pieces.at, count);

@@ -65,27 +65,26 @@ INLINE uint64_t coding_of(const SheetRow *row) {
 void open_columns(Tiling *tiling, const Job *job) {
     const SheetRow *table = table_of(&tiling->reading, job);
     const uint16_t *rows = tiling->reading.rows;
-    const size_t step = !tiling->reading.plane;
-    const SheetRow *known = table + rows[0] * step; /* whose decimal factor is at hand */
-    Scaling scaling = row_scaling(known);
-    double decimal = factors_of(&scaling).decimal;
-    tiling->masked = known->coding.has_bitmap, tiling->mixed = false;
-    for (size_t i = 0, count = job->row_count; i < count; i++) {
-        const SheetRow *row = table + rows[i] * step;
-        /* The binary scale may change at every step, so its factor is made without a call. */
-        uint64_t biased = row->binary_scale + 1023, power = biased << 52;
-        Factors factors = {0, row->reference, decimal};
-        memcpy(&factors.binary, &power, sizeof power);
-        if (__builtin_expect(coding_of(row) != coding_of(known) || !row->coding.bits ||
-                                 row->decimal_scale != known->decimal_scale || biased - 1 > 2045,
-                             0)) {
-            tiling->mixed |= coding_of(row) != coding_of(known);
-            tiling->masked |= row->coding.has_bitmap;
-            scaling = row_scaling(known = row), factors = factors_of(&scaling);
-            decimal = factors.decimal;
+    const size_t step = !tiling->reading.plane, count = job->row_count;
+    const uint64_t first = coding_of(table + rows[0] * step);
+    tiling->masked = tiling->mixed = false;
+    for (size_t i = 0; i < count;) {
+        const SheetRow known = table[rows[i] * step];
+        Scaling scaling = row_scaling(&known);
+        Factors factors = factors_of(&scaling);
+        tiling->mixed |= coding_of(&known) != first, tiling->masked |= known.coding.has_bitmap;
+        for (;;) {
+            tiling->binary[i] = factors.binary, tiling->reference[i] = factors.reference;
+            tiling->decimal[i] = factors.decimal;
+            if (++i == count || scaling.constant) break;
+            /* The binary scale may change at every step, so its factor is made without a call. */
+            const SheetRow *row = table + rows[i] * step;
+            uint64_t biased = row->binary_scale + 1023, power = biased << 52;
+            if (coding_of(row) != coding_of(&known) || row->decimal_scale != known.decimal_scale ||
+                biased - 1 > 2045)
+                break;
+            memcpy(&factors.binary, &power, sizeof power), factors.reference = row->reference;
         }
-        tiling->binary[i] = factors.binary, tiling->reference[i] = factors.reference;
-        tiling->decimal[i] = factors.decimal;
     }
     tiling->strip = tiling->column = 0;
 }
