@@ -145,6 +145,8 @@ def test_a_tick_counts_before_the_lake_has_answered(page):
     second.check()
     first.uncheck()
     assert in_module(page, "state", "it.state.simulations") == [second.get_attribute("name")]
+    card(page, "enfo").get_by_role("checkbox").check()  # which fits no request with the other
+    expect(second).not_to_be_checked()
 
 
 def test_models_on_different_grids_each_name_their_cell(page, cluster):

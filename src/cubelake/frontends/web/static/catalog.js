@@ -76,7 +76,7 @@ export function show({ sites: listed, simulations, details, count, fields, bytes
 
 function card(simulation) {
   const { name, keys, dated, first, last, params, fields, bytes } = simulation;
-  const onchange = ({ target }) => (target.checked = toggle(simulation));
+  const onchange = () => toggle(simulation);
   const share = (seconds) => `${(100 * seconds) / (last - first || 1)}%`;
   const marked = (held) => ({ className: held.reachable ? "" : "down" });
   const segment = (held) => element("span", {
@@ -107,7 +107,7 @@ function fitOneRequest(simulations) {
   return values((keys) => Object.keys(keys).join()) === 1 && varying.filter((name) => !follows(name)).length <= 1;
 }
 
-/** Returns whether it is now ticked. The last one stays so. */
+/** The last one stays ticked. */
 function toggle(simulation) {
   const known = (name) => ticked.get(name) ?? cards.get(name); // One that was just ticked has no details yet.
   const others = state.simulations.filter((name) => name !== simulation.name).map(known).filter((each) => each?.name);
@@ -115,5 +115,5 @@ function toggle(simulation) {
   const kept = isLeaving ? others : fitOneRequest([...others, simulation]) ? [...others, simulation] : [simulation];
   const isElsewhen = ({ first, last }) => state.from > words.day(last * 1000) || (state.to && state.to < words.day(first * 1000));
   choose({ simulations: kept.map(({ name }) => name), ...(kept.every(isElsewhen) && { from: "", to: "" }) });
-  return !isLeaving;
+  for (const box of $("simulations").querySelectorAll("input")) box.checked = state.simulations.includes(box.name);
 }
