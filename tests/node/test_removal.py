@@ -171,3 +171,12 @@ def test_a_volume_is_unsettled_until_an_abandoned_part_of_it_is_freed(disk):
     assert asyncio.run(repairer.fill(fill)) == 0 and disk.unsettled() == [1]
     remover.release(Release(1, fill.slices, others=True))
     assert asyncio.run(repairer.fill(fill)) == 0 and disk.unsettled() == []
+
+
+def test_damage_that_is_found_as_its_volume_is_deleted_is_not_reported(disk):
+    volume = disk.volume(1)
+    disk.report_damage(volume, volume.entries())
+    assert disk.damaged() == [1]
+    Remover(disk, Settings()).delete(1, Delete([1], 0, "replaced", slices(*range(6))))
+    disk.report_damage(volume, volume.entries())
+    assert disk.damaged() == []

@@ -174,7 +174,7 @@ class Node:
             free=self.disk.free(),
             used=self.disk.used,
             logged=logged,
-            damaged=list(self.disk.damage),
+            damaged=self.disk.damaged(),
             counters=dict(self.disk.counters),
             holdings=self.disk.holdings,
             reads_format=NEWEST_FORMAT,

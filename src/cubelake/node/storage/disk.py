@@ -97,6 +97,10 @@ class Disk:
         copies = [number for number in self.numbers() if number not in self._stripes]
         return [n for n in copies if n not in self.whole or n not in self.finished]
 
+    def damaged(self) -> list[int]:
+        """A reader may report a volume just after its deletion, and no repair would clear that."""
+        return [number for number in list(self.damage) if number in self._sizes]
+
     def has_shard(self, stripe: int) -> bool:
         return stripe in self._stripes
 
