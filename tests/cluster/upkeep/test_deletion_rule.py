@@ -4,6 +4,7 @@ import re
 import shutil
 from urllib.request import Request, urlopen
 
+from cubelake.grib import scan
 from tests.lake import Simulation, eventually, is_mended, volume_files
 
 RUN = Simulation(nside=32)
@@ -56,7 +57,7 @@ def test_what_was_put_aside_can_be_saved_and_brought_back(make_cluster, run_cli,
     shard.parent.mkdir()
     shard.write_bytes(b"a part of each of many fields")
     refused = run_cli(*cleanup, "--save", tmp_path / "again", "--free", check=False)
-    assert refused.returncode and "1 shard" in refused.stderr
+    assert refused.returncode and "stripe 99" in refused.stderr
     assert [path.name for path in (tmp_path / "again").iterdir()] == [saved.name]
     assert list(shard.parent.iterdir()) == [shard]
     cluster.stop(*holders)
@@ -67,6 +68,32 @@ def test_what_was_put_aside_can_be_saved_and_brought_back(make_cluster, run_cli,
     run_cli(*cleanup, "--restore")
     eventually(lambda: all(volume_files(cluster, name) for name in holders) and is_mended(lake))
     RUN.check_readable(lake, range(3))
+
+
+def test_shards_that_were_put_aside_are_saved_with_those_of_other_machines(
+    make_cluster, run_cli, tmp_path
+):
+    cluster = make_cluster(nodes=4, settings={"sealing": True, "seal_after": 3600})
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(range(20), ["2t"]))
+    lake.seal()
+    own, other, *_ = nodes = sorted(nodes_of(lake))
+    cluster.stop(*(gateway.name for gateway in cluster.config.sites["kestrel"].gateways), *nodes)
+    for name in nodes:
+        aside = cluster.data(name) / "v1" / "aside"
+        for shard in sorted(cluster.data(name).glob("v1/volumes/*.shard")):
+            folder = aside / f"{2**40}-{shard.stem}-unnamed-ab"
+            folder.mkdir(parents=True)
+            shard.rename(folder / shard.name)
+        if name != own:
+            shutil.move(cluster.data(name), tmp_path / name)
+    cluster.start(own)
+    cleanup = ("cleanup", cluster.config_path, own, "--save", tmp_path / "out", "--free")
+    refused = run_cli(*cleanup, check=False)
+    assert refused.returncode and "needs 2 shards, and has 1" in refused.stderr
+    assert "keeps 0 bytes aside" in run_cli(*cleanup, "--shards", tmp_path / other).stdout
+    saved = [bytes(message) for path in (tmp_path / "out").iterdir() for message in scan(path)]
+    assert sorted(saved) == sorted(RUN.field(day) for day in range(20))
 
 
 def test_a_large_clean_up_stops_until_an_operator_lets_it_go_on(make_cluster, run_cli):

@@ -1,7 +1,6 @@
 """`cleanup`: what a node has put aside, and the operator's say in it."""
 
 import asyncio
-import os
 from contextlib import closing
 from pathlib import Path
 
@@ -9,14 +8,11 @@ import click
 
 from cubelake.cli.display import counted, print_table, size_text, time_text
 from cubelake.cli.options import config_argument
-from cubelake.config import NodeConfig, load_config
+from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import BadRequest
 from cubelake.node.calls import Cleanup, CleanupReport
-from cubelake.node.copies.volume import VolumeCopy
-from cubelake.node.storage.disk import LAYOUT, shard_file
-from cubelake.node.storage.files import sync_folder
-from cubelake.node.storage.removal import list_aside, sound_fields
-from cubelake.node.table import LENGTH
+from cubelake.node.storage.disk import LAYOUT
+from cubelake.node.storage.saving import save_aside
 from cubelake.transport import Credentials, Peer
 
 REASONS = {
@@ -33,9 +29,21 @@ REASONS = {
 @click.option("--go-on", is_flag=True, help="Let a clean-up that has stopped continue.")
 @click.option("--restore", is_flag=True, help="Put all that was kept back into its volumes.")
 @click.option("--save", type=click.Path(file_okay=False, path_type=Path), help="As GRIB, here.")
+@click.option(
+    "--shards",
+    multiple=True,
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="For --save: a folder with shards from other machines, at any depth.",
+)
 @click.option("--free", is_flag=True, help="Delete all that was kept, now and for good.")
 def cleanup(
-    config: Path, name: str, go_on: bool, restore: bool, save: Path | None, free: bool
+    config: Path,
+    name: str,
+    go_on: bool,
+    restore: bool,
+    save: Path | None,
+    shards: tuple[Path, ...],
+    free: bool,
 ) -> None:
     """List what a node has kept aside, and act on it.
 
@@ -48,13 +56,7 @@ def cleanup(
     if restore and free:
         raise BadRequest("give either --restore or --free")
     if save:
-        saved, shards = _save_as_grib(Path(section.data) / LAYOUT, save)
-        click.echo(f"Saved {counted(saved, 'field')} in {save}.")
-        unsaved = f"{counted(shards, 'shard')} of sealed volumes, which cannot be saved as GRIB"
-        if shards and free:
-            raise BadRequest(f"nothing was freed, since {name} also keeps {unsaved}")
-        if shards:
-            click.echo(f"NOT saved: {unsaved}.", err=True)
+        _save(lake, name, save, shards)
 
     async def ask() -> CleanupReport:
         with closing(Peer(name, section.host, section.port, Credentials.of(lake, name))) as peer:
@@ -77,23 +79,16 @@ def cleanup(
         click.echo("Its clean-up is unusually large, and has stopped. If all is well: --go-on.")
 
 
-def _save_as_grib(root: Path, folder: Path) -> tuple[int, int]:
-    """A file for each copy that was kept. Returns the intact fields, and the shards left out."""
-    if not root.is_dir():
-        raise BadRequest(f"{root.parent} holds no disk: run this on the node's machine")
-    folder.mkdir(parents=True, exist_ok=True)
-    saved = shards = 0
-    for source, kept in list_aside(root).items():
-        if shard_file(source, kept.volume).exists():
-            shards += 1
-            continue
-        volume = VolumeCopy(source, kept.volume)
-        with (folder / f"{source.name}.grib").open("wb") as file:
-            for entries, records in sound_fields(volume, volume.entries()):
-                for length, record in zip(entries[:, LENGTH], records, strict=True):
-                    file.write(record[:length])
-                saved += len(records)
-            file.flush()
-            os.fsync(file.fileno())  # --free may follow at once.
-    sync_folder(folder)
-    return saved, shards
+def _save(lake: LakeConfig, name: str, folder: Path, shards: tuple[Path, ...]) -> None:
+    """Fails if more could be saved, so that `--free` does not follow."""
+    disks = {node.name: Path(node.data) for node in lake.sites[lake.locate(name).site].nodes}
+    if not (disks[name] / LAYOUT).is_dir():
+        raise BadRequest(f"{disks[name]} holds no disk: run this on the node's machine")
+    saved = save_aside(disks[name] / LAYOUT, folder, [*disks.values(), *shards])
+    click.echo(f"Saved {counted(saved.fields, 'field')} in {folder}.")
+    if saved.shortfalls:
+        raise BadRequest(
+            f"not all is saved, so nothing was changed: {'; '.join(saved.shortfalls)}."
+            " Copy the files STRIPE.shard from the other nodes' disks, and name their folder"
+            " with --shards"
+        )
