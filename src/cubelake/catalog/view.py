@@ -117,6 +117,10 @@ class View(StorageView):
                 return name, sequence
         return None
 
+    def is_mixable(self, step: str) -> bool:
+        """Whether the step was last made of parts that may be of two jobs."""
+        return step in self._tables.mixable
+
     # Simulations
 
     def may_see(self, simulation: str) -> bool:

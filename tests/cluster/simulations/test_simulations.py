@@ -1,5 +1,6 @@
 """A simulation is one thing, whatever streams and sites hold it, through restarts and mistakes."""
 
+import itertools
 import json
 import os
 import time
@@ -351,6 +352,41 @@ def test_a_step_that_had_a_part_of_a_dead_job_is_withdrawn_until_it_is_sent_agai
     assert reason == "withdrawn" and "two jobs" in note
     assert [send(lake, new, 3, [PARAMS[n]], part=n, of=2) for n in (0, 1)] == ["pending", "saved"]
     new.check_readable(lake, [3, 4])
+
+
+def test_a_last_step_with_a_part_of_a_dead_job_goes_when_that_part_is_sent_anew(lake):
+    old, new = Simulation("s141"), Simulation("s141", seed=1)
+
+    def part(run, day, number):
+        return send(lake, run, day, [PARAMS[number]], part=number, of=2, supersede=True)
+
+    lake.ingest(old.steps(range(3)))
+    assert [part(old, day, 0) for day in (3, 4)] == ["pending"] * 2
+    assert [part(new, day, n) for n in (1, 0) for day in (3, 4)] == ["saved"] * 2 + ["pending"] * 2
+    for day in 3, 4:
+        ((reason, note),) = refusal(lake, new.request([day]))
+        assert reason == "withdrawn" and "two jobs" in note
+    assert [part(new, day, 1) for day in (3, 4)] == ["saved"] * 2
+    old.check_readable(lake, range(3))
+    new.check_readable(lake, [3, 4])
+    assert part(new, 4, 0) == "pending"  # The same bytes again are no sign of anything.
+    new.check_readable(lake, [3, 4])
+
+
+def test_a_restart_in_parts_leaves_a_step_of_one_job_until_it_is_replaced(lake):
+    old, new, third = (Simulation("s142", seed=seed) for seed in range(3))
+
+    def part(run, day, number, supersede=True):
+        return send(lake, run, day, [PARAMS[number]], part=number, of=2, supersede=supersede)
+
+    for day, number in itertools.product(range(3), (0, 1)):
+        part(old, day, number, supersede=False)
+    assert part(new, 1, 0) == "pending"
+    old.check_readable(lake, range(3))
+    assert [part(new, 1, 1), part(new, 2, 0), part(new, 2, 1)] == ["saved", "pending", "saved"]
+    assert [part(third, 1, number) for number in (0, 1)] == ["pending", "saved"]
+    third.check_readable(lake, [1])
+    assert [reason for reason, _ in refusal(lake, new.request([2]))] == ["superseded"]
 
 
 def test_subscribers_hear_a_step_again_once_its_rival_bytes_are_withdrawn(make_cluster):

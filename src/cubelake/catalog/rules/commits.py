@@ -98,6 +98,7 @@ def commit(state: State, record: r.Commit) -> bool:
         return False
     parts = [part for step, _ in completed for part in tables.staged[step].parts.values()]
     for step, begun in completed:
+        _note_if_mixable(tables, step)
         _unstage(state, step, begun)
     for restart in record.restarts:
         hiding.apply_restart(state, restart)
@@ -132,6 +133,15 @@ def _log_steps(state: State, record: r.Commit) -> None:
         before = state.tables.simulations[name].last
         numbering.log_saved(state, name, own)
         stamps.stamp(state, name, before, record.at, behind=record.behind)
+
+
+def _note_if_mixable(tables: Tables, step: str) -> None:
+    """Parts that all came with `supersede` may be of a dead job and of its restart."""
+    tables.mixable.pop(step, None)
+    if sum(part.supersedes for part in tables.staged[step].parts.values()) > 1:
+        tables.mixable[step] = None
+        if len(tables.mixable) > UPLOADS_KEPT:
+            del tables.mixable[next(iter(tables.mixable))]
 
 
 def _remember_uploads(tables: Tables, uploads: list[int], appends: list[r.Append]) -> None:

@@ -113,6 +113,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     next_volume: int = 1
     staged: dict[str, Staged] = {}
     uploads: dict[int, tuple[Span, ...]] = {}  # what the latest saved, oldest first
+    mixable: dict[str, None] = {}  # the latest steps made of several parts with `supersede`
     cursors: dict[str, dict[str, int]] = {}  # of format 1, and so nobody's: by stream, then name
     own_cursors: dict[str, Cursors] = {}  # by subject; each is replaced when it changes
     # What an older release named, until it has been read again.

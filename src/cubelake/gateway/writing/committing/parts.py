@@ -8,7 +8,7 @@ from dataclasses import replace
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import STAGED_FIELD, FieldSelection, StagePart, Withdraw
+from cubelake.catalog.records import STAGED_FIELD, StagePart, Withdraw
 from cubelake.catalog.state.tables import Staged
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -21,6 +21,7 @@ from cubelake.gateway.writing.committing.staged import (
     first_steps,
     overtaken,
     step_name,
+    whole_steps,
 )
 from cubelake.gateway.writing.committing.steps import is_there
 from cubelake.gateway.writing.fields import Terms, UploadedField, sort_out
@@ -30,7 +31,10 @@ from cubelake.model.slices import VOLUME
 from cubelake.node.table import digest
 from cubelake.protocol.api import Receipt, StepReceipt
 
-MIXED = "it had parts of two jobs: send it again, without `supersede`"
+MIXED = (
+    "it may have had parts of two jobs. Send every part again: with `supersede` if no later step"
+    " is saved, and else without"
+)
 
 
 class Parts:
@@ -137,13 +141,17 @@ class Parts:
             return
         whole = {step: one for step, one in among.items() if len(one.parts) >= own[step].of}
         pending = [step for step in among if step not in whole]
+        for step in filter(self._catalog.view.is_mixable, pending if self._terms.supersede else ()):
+            await self._withdraw_if_differing(step, among[step])
         self._settle(pending, Receipt(self._nodes.site, list(map(self._pending, pending))))
         if whole:
             self._settle(list(whole), await self._complete(whole))
 
     async def _complete(self, steps: dict[str, Staged]) -> Receipt | None:
         for step, staged in overtaken(self._catalog.view, steps).items():
-            await self._withdraw_if_mixed(step, staged)
+            withdrawn = await self._withdraw_if_differing(step, staged)
+            if withdrawn or self._catalog.view.is_mixable(step):  # Every writer is past it.
+                await abandon(self._catalog, [(step, staged.begun)])
         fields = [one for step, staged in steps.items() for one in fields_of(step, staged)]
         asked = [part.expires for staged in steps.values() for part in staged.parts.values()]
         completes = [(step, staged.begun) for step, staged in steps.items()]
@@ -156,18 +164,16 @@ class Parts:
             await abandon(self._catalog, completes)
             raise
 
-    async def _withdraw_if_mixed(self, step: str, staged: Staged) -> None:
-        """Withdraws a step that was completed with a part which a dead job had left.
+    async def _withdraw_if_differing(self, step: str, staged: Staged) -> bool:
+        """Withdraws the saved step if a waiting part has other bytes. Returns whether it did.
 
-        That shows once every writer has gone past it, and one still waits with other bytes for it.
+        That is the only sign that a part which a dead job had left may have gone into it.
         """
         sent = [one for one in fields_of(step, staged) if one.address]
         sorting = await sort_out(self._catalog, self._reader, sent, Terms(supersede=True))
-        saved = (self._catalog.view.locate(*one.key) for one in sorting.differing)
-        if mixed := sorted({(one.stream.name, one.sequence) for one in saved if one}):
-            selections = [FieldSelection(name, ((at, at),), None) for name, at in mixed]
+        if selections := whole_steps(self._catalog.view, sorting.differing):
             await self._catalog.propose(Withdraw(selections, MIXED, self._nodes.now()))
-            await abandon(self._catalog, [(step, staged.begun)])
+        return bool(selections)
 
     def _settle(self, steps: list[str], receipt: Receipt | None) -> None:
         if receipt:

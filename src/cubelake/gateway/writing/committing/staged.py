@@ -6,7 +6,8 @@ from collections.abc import Collection, Iterable, Mapping
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import STAGED_FIELD, Abandon
+from cubelake.catalog.records import STAGED_FIELD, Abandon, FieldSelection
+from cubelake.catalog.simulations.hiding import MEMBER_KEY
 from cubelake.catalog.state.tables import Staged
 from cubelake.catalog.view import View
 from cubelake.gateway.writing.committing.owners import Owners
@@ -48,6 +49,19 @@ def overtaken(view: View, saved: Collection[str]) -> dict[str, Staged]:
         and step not in saved
         and any(_follows(later, step) for later in saved)
     }
+
+
+def whole_steps(view: View, fields: Iterable[UploadedField]) -> list[FieldSelection]:
+    """The saved steps with these keys, and variables added to them. Members restart apart."""
+    steps = set()
+    for one in fields:
+        saved = view.locate(*one.key)
+        if saved and (simulation := view.simulation(saved.stream.source)):
+            members = (None, view.variable(one.variable).key.get(MEMBER_KEY))
+            for stream in view.streams_in(simulation):
+                if stream.key.get(MEMBER_KEY) in members and (at := stream.find(one.moment)):
+                    steps.add((stream.name, at))
+    return [FieldSelection(name, ((at, at),), None) for name, at in sorted(steps)]
 
 
 def fields_of(step: str, staged: Staged) -> list[UploadedField]:
