@@ -1,0 +1,57 @@
+# Tests that failed by chance
+
+Two full runs in a row each failed one test of 3,100, and not the same one. Running the suite again says little about faults that
+rare, so we read the tests for them, and then made them common.
+
+## Making them common
+
+| Provocation | What it found |
+| --- | --- |
+| Three workers on two cores | 3 of 1,555 failed: a race with sealing, a test that depended on another file's data, and one case of plain starvation |
+| The test pauses for 1.5 to 7 s after a third of its steps | 5 of 136 failed, all because sealing or repair got in first. It is the best value: it needs no CPU, and its log names the pause |
+| The test pauses for 7 s after every kill and stop | Nothing more, in 79 tests |
+| A server is stopped for up to 1.2 s every second or two | Two bugs of the web page, and a comparison that included the snapshot |
+| A test of asyncio code is stalled for 1 to 300 ms every few ms of CPU | Nothing, in 60 runs each of 26 tests |
+
+Stopping servers first gave dozens of refused connections that looked like a bug in starting. They were the provocation's own:
+`LocalCluster` passes over a paused process when it waits for a start.
+
+## The kinds, and their cures
+
+| Kind | Cure | Rejected |
+| --- | --- | --- |
+| A step had to outlive part of a test, and expire 2 to 15 s after its ingest | It is kept for 20 minutes, and the test moves the clock of every server (`tests/skipping.py`) | Longer lifetimes, which make each run slower and are still a race |
+| A test counts or damages copies, and 5 s of quiet seals them | That test turns sealing off | Turning it off by default, which would take sealing out of tests that hold either way |
+| A restart took longer than `repair_after`, so the stripe was sealed again without that node | That test never gives a node up | Slower timers everywhere, which changes every fault test |
+| Files shared a cluster if they fell to the same worker | One cluster for each file | |
+| Hypothesis draws on the literals of loaded modules even when derandomized, so examples depended on the tests before | It gets none of ours (`tests/properties.py`), and the hash seed is fixed | Freezing them at collection: a failure would not repeat when its file is run alone |
+| Ports lay in the ephemeral range of machines where that begins low | The range is read. If it leaves too few, we take the parity that Linux does not give to outgoing connections | A loopback address for each cluster, which macOS lacks |
+| Any new release of 156 packages could fail a run | `scripts/versions.txt`. `scripts/check-installs` still tries the newest and the lowest | |
+
+## The page
+
+Ticking a simulation asks the lake for its details. Until they came, the page had two wrong ideas: it did not count the new tick, so
+unticking the old one dropped the new; and it left a replaced tick on show, so clicking that chose it again. A person on a slow link
+would have met both. Two waits in its tests also waited for nothing: one for a title that two simulations share, and one on a promise.
+
+## The promise check on two cores
+
+Its crashes failed 2 runs of 3, with "too few calls are served": once on 1 of 3 event streams, and once also on no listing at all.
+The first fault came 5 s after the workload's process began, before a starved machine had saved a step at each site. Readers wait for
+those steps, and so ran for the last few seconds of 40.
+
+| Change | Why |
+| --- | --- |
+| The run's seconds, and its faults, count from when readers begin | About 160 calls became 450 to 600, and 4 runs of 4 passed. The simulator is left as it was |
+| A bare call that the run's end catches is tried for the usual 20 s | It gave up at once, and counted as not served |
+| A subscriber's refusal during an outage of its stream's site, or of the link to it, counts as right | It already did for a read. The loss of one process still excuses nothing |
+
+A least number of calls for the rule was rejected, since it would pass a route that is seldom called and never works.
+
+## What is left
+
+- The short promise check runs in real time. On two cores a front end still gets as few as two calls, of which half must be served.
+- The manual's rolling restart failed once, when it shared two cores with that check: etcd gave no answer for 5 s.
+- Most cluster tests count a process that stalls for 2 s as down.
+- On two cores, in each run of the crashes, one gateway held some uploads for 20 to 30 s, around a cut link and a paused or killed node.
+  No rule forbids it, and the cause is not known.
