@@ -55,9 +55,42 @@ tests. One trap: a callback queued by one simulated process on another's loop ca
 
 ## Speed
 
-The guess was 30 CPU seconds a seed. It is flat: no function takes over 7%, which is ecCodes opening messages. Event loops
-take 46% and pool threads 28%. The simulator's own switching is about 10%. It is the servers' Python that costs, so it gets
-faster when they do.
+The guess was 30 CPU seconds a seed. With sealing, a seed of 200 s takes four to five minutes. An attempt to halve that
+**gained a quarter**. Seed 3 at 100 s, the three taking turns of half a second on one core of a busy machine:
+
+| Simulator | Python 3.11 | Simulated seconds a CPU second |
+| --- | --- | --- |
+| f0ed473 | Built with default options | 1.0 |
+| 679cdb2's, on the same servers | The same | 1.18 |
+| The same | Debian's, which is built with profiles. The digest is the same | 1.25 |
+
+What changed: the event loop skips asyncio's checks and keeps timers as tuples, a thread sets one alarm and not one for each wait,
+greenlets are reused, a pool's futures take no lock, garbage is collected by generation, and decoded messages and the parsed
+config are remembered. These were not measured one by one.
+
+There is no hot spot. Charged to the task or job that caused it, HTTP requests take 9% on the loops, the clients' threads 6%,
+heartbeats 5%, scrubbing 5%, and no other job 3%. The judge takes 3% and the count of copies 2%.
+ecCodes took 9% before its results were remembered.
+
+The wrong guess was that the 30% that the profile gave to the machine, asyncio and `threading` could mostly be had back. The run waits for memory.
+A chain of Python objects cost 25 ns a step while it fitted 1.5 MB, and 230 ns at 6 MB, with the neighbouring cores busy. Eighteen
+servers' objects and code fit no cache, so the misses probably just move to whichever code is left. One seed took from 27 to 41 CPU seconds
+according to what else ran. So compare only by taking turns on one core: two runs in a row once showed a gain of 25% for an allocator that has none.
+
+| Tried and dropped | Against the same code without it |
+| --- | --- |
+| Python 3.14 | 1.84 against 2.12, side by side on two cores. The three changes that it needed are kept |
+| mimalloc for all objects, on huge pages | 1.74 against 1.68 |
+| The C library's `malloc` for all objects, on huge pages | 2.72 against 2.82 |
+| Python's own arenas collapsed into huge pages | 2.96 against 2.86 |
+
+Not tried: the machine in C, and slower heartbeats or scrubbing, which would change what is tested.
+
+## Long runs
+
+Each seed is a fork. One that raises, crashes, or spends five real minutes without virtual time moving on is reported with its stack. So is one
+that is still running 20 simulated minutes after its load has ended. The others go on. A run that is told to stop prints the totals
+of the seeds that have ended, which the first long runs lost.
 
 ## What it found
 
@@ -103,6 +136,22 @@ Later runs:
 | Copies freed before their stripe is synced | `power-cut-site`, 40 s | 3 of 3 |
 | Every tenth repair of a stripe dropped | `empty-disk`, 40 s | 0 of 3: an emptied disk's stripes are queued more than once |
 | Every repair of one stripe in ten dropped | The same | 3 of 3 |
+
+All of them again at 0a6bb69. None had to be changed.
+
+| `--bug` | `--fault` | `--seconds` | Found by seeds | Missed by | Finding |
+| --- | --- | --- | --- | --- | --- |
+| `dropped_repairs` | `empty-two-disks`, `partition` | 80 | 30 | 31, 51 | The status shows nothing to repair, and a field is short of copies |
+| `overlapping_repairs` | `empty-two-disks`, `one-way-partition` | 100 | 31, 51 | 30 | Repair stores a field twice |
+| `rollback` | `old-machine` | 30 | 1, 2 | | An acknowledged step is lost |
+| `last_copy_deletion` | `rename-nodes` | 30 | 1, 2 | | The last copy of a live field is gone |
+| `unsynced_shards` | `power-cut-site` | 40 | 1 | | The same |
+| `dropped_shard_repairs` | `empty-disk` | 40 | 1 | | A site does not recover: copies stay missing |
+
+The seeds for the two bugs of repair were picked: they draw the slowest repair and the shortest rest between faults, as one in six does.
+Both bugs need a second fault within the few seconds that a repair lasts. With sealing off and the fix left in, seed 30 of the
+first and seed 51 of the second break nothing. On slightly earlier commits, overlapping repairs went unseen in seven seeds with other faults
+(`pause`, `partition`, and the four kinds above), and slowing repair to 40 kB/s did not help in two more.
 
 ## The longest run so far, and what is open
 
