@@ -147,8 +147,54 @@ On the busy Zen 5, where the floor above is also too low since each core is shar
 
 There, a little under half of what is left is the kernel. The rest is about equally the interpreter and the system.
 
+## A second round: a seventh less
+
+The aim was 7 ms on the Zen 3, where the nodes took 19. **It is missed, and we think that this stored form cannot reach it with AVX2.**
+Two runs of one commit differed by more than any change, so `cutting/by_class.py` gives each site's nodes another source, and rotates them.
+Equal sources then agree within 2%. Busy Zen 5, requests at the mix's pace, every answer checked; the Zen 3 was not timed.
+
+| The nodes' ms a request | Idle work | Point | 125 cells | 1,000 cells | The mix |
+| --- | --- | --- | --- | --- | --- |
+| f0ed473, AVX2 | 0.9 | 6.1 | 62 | 380 | 15.8 |
+| **d750a61, AVX2** | 0.8 | 5.5 | 53 | 319 | **13.7** |
+| f0ed473, AVX-512 | 0.8 | 5.0 | 48 | 333 | 13.0 |
+| **d750a61, AVX-512** | 0.8 | 4.4 | 40 | 267 | **11.0** |
+
+| What is left with AVX2, by `perf` | Point | 125 cells | 1,000 cells | The mix, ms | [Floor](#the-roofline) |
+| --- | --- | --- | --- | --- | --- |
+| Decoding CCSDS | 32% | 35% | 30% | 4.5 | 1.7, with the next |
+| Checksums, and finding records | 8% | 6% | 6% | 0.9 | |
+| Scaling, and packing for the wire | 10% | 13% | 12% | 1.6 | not counted |
+| Copying from the page cache | 12% | 11% | 13% | 1.6 | 1.1 |
+| Sending | 4% | 12% | 14% | 1.2 | 0.8 |
+| Python, for 4.6 calls and the idle work | 26% | 17% | 19% | 2.9 | 0.7, with the next |
+| Waking, timers, and scrub's reads | 8% | 7% | 7% | 1.0 | |
+
+The floor assumed 110 instructions a block. With AVX2, decoding and packing one take about 300. The first five rows alone are 9.8 ms.
+Of the idle work, scrub is 63% and the probe of the disk 13%.
+
+**The earlier try of batches on the event loop probably tested little.** A read at once gave up on any sheet of which it wanted under half, and nearly every
+batch begins or ends inside a sheet. Such reads now look up their runs without waiting, and so does one shard's part of an area. That saves a tenth
+of a small basin and 15% of a full one. After a batch, the next go to threads for as long as it took, so a point waits behind one at most and a busy node still uses its cores.
+In three alternating pairs of the mix on four cores, the points' p99 was 73, 267 and 93 ms against 108, 333 and 71.
+
+`cutting/kernels.py` alternates builds of the kernel in one process.
+
+| Tried | Effect | Verdict |
+| --- | --- | --- |
+| Offsets and options by vectors, three fewer instructions a cell in the prediction, half a block unpacked if that will do, the first strip written in place | 5% of the kernel. Counting instructions had promised 20 | Kept |
+| No arrays in the read at once | 1% of a point. We had guessed 5 | Kept, as it is no longer |
+| Unary codes in 44 instructions and not 77, by vector adds; or by four tables | None; none | Dropped |
+| Finding their ends by a binary search in vectors | 11 ns a block against 7.4 | Dropped |
+| A row in each lane, eight codes from a window of 32 bits | By count half the work. But 7 to 57% of the split blocks of eleven real fields overflow such a window | Not built |
+| `pext` for the codes' places | It is microcode on Zen 2 | Not built |
+| `-mtune=znver3`; `-fno-wrapv` | None | Dropped |
+| Batches of 7 MiB | 8 to 17% of a basin, before batches ran on the loop. The gateways gained nothing | Dropped: long links want small ones |
+| Sending whole pieces as stored, for the client to decode | By arithmetic 0.9 ms. The client would decode half of a full basin, which is its slowest part already | Not built |
+| Keeping popular points' tiles | By arithmetic 1.7 ms in the long run, and 1 in a timing of 15 s. A read would no longer find damage that came since | Not built, but the largest that is left |
+
 ## Not improved
 
-- Fields that are not sealed still take two reads and about 3 µs each.
+- Fields that are not sealed still take two reads and about 3 µs each. [By default that matters little](worst-gaps.md#series-that-are-not-sealed-yet).
 - CCSDS of over 16 bits, or in blocks of another size than 32, goes a row at a time. So does everything without AVX2.
 - With many nodes a point makes a call for each series, which is about 0.6 ms of the nodes' time on the busy machine.
