@@ -183,7 +183,7 @@ In three alternating pairs of the mix on four cores, the points' p99 was 73, 267
 | Tried | Effect | Verdict |
 | --- | --- | --- |
 | Offsets and options by vectors, three fewer instructions a cell in the prediction, half a block unpacked if that will do, the first strip written in place | 5% of the kernel. Counting instructions had promised 20 | Kept |
-| No arrays in the read at once | 1% of a point. We had guessed 5 | Kept, as it is no longer |
+| No arrays in the read at once | 1% of a point. We had guessed 5 | Kept |
 | Unary codes in 44 instructions and not 77, by vector adds; or by four tables | None; none | Dropped |
 | Finding their ends by a binary search in vectors | 11 ns a block against 7.4 | Dropped |
 | A row in each lane, eight codes from a window of 32 bits | By count half the work. But 7 to 57% of the split blocks of eleven real fields overflow such a window | Not built |

@@ -151,7 +151,7 @@ old certificates first, and deploying afterwards, went through on five loopback 
 ## Series that are not sealed yet
 
 The 106 ms and 1.8 s above are with `sealing=false`. `worst-gaps/fresh_series.py` asks for a point every 1.3 s under default settings, on one
-site of four nodes, while and after a writer saves. One run each, on four busy cores:
+site of four nodes, while and after a writer saves. One run each, on four busy cores, which the first two columns mostly shared:
 
 | The wait | 5a6c5d5 | Before | After |
 | --- | --- | --- | --- |
@@ -161,7 +161,7 @@ site of four nodes, while and after a writer saves. One run each, on four busy c
 | A live writer of those, with 1,200 saved | 0.8 to 2.9 s | 1.1 s | 28 ms |
 
 So by default indexed fields cost little: a column has at most 4,096 unsealed steps. What remains there is two system calls a field on cold
-memory, two thirds of 2.7 µs. We left it. The real gap was complex packing, in which all of NCEP's models come. The first release had it too, behind a live writer.
+memory, two thirds of 2.7 µs. We left it. The real gap was complex packing, in which GFS and HRRR come. The first release had it too, behind a live writer.
 
 | Option | Verdict |
 | --- | --- |
