@@ -14,7 +14,6 @@ from cubelake.model.arrays import Buffer
 from cubelake.security.sessions import Session, Tls
 
 SLICE_BYTES = 256 << 10
-SLICES_A_TURN = 8
 RECORD_BYTES = 16 << 10
 HANDSHAKE_WAIT = 30.0
 Factory = Callable[[], asyncio.BaseProtocol]
@@ -47,6 +46,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         self._settled = asyncio.Event()  # The handshake is done, or has failed.
         self._unsent: deque[memoryview] = deque()
         self._unsent_bytes, self._high_water = 0, SLICE_BYTES
+        self._reading, self._send_due = True, False
         self._shaken = self._closing = self._socket_full = self._protocol_paused = False
 
     async def shaken(self) -> None:
@@ -83,6 +83,10 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
             self._deliver(self._records[:nbytes])
         else:
             self._shake_hands(self._records[:nbytes])
+        # The loop would read 8 MB from each socket in one turn, and a point needs a dozen turns.
+        if nbytes == SLICE_BYTES and not self._socket.is_closing():
+            self._socket.pause_reading()
+            self._loop.call_soon(self._read_on)
 
     def eof_received(self) -> bool:
         self.close()
@@ -101,10 +105,12 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         return self._session if name == "sslcontext" else self._socket.get_extra_info(name, default)
 
     def pause_reading(self) -> None:
+        self._reading = False
         self._socket.pause_reading()
 
     def resume_reading(self) -> None:
-        self._socket.resume_reading()
+        self._reading = True
+        self._read_on()
 
     def set_write_buffer_limits(self, high: int | None = None, low: int | None = None) -> None:
         self._high_water = SLICE_BYTES if high is None else high
@@ -134,6 +140,10 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
     def abort(self) -> None:
         self._closing = True
         self._socket.abort()
+
+    def _read_on(self) -> None:
+        if self._reading and not self._socket.is_closing():
+            self._socket.resume_reading()
 
     def _shake_hands(self, received: Buffer) -> None:
         try:
@@ -165,14 +175,14 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
             records = b""
 
     def _send(self) -> None:
-        for _ in range(SLICES_A_TURN):
-            if self._socket.is_closing():
-                return
-            if self._socket_full or not self._unsent:
-                break
+        """One slice a turn."""
+        if self._socket.is_closing():
+            return
+        if self._unsent and not (self._socket_full or self._send_due):
             self._encrypt(self._next_slice())
-        else:
-            self._loop.call_soon(self._send)
+            if self._unsent:
+                self._send_due = True
+                self._loop.call_soon(self._send_on)
         if self._closing and not self._unsent and not self._socket.is_closing():
             self._socket.write(self._session.farewell())
             self._socket.close()
@@ -182,6 +192,10 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         elif not self._protocol_paused and self._unsent_bytes > self._high_water:
             self._protocol_paused = True
             self._protocol.pause_writing()
+
+    def _send_on(self) -> None:
+        self._send_due = False
+        self._send()
 
     def _encrypt(self, plain: Buffer) -> None:
         try:
