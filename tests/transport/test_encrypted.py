@@ -96,6 +96,27 @@ def test_all_that_was_sent_arrives_before_the_end(config):
     uvloop.run(scenario())
 
 
+def test_a_turn_reads_one_slice_and_a_paused_reader_gets_nothing(config):
+    async def scenario():
+        async with connected(config) as (ours, theirs):
+            sending = asyncio.ensure_future(asyncio.to_thread(theirs.sendall, PARTS[-1]))
+            while (before := len(ours.received)) < len(PARTS[-1]):
+                await asyncio.sleep(0)
+                # One turn of this task can span two polls of the sockets.
+                assert len(ours.received) - before <= 2 * (SLICE_BYTES + RECORD_BYTES)
+                ours.transport.pause_reading()
+                before = len(ours.received)
+                for _ in range(5):
+                    await asyncio.sleep(0)
+                assert len(ours.received) == before
+                ours.transport.resume_reading()
+                await asyncio.sleep(0)
+            await sending
+            assert ours.received == PARTS[-1]
+
+    uvloop.run(scenario())
+
+
 @pytest.mark.parametrize("how", ["leaves", "garbles"])
 def test_a_broken_connection_ends_with_no_error_in_the_log(config, caplog, how):
     async def scenario():
