@@ -112,6 +112,10 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         self._reading = True
         self._read_on()
 
+    def get_write_buffer_size(self) -> int:
+        """Only what the socket has refused, which shows that the reader is behind."""
+        return self._socket.get_write_buffer_size()
+
     def set_write_buffer_limits(self, high: int | None = None, low: int | None = None) -> None:
         self._high_water = SLICE_BYTES if high is None else high
 

@@ -167,9 +167,10 @@ class SiteStream:
                     async with asyncio.timeout(STALL):
                         await outlet.drain()
                 except TimeoutError:
-                    self._forget_batches()
-                    window = 1
-                    await outlet.drain()
+                    if outlet.idle_for:  # Else it is this gateway that is busy.
+                        self._forget_batches()
+                        window = 1
+                        await outlet.drain()
                 continue
             width = FIRST_WINDOW if self._short else self._window.width()
             self._ask_ahead(min(window, width, self._count - self._sent))

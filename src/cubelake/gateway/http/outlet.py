@@ -27,8 +27,10 @@ class ResponseOutlet:
 
     @property
     def idle_for(self) -> float:
-        waiting = self._draining and not self._draining.done()
-        return runtime().monotonic() - self._waited_since if waiting else 0.0
+        transport, waiting = self._request.transport, self._draining and not self._draining.done()
+        # A wait for this gateway to encrypt is not the client's fault.
+        behind = waiting and transport and transport.get_write_buffer_size()
+        return runtime().monotonic() - self._waited_since if behind else 0.0
 
     def abort(self) -> None:
         """With no End frame, the client knows that its answer is cut short."""
