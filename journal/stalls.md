@@ -30,6 +30,12 @@ still wanted, and checked, after it was not. The foreign catalog was only the re
 
 A check now settles a volume only if the disk holds nothing else of it. Having a new janitor drop every empty volume would have missed those with live fields too.
 
+## Damage that nothing could repair (41606, of c7f81cf)
+
+A node reported one damaged volume for ever. Just after a power cut it found damage in a replaced copy, a moment after that copy was deleted.
+Only a repair or a deletion clears the mark, and the node had no such volume any more. Several readers can mark a volume, so the cure is
+where the marks are read: a heartbeat names only volumes that the disk holds. With that, the seed passes. Its full disks played no part that we could find.
+
 ## Three disks of four (10095)
 
 A disk hung 2 s after two others were emptied.
