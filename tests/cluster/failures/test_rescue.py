@@ -182,8 +182,9 @@ def test_an_entry_that_cannot_be_applied_stops_the_gateway(make_cluster, rescue,
 def test_a_stripe_that_only_lost_entries_named_is_found_again(make_cluster, rescue, tmp_path):
     cluster = make_cluster(nodes=4, settings={"seal_after": 3600})
     lake, nodes = cluster.connect(), cluster.names(role="node")
-    lake.ingest(RUN.steps(range(3)), stream="run")
+    lake.ingest(RUN.steps(range(3)), stream="run", expires="1h")
     index = settled_index(lake)
+    lake.extend("run", "90d")
     lake.ingest(RUN.steps([3]), stream="run")
     lake.seal()
     cluster.kill(*cluster.names())
@@ -197,6 +198,9 @@ def test_a_stripe_that_only_lost_entries_named_is_found_again(make_cluster, resc
     assert [path.read_bytes() for path in (tmp_path / "found").iterdir()] == [RUN.steps([3])]
     cluster.up()
     RUN.check_readable(lake, range(3))
+    with pytest.raises(cubelake.Conflict, match="no step expires before"):
+        lake.extend("run", "2d")  # The lost `extend` can be repeated for three days.
+    assert lake.extend("run", "4d").steps == 3
     eventually(lambda: is_mended(lake))
     cluster.kill(*nodes[2:])
     RUN.check_readable(lake, range(3))

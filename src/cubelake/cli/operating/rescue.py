@@ -47,7 +47,8 @@ def rescue(config: Path, gateway: str, folder: Path | None) -> None:
 async def _rescue(config: LakeConfig, gateway: str, folder: Path | None) -> None:
     async with reach_site(config, gateway) as (catalog, nodes):
         findings = await survey(config, gateway, catalog, nodes)
-        _report(findings)
+        spared_until = time.time() + config.settings.keep_aside
+        _report(findings, spared_until)
         if folder is None:
             click.echo("Nothing was changed. To go ahead, add --accept-loss FOLDER.")
             return
@@ -55,12 +56,12 @@ async def _rescue(config: LakeConfig, gateway: str, folder: Path | None) -> None
             saved = await save_unrecorded(findings, folder)
             damaged = f" {fields - saved:,} more had no intact copy." if saved < fields else ""
             click.echo(f"Saved {counted(saved, 'field')} in {folder}.{damaged}")
-        await install(catalog.store, findings)
+        await install(catalog.store, findings, spared_until)
         site = config.locate(gateway).site
         click.echo(f"{site} has a catalog again. `cubelake settle` waits for its copies.")
 
 
-def _report(findings: Findings) -> None:
+def _report(findings: Findings, spared_until: float) -> None:
     view = findings.view
     for label, names in [
         ("Nodes that do not answer", findings.silent),
@@ -75,14 +76,18 @@ def _report(findings: Findings) -> None:
     ]
     print_table(["stream", "last sequence", "last step"], rows)
     click.echo()
-    lines = ["No acknowledged change to it is lost."] if findings.whole else _risks(findings)
+    lines = (
+        ["No acknowledged change to it is lost."]
+        if findings.whole
+        else _risks(findings, spared_until)
+    )
     if absent := findings.volumes_not_found():
         lines.append(f"No node that answers has a copy of {counted(absent, 'volume')}.")
     for line in lines:
         click.echo(textwrap.fill(line, 100, initial_indent="- ", subsequent_indent="  "))
 
 
-def _risks(findings: Findings) -> list[str]:
+def _risks(findings: Findings, spared_until: float) -> list[str]:
     view, sizes = findings.view, findings.unrecorded_sizes()
     lines = [
         "Later changes MAY BE LOST: steps after those above, other streams, longer expiries,"
@@ -95,17 +100,17 @@ def _risks(findings: Findings) -> list[str]:
     lines += [
         f"The nodes hold {counted(len(sizes), 'field')} ({size_text(sum(sizes))}) that the catalog"
         " does not name, of lost steps or unfinished uploads. They will be saved in FOLDER as GRIB,"
-        " and then deleted from the nodes."
+        " and then put aside on the nodes."
         if sizes
         else "The nodes that answer hold no field of a later step.",
         "The streams above will be ended, so that no sequence number is used twice: writers need"
         " new stream names. A stream that is not listed would count from 1 again.",
     ]
     if findings.silent:
-        lines.append("A silent node that returns will DELETE whatever this catalog does not name.")
+        lines.append("A silent node that returns puts aside whatever this catalog does not name.")
     if staged := len(view.staged):
         lines.append(f"All parts of {counted(staged, 'unfinished step')} must be sent again.")
     for first in view.expiries_due(math.inf)[:1]:
-        due = "Steps that are past it are DELETED at once. " if first < time.time() else ""
-        lines.append(f"The first expiry is {time_text(first)}. {due}Repeat any recent `extend`.")
+        earliest = time_text(max(first, spared_until))
+        lines.append(f"No step will expire before {earliest}. Repeat any recent `extend` by then.")
     return lines

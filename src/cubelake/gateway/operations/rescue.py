@@ -166,8 +166,11 @@ async def save_unrecorded(findings: Findings, folder: Path) -> int:
     return saved
 
 
-async def install(store: LogStore, findings: Findings) -> None:
-    """Writes the rescued catalog to the store, where gateways load it as any rebuilt one."""
+async def install(store: LogStore, findings: Findings, spared_until: float) -> None:
+    """Writes the rescued catalog to the store, where gateways load it as any rebuilt one.
+
+    If an `extend` may be lost, no step expires before `spared_until`, so that it can be repeated.
+    """
     state = findings.state
     lost_from, state.index = state.index + 1, max(state.index, findings.known) + LEAP
     if state.tables.format >= 2:
@@ -175,6 +178,9 @@ async def install(store: LogStore, findings: Findings) -> None:
     state.tables.rescued = state.index  # A node that returns with lost entries is no stranger.
     if not findings.whole:
         _allow_for_lost_entries(state, findings.held, findings.stripes)
+        for name, stream in state.tables.streams.items():
+            if stream.live_fields:
+                rules.apply(state, records.Lengthen(name, 1, stream.last, spared_until))
     if not await store.restore(0, Checkpoint(new_generation(), state.index, state.pack())):
         raise Conflict("the catalog came back meanwhile, so it was left as it is")
 
