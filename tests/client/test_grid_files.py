@@ -114,6 +114,40 @@ def test_each_site_needs_the_same_file(shared_cluster, tmp_path):
         lake.extract(request, reduce="area-mean")
 
 
+def test_a_snapshot_keeps_the_grid_file_that_it_had(shared_cluster, tmp_path):
+    lake, request = shared_cluster.connect(), {"case": "snapshot", "feature": BOX}
+    lake.ingest(field(5), set={"case": "snapshot"}, grid=csv_file(tmp_path))
+    first = lake.extract(request)
+    (name,) = lake.add_grid(csv_file(tmp_path, 1), field(5), replace=True)
+    second = lake.extract(request)
+
+    def cells(**more):
+        return lake.extract(request, **more).series()[0].index.tolist()
+
+    assert cells(as_of=first.snapshot) == INSIDE.tolist() != cells()
+    lake.withdraw({"gridfile": "all", "gridspec": name, "step": 1}, reason="the wrong file")
+    assert cells() == INSIDE.tolist()
+    assert cells(as_of=second.snapshot) == second.series()[0].index.tolist()
+
+
+def test_an_outsider_cannot_move_a_projects_cells(make_cluster, tmp_path):
+    admin, request = make_cluster().connect(), {"case": "owned", "feature": BOX}
+    member, outsider = (
+        admin.with_token(admin.issue_token(name, "write", site="kestrel", projects=own)["token"])
+        for name, own in [("grid-member", ["gridded"]), ("grid-outsider", [])]
+    )
+    grid, other = csv_file(tmp_path), csv_file(tmp_path, 1)
+    member.ingest(field(6), set={"case": "owned", "expver": "own6"}, project="gridded", grid=grid)
+    (name,) = outsider.add_grid(grid, field(6))
+    with pytest.raises(cubelake.Forbidden, match="other projects"):
+        outsider.add_grid(other, field(6), replace=True)
+    with pytest.raises(cubelake.Forbidden):
+        outsider.withdraw(f"grid-{name}", reason="not mine")
+    assert member.extract(request).series()[0].index.tolist() == INSIDE.tolist()
+    member.add_grid(other, field(6), replace=True)
+    assert member.extract(request).series()[0].index.tolist() != INSIDE.tolist()
+
+
 @pytest.mark.parametrize(("position", "shift"), [(1, 0), (2, 0.5)])
 def test_orca_files_give_the_points_that_the_messages_name(tmp_path, position, shift):
     def plane(values):

@@ -18,9 +18,10 @@ from cubelake.catalog.state.indexed import Saved, State, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Restarted, SimulationRow
 from cubelake.catalog.storage_view import StorageView
+from cubelake.geometry import needs_coordinates
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints
-from cubelake.model.field import GridSpec, Identity, Variable
+from cubelake.model.field import GRID_STREAM_PREFIX, GridSpec, Identity, Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.query import Request
 
@@ -232,6 +233,17 @@ class View(StorageView):
 
     def project_by_keys(self, default_name: str) -> str | None:
         return projects.project_by_keys(self._state, default_name)
+
+    def projects_placed_by(self, stream: Stream) -> set[str]:
+        """If the stream is a grid file: the projects that have live fields on its grid."""
+        name = stream.source.removeprefix(GRID_STREAM_PREFIX)
+        grid = self._tables.grids.get(name) if name != stream.source else None
+        if not (grid and needs_coordinates(grid)):
+            return set()
+        knowns = enumerate(self._tables.variables)
+        on_it = [number for number, one in knowns if one.variable.key.get("gridspec") == name]
+        sources = (one.source for one in self.streams_holding(on_it) if one.live_fields)
+        return {self._tables.simulations[source].project for source in sources}
 
     def use_of(self, project: str) -> int:
         return projects.use(self._state, project)

@@ -12,6 +12,7 @@ from cubelake.model.moments import time_key
 SOFT_KEYS = ("gridspec", "timespan", "startoffset", "endoffset", "components")
 # Fields with this key hold a grid file. Only a request that gives the key sees them.
 GRID_FILE_KEY = "gridfile"
+GRID_STREAM_PREFIX = "grid-"  # and a gridspec name the stream of a grid file
 # Holds a date or step that cannot be put on the calendar. Such fields can only be downloaded.
 UNDATED_KEY, UNDATED_AXES = "undated", ()
 # Ends the `step_type` of a statistic over successive runs, whose period starts at its step.

@@ -119,14 +119,14 @@ class Batcher:
         self._grid_files = GridFiles(site_name, catalog, reader, settings, threads)
         self._latest_grid = ""  # whose tables are therefore built
 
-    async def divide(self, plan: Plan, call: OpenResult) -> Batches:
+    async def divide(self, plan: Plan, call: OpenResult, as_of: int | None) -> Batches:
         """Also completes the plan's SiteResult with its cells. The catalog must be pinned."""
         site_result, request = plan.site_result, call.request
         reads, total, gaps, work = {}, SiteCost(whole_bytes=site_result.whole_bytes), [], 0
         for name in plan.slices:
             grid, rows = self._catalog.view.grids[name], site_result.rows[name]
             try:
-                reads[name] = read = await self._read_of(grid, plan, call)
+                reads[name] = read = await self._read_of(grid, plan, call, as_of)
             except geometry.OffGrid as error:
                 if UNCOVERED not in call.tolerated:
                     raise
@@ -143,7 +143,9 @@ class Batcher:
         sizes = [(name, site_result.rows[name], read) for name, read in reads.items()]
         return Batches(reads, [] if request.reduce else _fill_batches(sizes), total, gaps)
 
-    async def _read_of(self, grid: GridSpec, plan: Plan, call: OpenResult) -> GridRead:
+    async def _read_of(
+        self, grid: GridSpec, plan: Plan, call: OpenResult, as_of: int | None
+    ) -> GridRead:
         site_result, feature, reduction = (
             plan.site_result,
             call.request.feature,
@@ -155,17 +157,16 @@ class Batcher:
             sealed = _sealed_share(self._catalog.view, plan.slices[grid.name])
             return _whole_fields(grid, site_result, call.request_id, sealed)
         sealed = _sealed_share(self._catalog.view, plan.slices[grid.name]) if reduction else 0.0
+        coordinates = await self._grid_files.coordinates(grid, as_of)
         if reduction and reduction.area:
-            coordinates = await self._grid_files.coordinates(grid)
             facts = grid, feature, coordinates, reduction, call.request_id, sealed
             read, site_result.reach[grid.name] = await self._threads.run(_over_area, *facts)
             return read
         if how := call.request.interpolation:
             _check_no_components(site_result, grid, how)
-            coordinates = await self._grid_files.coordinates(grid)
             found = await self._threads.run(select_to_interpolate, grid, feature, coordinates, how)
         else:
-            found = await self._select(grid, feature)
+            found = await self._select(grid, feature, coordinates)
         selection, site_result.cells[grid.name] = found
         read = _values(selection.ranges, call.request_id)
         if reduction:
@@ -174,9 +175,8 @@ class Batcher:
         return read
 
     async def _select(
-        self, grid: GridSpec, feature: geometry.Feature
+        self, grid: GridSpec, feature: geometry.Feature, coordinates: Coordinates | None
     ) -> tuple[geometry.Selection, Cells]:
-        coordinates = await self._grid_files.coordinates(grid)
         one_point = geometry.is_points(feature) and len(feature.coordinates) == 1
         if one_point and coordinates is None and grid.name == self._latest_grid:
             return _selected(grid, feature, None)  # It takes less than waking a thread does.

@@ -1,4 +1,4 @@
-"""The coordinates of unstructured grids, read from the site's newest grid file and kept."""
+"""The coordinates of unstructured grids, read from a snapshot's newest grid file and kept."""
 
 import asyncio
 
@@ -6,6 +6,7 @@ import numpy as np
 
 from cubelake import geometry
 from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import BadRequest
 from cubelake.flow.threads import Threads
@@ -32,44 +33,45 @@ class GridFiles:
     ) -> None:
         self._site_name, self._catalog, self._reader = site_name, catalog, reader
         self._settings, self._threads = settings, threads
-        self._kept: dict[str, tuple[int, Coordinates]] = {}  # with its version, oldest use first
+        self._kept: dict[bytes, Coordinates] = {}  # by where its fields lie, oldest use first
         self._reading = asyncio.Lock()
 
-    async def coordinates(self, grid: GridSpec) -> Coordinates | None:
+    async def coordinates(self, grid: GridSpec, as_of: int | None) -> Coordinates | None:
         """None for a grid that its messages describe. The catalog must be pinned."""
         if not geometry.needs_coordinates(grid):
             return None
-        selector = gridfields.selector(grid.name)
-        version = self._newest_version(selector)
-        if version < 0:
+        view = self._catalog.view  # A snapshot from before the first file gets today's.
+        plan = self._newest(view.narrowed(as_of=as_of), grid) or self._newest(view, grid)
+        if not plan:
             known = ", ".join(f"{name} {value}" for name, value in grid.parameters.items())
             raise BadRequest(
                 f"{self._site_name} has no grid file for the unstructured grid {grid.name}"
                 f" ({known}); add it with `cubelake ingest --grid FILE`"
             )
-        if self._kept.get(grid.name, (-1,))[0] < version:
+        place = plan.slices[grid.name].tobytes()
+        if place not in self._kept:
             async with self._reading:
-                if self._kept.get(grid.name, (-1,))[0] < version:
-                    plan = self._plan(selector | {"step": str(version)})
-                    self._kept[grid.name] = version, await self._read(plan, grid)
-        self._kept[grid.name] = newest = self._kept.pop(grid.name)
-        for name in list(self._kept)[:-1]:
-            if sum(len(columns[0]) for _, columns in self._kept.values()) > MAX_PLACED_CELLS:
-                del self._kept[name]
-        return newest[1]
+                if place not in self._kept:
+                    self._kept[place] = await self._read(plan, grid)
+        self._kept[place] = found = self._kept.pop(place)
+        for other in list(self._kept)[:-1]:
+            if sum(len(columns[0]) for columns in self._kept.values()) > MAX_PLACED_CELLS:
+                del self._kept[other]
+        return found
 
-    def _newest_version(self, selector: dict[str, str]) -> int:
-        leads = [
-            Moments.unpack(own).lead[-1]
-            for own in self._plan(selector).site_result.timelines
-            if own
-        ]
-        return int(max(leads)) // 3600 if leads else -1
+    def _newest(self, view: View, grid: GridSpec) -> Plan | None:
+        selector = gridfields.selector(grid.name)
+        timelines = self._plan(view, selector).site_result.timelines
+        leads = {int(lead) for own in timelines if own for lead in Moments.unpack(own).lead}
+        for lead in sorted(leads, reverse=True):  # Withdrawn versions are among them.
+            plan = self._plan(view, selector | {"step": str(lead // 3600)})
+            if grid.name in plan.slices:
+                return plan
+        return None
 
-    def _plan(self, selector: dict[str, str]) -> Plan:
-        return Planner(
-            self._catalog.view, self._site_name, parse_request(selector), self._settings.most_fields
-        ).plan()
+    def _plan(self, view: View, selector: dict[str, str]) -> Plan:
+        request = parse_request(selector)
+        return Planner(view, self._site_name, request, self._settings.most_fields).plan()
 
     async def _read(self, plan: Plan, grid: GridSpec) -> Coordinates:
         fanout = self._reader.fanout(Read("messages", b""), grid.size * 2e-8, bulk=True)

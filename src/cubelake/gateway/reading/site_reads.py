@@ -93,8 +93,10 @@ class SiteReads:
             mark = view.mark()
             plan = await self._plans.plan(view, call.request)
             history = history_of(view, mark, plan.site_result, plan.past)
-            batches = Batches() if call.want == "keys" else await self._batcher.divide(plan, call)
-            if call.want == "keys":  # A lazy view places its cells by these.
+            if call.want != "keys":
+                batches = await self._batcher.divide(plan, call, view.as_of)
+            else:  # A lazy view places its cells by these.
+                batches = Batches()
                 for name in plan.site_result.rows:
                     plan.site_result.cells[name] = Cells(0, b"", b"", b"", grid=view.grids[name])
             snapshot, cost = Snapshot(plan, call, batches), batches.cost

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from cubelake.grib.codes import library, new_message
 from cubelake.grib.messages.sections import NO_BITMAP, join_grib2, only_field
 from cubelake.model.arrays import Buffer
-from cubelake.model.field import GRID_FILE_KEY
+from cubelake.model.field import GRID_FILE_KEY, GRID_STREAM_PREFIX
 
 Column = NDArray[np.float64]
 
@@ -25,7 +25,7 @@ _IEEE, _DOUBLE = 4, 2
 
 
 def stream_of(gridspec: str) -> str:
-    return f"grid-{gridspec}"
+    return GRID_STREAM_PREFIX + gridspec
 
 
 def selector(gridspec: str) -> dict[str, str]:
