@@ -71,9 +71,15 @@ That left one case: the old job passed it too, and the new job's first part is t
 | Refuse a part whose process began after a waiting part came | Scripts that start a process for each part do that at every step |
 | Tell jobs apart by the batch system's job number | Parts may rightly come from several jobs, which would then discard each other's |
 | Hide the old run at the first part that differs | Every restart would take steps away before their replacement is there |
-| **Withdraw the step once a later one is saved, if a part with other bytes still waits for it** | Chosen. Writers send in order, so the others have passed it, and it can only be mixed. It used to stay mixed for good |
+| **Withdraw the step once a later one is saved, if a part with other bytes still waits for it** | Built first, and kept behind the next. It left a run's last steps mixed for good |
+| Let the client say which part is its process's first | It does nothing for the command line, and discards good parts when one writer alone is restarted |
+| Demand a job's name with `supersede` | The only complete rule. It would refuse the plain `supersede=True` that users are promised |
+| **Withdraw a step that was made of parts with `supersede`, once a part of it comes with other bytes** | Chosen. The catalog remembers the last 10,000 such steps |
 
-The mixed step is readable until then, and for good if it is the run's last. Passing `supersede` with a job's first step only avoids that,
+No rule can act sooner. Call the dead job A and its restart B. The parts A0, B1 reach the lake exactly as A0, A1 would, so the step is saved,
+and **is readable, mixed, until B0 comes**: the time by which B's writers are apart, or for good if B dies too. A0, B1, B0 again look like A0, A1, B0,
+an ordinary restart. So that step now goes at its restart's first part and not at its last, and subscribers hear it as withdrawn.
+Steps that were saved without `supersede` are still replaced at one stroke. Passing it with a job's first step only avoids all this,
 unless the job dies within that step.
 
 ## Across sites, with no agreement

@@ -48,6 +48,12 @@ a sibling or a schedule shows otherwise. No rule can close that and keep both de
 thirty daily years after a 6-hourly spin-up. Calling it a gap once the finer returns would spoil an earlier answer. A longer span needs
 more than the 31 days that sites send, which for four forecasts a day is already 248 of 256 streams.
 
+We looked at this again, as a caveat that excuses a wrong answer. Take 6-hourly output in January, and only midnight from February to April.
+One writer thinned it, and another lost the other hours. Both sent the same bytes in the same order, so any rule gives both the same verdict on March.
+Refusing both is sound, and a one-line change. But then no run could ever turn coarser without a schedule, and "a cadence may change" would hold in one direction only.
+Nor would it end the case: hours that are lost from a run's first day look like daily output that turns 6-hourly, and that January must be whole.
+So the rule stays. What is lost evenly for that long is found by listing the hours, by `by`, or by a schedule, and by nothing else.
+
 Likewise a series' first four intervals are provisional. Without that, a first day that lacks 06:00 would be 12-hourly for ever.
 
 My first rule believed any stride that had lasted two intervals. Days 1, 5 and 11 then had a stride of two that
