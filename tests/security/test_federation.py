@@ -43,10 +43,10 @@ def tls_of(federation, host, name):
     return Tls(tls.TlsFiles.of(installed(federation, host).tls.folder, name))
 
 
-def shake_hands(client, server, hostname):
-    """Python's own TLS calls ours."""
+def shake_hands(client, server, hostname, session=None):
+    """Python's own TLS calls ours. Returns the session, with which it could come back."""
     up, down, room = ssl.MemoryBIO(), ssl.MemoryBIO(), memoryview(bytearray(9))
-    caller = client.wrap_bio(down, up, server_hostname=hostname)
+    caller = client.wrap_bio(down, up, server_hostname=hostname, session=session)
     for _ in range(3):
         with contextlib.suppress(ssl.SSLWantReadError):
             caller.do_handshake()
@@ -54,6 +54,9 @@ def shake_hands(client, server, hostname):
         down.write(server.outgoing())
     caller.write(b"hello")
     assert server.decrypt(up.read(), room) == (5, False) and room[:5] == b"hello"
+    down.write(server.encrypt(b"hi"))
+    assert caller.read() == b"hi"
+    return caller.session
 
 
 def test_a_bundle_holds_its_own_keys_and_no_others(tmp_path):
@@ -106,6 +109,31 @@ def test_only_members_of_the_federation_pass_mutual_tls(tmp_path):
             shake_hands(refused, server(), hostname)
     public = tls_of(ours, "a.test", GATEWAY).answering()
     shake_hands(analyst, public, "a.test")
+
+
+def test_a_session_of_the_public_port_does_not_open_the_mutual_one(tmp_path):
+    """Both have the same keys for tickets, and a resumed session shows no certificate."""
+    federation = init(tmp_path)
+    gateway = tls_of(federation, "a.test", GATEWAY)
+    analyst = ssl.create_default_context(cafile=federation.bundles["a.test"] / "tls" / "ca.pem")
+    session = shake_hands(analyst, gateway.answering(), "a.test")
+    assert session.has_ticket
+    shake_hands(analyst, gateway.answering(), "a.test", session)
+    with pytest.raises(ConnectionError):
+        shake_hands(analyst, gateway.answering(mutual=True), "a.test", session)
+
+
+def test_all_that_a_session_has_to_say_itself_goes_before_the_next_bytes(tmp_path):
+    """A record stands in for answers to changes of keys, which Python cannot ask for."""
+    gateway = tls_of(init(tmp_path), "a.test", GATEWAY)
+    caller, server = gateway.calling("a.test"), gateway.answering(mutual=True)
+    caller.shake_hands()
+    while not server.shake_hands(caller.outgoing()):
+        caller.shake_hands(server.outgoing())
+    server._connection.sendall(waiting := b"w" * 9000)
+    plain, room = bytes(range(256)) * 200, memoryview(bytearray(1 << 16))
+    count, ended = caller.decrypt(server.encrypt(plain), room)
+    assert not ended and room[:count] == waiting + plain
 
 
 def test_growing_a_federation_leaves_running_processes_as_they_are(tmp_path):

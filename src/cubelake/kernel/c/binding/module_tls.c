@@ -79,20 +79,27 @@ static PyObject *py_receive(PyObject *module, PyObject *args) {
 
 static PyObject *py_send(PyObject *module, PyObject *args) { return run(send_body, args, "y*iy*"); }
 
+/* Adds all that is ready to be sent, which may begin with any number of answers to the peer. */
+static void take_records(const Tls *tls, PyObject **records, Py_ssize_t *made) {
+    for (Py_ssize_t size; *records; _PyBytes_Resize(records, 2 * size)) {
+        size = PyBytes_GET_SIZE(*records);
+        char *room = PyBytes_AS_STRING(*records) + *made;
+        int taken = tls->bio_read(tls->outgoing, room, Py_MIN(size - *made, INT_MAX));
+        if (taken <= 0 || (*made += taken) < size) return;
+    }
+}
+
 /* Returns the records. Each is taken out before the next is made, while hot. */
 static PyObject *py_encrypt(PyObject *module, PyObject *args) {
     Py_buffer addresses, plain;
     if (!PyArg_ParseTuple(args, "y*y*", &addresses, &plain)) return NULL;
     const Tls *tls = tls_at(&addresses);
-    /* With room for what the session has to say itself, such as a change of keys. */
-    Py_ssize_t size = plain.len + (plain.len / RECORD_BYTES + 16) * RECORD_EXTRA, done = 0, made = 0;
-    uint8_t *room;
-    PyObject *records = new_bytes(size, &room);
+    Py_ssize_t size = plain.len + (plain.len / RECORD_BYTES + 1) * RECORD_EXTRA, done = 0, made = 0;
+    PyObject *records = PyBytes_FromStringAndSize(NULL, size);
     while (records && tls && done < plain.len) {
         int count = Py_MIN(plain.len - done, RECORD_BYTES);
         if (tls->ssl_write(tls->ssl, (char *)plain.buf + done, count) != count) break;
-        int taken = tls->bio_read(tls->outgoing, room + made, Py_MIN(size - made, INT_MAX));
-        if (taken <= 0 || (made += taken) == size) break;
+        take_records(tls, &records, &made);
         done += count;
     }
     if (tls && done < plain.len) tls->clear_errors();
