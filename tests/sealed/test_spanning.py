@@ -84,6 +84,18 @@ def test_a_read_at_once_gives_what_a_thread_would(site, steps):
     assert (bytes(tile), spans, read_bytes) == (bytes(expected), expected_spans, served.read_bytes)
 
 
+def test_a_read_at_once_asks_a_disk_no_more_after_its_first_miss(site):
+    """Each miss starts a read, and the event loop may have to wait even for that."""
+    site.hold(0)
+    closed = sealed.Sealed(site.volumes[NUMBER].head.encode(), -1, 0, site.volumes[NUMBER].length)
+    slices = slices_at([(NUMBER, 1, 100)]).tobytes()
+    asked = [
+        sheets.cut_at_once({NUMBER: closed}, slices, np.array([0, stop]).tobytes(), 0, 1 << 22)
+        for stop in (2000, 3072)
+    ]
+    assert asked[0] == asked[1] and asked[0][0] is None and 0 < asked[0][2] < 100
+
+
 def shows_cache(volume):
     try:
         return os.preadv(volume.fd, [bytearray(1)], volume.offset, os.RWF_NOWAIT)

@@ -224,6 +224,7 @@ static void announce_rest(Reading *reading, const Job *job, size_t first) {
 /* Of one that was required. `number` is its place among the extents, or SIZE_MAX for a table.
  * It is wanted again if the disk fails. */
 static bool load(Reading *reading, Job *job, Extent extent, size_t number, void *to) {
+    if (reading->gave_up) return false;
     const Fetched *patch = find_patch(reading, job, extent);
     int64_t offset = offset_of(job->held, extent);
     reading->read_bytes += extent.length;
