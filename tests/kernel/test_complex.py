@@ -7,6 +7,7 @@ from cubelake import grib, kernel
 from cubelake.grib.messages.sections import only_field
 from cubelake.model.field import Packing
 from tests import gribs
+from tests.kernel.complex_messages import random_message
 from tests.kernel.fields import Field, random_ranges
 from tests.sealed.test_complex_packing import NI, NJ, message
 
@@ -61,6 +62,18 @@ def test_a_bitmap(shelf):
 @pytest.mark.parametrize("scaling", ["80000000 8003 0002", "c3480001 0002 8003"])
 def test_scales_and_references_of_either_sign(shelf, scaling):
     check(shelf, with_section_5(message(2), 12, bytes.fromhex(scaling)))
+
+
+def test_any_choice_that_the_format_allows(shelf):
+    rng, cut = np.random.default_rng(0), 0
+    for cells in [2, 9, 64, 700] * 75:
+        whole = random_message(rng, cells)
+        place = shelf.add(field := Field(whole, Packing("other", cells), grib.decode(whole)))
+        if shelf.extract([[0, cells]], [place]).status[0] != kernel.OPAQUE:  # below 0, or too large
+            shelf.check(field, place, [[0, cells]])
+            shelf.check(field, place, [[0, 1], *random_ranges(rng, cells - 1) + 1])
+            cut += 1
+    assert cut > 250
 
 
 @pytest.mark.parametrize(("octet", "new"), [(12, b"\0\0\0\1"), (20, b"\0"), (23, b"\2")])
