@@ -156,6 +156,7 @@ def test_a_hang_is_excused_only_just_after_its_site_lost_two_other_disks():
     assert not rules(loss([site, "b", "c"], 1), hung, slow)
     for other in (loss([site, "b"], 1), loss(["far", "b", "c"], 1), loss([site, "b", "c"], 21)):
         assert rule in rules(other, hung, slow)
+    assert rule in rules(loss([*hung.targets, "b"], 1), hung, slow)
 
 
 def test_a_foreign_disk_must_not_change():

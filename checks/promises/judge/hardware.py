@@ -30,7 +30,7 @@ def _is_third_disk(history: History, fault: Fault) -> bool:
     return fault.kind == "hung-disk" and any(
         loss.kind in LOSSES
         and loss.targets[0] == fault.targets[0]
-        and len(loss.targets[1:]) == 2
+        and len(set(loss.targets) - set(fault.targets)) == 2
         and loss.end <= fault.start < loss.end + REPAIR_WITHIN
         for loss in history.all(Fault)
     )
