@@ -1,4 +1,4 @@
-"""Messages in complex packing with any choice that the format allows, few of which ecCodes makes."""
+"""Messages in complex packing with any choice that the format allows. ecCodes makes few."""
 
 import numpy as np
 
