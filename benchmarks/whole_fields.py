@@ -22,11 +22,10 @@ from sealing import FIRST_DAY, SITE
 
 from cubelake.config import Settings
 from cubelake.grib import decode
-from cubelake.grib.messages.sections import only_field
 from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
 
-DATE_AT = 12  # in section 1
+DATE_AT = 28  # in a GRIB2 message
 EUROPE = {"type": "boundingbox", "points": [[35, -10], [71, 40]]}
 Check = Callable[[], None]
 
@@ -42,8 +41,7 @@ class Archive:
 
     def message(self, day: int) -> bytearray:
         date = (FIRST_DAY + timedelta(day)).timetuple()[:3]
-        section = only_field(memoryview(self._message)).identification
-        struct.pack_into(">H2B", section, DATE_AT, *date)
+        struct.pack_into(">H2B", self._message, DATE_AT, *date)
         return self._message
 
     def fill(self, steps: int) -> None:

@@ -81,13 +81,15 @@ def test_a_file_that_is_cut_short_is_an_error(file, monkeypatch, a_read):
         ScatteredReader(file.fileno(), direct=True).read(step(0))
 
 
-def test_it_reads_ahead_only_while_steps_follow_each_other(file, monkeypatch):
-    disk, reader = CountedDisk(monkeypatch, 0.0, 0.0), ScatteredReader(file.fileno(), direct=False)
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_it_reads_ahead_only_on_a_slow_disk_while_steps_follow(file, monkeypatch, is_slow):
+    disk = CountedDisk(monkeypatch, 5e-4 * is_slow, 0.0)
+    reader = ScatteredReader(file.fileno(), direct=False)
     seen = []
     for number in (20, 22, 21, 23, 40, 10):
         check(file, reader, step(number))
         seen.append(disk.aheads[-1] > 0)
-    assert seen == [False, False, True, True, False, False]
+    assert seen == [False, False, is_slow, is_slow, False, False]
 
 
 def test_ranges_of_several_files_are_read_together(file, tmp_path):

@@ -19,7 +19,7 @@ QUICK_RANGE = 2e-4  # seconds. At this pace a 100 MB field is read in time anywa
 QUICK_BYTE = 0.3e-9
 NEIGHBOURS = 8  # steps between two reads, up to which one follows the other
 AHEAD_FROM = 3  # such reads in a row
-AHEAD_BYTES = 32 << 10  # that each disk read then brings into the page cache
+AHEAD_BYTES = 32 << 10  # that each read of a slow disk then brings into the page cache
 THROUGH_BYTES = 8 << 20  # read through at a time
 WIDEST_GAP = 1 << 20  # that is read through. It takes a disk operation of its own.
 
@@ -33,12 +33,15 @@ class Costs:
     bytes: int = 0
     through: float = 0.0  # seconds for those
 
+    @property
+    def is_slow(self) -> bool:
+        return self.skipping > self.ranges * QUICK_RANGE
+
     def favour_through(self, ranges: int, spanned: int, steps: float) -> bool:
         """`steps` share the cost of skipping."""
         hoped = 2 * spanned + 1  # bytes, so that one slow batch does not end the trying
         a_byte = (self.through + hoped * QUICK_BYTE) / (self.bytes + hoped)
-        a_range = self.skipping / max(self.ranges, 1)
-        return a_range > QUICK_RANGE and a_range * ranges / steps > a_byte * spanned
+        return self.is_slow and self.skipping / self.ranges * ranges / steps > a_byte * spanned
 
 
 class ScatteredReader:
@@ -47,6 +50,7 @@ class ScatteredReader:
     def __init__(self, fd: int, *, direct: bool) -> None:
         self._fd, self._direct, self._turn = fd, direct, runtime().lock()
         self._last_start = self._in_a_row = 0
+        self._was_slow = False  # for any of those in a row
 
     def read(self, ranges: Ints) -> memoryview:
         """Rows of offset and length, end to end. Raises OSError."""
@@ -55,7 +59,8 @@ class ScatteredReader:
         follows = abs(starts[0] - self._last_start) <= NEIGHBOURS * usual
         self._last_start = starts[0]
         self._in_a_row = in_a_row = self._in_a_row + 1 if follows else 1
-        ahead = AHEAD_BYTES * (in_a_row >= AHEAD_FROM)
+        self._was_slow &= bool(follows)
+        ahead = AHEAD_BYTES * (in_a_row >= AHEAD_FROM and self._was_slow)
         # Reading ahead also serves later steps. As many are expected as there have been.
         steps, costs = max(1, min(in_a_row, ahead / usual)), Costs()
         out = left = buffers.take(int(lengths.sum()))
@@ -72,6 +77,7 @@ class ScatteredReader:
                     costs.ranges += len(batch)
                     costs.skipping += runtime().monotonic() - began
             left = left[size:]
+            self._was_slow |= costs.is_slow
         return out
 
     def _read_through(self, ranges: Ints, out: memoryview) -> None:

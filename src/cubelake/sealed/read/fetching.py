@@ -10,7 +10,7 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 
 from cubelake.kernel.sheets import ABSENT, FATE, ONLY_WHOLE, WAITING, Outcome, address_of
-from cubelake.model.arrays import Buffer, Ints
+from cubelake.model.arrays import Buffer, Ints, changes
 
 MOST_FAILURES = 3  # of one read's checksums, after which its fields are given up
 START, LENGTH, FAILURES = 1, 2, 3  # the columns of what a task yields, after the volume
@@ -85,4 +85,4 @@ def until_served(call: Callable[[Ints, Ints], Outcome], slices: Ints, served: Se
 def _latest(ranges: Ints) -> Ints:
     """In order, and only the last row for each range."""
     ranges = ranges[np.lexsort(ranges.T[LENGTH::-1])]
-    return ranges[np.append(np.diff(ranges[:, :FAILURES], axis=0).any(axis=1), True)]
+    return ranges[np.append(changes(*ranges.T[:FAILURES])[1:], len(ranges)) - 1]

@@ -25,6 +25,7 @@ from cubelake.runtime import runtime
 from cubelake.transport import Reply
 
 SEALED_MESSAGE_COST = 10  # times that of a copy: it is gathered from every piece of its grid
+MAP_COST, MAP_STEPS = 1e-3, 8  # A few steps of so costly an area are gathered much like that.
 COLD_MESSAGE_PACE = 3.0  # Gathering it twice would only make slow disks slower.
 
 
@@ -157,7 +158,8 @@ class Fanout:
         asked = Asked(asked.tried | {node}, asked.lacking)
         volume = self._catalog.view.volumes.get(int(slices[0, VOLUME]))
         stripe, pace = volume.stripe if volume else None, self._pace.ratio
-        if self._call.want == "messages" and stripe:
+        is_map = self._cost >= max(MAP_COST, cost / MAP_STEPS) and not self._call.reduce
+        if stripe and (self._call.want == "messages" or (is_map and self._call.ranges)):
             cost, pace = cost * SEALED_MESSAGE_COST, max(pace, COLD_MESSAGE_PACE)
         short: list[Fetched] = []
 
