@@ -9,6 +9,8 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Earlier figures](earlier-figures.md) | Timings of version 0.1, and of sealing when it was new |
 | [Byte index](byte-index.md) | A decoder that resumes at a checksummed mark every 256 values |
 | [Sealing](sealing.md) | A stripe is a volume of shards that other volumes point into, so merging, widening and freeing dead bytes are one operation |
+| [Whole fields](whole-fields.md) | A node times its disk, and reads through the gaps if that is quicker than skipping them |
+| [A node's memory](node-memory.md) | Why nodes ran out: a heap for each thread. And what bounds them now |
 | [Repair](repair.md) | Why a lost node would have taken up to two days, and what brought that to two or three hours |
 | [Slow nodes](slow-nodes.md) | A rebuild costs ten reads, so only a lone straggler is gone round |
 | [Other packings](other-packings.md) | A complex message is predicted from its values, so it is kept once |

@@ -52,6 +52,10 @@ the bottleneck, but TLS in the event loop was. What is left is flat: copies, TCP
 So 200 MB/s costs each node 5.6 cores. **Two hours is not shown.** It needs 25 Gbit/s links, and a node that makes 300 MB/s while it serves
 3 GB/s. The measured 203 MB/s, with 2 GB/s served, gives about three hours, and no node was measured doing both at once.
 
+A later profile, on four busy cores, was as flat: 46% in the kernel, 20% in Python, 11% in copies and 11% in TLS. Sending blocks as they were read,
+without joining them, took the sources from 19 CPU s a GB to 17. Batches of 8 MB gave 14, but would double the memory and what a reader waits behind, so they were not kept.
+Only a code that reads less than ten bytes for each would change the two hours.
+
 ## Readers
 
 On 14 virtual machines with disks of 2,000 operations a second, repair took the p99 of a point from 0.44 s to 1.7 s.
@@ -65,6 +69,21 @@ With three nodes lost it left basins unanswered.
 
 Never giving way once two shards were lost came first. With 20 reads of 4 MB queued on each disk, that would starve readers just when they are slowest.
 Here a point's p99 went from 10 to 13 ms at 91 MB/s, and to 23 ms at full speed. Stripes that merge, or drop dead bytes, are still read field by field.
+
+### A dead node, on cold disks
+
+Fourteen nodes on one machine, 266 stripes at nside 32, evicted before each of 50 points and 10 small basins, with answers checked.
+
+| Disk reads: mean, and most | Point | 125 cells |
+| --- | --- | --- |
+| Healthy; the most probably includes other work on the disk | 278, 474 | 1,070, 1,370 |
+| One dead, before | 395, 1,090 | 1,550, 3,160 |
+| One dead, now | 397, 1,090 | 1,430, 2,580 |
+
+A point's reads were already the least possible: ten for each stripe whose shard is gone, and one series has 33 stripes. What was wrong was their order.
+A helper read its 33 one after another, so on a busy disk it queued 33 times. It now announces all of them first. A call of over 1 MB also went to the threads
+and connections of bulk reads, even for a point. It now goes where its read does. A point's p90 went from 56 to 33 ms, but the healthy one also moved,
+from 37 to 24, and no disk here has a queue. **So the gain is not shown.**
 
 ## Heads
 

@@ -66,6 +66,15 @@ A fast writer's bytes are sealed once.
 Dead bytes are rewritten at a quarter, unless the rest expires within the hour. In a rolling window of true-size fields
 a volume's steps expire within minutes of each other, so nothing is rewritten.
 
+## Sealed twice
+
+Ingest trials sealed each byte 1.2 to 1.5 times. We suspected that short volumes were merging. But `benchmarks/true_size.py --nside 256 --writers 8 --rate 2`
+sealed just what it saved, until its closing `seal`. That order waived the hour's grace, so it rewrote every stripe that had begun to expire, and then the
+new stripe when its next step did. It returned only after 30 s, when all had expired, and under steady ingest it might never have.
+
+An order now keeps the grace, and hurries only stripes older than itself. With runs of five steps, 1.55 became 0.97, and the order took 1 s.
+With one long run, 4.76 became 0.34: the rest had expired before it was sealed.
+
 ## Areas that span shards
 
 The same boxes took as long as the first release's on three nodes, twice as long on six at nside 64, and three times on 14 at nside 32,

@@ -83,7 +83,7 @@ to 900, of the 1.3 GB that we had left its machine, and the page cache fell to 9
 rereading their own code from the capped disks, and some processes ended. In 70 s only 6% of the missing shards had been made good. No answer was wrong.
 The machines had to be given up before the nodes could be restarted with more memory, so recovery was not seen.
 
-We did not find what held the memory. A process may keep 512 MB of idle buffers whatever the machine's size, which is the first thing to look at.
+We suspected the 512 MB of idle buffers. [It was the allocator.](node-memory.md)
 The earlier run, with eleven nodes left, had reached 735 MB.
 
 ## Whole 100 MB fields
@@ -144,7 +144,7 @@ processor was half busy. But nodes take in 4.3 bytes for each one saved, and wer
 | 112 writers, 100 s | 1,460 | 248 | 0.24, 2.4, 6.7 |
 
 Plain TCP then gave the same 29 VMs 280 MB/s each. The second run began at 2.0 GB/s, and fell as sealing began to send its shards. By the nodes' counters each
-byte was sealed 1.2 to 1.5 times in these three runs, which we have not explained. A step took 6 s at the median, as the writers sent all that they could.
+byte was sealed 1.2 to 1.5 times in these three runs, which was [the closing order to seal](sealing.md#sealed-twice). A step took 6 s at the median, as the writers sent all that they could.
 
 ## 300 nodes
 
