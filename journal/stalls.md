@@ -36,6 +36,13 @@ A node reported one damaged volume for ever. Just after a power cut it found dam
 Only a repair or a deletion clears the mark, and the node had no such volume any more. Several readers can mark a volume, so the cure is
 where the marks are read: a heartbeat names only volumes that the disk holds. With that, the seed passes. Its full disks played no part that we could find.
 
+## A drain that never ended
+
+Seen once with real processes, on four nodes with etcd. A stripe's disks are chosen before the catalog numbers it. If a drain began in between, and the janitor
+looked, it was not among the disk's volumes. New volumes that are short were queued only if a disk was spare, and four nodes have none. But it is repair
+that tells the sealer to narrow a stripe. A new stripe that is short is now always queued. A test that forces this order failed without that.
+The original run's logs were not read, so it may have had another cause.
+
 ## Three disks of four (10095)
 
 A disk hung 2 s after two others were emptied.

@@ -7,7 +7,8 @@ import time
 import eccodes
 import pytest
 
-from cubelake.catalog.records import Drain
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import BeginStripe, Drain
 from cubelake.errors import Conflict, Incomplete
 from cubelake.gateway.upkeep.worklist import RETRY_PAUSE
 from cubelake.gateway.writing.fields import Terms
@@ -161,19 +162,24 @@ def test_the_code_narrows_for_a_drain_and_widens_again(make_cluster):
     eventually(lambda: total(lake, "recoded_bytes") >= 2 * len(RUN.steps(DAYS)))
 
 
-def test_a_drain_that_begins_while_a_stripe_is_built_still_ends(make_cluster, monkeypatch):
-    cluster, ask = make_cluster(nodes=4, settings={"seal_after": 0.5}), Peer.ask
+@pytest.mark.parametrize(
+    ("owner", "method", "step"), [(Replica, "propose", BeginStripe), (Peer, "ask", BuildStripe)]
+)
+def test_a_drain_that_begins_while_a_stripe_is_built_still_ends(
+    make_cluster, monkeypatch, owner, method, step
+):
+    cluster, go_on = make_cluster(nodes=4, settings={"seal_after": 0.5}), getattr(owner, method)
 
     async def main():
         async with gateway_here(cluster) as gateway:
 
-            async def drain_first(peer, call, timeout=None):
-                if isinstance(call, BuildStripe) and not gateway.catalog.view.draining:
+            async def drain_first(self, call, *rest, **options):
+                if isinstance(call, step) and not gateway.catalog.view.draining:
                     await gateway.catalog.propose(Drain(node(4), True))
                     await asyncio.sleep(1)  # for the janitor to look at what the node holds
-                return await ask(peer, call, timeout)
+                return await go_on(self, call, *rest, **options)
 
-            monkeypatch.setattr(Peer, "ask", drain_first)
+            monkeypatch.setattr(owner, method, drain_first)
             await gateway.ingest.save(body(RUN.steps(DAYS)), Terms())
             await until(lambda: len(files(cluster)) == len(files(cluster, "*")) == 3)
             await until(lambda: not gateway.catalog.view.volumes_on[node(4)])

@@ -295,6 +295,9 @@ class Janitor:
             self.reclaimer.add(number)
             await pacer.rest()
         health = self._nodes.health()
+        for number in sorted(stripes):  # Its disks may have been chosen before one began to leave.
+            if (layout := self._locator.layout_of(number)) and decisions.is_short(layout, health):
+                self.repairer.worklist.add([number], urgent=True)
         self._check_closed(health)
         self._look_for_room(health)
 
