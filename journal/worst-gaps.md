@@ -176,6 +176,18 @@ Ingest would refuse 724, the kernel left 765 to ecCodes, and the other 1,425 agr
 
 Sealing such fields also made a new ecCodes message for each, in three steps. Copying a ready one took restating from 2.5 ms to 1.7.
 
+## Catching up, again
+
+A profile of the gateway gave a fifth of its time to spelling each step's key. It now copies the stream's key, remembers the texts of recent days
+and times, and moves a bookmark by one without merging ranges. For 100,800 steps, on two cores and in two alternating pairs of four runs:
+
+| | Before | After |
+| --- | --- | --- |
+| The wait, median | 4.6 s | 3.8 s |
+| The gateway's CPU, with a quarter of its start | 3.5 s | 2.6 s |
+
+The first release took 2.2 s. The rest is a few objects for each event, in the site's log, the merge and the client, which waits for one batch before it asks for the next.
+
 ## Wrong guesses
 
 - "A command takes a second to start" was a checkout without cached bytecode. Installed, it takes 0.2 to 0.3 s.

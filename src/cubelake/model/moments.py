@@ -4,6 +4,7 @@ A moment is (base, lead). `base` is `date` and `time`, or the start of `year` an
 `month`, in seconds since 1970. `lead` is `step` in seconds, or 0.
 """
 
+import functools
 import struct
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -86,12 +87,19 @@ def duration_text(seconds: int) -> str:
 
 def time_key(axes: tuple[str, ...], base: int, lead: int) -> dict[str, str]:
     """One moment as MARS strings, for the axes that a variable has."""
-    when = EPOCH + timedelta(seconds=base)
-    spelled = {
-        "date": f"{when.year:04}{when.month:02}{when.day:02}",
-        "time": f"{when.hour:02}{when.minute:02}" + (f"{when.second:02}" if when.second else ""),
-        "step": duration_text(lead),
-        "year": str(when.year),
-        "month": str(when.month),
-    }
+    date, year, month = _day_texts(base // DAY)
+    time, step = _time_text(base % DAY), duration_text(lead)
+    spelled = {"date": date, "time": time, "step": step, "year": year, "month": month}
     return {axis: spelled[axis] for axis in axes}
+
+
+@functools.lru_cache(maxsize=1024)
+def _day_texts(day: int) -> tuple[str, str, str]:
+    when = EPOCH + timedelta(days=day)
+    return f"{when.year:04}{when.month:02}{when.day:02}", str(when.year), str(when.month)
+
+
+@functools.lru_cache(maxsize=2048)
+def _time_text(seconds: int) -> str:
+    minutes, rest = divmod(seconds, 60)
+    return f"{minutes // 60:02}{minutes % 60:02}" + (f"{rest:02}" if rest else "")

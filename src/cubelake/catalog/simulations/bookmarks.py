@@ -34,6 +34,8 @@ class Bookmark(NamedTuple):
         return numbers
 
     def adding(self, number: int) -> "Bookmark":
+        if number == self.after + 1 and not self.ahead:
+            return Bookmark(number)
         return self.union(Bookmark(0, ((number, number),)))
 
     def union(self, other: "Bookmark") -> "Bookmark":

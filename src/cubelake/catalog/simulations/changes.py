@@ -39,8 +39,15 @@ class Change(NamedTuple):
 
 def step_key(stream: Stream, sequence: int) -> dict[str, str]:
     """A selector for the step's fields."""
-    shared = {name: value for name, value in stream.key.items() if name not in SOFT_KEYS}
-    return shared | time_key(stream.axes, *stream.moment(sequence))
+    return _key_at(stream, stream.moment(sequence))
+
+
+def _key_at(stream: Stream, moment: Moment) -> dict[str, str]:
+    key = stream.key.copy()  # far quicker than picking its items
+    for name in SOFT_KEYS:
+        key.pop(name, None)
+    key.update(time_key(stream.axes, *moment))
+    return key
 
 
 def read(tables: Tables, simulation: SimulationRow, numbers: Ints) -> list[Change]:
@@ -57,7 +64,7 @@ def read(tables: Tables, simulation: SimulationRow, numbers: Ints) -> list[Chang
 
 def _change(tables: Tables, number: int, logged: Logged) -> Change:
     kind, stream, sequence = logged
-    key, moment = step_key(stream, sequence), stream.moment(sequence)
+    key = _key_at(stream, moment := stream.moment(sequence))
     expired, hidden = stream.expiry(sequence) == EXPIRED, stream.is_hidden(None, sequence)
     if kind != ChangeKind.WITHDRAWAL:
         name: Literal["step", "backfill"] = "step" if kind == ChangeKind.STEP else "backfill"
