@@ -50,6 +50,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Format gate](format-gate.md) | One number, raised when every process reads it, and marks that stop the older release |
 | [Believing a catalog](believing-a-catalog.md) | Evidence that a node's log is current or a copy, and eras that show a fork |
 | [Read cost](read-cost.md) | Where a gateway's CPU goes, what was cut, and why a third of it was not reached |
+| [TLS on the loop](tls-on-the-loop.md) | A faster OpenSSL under calls and HTTP, a slice a turn, and why a point gets little cheaper |
 | [Final timings](final-timings.md) | The second release beside the first, the baseline and array stores: faster, but short of its aims |
 | [Fresh reads](fresh-reads.md) | A read asks the gateways that the catalog lists. Asking those of the config could miss a step |
 | [Flow control](flow-control.md) | Fair queues whose turns lapse, in place of feedback from the event loop |

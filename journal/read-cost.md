@@ -169,7 +169,7 @@ Unless stated, two lakes were asked in turn (busy).
 | Reno within a machine | Points and small basins: none. A full basin: 273 to 245 ms, within the noise | Dropped |
 | Batches of 4 MiB | Small basins: none. Full ones: perhaps 8% | Dropped, since a small basin wants four batches on a long link |
 | Decrypting 256 kB of a batch at a turn | Points' p99 beside a greedy analyst: 0.73 and 0.40 s to 0.34 and 0.30. Its CPU was not measured | Kept |
-| A faster AES on the event loop | Estimated only: libcrypto is 32% of a small basin under TLS, so about 3 ms a request | Not built. It needs a TLS layer of our own |
+| A faster AES on the event loop | Estimated only: libcrypto is 32% of a small basin under TLS, so about 3 ms a request | [Built later](tls-on-the-loop.md) |
 
 Copying is 17% of a small basin's relaying, and the interpreter 36%, so `splice` could save about 1 ms a request, and only without TLS.
 
