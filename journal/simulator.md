@@ -228,3 +228,6 @@ So have the other three, and each passes on c5362cd with its fix.
 
 A patched seed that passes proves nothing unless its history is the same up to the finding. Our first reruns of 20361 and 22102 passed
 because they had parted from it earlier, and never met the case. So switch a fix on by virtual time, just before the finding, and compare the prints.
+
+After these fixes, 86 new seeds of 90 or 120 s had 2,076 faults, mostly of the kinds that had exposed them, and broke no rule.
+That is weak evidence, since the old code broke a rule in about one longer seed of 170.
