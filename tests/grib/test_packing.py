@@ -1,3 +1,5 @@
+import contextlib
+import gc
 import multiprocessing
 import os
 import random
@@ -122,6 +124,23 @@ def test_damaged_headers_are_described_or_refused_quietly(capfd):
             refused += 1
     assert 0 < refused < 400
     assert capfd.readouterr().err == ""
+
+
+def test_a_refused_field_can_be_collected():
+    message = bytearray(gribs.message(packing="grid_jpeg"))
+    values = only_field(message).data[5:]
+    values[:] = bytes(len(values))
+
+    def refuse_and_collect():
+        with contextlib.suppress(BadGrib):
+            validate(memoryview(message))
+            os._exit(1)
+        gc.collect()
+
+    fork = multiprocessing.get_context("fork").Process(target=refuse_and_collect)
+    fork.start()
+    fork.join()
+    assert fork.exitcode == 0
 
 
 def test_a_child_that_crashes_or_hangs_is_replaced():

@@ -1,7 +1,5 @@
 """A trial decode, for the packings that only ecCodes reads."""
 
-from pickle import PickleBuffer
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -30,7 +28,8 @@ _decoders = Children(size=4, time_limit=300)
 def validate(message: Buffer) -> None:
     """Raises BadGrib unless ecCodes decodes one value for every cell. Blocks; thread-safe."""
     only_field(message)
-    _decoders.call(_try_decoding, PickleBuffer(message))
+    # Not a PickleBuffer: Python crashes on collecting one that an error's traceback has kept.
+    _decoders.call(_try_decoding, bytes(message))
 
 
 def _try_decoding(message: Buffer) -> None:
