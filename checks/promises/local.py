@@ -1,5 +1,6 @@
 """A whole check on this machine: cluster, workload, faults, sweep, census and verdict."""
 
+import itertools
 import multiprocessing
 import shutil
 import time
@@ -18,6 +19,7 @@ from checks.promises.judge import History, Verdict, judge, judge_disks
 from checks.promises.workload import run_workload
 from checks.promises.workload.clients import Target
 from checks.promises.workload.sweep import sweep
+from checks.promises.workload.warming import warm
 from cubelake.local import LocalCluster
 
 SETTINGS = {
@@ -85,6 +87,7 @@ def check_locally(folder: Path, plan: Plan) -> Verdict:
         rig.make_another_lake(fill, **shape)
     with rig.cluster:
         rig.up(**shape)
+        warm(target, itertools.chain(*rig.cluster.config.urls().values()))
         workload.start()
         while workload.is_alive() and not under_way.wait(1):
             pass
