@@ -45,6 +45,12 @@ those steps, and so ran for the last few seconds of 40.
 | The run's seconds, and its faults, count from when readers begin | About 160 calls became 450 to 600, and 4 runs of 4 passed. The simulator is left as it was |
 | A bare call that the run's end catches is tried for the usual 20 s | It gave up at once, and counted as not served |
 | A subscriber's refusal during an outage of its stream's site, or of the link to it, counts as right | It already did for a read. The loss of one process still excuses nothing |
+| Each gateway first gets a field that it must refuse | Its first upload starts ecCodes, which takes 1 CPU second when idle and 10 to 30 s of waiting under this load. Early faults had excused that. Without them the first write timed out, in several runs on two-core VMs |
+
+That field crashed most gateways some seconds later, which no test had noticed. The refusal's traceback kept a `PickleBuffer` of a memoryview
+in a cycle, and Python 3.11 segfaults on collecting one. The decoder now gets bytes.
+
+One run with pauses also had a drain that never ended: see [upkeep that stalls](stalls.md).
 
 A least number of calls for the rule was rejected, since it would pass a route that is seldom called and never works.
 
@@ -53,5 +59,4 @@ A least number of calls for the rule was rejected, since it would pass a route t
 - The short promise check runs in real time. On two cores a front end still gets as few as two calls, of which half must be served.
 - The manual's rolling restart failed once, when it shared two cores with that check: etcd gave no answer for 5 s.
 - Most cluster tests count a process that stalls for 2 s as down.
-- On two cores, in each run of the crashes, one gateway held some uploads for 20 to 30 s, around a cut link and a paused or killed node.
-  No rule forbids it, and the cause is not known.
+- A gateway that restarts on two busy cores still holds its first uploads for 20 to 30 s. We took that for a hang at first.
