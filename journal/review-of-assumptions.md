@@ -128,3 +128,45 @@ showed. Three of them were rerun under Valgrind, and passed.
 - A shard under 256 MiB is read back from the page cache, so that checks the bytes that arrived, and not the disk.
 
 Not reviewed: greenlet, which only the simulator uses. xxhash and msgspec were only run at their lowest versions, in some tests.
+
+# The third review: TLS on the event loop, complex packing, and tests that were changed
+
+We expected wrong values from the new decoder of complex packing, since its tests had only messages that ecCodes writes. There were none.
+
+## Faults found
+
+| Assumed | True | Harm | Test |
+| --- | --- | --- | --- |
+| What a TLS session says by itself fits in a kilobyte | OpenSSL answers each change of keys at once, and the answers wait for our next write | After 46 changes by `openssl s_client`, the next answer ended the connection | `security/test_federation.py` |
+| A read on the event loop stops at its first miss | It went on to ask for two tables of each band, up to 512, and each miss may start a disk read | More chances for a busy disk to hold the loop | `sealed/test_spanning.py` |
+| The judge excuses the hang of a third disk | Also of one of the two that were just lost, which is the last holder of nothing | A slow call could pass | `promises/test_judge_slips.py` |
+
+## Found sound
+
+| Subject | How |
+| --- | --- |
+| Values in complex packing | Read beside ecCodes' decoder. Then 4,600 messages with random orders, widths, lengths, marks, bitmaps and scales, and 5,400 with one octet changed: no bit differed. `kernel/test_complex.py` keeps 300. The kernel cuts some whose groups overrun, but saving refuses those. |
+| Its bounds | 242,000 damaged or cut messages under ASan and UBSan |
+| Clients of a gateway | 69 MB to curl (TLS 1.2 and 1.3, HTTP/1.0, at a limited rate), requests and Chromium. A refused upload gets its reason, and a cut one saves nothing. |
+| Stalled and silent peers | Memory stayed level behind readers that read nothing. A silent handshake ended after 30 s. No descriptor was left. |
+| Host names | Capitals, underscores and a final dot verify as with Python's `ssl`. A name of digits alone no longer does. |
+| Tickets | The public and the mutual port share their keys, and only the want of a session context makes OpenSSL refuse one port's ticket at the other. A test now holds that. |
+| Deletion, stamps, clocks, the catalog's waiting line, rebuilding's queues | By reading. Each new doubt keeps the data, and the two queues cannot wait for each other. |
+
+## Tests that were changed
+
+| Change | Verdict |
+| --- | --- |
+| No rule on delay for a hang just after two lost disks | Weaker. Only resent steps needed it, but it excuses every call of that hang. It would now miss the slow download that the same seed showed, which has a test of its own. |
+| Planted bugs in the simulator | The same rules must fire, but in one of six runs, and the promise is no longer compared. Of 11 bugs, 6 showed in all six seeds, 3 in five, and the stale catalog and a project's keys in three. So about one commit in 30 will fail it for no fault. |
+| A subscriber's refusal in an outage counts as right | Weaker, but no more than for reads. Refusals with no outage on the way still count. |
+| A slow node among six, where there were four | Slightly weaker: it no longer has exactly enough other nodes |
+| A node's certificate is refused with "verify failed" | Slightly weaker: the reason is not named. Its neighbour shows that a gateway's passes. |
+| Reads at once, disks that are gone, expiry by a moved clock, sealing off where copies are counted, seeded properties, the page's waits | As strict |
+
+## Left open
+
+- Closing waits without limit for a peer that reads nothing, as it does without TLS. uvloop's TLS gave up after 30 s.
+- A peer that only changes keys makes the answers pile up, at the rate that it sends.
+- Linux may wait even in a read that is told not to. On a hung disk that stops the heartbeat, so the node counts as down, as it should.
+  No really hung block device was tried.
