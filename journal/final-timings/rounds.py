@@ -66,8 +66,8 @@ def once(folder, cache, runs, *classes):
     print(cache, *(ms(own["p50"]) for own in waits), misses(waits))
 
 
-def mix(name, folder, rate, seconds):
-    seen = bench("mix", folder, "--rate", rate, "--seconds", seconds, "--seed", 1)
+def mix(name, folder, rate, seconds, seed=1):
+    seen = bench("mix", folder, "--rate", rate, "--seconds", seconds, "--seed", seed)
     waits = seen["waits"].values()
     tails = (f"{own['requests']}:{ms(own['p50'])}/{ms(own['p99'])}" for own in waits)
     print(name, "cpu", by_role(seen["cpu_per_request"]), *tails, misses(waits))
@@ -167,6 +167,7 @@ def main(action, folder, gribs, *size):
             mix("tls+etcd", secure, 200_000, 15)
             time.sleep(2)
             idle(secure)
+            mix("again", secure, 200_000, 15, seed=2)  # on a lake that has settled
         with part("series"):
             many_series(folder / "series")
     if action == "baseline":
