@@ -166,7 +166,7 @@ We expected wrong values from the new decoder of complex packing, since its test
 
 ## Left open
 
-- Closing waits without limit for a peer that reads nothing, as it does without TLS. uvloop's TLS gave up after 30 s.
+- Without TLS, closing waits without limit for a peer that reads nothing. The new TLS did too, and now gives up after 30 s, as uvloop's did.
 - A peer that only changes keys makes the answers pile up, at the rate that it sends.
 - Linux may wait even in a read that is told not to. On a hung disk that stops the heartbeat, so the node counts as down, as it should.
   No really hung block device was tried.

@@ -84,6 +84,19 @@ def test_a_writer_waits_for_its_reader_and_a_close_loses_nothing(config, version
     uvloop.run(scenario())
 
 
+def test_a_close_gives_up_on_a_peer_that_reads_nothing(config, monkeypatch):
+    async def scenario():
+        async with connected(config) as (ours, _):
+            monkeypatch.setattr("cubelake.transport.encrypted.PEER_WAIT", 0.1)
+            ours.transport.writelines(PARTS * 4)
+            ours.transport.close()
+            while await ours.events.get() != "lost":
+                pass
+            assert ours.transport.is_closing()
+
+    uvloop.run(scenario())
+
+
 def test_all_that_was_sent_arrives_before_the_end(config):
     async def scenario():
         async with connected(config) as (ours, theirs):

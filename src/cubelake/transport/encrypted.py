@@ -15,7 +15,7 @@ from cubelake.security.sessions import Session, Tls
 
 SLICE_BYTES = 256 << 10
 RECORD_BYTES = 16 << 10
-HANDSHAKE_WAIT = 30.0
+PEER_WAIT = 30.0  # for the handshake, and for room for each slice that is left at the close
 Factory = Callable[[], asyncio.BaseProtocol]
 
 
@@ -63,7 +63,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._socket = cast(asyncio.Transport, transport)
-        self._timer = self._loop.call_later(HANDSHAKE_WAIT, self.abort)
+        self._timer = self._loop.call_later(PEER_WAIT, self.abort)
         self._shake_hands(b"")
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -97,6 +97,8 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
 
     def resume_writing(self) -> None:
         self._socket_full = False
+        if self._closing:
+            self._limit_wait()
         self._send()
 
     # As the protocol's transport
@@ -137,13 +139,19 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         return self._closing or self._socket.is_closing()
 
     def close(self) -> None:
-        """Once all that was written is sent."""
+        """Once all that was written is sent, or the peer has stopped reading."""
+        if not self._closing:
+            self._limit_wait()
         self._closing = True
         self._send()
 
     def abort(self) -> None:
         self._closing = True
         self._socket.abort()
+
+    def _limit_wait(self) -> None:
+        self._timer.cancel()
+        self._timer = self._loop.call_later(PEER_WAIT, self.abort)
 
     def _read_on(self) -> None:
         if self._reading and not self._socket.is_closing():
