@@ -52,7 +52,7 @@ A disk hung 2 s after two others were emptied.
   A node now fails other nodes' calls as soon as it knows that its disk hangs.
 - An upload took 15.1 s, and no change could help it: it resent steps, which must be compared with bytes that needed the hung disk.
   The judge's rule assumes enough other nodes, and the schedule does not wait for repair before a hang. So that one rule is now skipped
-  for a hang within 20 s of a loss of two disks. Waiting for repair instead would have hidden the first two findings.
+  for resends of older steps, in a hang within 20 s of a loss of two disks. At first it was skipped for every call, which would have missed the download. Waiting for repair instead would have hidden the first two findings.
 
 ## A disk that was gone, and then was not (12522)
 

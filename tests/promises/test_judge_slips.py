@@ -145,7 +145,7 @@ def test_a_hung_disk_may_cost_seconds_and_must_be_marked():
     }
 
 
-def test_a_hang_is_excused_only_just_after_its_site_lost_two_other_disks():
+def test_a_hang_may_delay_only_resends_just_after_its_site_lost_two_other_disks():
     hung, slow = fault("hung-disk"), write(13, "replayed", took=19)
     site, rule = hung.targets[0], "a disk that hangs or fails costs more than seconds"
 
@@ -157,6 +157,13 @@ def test_a_hang_is_excused_only_just_after_its_site_lost_two_other_disks():
     for other in (loss([site, "b"], 1), loss(["far", "b", "c"], 1), loss([site, "b", "c"], 21)):
         assert rule in rules(other, hung, slow)
     assert rule in rules(loss([*hung.targets, "b"], 1), hung, slow)
+    assert rule in rules(loss([site, "b", "c"], 3), hung, slow)  # first sent after the loss
+    for call in (
+        download(13, [FIRST, SECOND], end=32),
+        msgspec.structs.replace(slow, sequences=[2], receipt=[]),
+        msgspec.structs.replace(slow, intent="abort", receipt=[]),
+    ):
+        assert rule in rules(loss([site, "b", "c"], 1), hung, call)
 
 
 def test_a_foreign_disk_must_not_change():
