@@ -78,7 +78,7 @@ At a77af32, repair gives way to readers.
 | The next 69 s | 2.3 | none | 1,440 | 46 of 573 |
 | The 30 s after that | | none | | 235 of 236 |
 
-**The last rows are an open failure.** With ten nodes left, every stripe had to be sealed again with a narrower code. Each node's process grew from about 500 MB
+**The last rows were a failure**, which [a later run](#after-the-work-on-memory-and-slow-disks) did not repeat. With ten nodes left, every stripe had to be sealed again with a narrower code. Each node's process grew from about 500 MB
 to 900, of the 1.3 GB that we had left its machine, and the page cache fell to 90 MB. From 104 s after the fault the nodes went silent one by one, most likely
 rereading their own code from the capped disks, and some processes ended. In 70 s only 6% of the missing shards had been made good. No answer was wrong.
 The machines had to be given up before the nodes could be restarted with more memory, so recovery was not seen.
@@ -108,6 +108,59 @@ The gathering node read its own shard only after its peers' had come. It drew 18
 
 At 370ddec the disks made just the 98,000 reads. The field then went to one node, to the gateway and to the client, each hop waiting for all of it.
 Sending it on in parts would hide two of those hops. The release was not timed on these machines.
+
+## After the work on memory and slow disks
+
+Commit 8c9178e has [one heap](node-memory.md), and [reads through the gaps](whole-fields.md) on slow disks. The site was as above: 14 nodes left 1.3 GB each,
+disks held to 2,000 operations a second, and four VMs with a gateway and a generator each. Its 37 GB of fields were loaded by 7913354, and every server was then restarted.
+These were other VMs than before, and the old commit was not run on them, so a small gain may be the machines'.
+
+| Rows from the second on are at 30,000 an hour | Requests | Point p50 | p99 | Disk reads a request | Largest node so far, MB |
+| --- | --- | --- | --- | --- | --- |
+| 50,000 an hour, 60 s | 879 | 0.033 | 0.125, 0.62, 3.4 | 337 | 151 |
+| Healthy, 39 s | 320 | 0.031 | 0.099, 0.61, 1.7 | 274 | 156 |
+| One destroyed, the 30 s before repair | 259 | 0.048 | 0.40, 2.3, 2.1 | 506 | 191 |
+| Those without the first 4 s | 221 | 0.048 | 0.165, 0.63, 2.1 | 508 | |
+| During its repair: 3.9 GB in 34 s | 259 | 0.081 | 0.26, 0.61, none asked | 1,310 | 537 |
+| Healthy, after the repair | 299 | 0.030 | 0.088, 0.46, 2.0 | 263 | |
+| Three of the other 13 destroyed, the 30 s before repair | 239 | 0.089 | 1.5, 3.3, 3.0 | 868 | 538 |
+| While all was sealed again as 6+3: 63 GB written in 104 s | 832 | 0.26 | 2.1, 2.0, 6.1 | 969 | **575** |
+| A minute on ten nodes, from 40 s after that | 470 | 0.031 | 0.13, 0.66, 2.6 | 325 | |
+
+**No node ran out of memory**, nothing was refused, and no field was lost. The other nine peaked at 380 to 490 MB, and no machine had less than 600 MB available.
+The memory was not given back: four minutes after the work, each node was still within 10 MB of its peak.
+
+A dead node still makes the points' p99 four times as long over those 30 s. The worst waits are in the first seconds, before it counts as down; after them it is 1.7 times.
+During repair it is 2.7 times. Each window has only about 20 small basins, and at most 11 full ones.
+In the first row, memory was still being taken from the machines for up to 28 s. Their caches had been emptied just before.
+
+Whole fields came from a second lake on the same VMs, with 48 steps in one stripe and no limit on memory. Its files were dropped from the page cache before each request.
+The client was on one of the four gateways' VMs, so a request that entered there saved a hop.
+
+| | Seconds | Disk reads | MB read |
+| --- | --- | --- | --- |
+| One field, disks not held back | 3.06 (the first after the restart), 1.72, 2.14 | 98,600 | 510 |
+| At 2,000 a second | 3.74, 2.49, 3.41 | 8,800, 5,900, 5,100 | 4,780 |
+| Europe, not held back | 1.57, 0.94 | 2,700, of which 2,080 on one disk | 13 |
+| At 2,000 a second | 1.45, 1.26 | 1,600, 1,800 | 185, 160 |
+| Eight consecutive fields, not held back | 7.9 | 271,000 | 1,220 |
+| At 2,000 a second | **32** | 119,000 | 30,900 |
+
+On one plain TCP flow, 100 MB reached the client in 0.75 to 2.0 s, from five VMs in turn. From ten at once it took 0.21 and 0.37 s.
+So a gathering and two hops, one after another, take 1.7 s or more here even if the disks take no time.
+
+**The eight fields on slow disks waste most of their time.** The disks were nearly idle after 9 s. The nodes took in 1,900 MB, against 780 on fast disks,
+and one node took 1,200 of that. For the eight fields, the nodes' logs have 15 finished reads, nine of them on that node, and six cancelled ones.
+So fields were gathered more than twice over. We suspect hedges, but did not trace it.
+
+`whole-fields/one_disk.py` also ran on one capped VM, until our time was up. It agrees with the model of such a disk.
+
+| Seconds when skipping, and when choosing | One field | 8 consecutive | 32 |
+| --- | --- | --- | --- |
+| 64 steps | 4.8, 0.32 | 13.7, 6.0 | 43, 11 |
+| 340 steps | 4.7, 1.4 | 13.5, not run | Not run |
+
+Not run again: the mix at 150,000 an hour and above, a slow node, and whole fields from a full stripe.
 
 ## Three sites and 12 nodes
 

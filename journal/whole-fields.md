@@ -36,7 +36,7 @@ Reading ahead on every disk came first. On a fast one it cut 470,000 reads to 28
 
 ## Measured
 
-`whole-fields/cap.c` holds each process to 2,000 reads a second. It is a model: no real disk was capped. `whole-fields/one_disk.py` times one node's part under it.
+`whole-fields/cap.c` holds each process to 2,000 reads a second. It is a model, which [capped VMs](separate-machines.md#after-the-work-on-memory-and-slow-disks) later bore out. `whole-fields/one_disk.py` times one node's part under it.
 
 | Seconds before, and now | One field | 8 consecutive | 32 |
 | --- | --- | --- | --- |
