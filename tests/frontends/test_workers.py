@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 import json
 import time
 
@@ -10,7 +11,9 @@ import pytest
 import uvloop
 
 from checks.promises.faults.clocks import Clocks
+from cubelake.errors import Unavailable
 from cubelake.frontends.conversion import workers as pools
+from cubelake.frontends.conversion.chunks import CHUNK, checked_chunks, checksums_of
 from cubelake.frontends.conversion.converter import MOST_ORDERS_EACH
 from cubelake.frontends.conversion.orders import Assignment, Order
 from tests.frontends.conftest import Http
@@ -146,6 +149,29 @@ def test_a_netcdf_that_overflows_leaves_no_file_open(start):
     assert got.status_code == 413 and "in this format" in got.json()["message"]
     eventually(lambda: not workers(cluster) and not spooled(cluster))
     assert http.post("/v1/extract?format=netcdf", json=POINT).ok
+
+
+def test_a_kept_answer_that_the_disk_has_damaged_is_not_sent(start):
+    cluster, http = start()
+    submitted = submit(http, FIELDS)
+    assert fetch(http, submitted).content == b"".join(ICON)
+    [path] = (cluster.data(GATEWAY) / "spool").glob("*/*")
+    damaged = bytearray(path.read_bytes())
+    damaged[-100] ^= 1
+    path.write_bytes(damaged)
+    refused = fetch(http, submitted)
+    assert not refused.ok and "damaged" in refused.json()["message"]
+    assert fetch(http, submit(http, FIELDS)).content == b"".join(ICON)
+
+
+def test_a_long_answer_ends_before_its_damaged_chunk(tmp_path):
+    (path := tmp_path / "answer").write_bytes(bytes(2 * CHUNK + 1))
+    checksums = checksums_of(path)
+    for damaged in (bytes(2 * CHUNK) + b"x", bytes(2 * CHUNK)):
+        chunks = checked_chunks(io.BytesIO(damaged), checksums)
+        assert next(chunks) == next(chunks) == bytes(CHUNK)
+        with pytest.raises(Unavailable, match="damaged"):
+            next(chunks)
 
 
 def test_the_spool_bounds_one_answer_and_all_that_are_kept(start):

@@ -7,14 +7,14 @@ from pathlib import Path
 import msgspec
 from aiohttp import BasicAuth, web
 
-from cubelake.errors import NotFound, Unauthorized
+from cubelake.errors import NotFound, Unauthorized, Unavailable
+from cubelake.frontends.conversion.chunks import checked_chunks
 from cubelake.frontends.conversion.converter import CONVERTER
 from cubelake.frontends.conversion.orders import MEDIA, Format, Order, Product
 from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, identify, read_bytes
 from cubelake.gateway.http.reads import body_turn
 from cubelake.security.tokens import Projects
 
-CHUNK = 1 << 20
 MOST_HEADER_BYTES = 4000
 
 
@@ -74,13 +74,16 @@ async def send(request: web.Request, product: Product) -> web.StreamResponse:
     except FileNotFoundError:
         raise NotFound("the answer's file is gone: ask again") from None
     with file:
+        chunks = checked_chunks(file, [] if request.method == "HEAD" else product.checksums)
+        chunk = await asyncio.to_thread(next, chunks, b"")  # while it can still be refused
         await response.prepare(request)
         try:
             async with asyncio.timeout(request.app[GATEWAY].settings.request_deadline):
-                for _ in range(0, 0 if request.method == "HEAD" else product.size, CHUNK):
-                    await response.write(await asyncio.to_thread(file.read, CHUNK))
+                while chunk:
+                    await response.write(chunk)
+                    chunk = await asyncio.to_thread(next, chunks, b"")
                 await response.write_eof()
-        except TimeoutError:
+        except (TimeoutError, Unavailable):
             if request.transport:  # Short of its Content-Length, the body is seen to be cut.
                 request.transport.abort()
     return response

@@ -53,3 +53,4 @@ class Product(msgspec.Struct):
     read_bytes: int = 0
     snapshot: str | None = None
     derived: bool = False  # GRIB that was packed anew
+    checksums: list[int] = []  # of each chunk of the file

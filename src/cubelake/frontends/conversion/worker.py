@@ -16,6 +16,7 @@ from cubelake.client.lake import Lake
 from cubelake.client.net.connection import Timeouts
 from cubelake.client.net.gateways import Endpoints
 from cubelake.errors import CubelakeError, StorageFull, TooLarge, Unavailable
+from cubelake.frontends.conversion.chunks import checksums_of
 from cubelake.frontends.conversion.orders import Assignment, Product
 from cubelake.frontends.conversion.production import produce
 from cubelake.host.pool import end_after_this_call
@@ -48,7 +49,9 @@ def carry_out(assignment: Assignment) -> Product:
     try:
         resource.setrlimit(resource.RLIMIT_FSIZE, (most, usual[1]))
         try:
-            return produce(_lake.with_token(assignment.order.token), assignment)
+            product = produce(_lake.with_token(assignment.order.token), assignment)
+            product.checksums = checksums_of(Path(product.path))
+            return product
         finally:
             resource.setrlimit(resource.RLIMIT_FSIZE, usual)
     except Exception as error:
