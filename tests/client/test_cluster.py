@@ -167,7 +167,8 @@ def test_writers_readers_and_subscribers_outlive_their_gateway(
         cluster.resume(gateway) if fault == "pause" else cluster.start(gateway)
 
 
-def test_tls_needs_the_lake_s_authority(make_cluster, run):
+def test_tls_needs_the_lake_s_authority(make_cluster, run, monkeypatch):
+    monkeypatch.delenv("CUBELAKE_CA", raising=False)
     cluster = make_cluster(tls=True)
     cubelake.connect(cluster.folder).ingest(run.field(0))
     url, authority = cluster.url("kestrel"), cluster.folder / "tls" / "ca.pem"
@@ -177,6 +178,8 @@ def test_tls_needs_the_lake_s_authority(make_cluster, run):
         cubelake.connect(url, token=cluster.token)
     with pytest.raises(cubelake.Unauthorized):
         lake.with_token("wrong").ingest(run.fields(range(300)))
+    monkeypatch.setenv("CUBELAKE_CA", str(authority))
+    assert cubelake.connect(url, token=cluster.token).download(run.request()) == run.field(0)
 
 
 def test_a_subscriber_waits_through_the_loss_of_the_stream_s_site(make_cluster, run):

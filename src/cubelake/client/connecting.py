@@ -28,6 +28,8 @@ def connect(
     address, timeouts = os.fspath(lake), timeouts or Timeouts()
     authority = Path(ca) if ca else None
     if "://" in address:
+        if not authority and (named := os.environ.get("CUBELAKE_CA")):
+            authority = Path(named)
         gateways = Endpoints(given_or_set(token), authority, timeouts)
         gateways.entry = gateways.discover(address.rstrip("/"))
     else:
