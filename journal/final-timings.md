@@ -1,8 +1,8 @@
 # The final timings of the second release
 
-Commit 54962c7 alternated with the first release and with the baseline, three rounds each, on a 32-vCPU AMD EPYC VM that ran
-nothing else. The processor was a Zen 3, **without AVX-512**; [with it the nodes cost less](cutting.md). Figures are the median
-and range of the rounds, in ms unless stated. Later commits changed a few lines of the transport and were not timed.
+Two commits were timed: 54962c7, and 9b5bf98 after a day's work on what the first timings showed. Each alternated with older versions,
+three rounds each, on a 32-vCPU AMD EPYC VM that ran nothing else. The processor was a Zen 3, **without AVX-512**;
+[with it the nodes cost less](cutting.md). Figures are the median and range of the rounds, in ms unless stated. Later commits were not timed.
 
 [`rounds.py`](final-timings/rounds.py) has every command. Run it from each commit's checkout, with that commit's `cubelake` on PATH.
 The newer checkout also needs the peers' environment in `L/peers`.
@@ -19,9 +19,66 @@ started anew for each round, so the CPU figures include the scrub that follows a
 no backlog of the series copy. Every answer to `cubelake bench` and from the peers was checked, and none was wrong or partial.
 Cold means evicted from the VM's page cache. The host may still cache, and cold is so near warm that it probably did.
 
-## Beside the first release, 5a6c5d5
+## 9b5bf98 beside the first release, 5a6c5d5
 
 The fields are at nside 32, with three copies. Single requests are medians of 15 warm and 9 cold. The mix ran for 15 s.
+With TLS it ran a second time, with another seed, after the lake had idled for 12 s.
+
+| | Release | 9b5bf98 | Gain | Aim |
+| --- | --- | --- | --- | --- |
+| Point, warm | 15.3 (12.7-16.4) | 8.1 (7.9-8.5) | 1.9 | |
+| 125 cells, warm | 57 (50-59) | 35 (33-38) | 1.7 | |
+| 1,000 cells, warm | 192 (185-195) | 135 (134-143) | 1.4 | |
+| Point, cold | 15.5 (15.0-16.3) | 10.7 (9.4-10.9) | 1.4 | |
+| 125 cells, cold | 61 (60-68) | 47 (43-48) | 1.3 | |
+| 1,000 cells, cold | 204 (190-283) | 156 (151-159) | 1.3 | |
+| CPU a request at 200,000 an hour, no TLS, embedded catalog | 49.0 (47.7-54.2) | 30.0 (29.1-30.4) | 1.6 | 3: missed |
+| Of which gateways | 25.3 (24.3-27.5) | 13.7 (13.4-14.1) | 1.8 | |
+| Of which nodes | 23.7 (23.4-26.7) | 16.3 (15.6-16.3) | 1.5 | |
+| CPU a request, TLS and etcd | 98.1 (89.5-106.0) | 50.3 (46.7-50.9) | 2.0 | 3: missed |
+| Of which gateways | 41.6 (37.4-45.3) | 26.5 (25.0-26.9) | 1.6 | |
+| Of which nodes | 28.9 (26.6-31.8) | 20.4 (19.7-21.2) | 1.4 | |
+| Of which etcd | 27.5 (25.5-28.9) | 2.9 (2.1-3.3) | 9.5 | |
+| CPU a request in the second mix with TLS | 77.0 (76.1-86.9) | 39.1 (36.7-42.2) | 2.0 | 3: missed |
+| p99 of 717 points, no TLS | 107 (82-162) | 42 (37-47) | 2.5 | |
+| p99 of 87 small basins | 152 (119-308) | 99 (73-100) | 1.5 | |
+| p99 of 15 full basins | 281 (265-615) | 208 (199-220) | 1.4 | |
+| p99 of points, TLS and etcd | 275 (257-279) | 39 (39-45) | 7.1 | |
+| p99 of small basins | 327 (246-389) | 179 (149-300) | 1.8 | |
+| p99 of full basins | 765 (606-810) | 628 (445-856) | 1.2 | |
+| p99 of 782 points in the second mix | 196 (195-233) | 50 (41-61) | 3.9 | |
+| p99 of 86 small basins | 295 (259-349) | 206 (163-241) | 1.4 | |
+| p99 of 8 full basins | 639 (583-654) | 555 (546-689) | 1.2 | |
+| Highest rate held on four cores, thousands an hour | 400 (400-500) | 650 (650-650) | 1.6 | 3: missed |
+| Idle with TLS and etcd, cores | 0.83 (0.68-0.84) | 0.182 (0.180-0.183) | 4.5 | 4: met narrowly |
+| Of which gateways; nodes; etcd | 0.22; 0.10; 0.51 | 0.05; 0.04; 0.10 | | |
+| 1,000 series, entering at their site | 47.5 (45.6-54.3) | 14.8 (9.7-15.0) | 3.2 | 15 ms: met narrowly |
+| Entering at another | 54.9 (53.7-55.1) | 12.0 (10.2-16.6) | 4.6 | 15 ms: met in two rounds of three |
+
+| Warm, in the same rounds | Point | 1,000 cells |
+| --- | --- | --- |
+| cubelake, 9b5bf98 | 8.1 (7.9-8.5) | 135 (134-143) |
+| omfiles, a year's chunks together | 5.4 (5.3-6.3) | 172 (158-190) |
+| omfiles, a cell's chunks together | 5.5 (5.1-5.5) | 164 (150-170) |
+| Icechunk | 382 (355-406) | 2,900 (2,610-3,100) |
+
+A point takes 1.5 times as long as with omfiles, against an aim of no longer. A basin is 1.2 to 1.3 times as fast, against an aim of four.
+
+- **The slow tail with TLS is gone.** Small basins went from 644 ms at 54962c7 to 179. [TLS was rewritten](tls-on-the-loop.md) in between,
+  with much else, and these runs do not say which change did it. Full basins overlap the release's range, and in the third round they were
+  slower than the release's in both mixes. Call them level.
+- **The idle aim depends on the release's round.** The three pairs give 3.8, 4.5 and 4.6. Against the release's 0.73 in the earlier timings, the gain is 4.0.
+- **The second mix costs a fifth less CPU, on both commits.** Its draw has 8 full basins instead of 15, and its lake is no longer new.
+  The manual quotes the first mix, which compares with the earlier timings.
+- **The highest rate stayed on its rung.** At 800 thousand an hour points held (443 to 661 ms) and so did full basins (8.2 to 8.9 s).
+  Small basins took 2.03, 3.01 and 2.17 s against the limit of 2, where 54962c7 took 4.9 to 8.3. Nothing was refused, even at 1,000.
+  At 500 the release refused 16, 6 and 49 requests; the 6 were outside p99, so that round counts as held.
+- The VM's CPUs waited for the host's for 45 s in the release's third round and 12 s in the newer commit's, and about 1 s in the others.
+  Most of the release's slowest figures are from that round.
+
+## 54962c7 beside the first release
+
+The method was the same, without the second mix.
 
 | | Release | 54962c7 | Gain | Aim |
 | --- | --- | --- | --- | --- |
@@ -59,7 +116,7 @@ A rate is held if p99 stays within 1, 2 and 10 s for 10 s of load. The steps tri
 At 500 the release refused 19, 10 and 1 requests; the last counts as held, since one refusal is outside p99. The newer commit refused
 nothing, even at 1,000. At 800 its points held (435 to 596 ms), and its small basins did not (4.9 to 8.3 s).
 
-## Beside array stores
+## 54962c7 beside array stores
 
 The same fields, read inside one process on up to 16 threads, as medians of five places.
 
@@ -73,7 +130,7 @@ The same fields, read inside one process on up to 16 threads, as medians of five
 A point takes 1.4 to 1.6 times as long as with omfiles, against an aim of no longer. A basin is 1.1 to 1.3 times as fast, against an aim of four.
 GribJump was not timed again; see [the baseline](baseline.md).
 
-## Beside the baseline, 62a4641
+## 54962c7 beside the baseline, 62a4641
 
 The fields are at nside 64, with one copy, on the embedded catalog. Single requests are medians of 15 warm and 3 cold. Nothing was refused.
 
