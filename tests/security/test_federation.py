@@ -14,7 +14,7 @@ from cubelake.errors import BadRequest, Unauthorized
 from cubelake.security import tls, tokens
 from cubelake.security.federation import init_federation, read_description
 from cubelake.security.keys import Keys
-from cubelake.security.sessions import Tls
+from cubelake.security.sessions import Tls, _ffi, _lib
 
 HOSTS = """
 sites:
@@ -91,6 +91,9 @@ def test_a_nodes_certificate_opens_neither_a_gateway_nor_etcd(tmp_path):
     gateway = tls_of(federation, "a.test", GATEWAY).answering(mutual=True)
     with pytest.raises(ConnectionError, match="verify failed"):
         shake_hands(node, gateway, "a.test")
+    session = gateway._connection._ssl
+    reason = _lib.X509_verify_cert_error_string(_lib.SSL_get_verify_result(session))
+    assert b"purpose" in _ffi.string(reason)
 
 
 def test_only_members_of_the_federation_pass_mutual_tls(tmp_path):

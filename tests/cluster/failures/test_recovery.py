@@ -1,11 +1,16 @@
 """Failures told as stories, against real processes."""
 
+import os
 import shutil
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
 import cubelake
+from checks.promises.record import Key
+from checks.promises.workload.fields import make_field
 from tests.lake import COPIES, Simulation, copy_disk, counter, eventually, is_mended, volume_files
 
 RUN = Simulation(nside=16)
@@ -146,8 +151,17 @@ def test_a_lost_site_is_refused_or_marked(make_cluster):
     assert [site.reachable for site in lake.ls().sites] == [True, False]
 
 
-def test_new_steps_leave_a_slow_node_and_keep_three_copies(make_cluster):
-    cluster = make_cluster(nodes=6, settings=COPIES | {"silence": 30})
+def test_new_steps_leave_a_slow_node_and_keep_three_copies(make_cluster, tmp_path):
+    """There are just enough others, so a hiccup of a busy machine must not count as slowness."""
+    cluster = make_cluster(nodes=4, settings=COPIES | {"silence": 30}, start=False)
+    (tmp_path / "sitecustomize.py").write_text(
+        "import sys\n"
+        "if 'serve' in sys.orig_argv:\n"
+        "    from cubelake.membership import node_link\n"
+        "    node_link.LAG_SECONDS = 3.0\n"
+    )
+    paths = filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")])
+    cluster.start(*cluster.names(), env={"PYTHONPATH": os.pathsep.join(paths)})
     lake = cluster.connect()
     lake.ingest(RUN.steps([0]))
     nodes = cluster.names(role="node")
@@ -161,6 +175,19 @@ def test_new_steps_leave_a_slow_node_and_keep_three_copies(make_cluster):
         return any(RUN.field(2) in path.read_bytes() for path in volume_files(cluster, node))
 
     assert sum(map(holds, nodes)) == 3 and not holds(slow)
+
+
+def test_a_gateway_that_has_just_started_takes_many_uploads_at_the_first_try(make_cluster):
+    """Its ecCodes processes start with the first of them."""
+    cluster = make_cluster(settings={"silence": 30})
+    lake = cluster.connect(timeouts=IMPATIENT)
+    noise = np.random.default_rng(0)
+    sent = [make_field("cold", Key(1, n, 167, 0), "regular", "grid_jpeg", noise) for n in range(8)]
+    with ThreadPoolExecutor(len(sent)) as threads:
+        receipts = list(threads.map(lake.ingest, sent))
+    assert [step.status for receipt in receipts for step in receipt.steps] == ["saved"] * 8
+    held = lake.download({"expver": "cold", "realization": "all", "date": "all"}).messages()
+    assert sorted(map(bytes, held)) == sorted(sent)
 
 
 def test_a_site_that_looks_mended_can_lose_its_catalog(make_cluster):
