@@ -54,9 +54,26 @@ One run with pauses also had a drain that never ended: see [upkeep that stalls](
 
 A least number of calls for the rule was rejected, since it would pass a route that is seldom called and never works.
 
+## Planted bugs, in one run again
+
+In the simulator a planted bug first had to show in one of six seeds. That was weaker than the one real run before it, and still
+left about one commit in 30 to fail, since two bugs showed in only half the seeds. The root was a workload that met them by luck.
+Now a few clients follow a script (`workload/scripted.py`), the outsider begins with every question, and each pair of rivals is read
+once it is written. One run must name the promise and the rule. It has about 400 calls, or 900 with a cut link, where the real one had 1,200.
+
+| Wrong guess | What happened |
+| --- | --- |
+| Any kept step shows an early expiry | The bug needs a brief step in the same stream. The script's last step is one |
+| Reading at one gateway after the other shows a stale catalog | In one seed of six the second had caught up each time. They are now asked at once, and the steps are spread out |
+| A short deadline makes any cut long enough | Two seeds of eight had a single finding. That bug's run holds its cut for 14 s |
+
+The test of a slow node had got six nodes. With four, a hiccup of 0.25 s can mark a second node as slow, and then too few are left
+to avoid the first. It has four again, and its servers count 3 s as slow.
+
 ## What is left
 
 - The short promise check runs in real time. On two cores a front end still gets as few as two calls, of which half must be served.
 - The manual's rolling restart failed once, when it shared two cores with that check: etcd gave no answer for 5 s.
+- A subscriber's refusal during an outage on its way counts as right, as a read's does.
 - Most cluster tests count a process that stalls for 2 s as down.
 - A gateway that restarts on two busy cores still holds its first uploads for 20 to 30 s. We took that for a hang at first.

@@ -8,7 +8,13 @@ import pytest
 
 from cubelake.local import LocalCluster
 
-LONGEST_FILES = {"test_runs.py", "test_manual.py", "test_planted_bugs.py", "test_under_faults.py"}
+LONGEST_FILES = {
+    "test_runs.py",
+    "test_promise_bugs.py",
+    "test_manual.py",
+    "test_planted_bugs.py",
+    "test_under_faults.py",
+}
 # Short enough for tests to wait on, long enough for two busy cores.
 FAST_SETTINGS = {
     "heartbeat": 0.25,

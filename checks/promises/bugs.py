@@ -3,11 +3,14 @@
 # mypy: disable-error-code="assignment, method-assign, return-value"
 
 import contextvars
+import time
 from collections.abc import Callable
 from typing import Any
 
 from msgspec.structs import replace
 
+from checks.promises.faults.blow import Blow
+from checks.promises.judge import Promise
 from checks.promises.local import SHORT_TIMERS
 from cubelake import query
 from cubelake.catalog.log.replica import Replica
@@ -55,6 +58,7 @@ def repeat_an_event() -> None:
 
 def keep_quiet_about_lost_sites() -> None:
     """The keys of a site that does not answer are not listed."""
+    Blow.hold = lambda blow: time.sleep(12)  # Requests would outwait a short cut.
     judge = query.judge
 
     def judge_leniently(*arguments: Any, **options: Any) -> Any:
@@ -115,17 +119,20 @@ def suggest_a_projects_keys() -> None:
     View.alternatives = lambda view, request: alternatives(view.whole, request)
 
 
-RULES: dict[Callable[[], None], str] = {
-    expire_kept_steps_early: "a step expires early",
-    read_a_stale_catalog: "a step acknowledged earlier is called absent",
-    repeat_an_event: "a step is announced again",
-    keep_quiet_about_lost_sites: "a key is neither delivered nor listed",
-    prefer_the_first_grid: "one of two fields that fit is chosen without a word",
-    swallow_backfills: "a simulation's events are not counted from 1",
-    follow_site_by_site: "a simulation's steps are announced out of order",
-    keep_the_old_run: "a superseded step is delivered",
-    keep_withdrawn_steps: "a withdrawn step is delivered",
-    ignore_as_of: "`as_of` gives another answer",
-    suggest_a_projects_keys: "an outsider learns of a project",
+RULES: dict[Callable[[], None], tuple[Promise, str]] = {
+    expire_kept_steps_early: (Promise.SAVED, "a step expires early"),
+    read_a_stale_catalog: (Promise.SNAPSHOT, "a step acknowledged earlier is called absent"),
+    repeat_an_event: (Promise.EXACTLY_ONCE, "a step is announced again"),
+    keep_quiet_about_lost_sites: (Promise.NEVER_SILENT, "a key is neither delivered nor listed"),
+    prefer_the_first_grid: (
+        Promise.NEVER_SILENT,
+        "one of two fields that fit is chosen without a word",
+    ),
+    swallow_backfills: (Promise.EXACTLY_ONCE, "a simulation's events are not counted from 1"),
+    follow_site_by_site: (Promise.EXACTLY_ONCE, "a simulation's steps are announced out of order"),
+    keep_the_old_run: (Promise.SNAPSHOT, "a superseded step is delivered"),
+    keep_withdrawn_steps: (Promise.SNAPSHOT, "a withdrawn step is delivered"),
+    ignore_as_of: (Promise.SNAPSHOT, "`as_of` gives another answer"),
+    suggest_a_projects_keys: (Promise.ACCESS, "an outsider learns of a project"),
 }
 BUGS = {bug.__name__: bug for bug in RULES}

@@ -1,17 +1,17 @@
-"""The judge must catch a bug against each promise."""
+"""The judge must catch a bug against each promise, in one short run.
+
+Any change to the servers gives a seed another history, so the workload must meet each in any.
+"""
 
 import pytest
 
 from checks.promises.bugs import BUGS, RULES
 from tests.simulation.test_runs import simulate
 
-SEEDS = range(1, 7)  # Any change to the servers gives a seed another history.
-
 
 @pytest.mark.parametrize("bug", BUGS)
-def test_a_search_of_a_few_seeds_finds_it(bug):
-    fault = "cut-link" if bug == "keep_quiet_about_lost_sites" else "kill"
-    runs = (
-        simulate("--seed", seed, "--seconds", 30, "--bug", bug, "--fault", fault) for seed in SEEDS
-    )
-    assert any(f": {RULES[BUGS[bug]]} (" in report for _, report in runs)
+def test_one_run_finds_it(bug):
+    seconds = 25 if bug == "keep_quiet_about_lost_sites" else 10  # No fault fits into 10 s.
+    _, report = simulate("--seconds", seconds, "--bug", bug, "--fault", "cut-link")
+    promise, rule = RULES[BUGS[bug]]
+    assert f"BROKEN, {promise}: {rule} (" in report, report

@@ -21,6 +21,7 @@ from checks.promises.workload import (
     periods,
     readers,
     rivals,
+    scripted,
     simulations,
     subscribers,
     tokens,
@@ -76,7 +77,10 @@ def run_workload(
     reading["event-source"] = subscribers.follow_event_streams
     reading["namesakes"] = subscribers.share_cursor_names
     board = changes.Board()
-    for name, project in {"open": None, "embargoed": f"project-{clients.expver}"}.items():
+    embargoed = f"project-{clients.expver}"
+    writing["own-steps"] = scripted.read_own_steps
+    writing["every-way"] = partial(scripted.change_in_every_way, board=board, project=embargoed)
+    for name, project in {"open": None, "embargoed": embargoed}.items():
         writing[f"changes-{name}"] = partial(changes.write_changes, board=board, project=project)
     for name in ("first", "second"):
         reading[f"fetcher-{name}"] = partial(audience.fetch_and_repeat, board=board)

@@ -5,6 +5,7 @@ import json
 import random
 import time
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 from urllib.parse import urlencode
 
@@ -18,22 +19,25 @@ from checks.promises.workload.fields import SHARED_KEYS
 from checks.promises.workload.readers import NO_KEY, box, key_of
 from checks.promises.workload.subscribers import QUIET
 
+OUTRIGHT = ("extract", "download", "keys", "events")
+AROUND = ("streams", "simulations", "status", "cost", "events")
+
 
 def fetch_and_repeat(clients: Clients, dice: random.Random, pace: float, board: Board) -> None:
     """Reads a run as it changes, and asks for earlier answers again by their snapshots."""
     answers: list[Fetch] = []
     while clients.rest(dice, 2 * pace):
         if answers and dice.random() < 0.3:
-            _repeat(clients, dice, dice.choice(dice.choice([answers[-20:], answers])))
+            repeat(clients, dice, dice.choice(dice.choice([answers[-20:], answers])))
         elif run := board.pick(dice):
             first = max(run.first, run.last - dice.choice([2, 5, 40]))
             days = [*range(first, run.last + dice.choice([-1, 0, 1, 1, 2]))]
             params = dice.choice([PARAMS, PARAMS, None])
-            call = _fetch(clients, dice, run.simulation, params, dice.choice([days, days, None]))
+            call = fetch(clients, dice, run.simulation, params, dice.choice([days, days, None]))
             answers += [call] if call.snapshot and call.fields else []
 
 
-def _fetch(
+def fetch(
     clients: Clients,
     dice: random.Random,
     simulation: Simulation,
@@ -51,7 +55,7 @@ def _fetch(
     return _ask(clients, call)
 
 
-def _repeat(clients: Clients, dice: random.Random, first: Fetch) -> None:
+def repeat(clients: Clients, dice: random.Random, first: Fetch) -> None:
     blank: dict[str, Any] = {"fields": [], "missing": [], "snapshot": None}
     entry = clients.pick_entry(dice)
     _ask(clients, msgspec.structs.replace(first, entry=entry, as_of=first.snapshot, **blank))
@@ -82,7 +86,7 @@ def follow(clients: Clients, dice: random.Random, pace: float, board: Board, nam
         followed, after = dice.choice([run.name, None]), None
         for _ in range(dice.choice([2, 6, 20])):
             most = dice.choice([1, 3, 8, 100])
-            after = _live(clients, dice, run.simulation, f"{name}-{number}", followed, after, most)
+            after = live(clients, dice, run.simulation, f"{name}-{number}", followed, after, most)
             if not clients.rest(dice, pace) or (run.finished and dice.random() < 0.5):
                 break
 
@@ -94,7 +98,7 @@ def follow_late(clients: Clients, dice: random.Random, pace: float, board: Board
             return
         if begun := [run for run in board.runs if run.name]:
             run = begun[number % len(begun)]
-            _live(
+            live(
                 clients,
                 dice,
                 run.simulation,
@@ -104,7 +108,7 @@ def follow_late(clients: Clients, dice: random.Random, pace: float, board: Board
             )
 
 
-def _live(
+def live(
     clients: Clients,
     dice: random.Random,
     simulation: Simulation,
@@ -138,14 +142,19 @@ def pry(clients: Clients, dice: random.Random, pace: float, board: Board) -> Non
             admin = clients.lakes[clients.pick_entry(dice)]
             issued = admin.issue_token(subject, "read", projects=["another"])
             outsider = clients.acting_as(subject, issued["token"])
+    questions = [partial(_ask_around, route=route) for route in AROUND]
+    questions += [partial(_ask_outright, verb=verb) for verb in OUTRIGHT]
+    unasked = questions.copy()
     while outsider and clients.rest(dice, 2 * pace):
-        if (run := board.pick(dice)) and run.simulation.project:
-            dice.choice([_ask_outright, _ask_around])(outsider, dice, run)
+        if secret := [run for run in board.runs if run.name and run.simulation.project]:
+            for ask in unasked or dice.choices(questions):  # At first, all of them.
+                ask(outsider, dice, dice.choice(dice.choice([secret[-2:], secret])))
+            unasked = []
 
 
-def _ask_outright(outsider: Clients, dice: random.Random, run: Running) -> None:
+def _ask_outright(outsider: Clients, dice: random.Random, run: Running, verb: str) -> None:
     """By its keys or its name, which the answer may repeat."""
-    entry, verb = outsider.pick_entry(dice), dice.choice(["extract", "download", "keys", "events"])
+    entry = outsider.pick_entry(dice)
     lake, selector = outsider.lakes[entry], run.simulation.selector()
     request = selector | {"param": "all", "date": "all"}
     followed: Any = dice.choice([{"stream": run.name}, {"selector": json.dumps(selector)}])
@@ -169,19 +178,13 @@ def _ask_outright(outsider: Clients, dice: random.Random, run: Running) -> None:
         call.answer = str(list(map(str, answer.missing)))
 
 
-def _ask_around(outsider: Clients, dice: random.Random, run: Running) -> None:
+def _ask_around(outsider: Clients, dice: random.Random, run: Running, route: str) -> None:
     """Listings, and requests that are a little off and so draw suggestions."""
     near = run.simulation.selector() | {"expver": "t" + run.simulation.expver[1:]}
     request = {"request": near | {"param": "all", "date": "all"}, "partial": False}
-    path, body = dice.choice(
-        [
-            ("/v1/streams", None),
-            ("/v1/simulations", None),
-            ("/v1/status", None),
-            ("/v1/cost", request),
-            ("/v1/events?" + urlencode({"selector": json.dumps(near), "wait": 0}), None),
-        ]
-    )
+    path, body = f"/v1/{route}", request if route == "cost" else None
+    if route == "events":
+        path += "?" + urlencode({"selector": json.dumps(near), "wait": 0})
     call = Pry(simulation=run.simulation.id, entry=outsider.pick_entry(dice), question=path)
     with outsider.calling(call):
         call.answer = str(outsider.lakes[call.entry].call("POST" if body else "GET", path, body))
@@ -198,12 +201,12 @@ def sweep_simulations(
         if isinstance(entry, record.Change) and (entry.simulation, entry.number) not in done:
             sends.append(send(clients, dice, simulations[entry.simulation], entry))
     for number, name in {call.simulation: call.name for call in sends if call.name}.items():
-        _fetch(clients, dice, simulations[number], None, None)
-        _live(clients, dice, simulations[number], f"late-{number}", dice.choice([name, None]), None)
+        fetch(clients, dice, simulations[number], None, None)
+        live(clients, dice, simulations[number], f"late-{number}", dice.choice([name, None]), None)
     lives = {entry.subscriber: entry for entry in entries if isinstance(entry, Follow)}
     for subscriber, last in lives.items():
         after = last.events[-1].position if last.events else last.after
-        _live(clients, dice, simulations[last.simulation], subscriber, last.name, after)
+        live(clients, dice, simulations[last.simulation], subscriber, last.name, after)
     answers = [e for e in entries if isinstance(e, Fetch) and e.snapshot and e.fields]
     for first in dice.sample(answers, min(len(answers), 20)):
-        _repeat(clients, dice, first)
+        repeat(clients, dice, first)

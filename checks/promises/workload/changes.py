@@ -3,7 +3,7 @@
 import random
 import time
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -16,6 +16,20 @@ from cubelake import Conflict, Overloaded, StorageFull, Unavailable
 PARAMS = list(fields.PARAMS[:2])
 FIRST_DAY = 100  # leaves room for backfills
 REALIZATIONS = 250
+
+
+class Habits(NamedTuple):
+    moves: bool = False
+    restarts: bool = False
+    roams: bool = False
+
+
+HABITS = [
+    Habits(moves=True),
+    Habits(moves=True, restarts=True),
+    Habits(restarts=True),
+    Habits(moves=True, restarts=True, roams=True),
+]
 
 
 @dataclass
@@ -44,33 +58,37 @@ def write_changes(
     clients: Clients, dice: random.Random, pace: float, board: Board, project: str | None
 ) -> None:
     while clients.rest(dice, pace):
-        with clients.lock:
-            number = len(board.runs)
-            generation, realization = divmod(number, REALIZATIONS)
-            expver = ("s" if project else "q") + clients.expver[1:]
-            name = dice.choice([None, f"{expver}-run-{number}"])
-            moves, restarts = number % 4 != 2, number % 4 != 0
-            simulation = Simulation(
-                id=number,
-                expver=expver,
-                generation=generation + 1,
-                realization=realization + 1,
-                name=name,
-                project=project,
-                moves=moves,
-                restarts=restarts,
-                roams=number % 4 == 3,
-            )
-            clients.recorder.add(simulation)
-            board.runs.append(run := Running(simulation))
-        author = _Author(clients, dice, run)
+        run = begin(clients, dice, board, project)
+        author = Author(clients, dice, run)
         for _ in range(dice.randint(10, 30)):
-            clients.recorder.add(change := author.next_change())
-            call = send(clients, dice, simulation, change)
-            run.name = run.name or call.name
-            if call.error or not clients.rest(dice, pace / 2):
+            if not author.make(author.next_change()) or not clients.rest(dice, pace / 2):
                 return
         run.finished = True
+
+
+def begin(
+    clients: Clients,
+    dice: random.Random,
+    board: Board,
+    project: str | None,
+    habits: Habits | None = None,
+) -> Running:
+    with clients.lock:
+        number = len(board.runs)
+        generation, realization = divmod(number, REALIZATIONS)
+        expver = ("s" if project else "q") + clients.expver[1:]
+        simulation = Simulation(
+            id=number,
+            expver=expver,
+            generation=generation + 1,
+            realization=realization + 1,
+            name=dice.choice([None, f"{expver}-run-{number}"]),
+            project=project,
+            **(habits or HABITS[number % len(HABITS)])._asdict(),
+        )
+        clients.recorder.add(simulation)
+        board.runs.append(run := Running(simulation))
+        return run
 
 
 def send(clients: Clients, dice: random.Random, simulation: Simulation, change: Change) -> Send:
@@ -112,7 +130,7 @@ def _send_once(clients: Clients, simulation: Simulation, change: Change) -> str 
     return step.receipt.steps[0].stream
 
 
-class _Author:
+class Author:
     """Decides each change, taking the one before as done."""
 
     def __init__(self, clients: Clients, dice: random.Random, run: Running) -> None:
@@ -125,12 +143,18 @@ class _Author:
         self._widened: set[int] = set()
         self._restarted_at: str | None = None
 
+    def make(self, change: Change) -> bool:
+        """False if the run ended before it was acknowledged."""
+        self._clients.recorder.add(change)
+        call = send(self._clients, self._dice, self._run.simulation, change)
+        self._run.name = self._run.name or call.name
+        return not call.error
+
     def next_change(self) -> Change:
-        self._count += 1
         if len(self._live) < 3:
             return self._step()
-        choices = [self._step] * 4 + [self._move] * 2 + [self._withdraw, self._widen, self._precede]
-        choices += [self._restart] * 2 * self._run.simulation.restarts
+        choices = [self._step] * 4 + [self._move] * 2 + [self.withdraw, self._widen, self.precede]
+        choices += [self.restart] * 2 * self._run.simulation.restarts
         return self._dice.choice(choices + [self._refill] * bool(self._holes))()
 
     def _may_move(self) -> bool:
@@ -148,19 +172,23 @@ class _Author:
         day = max(self._live, default=self._run.first - 1) + 1
         return self._save("step", self._site, day, PARAMS, supersede)
 
+    def step_at(self, site: str) -> Change:
+        self._site = site
+        return self._step()
+
     def _move(self) -> Change:
         if self._may_move():
             others = [site for site in self._clients.lakes if site != self._site]
             self._site = self._dice.choice(others or [self._site])
         return self._step()
 
-    def _restart(self) -> Change:
-        day = self._dice.choice(sorted(self._live)[-5:])
+    def restart(self, day: int | None = None) -> Change:
+        day = day or self._dice.choice(sorted(self._live)[-5:])
         self._forget([other for other in self._live if other >= day])
         self._site = self._restarted_at = self._any_site()
         return self._save("restart", self._site, day, PARAMS, supersede=True)
 
-    def _withdraw(self) -> Change:
+    def withdraw(self) -> Change:
         """The last steps, or one from the middle."""
         later = sorted(self._live)[1:]
         days = self._dice.choice([later[-2:], later[-1:], [self._dice.choice(later)]])
@@ -177,7 +205,7 @@ class _Author:
         self._widened.add(day := self._dice.choice(narrow))
         return self._save("backfill", self._live[day], day, [fields.EXTRA_PARAM])
 
-    def _precede(self) -> Change:
+    def precede(self) -> Change:
         self._run.first -= 1
         return self._save("backfill", self._any_site(), self._run.first, PARAMS)
 
@@ -203,6 +231,7 @@ class _Author:
         return self._change(kind, site, [day], messages=messages, supersede=supersede)
 
     def _change(self, kind: Any, site: str, days: list[int], **rest: Any) -> Change:
+        self._count += 1
         return Change(
             simulation=self._run.simulation.id,
             number=self._count,

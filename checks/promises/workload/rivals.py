@@ -7,6 +7,8 @@ import itertools
 import random
 from typing import Literal
 
+from msgspec.structs import replace
+
 from checks.promises.record import Selection
 from checks.promises.workload.clients import Clients, Progress
 from checks.promises.workload.fields import GRIDSPECS, PAIRS_GENERATION, PARAMS
@@ -21,7 +23,7 @@ VERBS: list[Literal["extract", "download"]] = ["extract", "download"]
 
 def write_twice(clients: Clients, dice: random.Random, pace: float) -> None:
     for number in itertools.count():
-        if not clients.rest(dice, 5 * pace) or not _write_pair(clients, dice, number, pace):
+        if not _write_pair(clients, dice, number, pace) or not clients.rest(dice, 5 * pace):
             return
 
 
@@ -53,6 +55,9 @@ def _write_pair(clients: Clients, dice: random.Random, number: int, pace: float)
         )
         writer, sequences = Writer(clients, progress, dice, lifetimes[version]), range(1, steps + 1)
         saved = all(map(writer.save, sequences)) if named else writer.save_files([*sequences])
+        if saved and version:  # while both are there
+            both = replace(whole_stream(progress, sequences), gridspec=None, site=None)
+            read(clients, dice, "extract", both)
         if not (saved or writer.refused) or not clients.rest(dice, pace):
             return False
         progress.finished = True
