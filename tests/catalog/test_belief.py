@@ -115,6 +115,16 @@ def test_a_stamp_that_cannot_be_read_vouches_for_nothing(tmp_path, monkeypatch):
     assert Journal(tmp_path).restored
 
 
+@pytest.mark.parametrize("value", ["NULL", "x'ff'", "CAST(x'ff' AS TEXT)"])
+def test_a_damaged_stamp_vouches_for_nothing(tmp_path, value):
+    journal = Journal(tmp_path)
+    journal.take(1, 1, ENTRY, b"first")
+    journal._run(f"UPDATE stamp SET files = {value}")
+    again = Journal(tmp_path)
+    assert again.restored
+    again.take(1, 2, ENTRY, b"second")
+
+
 @pytest.mark.parametrize("put_back", [False, True])
 def test_an_older_write_ahead_log_shows_as_a_copy(tmp_path, put_back):
     """As `rsync` leaves it, which passes over the files that have not changed."""

@@ -68,7 +68,7 @@ class Journal:
         self.verify()
         with contextlib.suppress(Unavailable):
             stamps = self._run("SELECT files FROM stamp")
-            self.restored = any(files.split()[: len(found)] != found for (files,) in stamps)
+            self.restored = any(str(files).split()[: len(found)] != found for (files,) in stamps)
             self._stamp()
 
     def take(self, generation: int, index: int, kind: str, body: bytes, era: int = 0) -> None:
