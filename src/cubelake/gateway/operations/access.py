@@ -48,6 +48,8 @@ class Access:
     def identify(self, token: str) -> Identity:
         identity: Identity = self._signed(token)
         if (now := self._nodes.now()) >= identity.expires:
+            if self._nodes.passed_by_most() is None:  # This gateway's clock may be wrong.
+                raise Unavailable("too few nodes answer to tell whether the token has expired")
             self._verify(token, now)
         if not self._catalog.ready:
             raise Unavailable(f"the site's catalog is not available: {self._catalog.trouble}")
