@@ -1,6 +1,6 @@
 # The final timings of the second release
 
-Two commits were timed: 54962c7, and 9b5bf98 after a day's work on what the first timings showed. Each alternated with older versions,
+First 54962c7 was timed. After work on what that showed came 9b5bf98 and, a few small fixes later, ebaa6d7. Each alternated with an older version,
 three rounds each, on a 32-vCPU AMD EPYC VM that ran nothing else. The processor was a Zen 3, **without AVX-512**;
 [with it the nodes cost less](cutting.md). Figures are the median and range of the rounds, in ms unless stated. Later commits were not timed.
 
@@ -76,6 +76,28 @@ A point takes 1.5 times as long as with omfiles, against an aim of no longer. A 
 - The VM's CPUs waited for the host's for 45 s in the release's third round and 12 s in the newer commit's, and about 1 s in the others.
   Most of the release's slowest figures are from that round.
 
+The [p99 table over real TCP](../docs/performance.md#over-real-tcp) was not timed again, since no quiet machine was free for it.
+Its figures are from before TLS was rewritten.
+
+## ebaa6d7 beside the baseline, 62a4641
+
+The fields are at nside 64, with one copy, on the embedded catalog. Single requests are medians of 15 warm and 3 cold.
+Nothing was refused, and in no round did the VM's CPUs wait for the host's for as much as 0.4 s.
+
+| | Baseline | ebaa6d7 | Gain |
+| --- | --- | --- | --- |
+| Point, warm | 122 (93-142) | 9.5 (9.1-9.8) | 13 |
+| 125 cells, warm | 124 (111-129) | 39 (37-41) | 3.2 |
+| 1,000 cells, warm | 301 (280-318) | 143 (141-166) | 2.1 |
+| Point, cold | 6,120 (5,790-6,490) | 13.8 (11.8-15.7) | 440 |
+| 1,000 cells, cold | 4,190 (3,480-4,380) | 171 (167-180) | 24 |
+| CPU a request at 50,000 an hour | 433 (385-462) | 29.8 (29.7-32.7) | 15 |
+| Of which gateways | 35 (34-37) | 14.5 (14.5-15.4) | 2.4 |
+| Of which nodes | 398 (350-425) | 15.3 (15.2-17.3) | 26 |
+| p99 of 184 points in that mix | 215 (195-225) | 22 (21-29) | 9.6 |
+
+At this size a single point and the cold reads are no faster than at 54962c7, below. The CPU a request fell by a sixth.
+
 ## 54962c7 beside the first release
 
 The method was the same, without the second mix.
@@ -132,7 +154,7 @@ GribJump was not timed again; see [the baseline](baseline.md).
 
 ## 54962c7 beside the baseline, 62a4641
 
-The fields are at nside 64, with one copy, on the embedded catalog. Single requests are medians of 15 warm and 3 cold. Nothing was refused.
+The method was the same as for ebaa6d7. Nothing was refused.
 
 | | Baseline | 54962c7 | Gain |
 | --- | --- | --- | --- |
