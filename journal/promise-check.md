@@ -480,3 +480,75 @@ With real processes, on a shared and busy 32-vCPU AMD EPYC VM. No run broke a pr
 In the simulator, 29 seeds with the new rule on progress kept every promise through 541 faults and 75,718 calls. The last six were of 801ed05.
 
 The logs had one thing that is left: when a node loses a deposit, its gateway may log "Task exception was never retrieved". No rule failed in those runs.
+
+## The last runs of version 0.2
+
+After the new TLS layer, and the changes to deleting shards, journal stamps and rescues. Each had 12 analysts and four to six cores
+of a busy 32-vCPU AMD EPYC VM. These are all the runs, and no seed was run twice.
+
+| Commit | Seed | Catalog and options | Seconds | Faults | Requests | Steps | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8c9178e | 701 | etcd, `--tls --isolate` | 120 | 27 | 6,562 | 1,146 | Passed |
+| 8c9178e | 702 | Embedded | 120 | 31 | 7,499 | 983 | **Failed**: one answer was malformed JSON |
+| 8c9178e | 703 | etcd | 120 | 29 | 8,556 | 1,618 | Passed |
+| 8c9178e | 704 | etcd, `--tls --isolate`. Old and lost disks and catalogs, spoilt shards, drains, kills, rescues and cut links | 120 | 24 | 6,247 | 975 | Passed |
+| b40cd76 | 705 | etcd, `--tls --isolate` | 120 | 28 | 6,865 | 869 | Passed |
+| b40cd76 | 706 | etcd, `--tls --isolate`. Only the links' faults | 120 | 8 | 11,219 | 1,508 | Passed |
+| a837873 | 707 | etcd, `--tls --isolate` | 120 | 25 | 5,755 | 844 | Passed |
+| a837873 | 708 | Embedded | 120 | 34 | 10,130 | 1,374 | Passed |
+| a837873 | 709 | etcd | 120 | 22 | 7,852 | 1,011 | Passed |
+| a837873 | 710 | Embedded, `--tls --isolate`. `flip-bytes`, `lose-wal`, `old-machine`, `cut-link` | 120 | 27 | 9,081 | 1,361 | Passed |
+| a837873 | 712 | etcd, `--tls --isolate` | 300 | 78 | 14,934 | 2,057 | Passed |
+| a837873 | 713 | Embedded, `--tls --isolate` | 300 | 89 | 18,252 | 2,245 | Passed |
+| 66ae98d | 714 | etcd, `--tls --isolate` | 120 | 25 | 3,632 | 413 | **Failed** on progress: one write took 18.8 s |
+| 66ae98d | 715 | Embedded | 120 | 34 | 5,475 | 579 | Passed |
+
+**Seed 702.** The answer came 0.3 s after bytes were flipped in its gateway's folder. Converted answers wait there, for up to an hour, and had
+no checksum. By hand, one flipped bit in a Polytope result came back with a 200, so the same in a digit would have been a wrong value that nobody sees.
+The check met this by luck: it aims at a gateway's folder only along with an embedded catalog. Since 33ddd35 damage in the first MiB is refused, and later damage
+cuts the answer short. The checksums are taken by rereading the finished file, so a flip between the write and that read still passes, and could fail a run again.
+
+**Seed 714, which is not mended.** The step was saved, but a hung disk may cost a call only 15 s. The hang cost 4.5 s. The retry went to a gateway that had
+started 7 s before, whose first four uploads took 6 to 14 s. The next took 0.6 s, with the disk still hung. That fits the
+[late start of its ecCodes processes](steady-tests.md#what-is-left) on starved cores, though no log proves it. Starting one with the gateway should cure it.
+
+`python -m checks.upgrade` left the lake whole at a837873, with 1,058 calls, none over 0.9 s. It has no TLS, so it never set the release's TLS against the new layer.
+A copy with TLS, etcd and two gateways did, at 8c9178e: 1,285 calls, none failed or over 1.6 s.
+
+### Under power loss
+
+Commit 2d04e9b, seed 711, for 300 s with TLS and the short timers. Six VMs of two cores held three sites, each with four nodes, two gateways and three
+etcd members, and no two of a kind on one VM. So one VM's cut struck two or three sites. There were eight such cuts, and three of all six VMs. Processes were started again 2 to 6 s later.
+
+It passed every rule: 22,991 calls, 3,639 steps, 213,820 fields, and a census of 12 disks 150 s after the sweep. No log held a traceback.
+Four reads took 100 s, each from the moment of a cut. That is the timeout of the check's own bare HTTP calls, which send no health checks.
+A remote run counts as one endless fault, so it judges no rule that needs calm.
+
+### What the check does not judge, tried by hand
+
+At 8c9178e, on real clusters. The earlier table of what is not judged still stands.
+
+| Promise in the docs | Trial | Result |
+| --- | --- | --- |
+| A rescue keeps every live step for `keep_aside` | An `extend` was lost, and the rescue came after the old expiry | Readable |
+| `cleanup --save` gives shards back as GRIB | That rescue's orphaned 4+2 stripes, in six packings, with one disk lost and one shard damaged | All 144 messages, byte for byte |
+| `as_of` and the lazy view keep their grid file | Four versions at two sites, before and after sealing and a kill of every process. The view at one site | The same cells and values |
+| Any HTTPS client works | curl: TLS 1.2, HTTP/1.0, 33 MB up and down, slow readers, hang-ups, no authority, a cut upload | Right bytes or a clear refusal |
+| Complex packing is exact before sealing | Six packings, with bitmaps and constant fields, before and after | The values of ecCodes |
+| A restart in parts mixes no jobs | 60 random interleavings of three writers, after a job that died anywhere | No step ended mixed, but see below |
+
+With `supersede` on the first step alone, 8 of 30 restarts got `Conflict`, because a fast writer sent the next step before the slowest had finished that one.
+With it on every step, 4 of 30 ended with a step withdrawn. In two of those the next step was absent, though all its parts had been answered `pending`:
+the late part discarded its own job's later ones. A mixed step can be read until that part comes. The docs now say how writers of parts pass it (2d04e9b).
+
+### Changes to the checks, read again
+
+| Change | As strict as before? |
+| --- | --- |
+| A hang within 20 s of two lost disks excuses slow resends of older steps (18e9af3) | No, but narrowly, and such a resend may need the hung disk. It no longer excuses reads or new steps |
+| A subscriber's refusal during an outage on its way counts as right (f6cd0c1) | No. It is the rule that reads already had, and the loss of one process excuses nothing |
+| Gateways get a first upload before the workload (46b3864) | No: it hides the slow start above, except after a restart |
+| Planted bugs moved to the simulator (8f510e6) | Yes: one run must name the promise and the rule. All 11 were found on each of 12 fresh seeds |
+| The test of a slow node counts 3 s as slow (1822907) | It demands the same of four nodes, but no longer tries the default threshold |
+| Tests of expiry move the clock, and tests of copies turn sealing off | Their assertions are the same |
+| An install may take 143 MiB, not 142 | One MiB looser, and still under the stated 150 MB |
