@@ -75,3 +75,18 @@ async def test_other_files_are_refused(tmp_path):
         async with closing(SqliteStore(tmp_path / name)) as store:
             with pytest.raises(CubelakeError, match=cause):
                 await store.read(0)
+
+
+@asynchronous
+async def test_readers_see_the_damage_for_which_an_append_is_refused(tmp_path):
+    generation, log = 0x1122334455667788, tmp_path / "catalog.db-wal"
+    async with closing(SqliteStore(tmp_path / "catalog.db")) as store:
+        await begin(store, generation)
+        await commit(store, 1, b"first", generation)
+        assert await store.commit(generation, 1)
+        assert (await store.read(0)).generation == store.glance().generation == generation
+        with log.open("r+b") as file:
+            file.seek(file.read().rindex(generation.to_bytes(8)))
+            file.write((generation ^ 1).to_bytes(8))
+        assert not await store.append(generation, 2, b"second")
+        assert (await store.read(0)).generation == store.glance().generation == generation ^ 1

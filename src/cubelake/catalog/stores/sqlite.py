@@ -77,12 +77,15 @@ class SqliteStore(LogStore):
         def work(db: sqlite3.Connection) -> bool:
             state = _state(db)
             if not generation or (state.generation, state.head) != (generation, index - 1):
+                _forget(db)
                 return False
             db.execute("UPDATE state SET head = ?", (index,))
             db.execute("INSERT INTO entries VALUES (?, ?)", (index, entry))
             return True
 
-        return await self._writer.run(work)
+        if not (appended := await self._writer.run(work)):
+            await self._forget_pages()
+        return appended
 
     async def commit(self, generation: int, index: int) -> bool:
         def work(db: sqlite3.Connection) -> bool:
@@ -129,6 +132,20 @@ class SqliteStore(LogStore):
         self._glance.close()
         await self._committer.close()
         await self._writer.close()
+
+    async def _forget_pages(self) -> None:
+        """Connections keep their pages until someone writes, so each may see damage or not.
+
+        If only the writer saw it, it would refuse for ever what the readers think is next.
+        """
+        await self._reader.run(_forget)
+        with contextlib.suppress(sqlite3.Error, OSError):
+            if db := self._glance.current():
+                _forget(db)
+
+
+def _forget(db: sqlite3.Connection) -> None:
+    db.execute("PRAGMA shrink_memory")
 
 
 def _state(db: sqlite3.Connection) -> Page:
