@@ -221,3 +221,24 @@ def test_a_store_that_keeps_giving_io_errors_is_rebuilt(tmp_path, monkeypatch):
             assert (await replica.sync()).draining == {"a"}
 
     asyncio.run(main())
+
+
+def test_a_rebuild_loses_nothing_that_another_gateway_commits_meanwhile(tmp_path):
+    async def main():
+        path, log_replicas = tmp_path / "catalog", LogReplicas()
+        async with gateway(path, log_replicas) as doubter, gateway(path, log_replicas) as other:
+            await other.propose(Drain("a", True))
+            await doubter.sync()
+
+            async def overtaken():
+                del log_replicas.recover
+                recovered = await log_replicas.recover()
+                await other.propose(Drain("b", True))
+                return recovered
+
+            log_replicas.recover = overtaken
+            doubter._refuted = generation = doubter.state.generation  # Only it met the damage.
+            assert (await doubter.sync()).draining == {"a", "b"}
+            assert doubter.state.generation != generation
+
+    asyncio.run(main())

@@ -192,6 +192,17 @@ async def test_one_restore_wins_and_fences_the_old_generation(stores):
 
 
 @asynchronous
+async def test_a_restore_undoes_no_commit_that_it_did_not_know_of(stores):
+    async with stores as (store, rival, *_):
+        await fill(store, 3)
+        before = (await store.read(0)).committed
+        assert await rival.append(7, 4, b"meanwhile") and await rival.commit(7, 4)
+        assert not await store.restore(7, Checkpoint(8, 5, b"old"), before)
+        assert (await store.read(3)).entries == [b"meanwhile"]
+        assert await store.restore(7, Checkpoint(8, 6, b"new"), 4)
+
+
+@asynchronous
 async def test_a_closed_store_is_unavailable(stores):
     async with stores as (store, *_):
         await store.read(0)

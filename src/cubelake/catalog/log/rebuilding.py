@@ -54,5 +54,6 @@ async def rebuild_store(
         state.tables.format = log_replicas.common_format()
     # Two beyond, to pass an entry that was decided and reached only a silent node.
     state.generation, state.index = new_generation(), state.index + 2
-    if await store.restore(page.generation, await snapshot(state)) and entries:
+    # The store may still work for another gateway, whose commits since then were not recovered.
+    if await store.restore(page.generation, await snapshot(state), page.committed) and entries:
         log.warning("rebuilt the catalog from the nodes, up to entry %d", state.index)

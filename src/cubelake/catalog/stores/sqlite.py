@@ -77,15 +77,12 @@ class SqliteStore(LogStore):
         def work(db: sqlite3.Connection) -> bool:
             state = _state(db)
             if not generation or (state.generation, state.head) != (generation, index - 1):
-                _forget(db)
                 return False
             db.execute("UPDATE state SET head = ?", (index,))
             db.execute("INSERT INTO entries VALUES (?, ?)", (index, entry))
             return True
 
-        if not (appended := await self._writer.run(work)):
-            await self._forget_pages()
-        return appended
+        return await self._write_if_expected(work)
 
     async def commit(self, generation: int, index: int) -> bool:
         def work(db: sqlite3.Connection) -> bool:
@@ -113,9 +110,12 @@ class SqliteStore(LogStore):
 
         await self._writer.run(work)
 
-    async def restore(self, replaces: int, checkpoint: Checkpoint) -> bool:
+    async def restore(
+        self, replaces: int, checkpoint: Checkpoint, committed: int | None = None
+    ) -> bool:
         def work(db: sqlite3.Connection) -> bool:
-            if _state(db).generation != replaces:
+            state = _state(db)
+            if state.generation != replaces or committed not in (None, state.committed):
                 return False
             db.execute("DELETE FROM entries")
             db.execute(
@@ -125,7 +125,7 @@ class SqliteStore(LogStore):
             _put_checkpoint(db, checkpoint)
             return True
 
-        return await self._writer.run(work)
+        return await self._write_if_expected(work)
 
     async def close(self) -> None:
         await self._reader.close()
@@ -133,15 +133,25 @@ class SqliteStore(LogStore):
         await self._committer.close()
         await self._writer.close()
 
-    async def _forget_pages(self) -> None:
-        """Connections keep their pages until someone writes, so each may see damage or not.
+    async def _write_if_expected(self, work: Work[bool]) -> bool:
+        """`work` refuses if the state is not what a reader saw. All then read it from disk again.
 
-        If only the writer saw it, it would refuse for ever what the readers think is next.
+        Connections keep their pages until someone writes. So if only one of them had read a
+        damaged page, the writer would refuse for ever.
         """
+
+        def attempt(db: sqlite3.Connection) -> bool:
+            if not (done := work(db)):
+                _forget(db)
+            return done
+
+        if await self._writer.run(attempt):
+            return True
         await self._reader.run(_forget)
         with contextlib.suppress(sqlite3.Error, OSError):
             if db := self._glance.current():
                 _forget(db)
+        return False
 
 
 def _forget(db: sqlite3.Connection) -> None:

@@ -139,10 +139,12 @@ class EtcdStore(LogStore):
                     break  # so it is our upload that was swept away
             state = await self._state()
 
-    async def restore(self, replaces: int, checkpoint: Checkpoint) -> bool:
+    async def restore(
+        self, replaces: int, checkpoint: Checkpoint, committed: int | None = None
+    ) -> bool:
         position = POSITION.pack(checkpoint.generation, checkpoint.index)
         state = await self._state()
-        while state.page.generation == replaces:
+        while state.page.generation == replaces and committed in (None, state.page.committed):
             upload, whole = await self._upload(checkpoint, [state.unrestored])
             if whole:
                 changes = [
@@ -152,7 +154,8 @@ class EtcdStore(LogStore):
                     put_checked(COMMITTED, position),
                     put_checked(ORIGIN, upload),
                 ]
-                if (await self._txn(txn([whole, state.unrestored], changes))).succeeded:
+                guards = [whole, state.unrestored, state.same_commit]
+                if (await self._txn(txn(guards, changes))).succeeded:
                     return True
             state = await self._state()
             if state.origin == upload:
@@ -224,6 +227,7 @@ class _State:
     def __init__(self, ranges: list[list[Pair]]) -> None:
         self.page, self.upload, self.origin, self.size = Page(), b"", b"", 0
         self.unrestored, self.same_checkpoint = changed_at(ORIGIN, 0), changed_at(CHECKPOINT, 0)
+        self.same_commit = changed_at(COMMITTED, 0)
         if not any(ranges):
             return
         if not all(ranges):
@@ -240,6 +244,7 @@ class _State:
         )
         self.unrestored = changed_at(ORIGIN, origin.mod_revision)
         self.same_checkpoint = changed_at(CHECKPOINT, checkpoint.mod_revision)
+        self.same_commit = changed_at(COMMITTED, committed.mod_revision)
 
 
 def _behind(key: bytes, generation: int, index: int) -> list[Json]:
