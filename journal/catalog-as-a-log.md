@@ -53,6 +53,7 @@ next rebuild prefers it. So the store picks the winner first, generations are ra
 answers nothing until its checkpoint is on nodes and an Anchor entry says so. A rebuild takes the
 history that reaches furthest. It restarts two indexes on, so that it outranks an entry which was
 decided but reached only a node that was silent at the time. Nodes need no fencing at all.
+We missed that the old store may still take commits during a rebuild, [until the simulator lost one](simulator.md#a-rebuild-that-overlapped-a-commit).
 
 ## A rule that raises
 

@@ -231,3 +231,49 @@ because they had parted from it earlier, and never met the case. So switch a fix
 
 After these fixes, 86 new seeds of 90 or 120 s had 2,076 faults, mostly of the kinds that had exposed them, and broke no rule.
 That is weak evidence, since the old code broke a rule in about one longer seed of 170.
+
+## 2,919 more seeds
+
+Seeds of 200 s on eight-core VMs, at 1.07 simulated seconds a CPU second. Seeds that had not ended by a fixed time are not counted.
+
+| Commit | Seeds | Faults | Calls | Broke a rule |
+| --- | --- | --- | --- | --- |
+| c7f81cf | 666 | not summed | | 1, [since fixed](stalls.md) |
+| 2d04e9b | 2,026 | 124,345 | 12.3 million | 5 |
+| 7e967f3 | 227 | 13,973 | 1.4 million | 1 |
+
+The aim of none is missed again. None of the seven gave a wrong value or lost a field, but the repair of one uncovered a loss.
+
+| Seed | Finding | Cause | Now |
+| --- | --- | --- | --- |
+| 52407 | A node failed every heartbeat for good | A flipped bit made its journal's stamp a number, and the day's new code split it as text | Fixed. The seed was not run again |
+| 53222 | A good token was called expired | A gateway had started 20 ms before, 30 hours ahead, and had heard no other clock | It answers 503 until most clocks are heard. The seed was not run again |
+| 51328 | A site took no changes for good, and logged nothing. So it also missed a revocation | Its SQLite writer had read a damaged page, and its readers still held the sound one. See below | Fixed |
+| 52007, 53938 | A site refused every call, and named `cubelake rescue` | Its embedded catalog was damaged, and two of its four disks were emptied 10 s later | Open. See below |
+| 63700 | A read was refused during a hung disk | Two more of the site's four disks had been emptied a second before the hang, so the refusal is right. The rule excuses only resends there | The rule is unchanged |
+
+### A rebuild that overlapped a commit
+
+For 51328 we guessed the cause from the code, and a test of eight lines showed that it could happen: SQLite's connections keep their
+pages until someone writes, and no one could. A refused write now makes them all read again. We then ran the seed with the fix switched
+on after the damage. The stall was gone, and **an acknowledged part of a step was lost** instead.
+
+Prints of every append, commit and restore showed why. One gateway had refuted the store, and asked the nodes for their log. The store still
+worked for the other, which committed entry 1752 and acknowledged it. The first then replaced the store with what it had recovered, up to 1751.
+A restore compared only the generation, which a commit does not change. The first release has the same code. A flipped bit in an
+entry that one gateway has applied and a restarted one has yet to read should be enough, though no seed had met it.
+
+| Option | Verdict |
+| --- | --- |
+| Restore only if the last committed entry is the one seen before the nodes were asked | Chosen. One comparison in each store. While others commit faster than it can rebuild, that gateway stays out of service |
+| Empty the store first, and then ask the nodes | No starving, but a paused rebuilder could take the empty store for the one that it saw long ago |
+| Put the file aside, as for other damage | Only the embedded store can |
+
+`test_replica.py` loses the entry without the fix. The lesson is to run a seed again with its fix, and to read all of the new report.
+
+### Damage that waits for the worst moment
+
+We first took 52007 for a coincidence, as the catalog failed in the very second in which the disks were emptied. The second seed had the same timing.
+Probably losing a node brings on a checkpoint, which is the first thing to touch pages that every connection had long held in memory.
+The [manual](../docs/operations.md#rescuing-a-catalog) asks for a rescue when the catalog and two nodes are lost, and the simulated operator
+does not run one here. But a scrub of the embedded catalog would find such damage while the nodes can still replace it. That is not built.
