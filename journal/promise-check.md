@@ -552,3 +552,6 @@ the late part discarded its own job's later ones. A mixed step can be read until
 | The test of a slow node counts 3 s as slow (1822907) | It demands the same of four nodes, but no longer tries the default threshold |
 | Tests of expiry move the clock, and tests of copies turn sealing off | Their assertions are the same |
 | An install may take 143 MiB, not 142 | One MiB looser, and still under the stated 150 MB |
+
+Two more runs followed the last fixes but two, at 90509e2, and passed: seed 721 with etcd and TLS (29 faults, 9,852 calls), and
+seed 722 with the embedded catalog under six kinds of fault, mostly to it (37 faults, 11,943 calls).

@@ -269,6 +269,10 @@ entry that one gateway has applied and a restarted one has yet to read should be
 | Empty the store first, and then ask the nodes | No starving, but a paused rebuilder could take the empty store for the one that it saw long ago |
 | Put the file aside, as for other damage | Only the embedded store can |
 
+An independent review then found a hole: if damage has raised the last committed number, a commit does not change it. Such a store now refuses commits.
+The review also reproduced the starving (282 rebuilds in a row), and noted that with etcd each overtaken attempt may leave its upload behind until
+one succeeds. Both are open. With pages read again and the comparison, seed 51328 passes.
+
 `test_replica.py` loses the entry without the fix. The lesson is to run a seed again with its fix, and to read all of the new report.
 
 ### Damage that waits for the worst moment

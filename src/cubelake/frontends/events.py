@@ -7,6 +7,7 @@ import msgspec
 from aiohttp import web
 
 from cubelake.errors import TooLarge
+from cubelake.frontends.conversion.chunks import checked_chunks
 from cubelake.frontends.conversion.converter import CONVERTER
 from cubelake.frontends.conversion.orders import Order
 from cubelake.frontends.delivery import caller
@@ -28,7 +29,8 @@ async def extract_as_json(request: web.Request, query: Query) -> bytes | None:
                     f"an event's result may take {MOST_RESULT_BYTES:,} bytes, not {product.size:,}:"
                     " use `reduce`, or extract it by the event's key"
                 )
-            text = await asyncio.to_thread(Path(product.path).read_bytes)
+            with Path(product.path).open("rb") as file:
+                text = await asyncio.to_thread(b"".join, checked_chunks(file, product.checksums))
         finally:
             converter.discard(product)
     # A server-sent event is one line.

@@ -90,3 +90,14 @@ async def test_readers_see_the_damage_for_which_an_append_is_refused(tmp_path):
             file.write((generation ^ 1).to_bytes(8))
         assert not await store.append(generation, 2, b"second")
         assert (await store.read(0)).generation == store.glance().generation == generation ^ 1
+
+
+@asynchronous
+async def test_nothing_is_committed_while_damage_would_hide_that(tmp_path):
+    async with closing(SqliteStore(path := tmp_path / "catalog.db")) as store:
+        await begin(store)
+        await commit(store, 1, b"first")
+        with closing_db(sqlite3.connect(path, isolation_level=None)) as database:
+            database.execute("UPDATE state SET shown = 64")
+        assert not await store.commit(1, 1)
+        assert not (await store.read(0)).is_coherent(0)

@@ -82,16 +82,18 @@ class SqliteStore(LogStore):
             db.execute("INSERT INTO entries VALUES (?, ?)", (index, entry))
             return True
 
-        return await self._write_if_expected(work)
+        return await self._write_if_expected(work, self._writer)
 
     async def commit(self, generation: int, index: int) -> bool:
         def work(db: sqlite3.Connection) -> bool:
-            if not generation or _state(db).generation != generation:
+            state = _state(db)
+            # If damage has raised `shown`, a commit would leave no trace for `restore` to see.
+            if not generation or state.generation != generation or state.committed > state.head:
                 return False
             db.execute("UPDATE state SET shown = ?1 WHERE shown < ?1", (index,))
             return True
 
-        return await self._committer.run(work)
+        return await self._write_if_expected(work, self._committer)
 
     async def load_checkpoint(self) -> Checkpoint:
         def work(db: sqlite3.Connection) -> Checkpoint:
@@ -125,7 +127,7 @@ class SqliteStore(LogStore):
             _put_checkpoint(db, checkpoint)
             return True
 
-        return await self._write_if_expected(work)
+        return await self._write_if_expected(work, self._writer)
 
     async def close(self) -> None:
         await self._reader.close()
@@ -133,7 +135,7 @@ class SqliteStore(LogStore):
         await self._committer.close()
         await self._writer.close()
 
-    async def _write_if_expected(self, work: Work[bool]) -> bool:
+    async def _write_if_expected(self, work: Work[bool], worker: "_Worker") -> bool:
         """`work` refuses if the state is not what a reader saw. All then read it from disk again.
 
         Connections keep their pages until someone writes. So if only one of them had read a
@@ -145,7 +147,7 @@ class SqliteStore(LogStore):
                 _forget(db)
             return done
 
-        if await self._writer.run(attempt):
+        if await worker.run(attempt):
             return True
         await self._reader.run(_forget)
         with contextlib.suppress(sqlite3.Error, OSError):
