@@ -186,3 +186,18 @@ and without any of these changes 0.34, 8.9 and 11.3. Other work may have begun o
 | 30 ms away | 0.118 | 0.314 | 0.46 | 0.68 | 2.4 | 2.8 |
 
 The distant client's one connection has no parity. A new one pays two round trips of handshakes and about four of slow start.
+
+## With the new TLS layer
+
+Commit 2677819 on a quiet Zen 5, by `trial.sh` at nside 32, 60 s each, with no miss. The last column is f36e730, before [that layer](tls-on-the-loop.md).
+
+| p99 in seconds | Point | Small basin | Full basin | Before |
+| --- | --- | --- | --- | --- |
+| 50,000 an hour, just after loading | 0.100 | 0.50 | 0.84 | 0.13, 0.27, 0.75 in 120 s |
+| The same, just after a restart | 0.136 | 0.37 | 0.89 | |
+| 500,000 an hour | 0.146 | 0.50 | 2.18 | 0.24, 1.07, 3.6 |
+| The same with a dead node | 0.168 | 0.67 | 2.42 | not run |
+
+The high rate gained much. At the low rate small basins read worse, and missed 0.4 s once. That is about the slowest of 75, in a run that was
+the first after a start, and the medians are level (0.20 against 0.19 s). Old and new were not alternated, so a real loss is not ruled out.
+The other faults and single requests were not timed again.
