@@ -96,6 +96,10 @@ class Settings(Section):
     threads: int = 4  # of each process, for work that releases the GIL
     volume_bytes: Annotated[int, msgspec.Meta(gt=0)] = 32 << 30  # at which a volume closes
     lane_step_bytes: Annotated[int, msgspec.Meta(gt=0)] = 64 << 20  # of a step, in one volume
+    # Cuts each field as if it had this many times its cells, so that a benchmark on small grids
+    # reads what it would at true size. That slows real work, so only `cubelake bench` raises it.
+    # See journal/true-size-benchmark.md.
+    piece_scale: Annotated[int, msgspec.Meta(gt=0)] = 1
     sealing: bool = True  # closed volumes are rewritten in time order, with parity for copies
     seal_after: Annotated[float, msgspec.Meta(gt=0)] = 5.0  # a writer's pause that closes a volume
     series_copy: bool = True  # These two are the first release's. They load, and do nothing.

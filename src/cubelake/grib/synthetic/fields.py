@@ -5,11 +5,15 @@ from datetime import datetime, timedelta
 from functools import cache, lru_cache
 from struct import pack_into
 from threading import Lock
+from typing import NamedTuple
+
+import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.grib.codes import Handle, library, new_message
 from cubelake.grib.messages.sections import join_grib2, only_field
 from cubelake.grib.synthetic import weather
+from cubelake.model.arrays import Buffer, Floats
 
 MODELS = tuple(weather.WARMING_PER_CENTURY)
 PARAMS = {
@@ -39,7 +43,18 @@ _SIMULATION = {
     "expver": "0001",
 }
 _SPELLED_BY_TABLE = ("activity", "experiment", "model")
+_MISSING = -1_000_000_000  # what ecCodes is given for a missing cell
 _packing = Lock()
+
+GridKeys = tuple[tuple[str, int | str], ...]  # the ecCodes keys that make a grid, in order
+
+
+class Packed(NamedTuple):
+    """The last three sections of a message."""
+
+    representation: Buffer
+    bitmap: Buffer
+    data: Buffer
 
 
 def climate_field(
@@ -59,40 +74,79 @@ def climate_field(
     At nside 2048 it has 22 bits, which makes it about 100 MB. With `bits=9` a value takes
     2 to 5 bits of the message, as in real forecasts, and not 11.
     """
-    model, name = model.lower(), _short_name(param)
-    if model not in MODELS:
-        raise BadRequest(f"no synthetic model {model!r}; there are {', '.join(MODELS)}")
+    grid, name = healpix(nside), _short_name(param)
+    mars = _mars_keys(model, name, keys)
+    when, _ = _period(mars, when)
+    series = repr((seed, tuple(sorted(mars.items()))))
+    level = float(mars.get("levelist", 0))
+    values = weather.values(mars["model"], name, when, nside, level, series)
+    packed = pack(values, grid, bits or (22 if nside == MAX_NSIDE else 16))
+    return labelled(packed, model, name, when, grid, keys)
+
+
+def healpix(nside: int) -> GridKeys:
+    """Nested HEALPix."""
     if not 1 <= nside <= MAX_NSIDE or nside & (nside - 1):
         raise BadRequest(f"nside must be a power of two up to {MAX_NSIDE}, not {nside}")
+    return tuple(weather.healpix_keys(nside).items())
+
+
+def pack(values: Floats, grid: GridKeys, bits: int, *, bitmap: bool = False) -> Packed:
+    """Has ecCodes code the values in CCSDS packing. With a bitmap, NaN is a missing cell."""
+    with _packing:
+        packer = _packer(grid, bitmap)
+        packer.set("bitsPerValue", bits)
+        library().codes_set_values(
+            packer.raw, np.nan_to_num(values, nan=_MISSING) if bitmap else values
+        )
+        field = only_field(library().codes_get_message(packer.raw))
+    return Packed(field.representation, field.bitmap, field.data)
+
+
+def labelled(
+    packed: Packed,
+    model: str,
+    param: str,
+    when: datetime,
+    grid: GridKeys,
+    keys: Mapping[str, str | int],
+) -> bytes:
+    """The message that gives packed values their keys, time and grid."""
+    mars = _mars_keys(model, param, keys)
+    start, end = _period(mars, when)
+    field = only_field(bytearray(_template(param, grid, tuple(sorted(mars.items())))))
+    _write_time(field.identification, 12, start)
+    if param.startswith("avg_"):
+        _write_time(field.product, 34, end)
+        pack_into(">I", field.product, 49, (end - start) // timedelta(hours=1))
+    return join_grib2(*field[1:6], *packed)
+
+
+def _mars_keys(model: str, name: str, keys: Mapping[str, str | int]) -> dict[str, str]:
+    if (model := model.lower()) not in MODELS:
+        raise BadRequest(f"no synthetic model {model!r}; there are {', '.join(MODELS)}")
     mars = _SIMULATION | {"model": model} | {key: str(value) for key, value in keys.items()}
     if name == "t":
         mars.setdefault("levelist", "850")
-    end = when + timedelta(days=1)
-    if mars["stream"] == "clmn":
-        when = datetime(when.year, when.month, 1)
-        end = (when + timedelta(days=31)).replace(day=1)
-    labels = tuple(sorted(mars.items()))
-    message = bytearray(_template(name, nside, labels))
-    field = only_field(message)
-    _write_time(field.identification, 12, when)
-    if name.startswith("avg_"):
-        _write_time(field.product, 34, end)
-        pack_into(">I", field.product, 49, (end - when) // timedelta(hours=1))
-    level = float(mars.get("levelist", 0))
-    values = weather.values(model, name, when, nside, level, repr((seed, labels)))
-    with _packing:
-        packer = _packer(nside)
-        packer.set("bitsPerValue", bits or (22 if nside == MAX_NSIDE else 16))
-        library().codes_set_values(packer.raw, values)
-        packed = only_field(library().codes_get_message(packer.raw))
-    return join_grib2(*field[1:6], packed.representation, packed.bitmap, packed.data)
+    return mars
+
+
+def _period(mars: Mapping[str, str], when: datetime) -> tuple[datetime, datetime]:
+    if mars["stream"] != "clmn":
+        return when, when + timedelta(days=1)
+    start = datetime(when.year, when.month, 1)
+    return start, (start + timedelta(days=31)).replace(day=1)
 
 
 @cache
-def _packer(nside: int) -> Handle:
+def _packer(grid: GridKeys, bitmap: bool) -> Handle:
     """Kept open, because opening a handle costs more than packing a small field."""
-    template = _template("2t", nside, tuple((_SIMULATION | {"model": MODELS[0]}).items()))
-    return Handle(library().codes_new_from_message(template))
+    template = _template("2t", grid, tuple((_SIMULATION | {"model": MODELS[0]}).items()))
+    packer = Handle(library().codes_new_from_message(template))
+    if bitmap:
+        packer.set("bitmapPresent", 1)
+        packer.set("missingValue", _MISSING)
+    return packer
 
 
 def _short_name(param: str | int) -> str:
@@ -107,7 +161,7 @@ def _write_time(section: memoryview, offset: int, when: datetime) -> None:
 
 
 @lru_cache(maxsize=1024)
-def _template(name: str, nside: int, labels: tuple[tuple[str, str], ...]) -> bytes:
+def _template(name: str, grid: GridKeys, labels: tuple[tuple[str, str], ...]) -> bytes:
     """A message with every key but the time, and no data."""
     codes = library()
     mars = dict(labels)
@@ -121,7 +175,7 @@ def _template(name: str, nside: int, labels: tuple[tuple[str, str], ...]) -> byt
         **{key: mars[key] for key in (*_SIMULATION, *mars)},
         "paramId": PARAMS[name],
         **({"typeOfLevel": "isobaricInhPa", "level": int(level)} if level else {}),
-        **weather.healpix_keys(nside),
+        **dict(grid),
     }
     with new_message() as handle:
         handle.set("packingType", "grid_ccsds")

@@ -57,6 +57,7 @@ class Builder:
     def __init__(self, disk: Disk, peers: Peers, put_own: Handler, settings: Settings) -> None:
         """`put_own` is this node's handler of PutShard."""
         self._disk, self._peers, self._put_own = disk, peers, put_own
+        self._piece_scale = settings.piece_scale
         self.pool = runtime().thread_pool(settings.threads, "seal", _yield_to_others)
 
     async def build(self, call: BuildStripe) -> ShardInfo:
@@ -64,7 +65,7 @@ class Builder:
         scratch = int(SCRATCH_A_BYTE * call.bytes)
         if scratch > self._disk.spare():
             raise StorageFull("the node has no room to seal in")
-        job = _Job(self._disk, self._peers, self._put_own, call, self._run)
+        job = _Job(self._disk, self._peers, self._put_own, call, self._run, self._piece_scale)
         try:
             return await job.run()
         finally:
@@ -84,8 +85,9 @@ class _Job:
         put_own: Handler,
         call: BuildStripe,
         run: Callable[..., asyncio.Future[Any]],
+        piece_scale: int,
     ) -> None:
-        self.abandoned, self._put_own = False, put_own
+        self.abandoned, self._put_own, self._piece_scale = False, put_own, piece_scale
         self._disk, self._peers, self._call, self._run = disk, peers, call, run
         self._entries: list[Ints] = []  # at their addresses in the stripe
         self._fds: list[Ints] = []
@@ -211,6 +213,7 @@ class _Job:
                     entries[:, DIGEST:],
                     scratch,
                     go_on=self._go_on,
+                    piece_scale=self._piece_scale,
                 )
         except sealed.Unsealable as error:
             if not self._finds_damage():

@@ -66,6 +66,7 @@ def build(
     digests: Ints,
     scratch_fd: int,
     go_on: Callable[[], object] = lambda: None,
+    piece_scale: int = 1,
 ) -> Built:
     """Returns once every message has come back with its digest. `go_on` may raise to stop it.
 
@@ -85,7 +86,7 @@ def build(
     restated = restate(Stored(fields, digests), addresses[:, 0], opaque, scratch)
     if opaque.any():
         headers = sheets.read_headers(restated[0].fields)[0]
-    order, stretches, shapes = plan(addresses, headers)
+    order, stretches, shapes = plan(addresses, headers, piece_scale)
     coded, kept = (_Messages(_some(own.fields, order), own.digests[order]) for own in restated)
     builder = _Builder(scratch, digests[order], kept, coded, headers[order], opaque[order])
     try:

@@ -41,7 +41,8 @@ class SheetPlan(NamedTuple):
     sheets: Records
 
 
-def plan(addresses: Ints, headers: Records) -> SheetPlan:
+def plan(addresses: Ints, headers: Records, scale: int = 1) -> SheetPlan:
+    """Sheets are cut as they would be if every field had `scale` times its cells."""
     cells = np.where(headers["kind"] == OPAQUE, 0, headers["cells"]).astype(np.int64)
     column, position = addresses.T
     order = np.lexsort([position, column, cells])
@@ -49,7 +50,7 @@ def plan(addresses: Ints, headers: Records) -> SheetPlan:
     shapes = [
         shape
         for start, stop in pairwise([*_sheet_starts(cells, column), len(order)])
-        for shape in _shapes(int(cells[start]), headers[start:stop], start)
+        for shape in _shapes(int(cells[start]), headers[start:stop], start, scale)
     ]
     sheets = np.array(shapes, SHEET)
     sheets["first_chunk"] = pieces_in(sheets).cumsum() - pieces_in(sheets)
@@ -76,7 +77,7 @@ def _sheet_starts(cells: Ints, column: Ints) -> Iterator[int]:
         room -= count
 
 
-def _shapes(cells: int, headers: Records, first_row: int) -> Iterator[tuple[int, ...]]:
+def _shapes(cells: int, headers: Records, first_row: int, scale: int) -> Iterator[tuple[int, ...]]:
     """A sheet, and then those of its block sums."""
     rows = len(headers)
 
@@ -85,7 +86,7 @@ def _shapes(cells: int, headers: Records, first_row: int) -> Iterator[tuple[int,
         return (
             cells,
             piece,
-            max(1, -(-cells // (piece * BANDS))),
+            max(1, -(-cells * scale // (piece * BANDS))),
             rows,
             run_rows,
             first_row,
@@ -96,14 +97,14 @@ def _shapes(cells: int, headers: Records, first_row: int) -> Iterator[tuple[int,
     coded = headers[headers["bits"] > 0]
     data_bytes = int(coded["data_length"].sum())
     cell_bytes = max(data_bytes, 1) / (rows * max(cells, 1))
-    is_large = data_bytes > LARGE_SHEET_BYTES
+    is_large = data_bytes * scale > LARGE_SHEET_BYTES
     run_bytes = RUN_BYTES // 2 if is_large else RUN_BYTES  # One field is read by whole runs.
-    summed = cells >= blocks.FEWEST_CELLS
+    summed, cut_for_sums = cells >= blocks.FEWEST_CELLS, cells * scale >= blocks.FEWEST_CELLS
     fewest = [
-        _record_bytes(coded, summed) / cell_bytes,
+        _record_bytes(coded, cut_for_sums) / cell_bytes,
         CHUNK_BYTES / (rows * cell_bytes),
-        cells / MOST_PIECES if is_large else 0,
-        blocks.SMALL if summed else FEWEST_PIECE_CELLS,
+        cells * scale / MOST_PIECES if is_large else 0,
+        blocks.SMALL if cut_for_sums else FEWEST_PIECE_CELLS,
     ]
     piece = min(_power_of_two(max(fewest)), MOST_PIECE_CELLS)
     yield shape(cells, piece, piece * cell_bytes + 1, len(PLANES) * summed)
