@@ -6,7 +6,8 @@ import msgspec
 import pytest
 
 from cubelake.catalog import records
-from cubelake.catalog.entries import compress, decode_entry, fits_format_1
+from cubelake.catalog.entries import compress, decode_entry
+from cubelake.catalog.older_formats import as_written_in, format_needed
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.tables import Tables
 from cubelake.errors import CubelakeError, Unavailable
@@ -25,7 +26,7 @@ def test_a_site_writes_format_1_until_it_is_upgraded(tmp_path):
         async with gateway(tmp_path / "catalog", log_replicas) as replica:
             await replica.propose(records.Drain("a", True))
             with pytest.raises(Unavailable, match="needs format 2"):
-                await replica.propose(Novel())
+                await replica.propose(records.Forget([]))
             await replica.checkpoint()
             assert {entry[0] for entry in log_replicas.entries.values()} == {1}
             assert msgspec.msgpack.decode(log_replicas.checkpoint.state)["rest"][0] == 1
@@ -34,18 +35,30 @@ def test_a_site_writes_format_1_until_it_is_upgraded(tmp_path):
             assert log_replicas.entries[replica.state.index][0] == replica.format == 2
             await replica.checkpoint()
             assert msgspec.msgpack.decode(log_replicas.checkpoint.state)["rest"][0] == 2
+            with pytest.raises(Unavailable, match="needs format 3"):
+                await replica.propose(Novel())
 
     asyncio.run(main())
 
 
 def test_a_later_type_is_noticed_inside_a_record():
-    assert fits_format_1(records.Commit([], [records.Lengthen("a", 1, 2, 3.0)], {}))
-    assert not fits_format_1(records.Commit([], [Novel()], {}))
+    assert format_needed(records.Commit([], [records.Lengthen("a", 1, 2, 3.0)], {})) == 1
+    assert format_needed(records.Commit([], [], {}, at=1.0)) == 2
+    assert format_needed(records.Commit([], [Novel()], {})) == 3
+
+
+def test_a_later_field_needs_format_3_if_it_is_set_and_is_left_out_before():
+    class Drain(records.Drain):
+        why: str = ""
+
+    assert format_needed(Drain("a", True)) == 1
+    assert format_needed(Drain("a", True, "old")) == 3
+    assert as_written_in(2, [Drain("a", True)]) == [["Drain", "a", True]]
 
 
 @pytest.mark.parametrize(
     ("version", "record"),
-    [(3, ["Drain", "a", True]), (2, ["Drain", "a", True, "more"]), (2, ["Unheard", 1])],
+    [(4, ["Drain", "a", True]), (2, ["Drain", "a", True, "more"]), (2, ["Unheard", 1])],
 )
 def test_an_entry_that_is_not_wholly_understood_is_refused(version, record):
     with pytest.raises(CubelakeError, match="this release"):
@@ -65,5 +78,5 @@ def test_a_call_of_a_newer_format_cannot_be_read_as_an_older_one():
         msgspec.msgpack.decode(encode_call(Pulse(2)), type=Pulse)
     head = without_format(memoryview(encode_call(Pulse(2))))
     assert msgspec.msgpack.decode(head, type=Pulse) == Pulse(2)
-    with pytest.raises(Unavailable, match="format 3"):
-        without_format(memoryview(encode_call(Pulse(3))))
+    with pytest.raises(Unavailable, match="format 4"):
+        without_format(memoryview(encode_call(Pulse(4))))

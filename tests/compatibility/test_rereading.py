@@ -16,7 +16,7 @@ from tests.lake import eventually
 
 def is_done(lake):
     catalog = lake.status()["catalog"]
-    return catalog["format"] == 2 and not catalog["streams_to_reread"]
+    return catalog["format"] == 3 and not catalog["streams_to_reread"]
 
 
 def check(lake):

@@ -145,11 +145,11 @@ def test_it_moves_to_the_newest_format_only_once_every_process_is_there(cluster)
     call.request("POST", "/v1/ingest", undated, {"Authorization": f"Bearer {cluster.token}"})
     assert "needs format 2" in call.getresponse().read().decode()
     call.close()
-    assert not list(cluster.folder.glob("data/*/v2"))
+    assert not list(cluster.folder.glob("data/*/v3"))
     cluster.start(late)
-    eventually(lambda: lake.status()["catalog"]["format"] == 2)
+    eventually(lambda: lake.status()["catalog"]["format"] == 3)
     eventually(
-        lambda: len(list(cluster.folder.glob("data/*/v2"))) == len(cluster.names(role="node"))
+        lambda: len(list(cluster.folder.glob("data/*/v3"))) == len(cluster.names(role="node"))
     )
 
 

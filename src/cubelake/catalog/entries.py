@@ -1,53 +1,17 @@
-"""Records as the bytes of a log entry, and the format that each of them needs."""
+"""Records as the bytes of a log entry."""
 
 import zlib
 from collections.abc import Iterable
-from typing import Any
 
 import msgspec
 
 from cubelake.catalog import records as r
+from cubelake.catalog.older_formats import as_written_in
 from cubelake.errors import CubelakeError
-from cubelake.model.field import GridSpec, Variable
 from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
 from cubelake.runtime import runtime
 
-# How many fields each type has in format 1, whose readers pass over any more without a word.
-FIELDS_IN_FORMAT_1: dict[type, int] = {
-    r.Anchor: 1,
-    r.Define: 2,
-    r.Open: 3,
-    r.Close: 1,
-    r.Place: 3,
-    r.Drop: 1,
-    r.Append: 5,
-    r.Lengthen: 4,
-    r.StagePart: 7,
-    r.Commit: 4,
-    r.Abandon: 2,
-    r.Expire: 1,
-    r.MoveCursor: 3,
-    r.Drain: 2,
-    r.Revoke: 1,
-    Variable: 7,
-    GridSpec: 4,
-}
 _decode = msgspec.msgpack.Decoder(tuple[bytes, list[r.AnyRecord]]).decode
-
-
-def fits_format_1(value: Any) -> bool:
-    """Whether a reader of format 1 would miss nothing: no later type, and no later field set."""
-    if isinstance(value, list | tuple):
-        return all(map(fits_format_1, value))
-    if not isinstance(value, msgspec.Struct):
-        return True
-    known = FIELDS_IN_FORMAT_1.get(type(value))
-    if known is None:
-        return False
-    fields = msgspec.structs.astuple(value)
-    return fits_format_1(fields[:known]) and (
-        len(fields) == known or value == type(value)(*fields[:known])
-    )
 
 
 def compress(plain: bytes, version: int) -> bytes:
@@ -67,7 +31,8 @@ def encode_entry(records: Iterable[r.Record], version: int = NEWEST_FORMAT) -> b
     """Random bytes make each entry unique, so a proposer that lost its reply can find it."""
     records = list(records)
     version = max([version, *(one.format for one in records if isinstance(one, r.Upgrade))])
-    return compress(msgspec.msgpack.encode((runtime().random.randbytes(12), records)), version)
+    plain = runtime().random.randbytes(12), as_written_in(version, records)
+    return compress(msgspec.msgpack.encode(plain), version)
 
 
 def decode_entry(entry: bytes) -> list[r.AnyRecord]:

@@ -4,4 +4,4 @@ A site moves to a newer format only once all its processes read it. See docs/for
 """
 
 OLDEST_FORMAT = 1
-NEWEST_FORMAT = 2
+NEWEST_FORMAT = 3

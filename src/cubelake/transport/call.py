@@ -19,8 +19,11 @@ R = TypeVar("R")
 FIRST_MAP_BYTE = 0x80  # in MessagePack, where lower ones are numbers
 
 
-class Call(msgspec.Struct, Generic[R], tag=True, forbid_unknown_fields=True):
-    """Subclass `Call[ReplyType]`. The class name is the method."""
+class Call(msgspec.Struct, Generic[R], tag=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Subclass `Call[ReplyType]`. The class name is the method.
+
+    A field that has its default is not sent, so a process that lacks the field still understands.
+    """
 
     def needs_format(self) -> int:
         """Override it where an older process would pass over a field that is set."""

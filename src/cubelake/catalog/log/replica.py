@@ -17,11 +17,12 @@ from typing import NoReturn, Protocol
 import msgspec
 
 from cubelake.catalog import records
-from cubelake.catalog.entries import decode_entry, encode_entry, fits_format_1
+from cubelake.catalog.entries import decode_entry, encode_entry
 from cubelake.catalog.eras import new_era
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.rebuilding import rebuild_store, replay, snapshot
 from cubelake.catalog.log.waiting import Waiter, WaitingLine, still_waiting
+from cubelake.catalog.older_formats import format_needed
 from cubelake.catalog.records import Record
 from cubelake.catalog.rules.apply import HalfApplied, apply_entry
 from cubelake.catalog.state.indexed import State
@@ -151,10 +152,8 @@ class Replica:
 
     async def propose(self, record: Record) -> int:
         """The record's outcome, once committed. After Unavailable it may still take effect."""
-        if self.format < NEWEST_FORMAT and not (
-            isinstance(record, records.Upgrade) or fits_format_1(record)
-        ):
-            await self.require_format(NEWEST_FORMAT, "this change")
+        if self.format < NEWEST_FORMAT:
+            await self.require_format(format_needed(record), "this change")
         try:
             outcome = await self._proposals.ask(record, PROPOSAL_WAIT)
         except TimeoutError:

@@ -101,7 +101,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.BeginEra():
             tables.eras = [*tables.eras[1 - ERAS_KEPT :], Era(state.index, record.name)]
         case r.Upgrade():
-            if record.format > tables.format:
+            if tables.format < 2:
                 revising.begin(tables)
                 numbering.begin(state)
             tables.format = max(tables.format, record.format)

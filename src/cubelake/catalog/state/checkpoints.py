@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import force_setattr, replace
 
 from cubelake.catalog.entries import compress, decompress
+from cubelake.catalog.older_formats import as_written_in
 from cubelake.catalog.state.roster import Roster
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known, Span, Tables, Volume
@@ -30,14 +31,17 @@ def pack(tables: Tables) -> bytes:
     rosters: dict[Roster, int] = {}
     encoder = msgspec.msgpack.Encoder(enc_hook=lambda one: rosters.setdefault(one, len(rosters)))
 
+    def section(value: object) -> bytes:
+        return compress(encoder.encode(as_written_in(tables.format, value)), tables.format)
+
     def cut(items: Iterable[object], size: int) -> list[bytes]:
         rest = iter(items)
         lists = iter(lambda: list(itertools.islice(rest, size)), [])
-        return [compress(encoder.encode(some), tables.format) for some in lists]
+        return [section(some) for some in lists]
 
     rest = replace(tables, variables=[], volumes={}, streams={})
     sections = PackedTables(
-        rest=compress(encoder.encode(rest), tables.format),
+        rest=section(rest),
         variables=cut(tables.variables, 256),
         volumes=cut(tables.volumes.items(), 512),
         streams=cut(tables.streams.values(), 16),

@@ -1,0 +1,76 @@
+"""What the catalog's older formats can hold, so that a site writes no more until it has moved on.
+
+A new type needs no entry here, and neither does a new field, which goes last and has a default.
+Both then belong to the newest format.
+"""
+
+from typing import Any
+
+import msgspec
+
+from cubelake.protocol.formats import NEWEST_FORMAT
+
+# How many fields each type has, by its name.
+# fmt: off
+_IN_FORMAT_1 = {
+    "Abandon": 2, "Anchor": 1, "Append": 5, "Close": 1, "Commit": 4, "Define": 2, "Drain": 2,
+    "Drop": 1, "Expire": 1, "GridSpec": 4, "Lengthen": 4, "MoveCursor": 3, "Open": 3, "Place": 3,
+    "Revoke": 1, "StagePart": 7, "Upgrade": 1, "Variable": 7,
+}
+_IN_FORMAT_2 = _IN_FORMAT_1 | {
+    "BeginEra": 1, "BeginStripe": 3, "Commit": 11, "Declare": 2, "DropCursor": 3, "Enrol": 3,
+    "Enrolled": 3, "FieldSelection": 3, "Forget": 1, "Hiding": 6, "Identify": 2, "Known": 3,
+    "ListGateways": 1, "MoveCursor": 6, "NoteRivals": 4, "NoteWriter": 2, "Ownership": 3,
+    "Publish": 1, "Relabel": 4, "Relabelling": 3, "Restart": 9, "Restarted": 4, "Seal": 7,
+    "SetQuota": 2, "SimulationRow": 8, "Staged": 2, "StagePart": 9, "Stream": 22, "Stripe": 7,
+    "Volume": 10, "Withdraw": 3,
+}
+_TABLES_IN_FORMAT_2 = (
+    "format", "lake", "site", "disks", "gateways", "anchored", "eras", "rescued", "packed_at",
+    "variables", "reshaped", "grids", "streams", "simulations", "restarts", "writers", "rivals",
+    "quotas", "intake", "intake_since", "forgotten", "volumes", "next_volume", "staged", "uploads",
+    "mixable", "cursors", "own_cursors", "unread", "outdated", "staged_by_older", "draining",
+    "revoked",
+)
+# fmt: on
+
+
+def format_needed(record: Any) -> int:
+    """Returns the oldest format whose readers would miss nothing of the record."""
+    if _fits(record, _IN_FORMAT_1):
+        return 1
+    return 2 if _fits(record, _IN_FORMAT_2) else NEWEST_FORMAT
+
+
+def _fits(value: Any, field_counts: dict[str, int]) -> bool:
+    if isinstance(value, dict):
+        value = list(value.values())
+    if isinstance(value, list | tuple):
+        return all(_fits(item, field_counts) for item in value)
+    if not isinstance(value, msgspec.Struct):
+        return True
+    known = field_counts.get(type(value).__name__)
+    if known is None:
+        return False
+    fields = msgspec.structs.astuple(value)
+    later_fields_unset = len(fields) == known or value == type(value)(*fields[:known])
+    return later_fields_unset and _fits(fields[:known], field_counts)
+
+
+def as_written_in(version: int, value: Any) -> Any:
+    """Returns records or tables without the later fields, which readers of format 2 refuse."""
+    return value if version >= NEWEST_FORMAT else _trimmed(value)
+
+
+def _trimmed(value: Any) -> Any:
+    if isinstance(value, list | tuple):
+        return [_trimmed(item) for item in value]
+    if isinstance(value, dict):
+        return {key: _trimmed(item) for key, item in value.items()}
+    if not isinstance(value, msgspec.Struct):
+        return value
+    name, tag = type(value).__name__, value.__struct_config__.tag
+    if name == "Tables":
+        return {table: _trimmed(getattr(value, table)) for table in _TABLES_IN_FORMAT_2}
+    fields = _trimmed(msgspec.structs.astuple(value)[: _IN_FORMAT_2.get(name)])
+    return fields if tag is None else [tag, *fields]
