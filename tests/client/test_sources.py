@@ -4,6 +4,7 @@ import bz2
 import gzip
 import lzma
 import sys
+import zipfile
 
 import pytest
 
@@ -81,3 +82,39 @@ def test_notes_in_a_folder_are_left_out_and_named(tmp_path, caplog):
     (tmp_path / "b.grib").write_text("<html>Not found</html>")
     with pytest.raises(BadGrib, match="failed download"):
         sent(tmp_path)
+
+
+def zipped(folder, files):
+    with zipfile.ZipFile(folder / "download.zip", "w", zipfile.ZIP_DEFLATED) as archive:
+        for name, content in files.items():
+            archive.writestr(name, content)
+    return folder / "download.zip"
+
+
+def test_a_zip_archive_is_read_as_a_folder_is(tmp_path, caplog):
+    files = {"data.grib": MESSAGES[0], "more/": b"", "more/data_1.grib": MESSAGES[1]}
+    files |= {"provenance.json": "{}", "__MACOSX/._data.grib": bytes(40)}
+    assert sent(zipped(tmp_path, files)) == sent(tmp_path) == b"".join(MESSAGES)
+    assert "left out provenance.json" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("files", "cause"),
+    [
+        ({"a.grib": MESSAGES[0], "b.nc": b"CDF\x01" + bytes(99)}, "zip/b.nc: .* but NetCDF"),
+        ({"a.grib": MESSAGES[0][:-9], "b.grib": MESSAGES[1]}, "zip/a.grib: .* is cut"),
+        ({"README": "Nothing matched."}, "holds no GRIB file"),
+    ],
+)
+def test_a_zip_archive_with_anything_else_is_refused_by_name(tmp_path, files, cause):
+    with pytest.raises(BadGrib, match=cause):
+        sent(zipped(tmp_path, files))
+
+
+def test_a_cut_or_damaged_zip_archive_is_refused(tmp_path):
+    path = zipped(tmp_path, {"a.grib": MESSAGES[0]})
+    content = path.read_bytes()
+    for damaged in (content[:-30], content[:60] + b"\x55\xaa" + content[62:]):
+        path.write_bytes(damaged)
+        with pytest.raises(BadGrib, match="cannot be read as a zip archive"):
+            sent(path)

@@ -239,6 +239,10 @@ def test_expiry():
         assert parse_expiry(words, now) == parse_expiry(short, now)
     assert parse_expiry("0.5s", now) == now + 0.5
     assert parse_expiry("2020-01-02T00:00:00Z", now) == parse_expiry("2020-01-02", now)
-    for text in ("28", "soon", "", "-1d", "0s", "2019-12-31", "99999999999w", "3 months"):
+    by_calendar = {"10y": "2030-01-01", "6 months": "2020-07-01", "1 Year 2mo 3d": "2021-03-04"}
+    for lifetime, day in (by_calendar | {"1.5 years": "2021-07-01"}).items():
+        assert parse_expiry(lifetime, now) == parse_expiry(day, now)
+    assert parse_expiry("1mo", parse_expiry("2020-01-31", now)) == parse_expiry("2020-02-29", now)
+    for text in ("28", "soon", "", "-1d", "0s", "2019-12-31", "99999999999w", "9999y", "1y6m"):
         with pytest.raises(BadRequest, match="expires="):
             parse_expiry(text, now)

@@ -13,7 +13,7 @@ import shapely
 from cubelake.client import Lake
 from cubelake.client.results.series import Series
 from cubelake.errors import BadRequest, CubelakeError
-from cubelake.grib.messages.files import file_chunks, is_compressed
+from cubelake.grib.messages.files import files_within, is_compressed
 from cubelake.model.arrays import Floats
 from cubelake.model.field import UNDATED_KEY, key_text
 from cubelake.verify import reference, times
@@ -186,7 +186,7 @@ def _uncompressed(path: Path) -> Iterator[Path]:
         yield path
         return
     with NamedTemporaryFile(prefix="cubelake-verify-") as plain:
-        for chunk in file_chunks(path):
+        for chunk in (chunk for _, chunks in files_within(path) for chunk in chunks):
             plain.write(chunk)
         plain.flush()
         yield Path(plain.name)

@@ -1,26 +1,14 @@
 """Whatever `ingest` is given, as files and bytes."""
 
-import logging
 import os
-import re
 from collections.abc import Iterable, Iterator
+from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 from cubelake.errors import BadRequest
+from cubelake.grib.messages.bundles import is_a_note, is_hidden
 from cubelake.model.arrays import Buffer
-
-_log = logging.getLogger(__name__)
-
-SIDECARS = (".idx", ".index")  # what GRIB readers leave beside the files of a folder
-# By name, since a failed download that is called t2m.grib must be refused, not left out.
-_NOTES = re.compile(
-    r"(?i)(read_?me|licen[cs]e|copying|notice|changelog|citation|manifest|(md5|sha\d+|check)sums?)"
-    r"(\.html?)?|thumbs\.db|desktop\.ini"
-    r"|.*\.(md|rst|txt|pdf|log|md5|sha\d+|json|geojson|ya?ml|csv|ctl|sh|py|ipynb|png|jpg)"
-)
-_MESSAGE = re.compile(rb"GRIB...[\x01\x02]", re.S)
-_HEAD_BYTES = 1 << 16
 
 
 def rereadable(sources: Any) -> list[Path | Buffer]:
@@ -57,18 +45,17 @@ def _binary(content: Any) -> bytes:
 
 def _files_in(folder: Path) -> Iterator[Path]:
     for path in sorted(folder.iterdir()):
-        if path.name.startswith(".") or path.suffix in SIDECARS:
+        if is_hidden(path):
             continue
         if path.is_dir():
             yield from _files_in(path)
-        elif _is_a_note(path):
-            _log.warning("left out %s, which is not GRIB", path)
-        else:
+        elif not (_is_readable(path) and is_a_note(path, partial(_opened, path))):
             yield path
 
 
-def _is_a_note(path: Path) -> bool:
-    if not (_NOTES.fullmatch(path.name) and path.is_file() and os.access(path, os.R_OK)):
-        return False
-    with path.open("rb") as file:
-        return not _MESSAGE.search(file.read(_HEAD_BYTES))
+def _is_readable(path: Path) -> bool:
+    return path.is_file() and os.access(path, os.R_OK)
+
+
+def _opened(path: Path) -> BinaryIO:
+    return path.open("rb")

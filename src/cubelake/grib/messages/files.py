@@ -14,6 +14,7 @@ from pathlib import PurePath
 from typing import Any, BinaryIO
 
 from cubelake.errors import BadGrib
+from cubelake.grib.messages.bundles import is_archive, members
 from cubelake.model.arrays import Buffer
 
 READ_BYTES = 4 << 20
@@ -62,10 +63,18 @@ DECOMPRESSORS: dict[str, Callable[[BinaryIO], Iterator[bytes]]] = {
 
 
 def is_compressed(path: str | os.PathLike[str]) -> bool:
-    return PurePath(path).suffix.lower() in DECOMPRESSORS
+    return is_archive(path) or PurePath(path).suffix.lower() in DECOMPRESSORS
 
 
-def file_chunks(path: str | os.PathLike[str]) -> Iterator[Buffer]:
+def files_within(path: str | os.PathLike[str]) -> Iterator[tuple[str, Iterator[Buffer]]]:
+    """The name and the chunks of the file itself, or of each file in it if it is an archive."""
+    if is_archive(path):
+        yield from members(path, READ_BYTES)
+    else:
+        yield os.fspath(path), _file_chunks(path)
+
+
+def _file_chunks(path: str | os.PathLike[str]) -> Iterator[Buffer]:
     with open(path, "rb") as file:
         status = os.fstat(file.fileno())
         if is_compressed(path):

@@ -6,7 +6,7 @@ import re
 from collections.abc import Iterator
 
 from cubelake.errors import BadGrib
-from cubelake.grib.messages.files import READ_BYTES, file_chunks
+from cubelake.grib.messages.files import READ_BYTES, files_within
 from cubelake.grib.messages.sections import END, message_length, standalone
 from cubelake.host import buffers
 from cubelake.model.arrays import Buffer
@@ -22,7 +22,7 @@ _OTHER_FORMATS = {
     rb"BZh[1-9]1AY": "bzip2 data (decompress it, or ingest it as a file named *.bz2)",
     rb"\xfd7zXZ": "xz data (decompress it, or ingest it as a file named *.xz)",
     rb"\x28\xb5\x2f\xfd": "Zstandard data (decompress it, or ingest it as a file named *.zst)",
-    rb"PK\x03\x04": "a zip archive (unpack it first)",
+    rb"PK\x03\x04": "a zip archive (unpack it, or ingest it as a file named *.zip)",
     rb"CDF[\x01\x02\x05]": "NetCDF",
     rb"\x89HDF": "NetCDF-4 or HDF5",
     rb"BUFR": "BUFR",
@@ -178,10 +178,9 @@ def scan(source: Source) -> Iterator[Buffer]:
 
 def locate(source: Source) -> Iterator[tuple[int, int, list[Buffer]]]:
     """The offset, length and fields of every message. Scanning those bytes gives those fields."""
-    if isinstance(source, str | os.PathLike):
-        splitter, chunks = Splitter(os.fspath(source)), file_chunks(source)
-    else:
-        splitter, chunks = Splitter(), iter([source])
-    for chunk in chunks:
-        yield from splitter.messages(chunk)
-    splitter.finish(allow_leftover=True)  # Some centres publish such files.
+    files = files_within(source) if isinstance(source, str | os.PathLike) else [("", [source])]
+    for name, chunks in files:
+        splitter = Splitter(name)
+        for chunk in chunks:
+            yield from splitter.messages(chunk)
+        splitter.finish(allow_leftover=True)  # Some centres publish such files.

@@ -72,6 +72,9 @@ _UNITS = {"w": 7 * DAY, "d": DAY, "h": 3600, "m": 60, "s": 1}
 _AMOUNT = r"[0-9]{1,12}(?:\.[0-9]{1,9})?"
 _DURATION = re.compile("".join(f"(?:({_AMOUNT}){unit})?" for unit in _UNITS))
 _UNIT_WORD = re.compile(r" ?(week|day|hour|minute|min|second|sec)s? ?")
+_YEARS_AND_MONTHS = re.compile(
+    r"(?:([0-9]{1,4}(?:\.[0-9]{1,2})?) ?(?:years?|yrs?|y) ?)?(?:([0-9]{1,5}) ?(?:months?|mo) ?)?"
+)
 _NUMBER = re.compile(r"[+-]?(?:[0-9]{1,18}(?:\.[0-9]{0,24})?|\.[0-9]{1,24})(?:e[+-]?[0-9]{1,2})?")
 _INTEGER = re.compile(r"[+-]?[0-9]{1,18}")
 
@@ -238,16 +241,32 @@ def fold(key: str, stored: str) -> str:
 def parse_expiry(text: str, now: float) -> float:
     """Seconds since 1970, from a lifetime (`28d`) or an ISO date-time, UTC unless it says so."""
     text = text.strip()
-    short = _UNIT_WORD.sub(lambda word: word[1][0], text.lower())
-    if (seconds := _seconds_with_units(short)) is not None:
-        expiry = now + float(seconds)
-    else:
+    if (expiry := _after_lifetime(text.lower(), now)) is None:
         try:
             when = datetime.fromisoformat(text)
         except ValueError:
-            why = "write a lifetime (28d, 12h, 30m, 90s) or a time (2030-01-31T12:00:00Z)"
+            why = (
+                "write a lifetime (10y, 6mo, 28d, 12h, 30min, 90s) or a time (2030-01-31T12:00:00Z)"
+            )
             raise bad_value("expires", text, why) from None
         expiry = (when if when.tzinfo else when.replace(tzinfo=UTC)).timestamp()
     if expiry <= now:
         raise bad_value("expires", text, "not in the future")
     return expiry
+
+
+def _after_lifetime(text: str, now: float) -> float | None:
+    """Years and months are the calendar's, and come before any shorter units."""
+    match = _YEARS_AND_MONTHS.match(text)
+    assert match, "every part of the pattern is optional"
+    months = 12 * Decimal(match[1] or 0) + Decimal(match[2] or 0)
+    rest = _UNIT_WORD.sub(lambda word: word[1][0], text[match.end() :])
+    seconds = _seconds_with_units(rest) if rest or not match[0] else Decimal()
+    if seconds is None or months % 1 or months * 31 * DAY > LONGEST_STEP:
+        return None
+    if months and rest.endswith("m") and "min" not in text and rest[:-1].isdecimal():
+        return None  # Whoever writes 1y6m does not mean six minutes.
+    today = datetime.fromtimestamp(now, UTC).date()
+    year, month = divmod(12 * today.year + today.month - 1 + int(months), 12)
+    day = date(year, month + 1, min(today.day, calendar.monthrange(year, month + 1)[1]))
+    return now + (day - today).days * DAY + float(seconds)
