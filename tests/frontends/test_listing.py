@@ -64,3 +64,69 @@ def test_a_simulation_over_streams_and_sites_with_parts_that_expire(make_cluster
     [detailed] = lake.simulations(name=first.name).simulations
     assert {each.name: days(each) for each in detailed.parameters} == {"10u": [7, 8], "2t": [0, 10]}
     assert first.fields == len(list(lake.keys(first.keys)))
+
+
+def analysis(hour, **keys):
+    when = START + timedelta(hours=hour)
+    dated = {"dataDate": int(f"{when:%Y%m%d}"), "dataTime": 100 * when.hour}
+    own = {"class": "ea", "type": "an", "paramId": 167}
+    return gribs.message(own | dated | keys, grid="global_ll")
+
+
+@pytest.fixture(scope="module")
+def lake(make_module_cluster):
+    return make_module_cluster(nodes=1, copies=1, settings={"silence": 10}).connect()
+
+
+def in_detail(lake, search):
+    [listed] = lake.simulations(search).simulations
+    return lake.simulations(name=listed.name).simulations[0]
+
+
+def test_a_withdrawal_leaves_a_gap_until_the_steps_are_saved_again(lake):
+    days = [analysis(24 * day, expver="0012") for day in range(9)]
+    lake.ingest(days)
+    lake.withdraw({"expver": "0012", "date": "20200104/to/20200106"}, reason="a slip")
+    [holding] = in_detail(lake, "expver=0012").sites
+    assert holding.gaps == [(holding.first + 2 * 86400, holding.first + 6 * 86400)]
+    lake.ingest(days[3:6])
+    assert in_detail(lake, "expver=0012").sites[0].gaps == []
+
+
+def test_a_search_in_ordinary_words_finds_the_variable(lake):
+    member = {"expver": "0013", "stream": "enda", "productDefinitionTemplateNumber": 1}
+    aloft = [{"typeOfLevel": "isobaricInhPa", "level": z, "paramId": 130} for z in (500, 850)]
+    surface = {"typeOfLevel": "heightAboveGround", "level": 2}
+    lake.ingest([analysis(0, **member, number=n, **on) for n in (2, 3) for on in [*aloft, surface]])
+
+    def found(search):
+        listed = lake.simulations(f"expver 0013 {search}").simulations
+        return [[own.found.get(key) for key in ("param", "levelist", "number")] for own in listed]
+
+    assert found("member 3, 850 hPa") == [[["130"], ["850"], ["3"]]]
+    assert found("2m temperature") == found("2 metre temperature (2t)")
+    assert found("2m temperature") == [[["167"], None, ["2", "3"]]]
+    assert found("") == [[None, None, None]]
+    assert found("member 4") == found("700 hPa") == []
+
+
+def test_times_are_spelled_out_for_a_silent_site_only_if_they_hold_every_step(make_cluster):
+    cluster = make_cluster(**SHAPE, settings={"silence": 2})
+    lake = cluster.connect("kestrel")
+    for expver in ("0011", "0012"):
+        lake.ingest([analysis(hour, expver=expver) for hour in range(0, 600, 120)])
+    lake.simulations()
+    lake.ingest(analysis(492, expver="0012"))  # too little news for its cadence to be told again
+    cluster.kill(*cluster.names(site="orca"))
+    eventually(lambda: lake.simulations().partial)
+    [regular], [irregular] = (in_detail(lake, own).parameters for own in ("0011", "0012"))
+    assert regular.times == {"date": "20200101/to/20200121/by/5", "time": "0000", "step": "0"}
+    assert regular.periods == ["month", "season", "year"]
+    assert irregular.times == {}
+    window = {"expver": "0011", "valid": "2020-01-02/to/2020-01-21T00:00", "match": "exact"}
+    request = in_detail(lake, "0011").keys | {"param": "2t", "levtype": "sfc"} | window
+    request |= {name: values[0] for name, values in regular.keys[0].items()}
+    place = {"type": "Point", "coordinates": [10, 50]}
+    [series] = lake.extract(request | regular.times, feature=place).series()
+    assert len(series) == 4
+    assert lake.extract(request, feature=place, partial=True).partial

@@ -10,6 +10,7 @@ from cubelake.frontends.formats import answer_in_format
 from cubelake.frontends.openapi import routes as openapi
 from cubelake.frontends.polytope import routes as polytope
 from cubelake.frontends.polytope.jobs import Jobs
+from cubelake.frontends.web import places
 from cubelake.frontends.web import routes as page
 from cubelake.gateway.http.common import GATEWAY
 from cubelake.gateway.http.events import EXTRACT
@@ -22,7 +23,7 @@ def attach_frontends(app: web.Application) -> None:
     app[edr.COLLECTIONS] = Collections(gateway)
     app[EXTRACT] = extract_as_json
     app.middlewares.extend([answer_in_format, edr.refuse_as_ogc])
-    for module in (polytope, edr, openapi, page):
+    for module in (polytope, edr, openapi, page, places):
         app.add_routes(module.routes)
 
     async def close(_: web.Application) -> None:

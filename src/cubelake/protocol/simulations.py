@@ -16,6 +16,7 @@ class Holding(msgspec.Struct):
     last: int
     steps: int  # of the variable that has most
     fields: int
+    gaps: list[tuple[int, int]] = []  # the times around each stretch that was hidden
 
 
 class Parameter(msgspec.Struct):
@@ -30,6 +31,9 @@ class Parameter(msgspec.Struct):
     last: int
     # The further keys. Each entry is a cross product, of which every combination is stored.
     keys: list[dict[str, list[str]]]
+    # While a site is silent, time keys that spell out what is stored, as a complete answer needs.
+    times: dict[str, str] = {}
+    periods: list[str] = []  # that its fields can fill: of day, month, season, year
 
 
 class Simulation(msgspec.Struct, omit_defaults=True):
@@ -47,6 +51,7 @@ class Simulation(msgspec.Struct, omit_defaults=True):
     sites: list[Holding]
     params: list[str]  # by name
     parameters: list[Parameter] = []  # only where one simulation was asked for
+    found: dict[str, list[str]] = {}  # the keys of the variables that a search singles out
 
 
 class SiteState(msgspec.Struct):

@@ -11,6 +11,8 @@ from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.slices import table_of
 
+MOST_BREAKS = 16
+
 
 class TimeExtent(msgspec.Struct, frozen=True, array_like=True):
     """Variables that have the same live steps, within one stream and one operational run."""
@@ -20,6 +22,7 @@ class TimeExtent(msgspec.Struct, frozen=True, array_like=True):
     steps: int
     first_expiry: float
     last_expiry: float
+    breaks: tuple[tuple[Moment, Moment], ...] = ()  # the steps around those that are hidden
 
 
 def pack_members(numbers: Ints) -> bytes:
@@ -51,8 +54,19 @@ def extents_of(stream: Stream, by_run: bool) -> list[TimeExtent]:
         runs = np.split(held, np.flatnonzero(np.diff(moments.base[held])) + 1) if by_run else [held]
         for steps in filter(len, runs):
             ends = float(expiries[steps].min()), float(expiries[steps].max())
-            extents.append(TimeExtent(members, _corners(moments[steps]), len(steps), *ends))
+            breaks = _breaks(moments, steps) if stream.hidings else ()
+            extents.append(TimeExtent(members, _corners(moments[steps]), len(steps), *ends, breaks))
     return extents
+
+
+def _breaks(moments: Moments, steps: Ints) -> tuple[tuple[Moment, Moment], ...]:
+    """The longest stretches of the stream's steps that are not among these."""
+    leaps = np.diff(steps)
+    longest = np.argsort(-leaps, kind="stable")[:MOST_BREAKS]
+    before = np.sort(longest[leaps[longest] > 1])
+    ends = (moments[steps[at]] for at in (before, before + 1))
+    first, last = (zip(own.base.tolist(), own.lead.tolist(), strict=True) for own in ends)
+    return tuple(zip(first, last, strict=True))
 
 
 def _variables_by_steps(stream: Stream, live: Ints) -> dict[bytes | None, Ints]:

@@ -5,6 +5,7 @@ from typing import Any, TypedDict
 
 from cubelake.frontends.conversion.orders import MEDIA
 from cubelake.frontends.formats import FORMATS
+from cubelake.frontends.web.places import Place, PlaceQuery
 from cubelake.gateway.http.events import CursorQuery, EventsQuery
 from cubelake.gateway.http.operations import (
     DrainOrder,
@@ -89,6 +90,9 @@ OPERATIONS = [
     Operation("cost", "POST", "/v1/cost", "read",
               "Tell what a request would move, without reading values", api.Cost, api.Query,
               example={"request": _SERIES}),
+    Operation("place", "POST", "/v1/place", "read",
+              "Show GeoJSON as a request would read it", Place, PlaceQuery,
+              example={"feature": {"type": "Point", "coordinates": [2.35, 48.86]}}),
     Operation("simulations", "GET", "/v1/simulations", "read",
               "List the simulations, or the keys of one", Simulations, query=SimulationsQuery),
     Operation("streams", "GET", "/v1/streams", "read",

@@ -36,15 +36,15 @@ class LiveFields:
 
     def listing(self, search: str, limit: int | None) -> Simulations:
         found = [parts for parts in self.simulations.values() if matches(parts, search)]
-        return self._listed(found, limit, in_detail=False)
+        return self._listed(found, limit, search, in_detail=False)
 
     def one(self, name: str) -> Simulations:
         if name not in self.simulations:
             raise self.not_found(f"simulation named {name[:200]!r}")
-        return self._listed([self.simulations[name]], None, in_detail=True)
+        return self._listed([self.simulations[name]], None, "", in_detail=True)
 
     def _listed(
-        self, found: list[list[GroupSteps]], limit: int | None, in_detail: bool
+        self, found: list[list[GroupSteps]], limit: int | None, search: str, in_detail: bool
     ) -> Simulations:
         return Simulations(
             partial=bool(self.silent),
@@ -52,7 +52,9 @@ class LiveFields:
             count=len(found),
             fields=sum(part.fields for parts in found for part in parts),
             bytes=sum(part.bytes for parts in found for part in parts),
-            simulations=[summarize(own, self.silent, in_detail=in_detail) for own in found[:limit]],
+            simulations=[
+                summarize(own, self.silent, search, in_detail=in_detail) for own in found[:limit]
+            ],
         )
 
 

@@ -17,6 +17,8 @@ from cubelake.grib.naming.streams import (
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import GRID_FILE_KEY, SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, Moments, time_key
+from cubelake.protocol.api import Sighting
+from cubelake.query.completeness.cadence import Cadence
 from cubelake.query.parse.spelling import DAY, EPOCH_DAY, parse_step, parse_time
 
 
@@ -28,6 +30,11 @@ class VariableGroup:
     by_run: bool
     dating: Dating
     variables: tuple[Variable, ...]
+    cadences: frozenset[bytes]
+
+    @functools.cached_property
+    def cadence(self) -> Cadence:
+        return functools.reduce(Cadence.merge, map(Cadence.unpack, self.cadences))
 
     @functools.cached_property
     def keys(self) -> list[dict[str, str]]:
@@ -68,6 +75,8 @@ class GroupSteps:
     bytes: int
     first_expiry: float
     last_expiry: float
+    corners: tuple[Moment, ...]
+    breaks: list[tuple[int, int]]  # the valid times around hidden steps
 
     @property
     def fields(self) -> int:
@@ -77,9 +86,10 @@ class GroupSteps:
 def parts_of(site: str, summary: StreamSummary) -> list[GroupSteps]:
     stream, parts = summary.listing, []
     for extent in summary.extents or [_whole(summary)]:
-        corners = Moments(*np.array(extent.corners, np.int64).T.copy())
+        corners, breaks = _moments(extent.corners), _moments(extent.breaks)
         for group in _groups(PackedSightings(extent.members, summary.sightings.pages)):
             base, valid = extent.corners[0][0], group.dating.valid_times(corners)
+            around = group.dating.valid_times(breaks).tolist() if extent.breaks else []
             parts.append(
                 GroupSteps(
                     run_name(group.name, base) if group.by_run else group.name,
@@ -93,9 +103,15 @@ def parts_of(site: str, summary: StreamSummary) -> list[GroupSteps]:
                     stream.bytes * extent.steps * len(group.variables) // stream.fields,
                     extent.first_expiry,
                     extent.last_expiry,
+                    extent.corners,
+                    list(zip(around[::2], around[1::2], strict=True)),
                 )
             )
     return parts
+
+
+def _moments(pairs: tuple) -> Moments:
+    return Moments(*np.array(pairs, np.int64).reshape(-1, 2).T.copy())
 
 
 def _whole(summary: StreamSummary) -> TimeExtent:
@@ -113,9 +129,14 @@ def _moment(key: dict[str, str]) -> Moment:
 
 @functools.lru_cache(4096)
 def _groups(packed: PackedSightings) -> list[VariableGroup]:
-    alike: dict[tuple[str, bool, Dating, tuple[str, ...]], list[Variable]] = {}
-    for variable in (sighting.variable for sighting in unpack_sightings(packed)):
-        if GRID_FILE_KEY not in variable.key:
+    alike: dict[tuple[str, bool, Dating, tuple[str, ...]], list[Sighting]] = {}
+    for sighting in unpack_sightings(packed):
+        if GRID_FILE_KEY not in (variable := sighting.variable).key:
             kind = simulation_name(variable), is_operational_forecast(variable), dating_of(variable)
-            alike.setdefault((*kind, variable.axes), []).append(variable)
-    return [VariableGroup(*kind[:3], tuple(variables)) for kind, variables in alike.items()]
+            alike.setdefault((*kind, variable.axes), []).append(sighting)
+    return [
+        VariableGroup(
+            *kind[:3], tuple(one.variable for one in own), frozenset(one.cadence for one in own)
+        )
+        for kind, own in alike.items()
+    ]

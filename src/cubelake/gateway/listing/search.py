@@ -1,31 +1,85 @@
-"""Finds simulations by what people type: words, or key=value. No I/O."""
+"""Finds simulations, and variables in them, by what people type: words, or key=value. No I/O."""
 
 import functools
 import re
+from collections.abc import Iterable
 
 from cubelake.gateway.listing.parts import GroupSteps, VariableGroup
+from cubelake.model.field import Variable
 from cubelake.query.parse.spelling import canonical_key
 
-_TERM = re.compile(r"(?:([^\s,=]+)\s*=\s*)?([^\s,=]+)")
+Term = tuple[str, str]  # a key, which a plain word lacks, and the text
+
+_TERM = re.compile(r"(?:([^\s,=()·]+)\s*=\s*)?([^\s,=()·]+)")
+_METRES = re.compile(r"(\d)\s*(?:m|metres?|meters?)\b")
+# Keys as people say them, and as the web page writes them.
+_PHRASES = [
+    (re.compile(r"\bmember\s+(?=\d)"), "number="),
+    (re.compile(r"\b(level|number|realization|generation|expver|date|time)\s+(?=\d)"), r"\1="),
+    (re.compile(r"(?:level\w*=)?([\d.]+)\s*hpa\b"), r"levtype=pl levelist=\1"),
+    (re.compile(r"\b(?:over|period)\s+(?=\d)"), "timespan="),
+    (re.compile(r"\bsince the start\b"), "timespan=fs"),
+    (_METRES, r"\1m"),
+]
+
+
+@functools.lru_cache(64)
+def terms_of(search: str) -> tuple[Term, ...]:
+    search = search.lower()
+    for phrase, meaning in _PHRASES:
+        search = phrase.sub(meaning, search)
+    return tuple(_TERM.findall(search))
 
 
 def matches(parts: list[GroupSteps], search: str) -> bool:
     """Every term must be met. A word may be part of a value; key=value is a whole one."""
-    own = {("name", parts[0].simulation), *parts[0].run.items()}
-    own |= {pair for part in parts for pair in (("site", part.site), ("source", part.stream))}
     groups = dict.fromkeys(part.group for part in parts)
     return all(
-        _has(own, key, text) or any(_group_has(group, key, text) for group in groups)
-        for key, text in _TERM.findall(search.lower())
+        any(_group_has(group, term) for group in groups) for term in _about_variables(parts, search)
     )
 
 
+def variables_found(parts: list[GroupSteps], search: str) -> dict[str, list[str]]:
+    """The keys of the variables that meet every term, unless all of them do."""
+    terms = _about_variables(parts, search)
+    groups = dict.fromkeys(part.group for part in parts) if terms else {}
+    found = [variable for group in groups for variable in _meeting(group, terms)]
+    if len(found) == sum(len(group.variables) for group in groups):
+        return {}
+    named = [variable for variable in found if ("", variable.short_name.lower()) in terms]
+    keys = [variable.key for variable in named or found]
+    names = dict.fromkeys(name for key in keys for name in key)
+    return {name: list(dict.fromkeys(key[name] for key in keys if name in key)) for name in names}
+
+
+def _about_variables(parts: list[GroupSteps], search: str) -> tuple[Term, ...]:
+    """The terms that the simulation's run, sites and names do not meet."""
+    own = {("name", parts[0].simulation), *parts[0].run.items()}
+    own |= {pair for part in parts for pair in (("site", part.site), ("source", part.stream))}
+    return tuple(term for term in terms_of(search) if not _has(own, *term))
+
+
 @functools.lru_cache(4096)
-def _group_has(group: VariableGroup, key: str, text: str) -> bool:
-    return _has(group.pairs, key, text)
+def _group_has(group: VariableGroup, term: Term) -> bool:
+    return _has(group.pairs, *term)
 
 
-def _has(pairs: frozenset[tuple[str, str]] | set[tuple[str, str]], key: str, text: str) -> bool:
+@functools.lru_cache(4096)
+def _meeting(group: VariableGroup, terms: tuple[Term, ...]) -> list[Variable]:
+    met = [{pair for pair in group.pairs if _has([pair], *term)} for term in terms]
+    return [
+        own
+        for own in group.variables
+        if not any(
+            pairs.isdisjoint(
+                [*own.key.items(), ("param", own.short_name), ("param", own.long_name)]
+            )
+            for pairs in met
+        )
+    ]
+
+
+def _has(pairs: Iterable[tuple[str, str]], key: str, text: str) -> bool:
     undashed = text.replace("-", "") if re.fullmatch(r"\d{4}(-\d\d)+", text) else text  # a date
     if key:
         wanted = canonical_key(key)
@@ -35,6 +89,6 @@ def _has(pairs: frozenset[tuple[str, str]] | set[tuple[str, str]], key: str, tex
     return any(
         value.lower() == text
         if name == "gridspec" or (name == "param" and value.isdigit())
-        else text in value.lower() or undashed in value
+        else text in value.lower() or text in _METRES.sub(r"\1m", value) or undashed in value
         for name, value in pairs
     )

@@ -5,6 +5,8 @@ from collections.abc import Callable, Hashable, Iterable
 from typing import TypeVar
 
 from cubelake.gateway.listing.parts import GroupSteps
+from cubelake.gateway.listing.rhythm import time_keys, whole_periods
+from cubelake.gateway.listing.search import variables_found
 from cubelake.model.field import Variable
 from cubelake.protocol.simulations import Holding, Parameter, Simulation
 from cubelake.query.parse.spelling import parse_number
@@ -34,7 +36,9 @@ def names_of(params: dict[str, Variable]) -> dict[str, str]:
     }
 
 
-def summarize(parts: list[GroupSteps], silent: list[str], *, in_detail: bool = False) -> Simulation:
+def summarize(
+    parts: list[GroupSteps], silent: list[str], search: str = "", *, in_detail: bool = False
+) -> Simulation:
     groups = list(dict.fromkeys(part.group for part in parts))
     keys = [key for group in groups for key in group.keys]
     shared = [name for name in keys[0] if all(name in key for key in keys)]
@@ -54,7 +58,8 @@ def summarize(parts: list[GroupSteps], silent: list[str], *, in_detail: bool = F
         last_expiry=max(part.last_expiry for part in parts),
         sites=sorted(holdings, key=lambda holding: holding.first),
         params=sorted(names.values()),
-        parameters=_parameters(parts, names, fixed) if in_detail else [],
+        parameters=_parameters(parts, names, fixed, spell=bool(silent)) if in_detail else [],
+        found=variables_found(parts, search),
     )
 
 
@@ -73,11 +78,23 @@ def _holding(parts: list[GroupSteps], silent: list[str]) -> Holding:
         last=max(part.last for part in parts),
         steps=max(steps.values()),
         fields=sum(part.fields for part in parts),
+        gaps=_gaps(parts),
     )
 
 
+def _gaps(parts: list[GroupSteps]) -> list[tuple[int, int]]:
+    """The breaks in which no variable has a step, in any stream."""
+    breaks = sorted({pair for part in parts for pair in part.breaks})
+    return [pair for pair in breaks if all(_is_empty(part, *pair) for part in parts)]
+
+
+def _is_empty(part: GroupSteps, after: int, before: int) -> bool:
+    is_outside = part.last <= after or part.first >= before
+    return is_outside or any(low <= after and before <= high for low, high in part.breaks)
+
+
 def _parameters(
-    parts: list[GroupSteps], names: dict[str, str], fixed: list[str]
+    parts: list[GroupSteps], names: dict[str, str], fixed: list[str], spell: bool
 ) -> list[Parameter]:
     by_group = grouped(parts, lambda part: part.group)
     held = defaultdict(list)
@@ -91,7 +108,10 @@ def _parameters(
         keys = [{k: v for k, v in x.key.items() if k not in ("param", *fixed)} for x in variables]
         about = names[param], variables[0].long_name, variables[0].units
         ends = min(part.first for part in within), max(part.last for part in within)
-        parameters.append(Parameter(param, *about, axes, *ends, cross_products(keys)))
+        fields = sum(part.steps for group in groups for part in by_group[group])
+        steps = fields / len({variable.identity for variable in variables})
+        rhythm = time_keys(within, axes, steps) if spell else {}, whole_periods(list(set(groups)))
+        parameters.append(Parameter(param, *about, axes, *ends, cross_products(keys), *rhythm))
     return sorted(parameters, key=lambda each: (each.long_name.lower(), each.name))
 
 

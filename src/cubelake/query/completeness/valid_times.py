@@ -34,6 +34,7 @@ class ValidTimes:
         one_run = self._run is not None and {"date", "time"} <= self.given.keys()
         only_instants = len(self._instants) == len(window.spans)
         self.spelled = only_instants and (one_run or "step" not in history.axes)
+        self.spelled |= all(own in self.given and not self.given[own].spans for own in history.axes)
 
     def axes(self) -> dict[str, Axis] | None:
         """A cross product that holds every time due. None if whatever is stored will do."""

@@ -1,0 +1,78 @@
+"""A feature as the lake reads it, so that the page shades the ground that a request cuts."""
+
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+from aiohttp import web
+
+from cubelake.errors import BadRequest
+from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, authorize, read_body, reply
+from cubelake.gateway.http.reads import body_turn
+from cubelake.geometry import Points, Polygons, Trajectory
+from cubelake.geometry.features import LAT, LON
+from cubelake.geometry.parsing.geojson import property_text, read_geojson
+from cubelake.geometry.parsing.names import name_column
+from cubelake.geometry.regions.shapes import integers
+
+MOST_PROPERTIES = 200  # that are searched for one that tells areas apart
+routes = web.RouteTableDef()
+
+
+class PlaceQuery(msgspec.Struct):
+    feature: dict[str, Any]  # GeoJSON
+
+
+class Place(msgspec.Struct):
+    """A GeoJSON geometry in degrees. A longitude may pass 180, so that no edge jumps."""
+
+    type: Literal["MultiPoint", "MultiLineString", "MultiPolygon"]
+    coordinates: list[Any]
+    features: int = 1  # how many of the GeoJSON's features it was made from
+    by: str | None = None  # a property that tells several areas apart, for `reduce`
+
+
+@routes.post("/v1/place")
+async def place(request: web.Request) -> web.Response:
+    reader, gateway = authorize(request, "read"), request.app[GATEWAY]
+    async with gateway.admission.opening(reader.subject), body_turn(request, reader.subject):
+        query = await read_body(request, PlaceQuery, MOST_JSON_BYTES)
+        return await gateway.threads.run(lambda: reply(read_place(query.feature)))
+
+
+def read_place(geojson: dict[str, Any]) -> Place:
+    feature = read_geojson(geojson)
+    positions = feature.coordinates[:, [LON, LAT]]
+    match feature:
+        case Points():
+            return Place("MultiPoint", positions.tolist())
+        case Trajectory():
+            lines = np.split(positions, feature.breaks)
+            return Place("MultiLineString", [line.tolist() for line in lines])
+        case Polygons():
+            polygons: dict[int, list[Any]] = {}
+            rings = np.split(positions, integers(feature.ring_lengths).cumsum()[:-1])
+            for part, ring in zip(integers(feature.ring_parts).tolist(), rings, strict=True):
+                polygons.setdefault(part, []).append([*ring.tolist(), ring[0].tolist()])
+            areas = _properties(geojson)
+            return Place("MultiPolygon", list(polygons.values()), len(areas) or 1, _telling(areas))
+    raise BadRequest("GeoJSON holds points, lines or polygons")
+
+
+def _properties(geojson: dict[str, Any]) -> list[dict[str, Any]]:
+    """Those of each feature of a collection, which `read_geojson` has found sound."""
+    if str(geojson["type"]).lower() != "featurecollection":
+        return []
+    features = [each for each in geojson["features"] if each.get("geometry")]
+    return [own if isinstance(own := each.get("properties"), dict) else {} for each in features]
+
+
+def _telling(areas: list[dict[str, Any]]) -> str | None:
+    """Of the properties that all areas have, their name, or else one with a value for each."""
+    titles = list(filter(None, areas[0]))[:MOST_PROPERTIES] if areas else []
+    shared = [title for title in titles if all(property_text(own.get(title)) for own in areas)]
+    counts = {title: len({property_text(own[title]) for own in areas}) for title in shared}
+    telling = [title for title in shared if counts[title] > 1]
+    if (at := name_column(telling)) is not None:
+        return telling[at]
+    return next((title for title in telling if counts[title] == len(areas)), None)
