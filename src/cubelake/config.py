@@ -85,7 +85,7 @@ class Settings(Section):
     request_deadline: float = 900.0  # how long an admitted request may take, and pin its steps
     default_expiry: float = 28 * 86400.0
     abandon_after: float = 3600.0  # a step still lacking parts is given up, an idle volume closed
-    repair_after: float = 30.0  # a node that is down for this long has its copies made anew
+    repair_after: float = 600.0  # a node that is down for this long has its data rebuilt
     repair_rate: float = 300e6  # bytes a second that a node copies or rebuilds for repair
     scrub_rate: float = 5e6  # bytes a second that a node rereads, at least
     scrub_pause: float = 60.0  # between passes over a node's disk

@@ -1,7 +1,14 @@
 """A site's disks as one gateway sees them at one moment."""
 
+import statistics
 from collections.abc import Container, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+
+from cubelake.layout.base import Layout
+
+# Seconds of a disk's silence. Both are far shorter than a reboot, which `repair_after` allows for.
+WAITED_FOR = 30.0  # after which work that needs no rebuilding goes on without it
+ENDANGERS_AFTER = 5.0  # after which data with little margin is repaired without it
 
 
 @dataclass(frozen=True, slots=True)
@@ -17,6 +24,19 @@ class DiskHealth:
     room: float = 0.0  # the share of its space that is free
     replaces: frozenset[str] = frozenset()  # disks that its node had before
     used: int = 0  # bytes, but for those kept aside
+    silent_for: float = 0.0  # seconds
+    for_repair: int = 0  # bytes of `free` that ingest must leave
+    for_sealing: int = 0  # bytes besides `free`, which only sealing may borrow
+    stripe_bytes: int = 0  # the size of the stripes for which it keeps that room, if it does
+
+    @property
+    def for_ingest(self) -> int:
+        return self.free - self.for_repair
+
+    @property
+    def is_absent(self) -> bool:
+        """Down for longer than a process takes to restart."""
+        return self.silent_for >= ENDANGERS_AFTER
 
     @property
     def fill(self) -> float:
@@ -44,3 +64,29 @@ class SiteHealth:
 
     def is_staying(self, name: str) -> bool:
         return not (self.is_gone(name) or (name in self.disks and self.disks[name].draining))
+
+    def volume_bytes(self, setting: int) -> int:
+        """The size at which a volume closes and stripes stop merging. Small disks lower it."""
+        kept_for = [disk.stripe_bytes for disk in self.up() if disk.stripe_bytes]
+        return min(setting, statistics.median_high(kept_for or [setting]))
+
+    def endangers(self, layout: Layout) -> bool:
+        """Whether absent disks leave it so little margin that they must not be waited for.
+
+        That is when it has lost two disks, or could not bear to lose one more.
+        """
+        absent = {
+            name for name in layout.disks if name in self.disks and self.disks[name].is_absent
+        }
+        if not absent:
+            return False
+        there = {name for name in layout.disks if not self.is_gone(name)} - absent
+        margin = layout.margin(there)
+        return margin == 0 or (margin > 0 and layout.lacking(there) >= 2)
+
+    def for_repair_of(self, layout: Layout) -> "SiteHealth":
+        """The site as repair takes it. If that volume is in danger, absent disks count as gone."""
+        if not self.endangers(layout):
+            return self
+        gone = {n: replace(disk, overdue=True) for n, disk in self.disks.items() if disk.is_absent}
+        return replace(self, disks={**self.disks, **gone})

@@ -58,7 +58,7 @@ def choose_disks(
     up, copies = health.up(), policy.copies
     if len(up) < policy.least_copies:
         raise Unavailable(f"{len(up)} nodes of {policy.site} answer, too few to save a step")
-    roomy = [disk for disk in up if disk.free > size]
+    roomy = [disk for disk in up if disk.for_ingest > size]
     if len(roomy) < min(copies, len(up)):
         raise StorageFull(f"{policy.site} is full: only {len(roomy)} of its nodes have disk space")
     replica_set = _replica_set(policy, after, roomy, writing) if after else []

@@ -7,11 +7,11 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from cubelake.layout.base import Layout
-from cubelake.layout.health import DiskHealth, SiteHealth
+from cubelake.layout.health import WAITED_FOR, DiskHealth, SiteHealth
 from cubelake.layout.placement import LEAST_ROOM, rendezvous, spread
+from cubelake.node.calls import SPARE_FROM
 
 MOST_DATA_SHARDS = 10  # A repair reads this many bytes for each that it makes.
-SPARE_FROM = 7  # domains, from which one is left out of each stripe, to repair onto
 EXTRA_PARITY_FROM = 10  # domains
 # After so many, a family moves to other disks, so that a lost disk's stripes are read from all.
 STRIPES_A_HOME = 64
@@ -26,6 +26,9 @@ class StripeCode(NamedTuple):
     def shards(self) -> int:
         return self.data + self.parity
 
+    def is_wider_than(self, other: "StripeCode") -> bool:
+        return self.data > other.data or self.parity > other.parity
+
 
 def code_for(domains: int, copies: int) -> StripeCode:
     """It survives the loss of as many domains as copies do, or more. One data shard is copies."""
@@ -37,14 +40,22 @@ def code_for(domains: int, copies: int) -> StripeCode:
 
 
 def site_code(health: SiteHealth, copies: int, size: int = 0) -> StripeCode:
-    """For `size` bytes. A disk that is only briefly down still counts, and is waited for."""
+    """The widest for whose shards of `size` bytes enough domains have room.
+
+    A disk that is only briefly down still counts, and is waited for.
+    """
     domains = _domains(health)
-    usable = {
-        domains[name]
-        for name, disk in health.disks.items()
-        if health.is_staying(name) and (not disk.up or disk.free > size)
-    }
-    return code_for(len(usable), copies)
+    staying = [disk for name, disk in health.disks.items() if health.is_staying(name)]
+    code = code_for(len({domains[disk.name] for disk in staying}), copies)
+    while True:
+        usable = {
+            domains[disk.name]
+            for disk in staying
+            if (disk.free > size // code.data if disk.up else disk.silent_for < WAITED_FOR)
+        }
+        if len(usable) >= code.shards or code.data == 1:
+            return code
+        code = code_for(len(usable), copies)
 
 
 def choose_shard_disks(

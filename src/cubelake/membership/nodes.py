@@ -15,6 +15,7 @@ from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Pace
 from cubelake.flow.stragglers import Stragglers
 from cubelake.host.process import Background
 from cubelake.layout import DiskHealth, SiteHealth
+from cubelake.layout.health import WAITED_FOR
 from cubelake.membership.link import look_for_restarts
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.recognition import POLL, Recogniser
@@ -146,16 +147,20 @@ class Nodes:
                 lagging=node.lagging,
                 draining=node.name in draining,
                 overdue=node.silent_for() >= repair_after,
-                free=node.free,
+                free=node.free + (node.vitals.for_repair if node.vitals else 0),
                 room=node.room,
                 replaces=frozenset(former[node.name]),
                 used=node.vitals.used - node.vitals.aside if node.vitals else 0,
+                silent_for=node.silent_for(),
+                for_repair=node.vitals.for_repair if node.vitals else 0,
+                for_sealing=node.vitals.for_sealing if node.vitals else 0,
+                stripe_bytes=node.vitals.stripe_bytes if node.vitals else 0,
             )
             for disk, node in self.by_disk.items()
         }
         named = set(self.by_disk.values())
         unknown = [node for node in self.all.values() if node not in named]
-        awaiting = any(node.silent_for() < repair_after for node in unknown)
+        awaiting = any(node.silent_for() < min(repair_after, WAITED_FOR) for node in unknown)
         health = SiteHealth(disks, awaiting, self.gone_since)
         self.gone_since = {
             disk: self.gone_since.get(disk) or runtime().monotonic()

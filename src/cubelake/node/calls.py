@@ -49,6 +49,10 @@ class Vitals(msgspec.Struct):
     lake: str = ""  # on its disk's label, once it has one
     aside: int = 0  # bytes, which count as used
     held: int = 0  # volumes at which its clean-up has stopped
+    # Free bytes besides `free`, which ingest leaves. An older node keeps none.
+    for_repair: int = 0
+    for_sealing: int = 0
+    stripe_bytes: int = 0  # the size of the stripes for which it keeps that room
 
     @property
     def is_blank(self) -> bool:
@@ -224,6 +228,9 @@ class Fill(Call[int]):
 
 
 # Stripes
+
+SEALING_ROOM = 4  # bytes of disk to seal one: the fields fetched, the body, and a shard
+SPARE_FROM = 7  # failure domains, from which one is left out of each stripe, to repair onto
 
 
 class ShardInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

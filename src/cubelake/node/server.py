@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from cubelake.config import LakeConfig, NodeConfig, load_config
-from cubelake.errors import Unavailable
+from cubelake.errors import StorageFull, Unavailable
 from cubelake.host.process import Background, halt, log_as, until_stopped
 from cubelake.model.arrays import Buffer
 from cubelake.model.slices import COUNT, VOLUME, table_of
@@ -29,6 +29,7 @@ from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.label import DiskLabel
 from cubelake.node.storage.removal import Remover
+from cubelake.node.storage.room import Reserves, Room
 from cubelake.node.storage.watchdog import PROBE_PAUSE, Watchdog
 from cubelake.node.table import ENTRY_WIDTH
 from cubelake.node.upkeep import DiskUpkeep
@@ -67,6 +68,7 @@ class Node:
     def __init__(self, config: LakeConfig, section: NodeConfig) -> None:
         self.disk = Disk(Path(section.data), section.capacity)
         self.label = DiskLabel(self.disk.root, config.locate(section.name).site)
+        self._reserves = Reserves.of(config, config.locate(section.name).site)
         self.accepted = asyncio.Event()  # by a gateway, as a disk of its lake
         self.remover = Remover(self.disk, config.settings)
         self._settings = config.settings
@@ -168,10 +170,11 @@ class Node:
             await self._heed(call)
         # In this order, since the journal's thread notes a new era before the entry.
         logged, (era_seen, era) = self.journal.highest, self.journal.era
+        room = self._room()
         return calls.Vitals(
             incarnation=self._incarnation + self.journal.resets + self._restorations,
             clock=runtime().wall_time(),
-            free=self.disk.free(),
+            free=room.for_ingest,
             used=self.disk.used,
             logged=logged,
             damaged=self.disk.damaged(),
@@ -187,7 +190,14 @@ class Node:
             lake=self.label.lake,
             aside=self.disk.aside_bytes,
             held=len(self.remover.held),
+            for_repair=room.for_repair,
+            for_sealing=room.for_sealing,
+            stripe_bytes=room.stripe_bytes,
         )
+
+    def _room(self) -> Room:
+        disk = self.disk
+        return self._reserves.divide(disk.used, max(0, disk.spare()), disk.largest_stripe)
 
     def _label_only(self) -> calls.Vitals:
         vitals = calls.Vitals(self._incarnation, runtime().wall_time(), 0, 0, 0, [], {})
@@ -265,6 +275,8 @@ class Node:
     ) -> None:
         if call.volume in self.disk.finished:
             raise Unavailable("the volume was closed")
+        if len(body) + len(index) > self._room().for_ingest:
+            raise StorageFull("the node's disk is full")
         self.disk.append(call.volume, table_of(call.entries, ENTRY_WIDTH), body, index)
 
     async def _append_deposit(self, call: calls.AppendDeposit, body: memoryview) -> None:

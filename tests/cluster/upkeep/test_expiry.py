@@ -79,11 +79,12 @@ def test_a_full_site_refuses_ingest_and_still_reads(make_cluster):
 
 
 def test_status_says_when_there_is_no_room_to_seal(make_cluster):
-    cluster, run = make_cluster(capacity=1 << 20, settings={"sealing": False}), Simulation(nside=64)
+    """Only a disk that has shrunk lacks it, since ingest leaves that room."""
+    cluster, run = make_cluster(settings={"sealing": False}), Simulation(nside=64)
     lake = cluster.connect()
     lake.ingest(run.steps([0, 1, 2]))
     cluster.down()
-    lake = cluster.up(settings={"sealing": True, "seal_after": 0.2}).connect()
+    lake = cluster.up(capacity=1 << 20, settings={"sealing": True, "seal_after": 0.2}).connect()
     (failing,) = eventually(lambda: lake.status()["failing_jobs"])
     assert "sealing has stopped" in failing["error"]
     run.check_readable(lake, [0, 1, 2])

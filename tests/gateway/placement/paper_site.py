@@ -1,7 +1,5 @@
 """A site without processes: the real catalog state and node links, with made-up heartbeats."""
 
-from types import SimpleNamespace
-
 import numpy as np
 
 from cubelake.catalog import records
@@ -14,7 +12,7 @@ from cubelake.gateway.reading.fetching.routing import route
 from cubelake.gateway.writing.placing.placement import choose_nodes
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Register
-from cubelake.node.calls import Read
+from cubelake.node.calls import Read, Vitals
 from cubelake.transport import Credentials
 
 VOLUME = Settings().volume_bytes
@@ -35,7 +33,7 @@ class PaperSite(Register):
         node = self.nodes.add(section)
         node.up, node.vitals = (
             True,
-            SimpleNamespace(free=capacity, used=0, aside=0, incarnation=1, serial=""),
+            Vitals(1, 0.0, capacity, 0, 0, [], {}),
         )
         self.nodes.name_disk(node, name)
 

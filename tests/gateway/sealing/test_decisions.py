@@ -8,10 +8,10 @@ from types import SimpleNamespace
 import pytest
 
 from cubelake.catalog.state.tables import Stripe, Volume
-from cubelake.gateway.upkeep.decisions import safety
+from cubelake.gateway.upkeep.decisions import is_short, safety
 from cubelake.gateway.upkeep.sealing import balance, plan
 from cubelake.gateway.upkeep.sealing.plan import Decay, Unit
-from cubelake.layout import DiskHealth, SealedLayout, SiteHealth
+from cubelake.layout import DiskHealth, ReplicatedLayout, SealedLayout, SiteHealth
 from cubelake.layout.sealed import (
     StripeCode,
     Takers,
@@ -34,6 +34,7 @@ def site(count, domains=None, **changes):
 
 
 GONE = {"up": False, "writable": False, "overdue": True}
+REBOOTING = {"up": False, "writable": False, "silent_for": 120}
 
 
 @pytest.mark.parametrize(
@@ -64,6 +65,29 @@ def test_a_node_that_is_briefly_down_is_waited_for_and_one_that_is_gone_is_not()
     down = site(6, n0={"up": False, "writable": False})
     assert choose_shard_disks(down, site_code(down, 3), 10, (), 1) is None
     assert site_code(site(6, n0=GONE), 3) == (3, 2)
+
+
+def test_sealing_does_not_wait_for_a_reboot():
+    assert site_code(site(6, n0=REBOOTING), 3) == (3, 2)
+    assert site_code(site(14, n0=REBOOTING), 3) == (10, 3)
+
+
+@pytest.mark.parametrize(
+    ("layout", "fewest"),
+    [
+        (SealedLayout(tuple(f"n{at}" for at in range(13)), 10), 2),
+        (SealedLayout(tuple(f"n{at}" for at in range(6)), 4), 2),
+        (ReplicatedLayout(("n0", "n1", "n2"), 3), 2),
+        (ReplicatedLayout(("n0", "n1"), 2), 1),
+    ],
+)
+def test_rebooting_nodes_are_waited_for_unless_they_leave_little_margin(layout, fewest):
+    def is_repaired(down, state=REBOOTING):
+        return is_short(layout, site(20, **{f"n{at}": state for at in range(down)}))
+
+    assert is_repaired(fewest)
+    assert not is_repaired(fewest - 1)
+    assert not is_repaired(fewest, REBOOTING | {"silent_for": 1})
 
 
 def test_repair_goes_by_what_disks_have_and_never_overwrites_a_shard():
@@ -128,6 +152,11 @@ def test_dead_bytes_are_rewritten_only_where_that_pays():
     assert not is_worth(0.2, 1 << 35, dead_for=1e5)
     assert not is_worth(0.9, 1 << 35, lives_for=600)
     assert is_worth(0.01, 1 << 20, dead_for=20)
+
+
+def test_a_full_site_rewrites_a_stripe_for_any_dead_bytes():
+    for decay in (Decay(0.01, 1 << 35, 20, 1e6), Decay(0.9, 1 << 35, 0, 600)):
+        assert plan.is_worth_rewriting(decay, pause=20, grace=3600, site_is_full=True)
 
 
 def test_a_round_of_moves_cannot_stop_the_clean_up_of_a_disk_that_gives():

@@ -32,6 +32,7 @@ def expiry(view: View, now: float, abandon_after: float) -> list[Record]:
 
 
 def is_short(layout: Layout, health: SiteHealth) -> bool:
+    health = health.for_repair_of(layout)
     return layout.lacking([name for name in layout.disks if health.is_staying(name)]) > 0
 
 
@@ -44,7 +45,8 @@ def growth(view: View, number: int, layout: ReplicatedLayout, health: SiteHealth
     """New disks go into the catalog first, so that no clean-up takes a copy that is being made."""
     volume = view.volumes[number]
     stream, first, _ = min(volume.spans, default=(str(number), 0, 0))
-    disks = layout.grown(health, volume.bytes, (stream, first // STEPS_MOVED_TOGETHER))
+    neighbours = stream, first // STEPS_MOVED_TOGETHER
+    disks = layout.grown(health.for_repair_of(layout), volume.bytes, neighbours)
     if disks == layout.disks:
         return []
     closing = [Close([number])] if volume.writer else []

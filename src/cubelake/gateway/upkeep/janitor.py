@@ -5,6 +5,7 @@ breaks if two gateways do this at once, or if one wakes from a pause.
 """
 
 import contextlib
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from cubelake.catalog.log.replica import Replica
@@ -25,6 +26,7 @@ from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.host.process import Background, Pacer
 from cubelake.layout import SiteHealth
+from cubelake.layout.health import WAITED_FOR
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
@@ -42,6 +44,7 @@ class DiskStanding(NamedTuple):
     # Jobs pass over a node that is down, so an outage counts even if it fell between two looks.
     session: tuple[int, int, bool] | None
     leaving: bool
+    absent: bool  # It is waited for, except by volumes that it leaves with little margin.
     gone_since: float | None  # It may have come back, and gone again, between two looks.
 
 
@@ -224,7 +227,9 @@ class Janitor:
         node, session = self._nodes.by_disk.get(disk), None
         if node and node.up and node.vitals:
             session = node.vitals.incarnation, node.outages, node.vitals.held > 0
-        return DiskStanding(session, not health.is_staying(disk), self._nodes.gone_since.get(disk))
+        absent = disk in health.disks and health.disks[disk].is_absent
+        gone_since = self._nodes.gone_since.get(disk)
+        return DiskStanding(session, not health.is_staying(disk), absent, gone_since)
 
     async def _watch_nodes(self, view: View) -> None:
         nodes, repairs, pacer = self._nodes, self.repairer.worklist, Pacer()
@@ -245,7 +250,9 @@ class Janitor:
             # A disk that has only just fallen silent calls for nothing yet.
             if standing.leaving or (before and standing.session):
                 repairs.add(view.volumes_on[disk], urgent=standing.leaving)
-            has_left |= standing.leaving
+            elif standing.absent:
+                repairs.add(await self._endangered(view.volumes_on[disk], health), urgent=True)
+            has_left |= standing.leaving or standing.absent
             if standing.session:
                 if before:
                     self.reclaimer.worklist.add(view.volumes_on[disk])
@@ -262,6 +269,14 @@ class Janitor:
                 self._background.spawn(self._ask_what_is_due(disk, node))
             damaged = node.vitals.damaged if node.vitals else []
             repairs.add([number for number in damaged if number not in repairs], urgent=True)
+
+    async def _endangered(self, numbers: Iterable[int], health: SiteHealth) -> list[int]:
+        found, pacer = [], Pacer()
+        for number in sorted(numbers):
+            if (layout := self._locator.layout_of(number)) and health.endangers(layout):
+                found.append(number)
+            await pacer.rest()
+        return found
 
     async def _ask_what_is_due(self, disk: str, node: NodeLink) -> None:
         try:
@@ -314,13 +329,12 @@ class Janitor:
         """For a few of the volumes that are short of disks, in turn."""
         short, repairs = self.repairer.short, self.repairer.worklist
         spare = {disk.name for disk in health.up() if disk.free and not disk.draining}
-        empty = set(self._catalog.view.empty_stripes())  # Repair leaves these as they are.
         for _ in range(min(len(short), SHORT_A_LOOK)):
             number, _ = short.popitem(last=False)
             layout = self._locator.layout_of(number)
             if layout and decisions.is_short(layout, health):
                 short[number] = None
-                if spare.difference(layout.disks) and number not in repairs and number not in empty:
+                if spare.difference(layout.disks) and number not in repairs:
                     repairs.add([number], urgent=True)
 
     async def _forget_removed(self, view: View) -> None:
@@ -334,7 +348,7 @@ class Janitor:
         writers = {(self._gateways.name, self._gateways.incarnation)} | {
             (link.name, link.presence.incarnation)
             for link in self._gateways.siblings
-            if link.presence and link.silent_for() < self._settings.repair_after
+            if link.presence and link.silent_for() < min(self._settings.repair_after, WAITED_FOR)
         }
         self._orphans = {w: self._orphans.get(w, now) for w in view.opened_by if w not in writers}
         gone = [writer for writer, since in self._orphans.items() if now - since > ORPHAN_WAIT]

@@ -70,6 +70,8 @@ class Disk:
         self._sizes |= {int(path.stem): _stored(path) for path in self.folder.glob("[0-9]*.data")}
         shards = {int(path.stem): _stored(path) for path in self.folder.glob("[0-9]*.shard")}
         self._stripes, self._sizes = set(shards), self._sizes | shards
+        self._stripe_bytes: dict[int, int] = {}  # of GRIB, in those whose shards were opened
+        self.largest_stripe = 0
         self.shard_changes = 0
         self._open_shards: Recent[int, Shard] = Recent(HEAD_MEMORY, MOST_OPEN_SHARDS)
         self.holdings = digest_volumes(self._sizes)
@@ -116,10 +118,6 @@ class Disk:
         spare = runtime().disk_space(self.root).free - RESERVE_BYTES
         return spare if self._capacity is None else min(spare, self._capacity - self.used)
 
-    def free(self) -> int:
-        """Bytes that fields may still take."""
-        return max(0, self.spare())
-
     def volume(self, number: int) -> VolumeCopy | None:
         with self._lock:
             is_copy = number in self._sizes and number not in self._stripes
@@ -145,6 +143,8 @@ class Disk:
         with self._lock:
             if changes == self.shard_changes:
                 self._open_shards.put(stripe, shard, shard.sealed.memory)
+                self._stripe_bytes[stripe] = shard.info.bytes
+                self.largest_stripe = max(self.largest_stripe, shard.info.bytes)
 
     def close_shard(self, stripe: int) -> None:
         with self._lock:
@@ -209,6 +209,8 @@ class Disk:
             for path in shard or reversed(volume_files(self.folder, number)):
                 dispose(path)
             self._stripes.discard(number)
+            if self._stripe_bytes.pop(number, None) == self.largest_stripe:
+                self.largest_stripe = max(self._stripe_bytes.values(), default=0)
             self.shard_changes += 1
             self.finished.add(number)
             self.whole.discard(number)

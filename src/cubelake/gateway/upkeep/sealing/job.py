@@ -27,7 +27,8 @@ class SealJob:
     bytes: int
     layout: SealedLayout
     builder: NodeLink
-    is_small: bool
+    builder_disk: str
+    is_small: bool = False
     stripe: int = 0  # once the catalog has numbered it
 
 

@@ -67,11 +67,16 @@ class Decay(NamedTuple):
     lives_for: float  # until the last of the others expires
 
 
-def is_decayed(dead: float, size: int) -> bool:
-    return dead >= MOST_DEAD or (dead > 0 and size < CHEAP_BYTES)
+def is_decayed(dead: float, size: int, *, site_is_full: bool = False) -> bool:
+    return dead >= MOST_DEAD or (dead > 0 and (size < CHEAP_BYTES or site_is_full))
 
 
-def is_worth_rewriting(decay: Decay, pause: float, grace: float) -> bool:
-    """Not if all of it will be gone within `grace` anyway."""
+def is_worth_rewriting(
+    decay: Decay, pause: float, grace: float, *, site_is_full: bool = False
+) -> bool:
+    """Not if all of it will be gone within `grace` anyway, unless the site needs the room."""
     has_waited = decay.dead >= MOST_DEAD or decay.dead_for >= pause
-    return is_decayed(decay.dead, decay.bytes) and has_waited and decay.lives_for > grace
+    lives_on = decay.lives_for > (pause if site_is_full else grace)
+    return (
+        is_decayed(decay.dead, decay.bytes, site_is_full=site_is_full) and has_waited and lives_on
+    )

@@ -61,7 +61,7 @@ class StripeRepairer:
         reports = await inspect(self._nodes, number, asked)
         if silent := asked.keys() - reports.keys():
             raise Unavailable(f"{min(silent)} does not say which shard it has")
-        health = self._nodes.health()
+        health = self._nodes.health().for_repair_of(layout)
         # A disk with a shard of another history is in nobody's way but its own.
         found = {disk: one.shard(stripe.mark) for disk, one in reports.items() if one.info}
         plan = self.takers.plan(layout, health, found, stripe.shard_bytes)

@@ -4,7 +4,7 @@ import itertools
 import logging
 import math
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from cubelake.catalog.log.replica import Replica
@@ -13,16 +13,18 @@ from cubelake.errors import Conflict, CubelakeError, PeerBug, StorageFull
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing import job as jobs
-from cubelake.gateway.upkeep.sealing import plan
+from cubelake.gateway.upkeep.sealing import plan, room
 from cubelake.gateway.upkeep.sealing.job import SealJob
 from cubelake.gateway.upkeep.sealing.plan import Decay, Unit
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.host.process import Background
 from cubelake.layout import SealedLayout, SiteHealth
+from cubelake.layout.health import WAITED_FOR
 from cubelake.layout.sealed import STRIPES_A_HOME, StripeCode, choose_shard_disks, site_code
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
+from cubelake.node.calls import SEALING_ROOM
 from cubelake.protocol.status import SealProgress
 from cubelake.runtime import runtime
 
@@ -34,7 +36,6 @@ ALONE_FROM, STUCK_FROM = 2, 4  # failures of a volume
 LONGEST_REST = 600.0
 HURRY_LASTS = 5.0
 CHEAP_PAUSE = 4  # times `seal_after`
-ROOM_A_BYTE = 2  # on the node that builds
 NO_ROOM = "finding room to seal"  # the job that status shows as failing
 
 
@@ -76,6 +77,9 @@ class Sealer:
         self._to_review: OrderedDict[int, None] = OrderedDict()  # stripes
         self._to_merge: OrderedDict[int, None] = OrderedDict()  # families
         self._code: StripeCode | None = None
+        self._is_full = False  # the site, or nearly
+        self._most_bytes = settings.volume_bytes  # of a stripe
+        self._refused_bytes = math.inf  # the smallest job for which this look found no room
         self._hurried_until = -math.inf
         self._obstacle: str | None = None
         self._unstarted: list[int] = []  # the oldest volume of each job that the last look left
@@ -147,13 +151,15 @@ class Sealer:
         self._obstacle = self._why_not(health := self._nodes.health())
         if self._obstacle:
             return
-        if (code := site_code(health, self._nodes.copies)) != self._code:
-            self._code = code
-            self._to_review |= dict.fromkeys(
-                itertools.chain(*self._catalog.view.stripes_of.values())
-            )
+        code = self._size_up(health)
         due: defaultdict[int, list[Unit]] = defaultdict(list)
-        for family, unit in [*self._due_again(health, code), *self._closed_volumes()]:
+        for family, unit in list(self._due_again(health, code)):
+            if self._is_full:  # First and alone, so that no job without room holds it up.
+                self._refused_bytes = math.inf
+                self._start(family, [unit], health, is_small=False)
+            else:
+                due[family].append(unit)
+        for family, unit in self._closed_volumes():
             due[family].append(unit)
         for family, units in due.items():
             self._start_all(family, units, health)
@@ -161,6 +167,17 @@ class Sealer:
             self._merge(family, health)
         if not self._obstacle:
             self._background.failures.clear(NO_ROOM)
+
+    def _size_up(self, health: SiteHealth) -> StripeCode:
+        """Every stripe is looked at again when the site's code changes, or the site fills up."""
+        code = site_code(health, self._nodes.copies)
+        is_full = room.is_nearly_full(health, self._nodes.copies)
+        if code != self._code or (is_full and not self._is_full):
+            stripes = itertools.chain(*self._catalog.view.stripes_of.values())
+            self._to_review |= dict.fromkeys(stripes)
+        self._code, self._is_full, self._refused_bytes = code, is_full, math.inf
+        self._most_bytes = health.volume_bytes(self._settings.volume_bytes)
+        return code
 
     def _why_not(self, health: SiteHealth) -> str | None:
         if not self._settings.sealing:
@@ -196,16 +213,18 @@ class Sealer:
             if not (volume and volume.stripe and isinstance(layout, SealedLayout) and unit.volumes):
                 del self._to_review[number]
                 continue
-            outgrown = code.data > layout.data_shards or code.parity > layout.code.parity
-            if plan.is_decayed(1 - unit.fields / volume.fields, unit.bytes):
+            outgrown, dead = code.is_wider_than(layout.code), 1 - unit.fields / volume.fields
+            if plan.is_decayed(dead, unit.bytes, site_is_full=self._is_full):
                 self._dead_since.setdefault(number, now)
             elif not (outgrown or number in self._broken):
                 del self._to_review[number]
                 continue
+            can_widen = outgrown and self._code_for([unit], health).is_wider_than(layout.code)
             # Unless the site has shrunk, repair may yet succeed, and is far cheaper.
-            time_limit = 0 if code.shards < len(layout.disks) else self._settings.repair_after
+            has_shrunk = code.shards < len(layout.disks)
+            time_limit = 0 if has_shrunk else min(self._settings.repair_after, WAITED_FOR)
             beyond_repair = self._broken.get(number, math.inf) + time_limit <= now
-            if outgrown or beyond_repair or self._has_decayed(unit, volume.fields):
+            if can_widen or beyond_repair or self._has_decayed(unit, volume.fields):
                 free = tuple(filter(self._is_free, unit.volumes))
                 if free and self._busy.isdisjoint(unit.volumes):
                     yield volume.stripe.family, self._unit(number, free)
@@ -221,11 +240,13 @@ class Sealer:
         # Not a stripe that the order itself made, or in a rolling window it would never end.
         is_hurried = now < self._hurried_until and unit.number < self._order
         pause = 0 if is_hurried else CHEAP_PAUSE * self._settings.seal_after
-        return plan.is_worth_rewriting(decay, pause, self._settings.abandon_after)
+        return plan.is_worth_rewriting(
+            decay, pause, self._settings.abandon_after, site_is_full=self._is_full
+        )
 
     def _start_all(self, family: int, units: list[Unit], health: SiteHealth) -> None:
         """A family's small volumes wait for its last such job, and so gather."""
-        most_bytes, small = self._settings.volume_bytes, []
+        most_bytes, small = self._most_bytes, []
         for unit in units:
             if any(self._failures(number) >= ALONE_FROM for number in unit.volumes):
                 for number in unit.volumes:
@@ -240,7 +261,7 @@ class Sealer:
             self._start(family, chosen, health, is_small=not small)
 
     def _merge(self, family: int, health: SiteHealth) -> None:
-        most_bytes = self._settings.volume_bytes
+        most_bytes = self._most_bytes
         units = map(self._stripe_unit, sorted(self._catalog.view.stripes_of.get(family, ())))
         small = [
             unit
@@ -257,9 +278,10 @@ class Sealer:
 
     def _start(self, family: int, units: list[Unit], health: SiteHealth, *, is_small: bool) -> None:
         volumes = sorted(number for unit in units for number in unit.volumes)
-        is_full = len(self._jobs) >= JOBS_A_NODE * len(health.disks)
+        are_busy = len(self._jobs) >= JOBS_A_NODE * len(health.disks)
+        is_too_large = sum(unit.bytes for unit in units) >= self._refused_bytes
         waits = is_small and any(job.is_small and job.family == family for job in self._jobs)
-        if is_full or waits or self._obstacle or not (job := self._job_for(family, units, health)):
+        if are_busy or waits or is_too_large or not (job := self._job_for(family, units, health)):
             self._unstarted.append(volumes[0])
             return
         job.volumes, job.is_small = volumes, is_small
@@ -270,46 +292,46 @@ class Sealer:
 
     def _job_for(self, family: int, units: list[Unit], health: SiteHealth) -> SealJob | None:
         """The node that builds is one that has the most of it already, unless those are busy."""
-        size = sum(unit.bytes for unit in units)
-        view, loads = self._catalog.view, self._loads
-        held: Counter[str] = Counter()
-        for unit in units:
-            volume = view.volumes[unit.number]
-            held.update(
-                dict.fromkeys(volume.disks or view.volumes[volume.sealed_in].disks, unit.bytes)
-            )
-
-        def roomy(names: Iterable[str]) -> dict[str, NodeLink]:
-            disks = (health.disks[name] for name in names if name in health.disks)
-            fit = (disk.name for disk in disks if disk.writable and disk.free > ROOM_A_BYTE * size)
-            return self._nodes.answering(fit)
-
-        nodes = roomy(held) or roomy(health.disks)
+        size, loads = sum(unit.bytes for unit in units), self._loads
+        held, promised = room.held_now(self._catalog.view, units), room.promised_to(self._jobs)
+        roomy = room.builders(health, size, promised)
+        nodes = self._nodes.answering([disk for disk in roomy if disk in held] or roomy)
         idle = [disk for disk, node in nodes.items() if loads[node] < JOBS_A_NODE]
         if nodes and not idle:
             return None
+        code = self._code_for(units, health)
+        disks = self._shard_disks(family, code, size, room.for_shards(health, held, promised))
+        if not (disks and idle):
+            self._note_obstacle(health, code, size)
+            return None
+        builder = min(idle, key=lambda disk: (loads[nodes[disk]], -held[disk]))
+        return SealJob(family, [], size, SealedLayout(disks, code.data), nodes[builder], builder)
+
+    def _code_for(self, units: list[Unit], health: SiteHealth) -> StripeCode:
+        """Room that running jobs have taken comes back, and is no reason for a narrower code."""
+        held, size = room.held_now(self._catalog.view, units), sum(unit.bytes for unit in units)
+        return site_code(room.for_shards(health, held, {}), self._nodes.copies, size)
+
+    def _shard_disks(
+        self, family: int, code: StripeCode, size: int, health: SiteHealth
+    ) -> tuple[str, ...] | None:
+        view = self._catalog.view
         stripes = sorted(view.stripes_of.get(family, ()))
         homes = [view.volumes[number].disks for number in stripes]
         homes += [job.layout.disks for job in self._jobs if job.family == family]
         after = homes[-1] if homes and homes.count(homes[-1]) < STRIPES_A_HOME else ()
-        code = site_code(health, self._nodes.copies, size)
-        disks = choose_shard_disks(health, code, ROOM_A_BYTE * size, after, (family, stripes[-1:]))
-        if not (disks and idle):
-            self._obstacle = f"fewer than {code.shards} nodes are up and have room"
-            if sum(disk.writable and not disk.draining for disk in health.up()) >= code.shards:
-                self._note_no_room(code, size)
-            return None
-        builder = min(idle, key=lambda disk: (loads[nodes[disk]], -held[disk]))
-        return SealJob(
-            family, [], size, SealedLayout(disks, code.data), nodes[builder], is_small=False
-        )
+        return choose_shard_disks(health, code, size, after, (family, stripes[-1:]))
 
-    def _note_no_room(self, code: StripeCode, size: int) -> None:
-        if NO_ROOM not in self._background.failures.current():
+    def _note_obstacle(self, health: SiteHealth, code: StripeCode, size: int) -> None:
+        self._refused_bytes = min(self._refused_bytes, size)
+        self._obstacle = f"fewer than {code.shards} nodes are up and have room"
+        are_up = sum(disk.writable and not disk.draining for disk in health.up()) >= code.shards
+        room_is_coming = self._jobs or self._catalog.view.empty_stripes()
+        if are_up and not room_is_coming and NO_ROOM not in self._background.failures.current():
             text = (
-                f"sealing has stopped, and needs up to {ROOM_A_BYTE * size / 1e6:,.1f} MB free on"
-                f" {code.shards} nodes. Nothing is lost: fields stay as copies, and long series"
-                " are slower. Add a node, or let some expire"
+                f"sealing has stopped, and needs up to {SEALING_ROOM * size / 1e6:,.1f} MB free on"
+                f" {code.shards} nodes. Nothing is lost: fields stay as they are stored, and long"
+                " series may be slower. Add a node, or let some expire"
             )
             self._background.failures.note(NO_ROOM, NO_ROOM, StorageFull(text))
 

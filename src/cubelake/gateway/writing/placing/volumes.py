@@ -97,8 +97,9 @@ class Writing:
 class Standard:
     """The nodes that a new volume could get now, which an open one must be as good as."""
 
-    def __init__(self, catalog: Replica, nodes: Nodes) -> None:
+    def __init__(self, catalog: Replica, nodes: Nodes, settings: Settings) -> None:
         self._catalog, self._nodes = catalog, nodes
+        self.volume_bytes = nodes.health().volume_bytes(settings.volume_bytes)
         copies, draining = nodes.copies, catalog.view.draining
         writable = [node for node in nodes.by_disk.values() if node.writable]
         self._copies = min(copies, len(writable))
@@ -130,7 +131,7 @@ class Volumes:
         self._settings = settings
         self._sources: dict[Source, Writing] = {}
         self._open: set[OpenVolume] = set()
-        self._standard = Standard(catalog, nodes)
+        self._standard = Standard(catalog, nodes, settings)
         self._paces: dict[Source, WriterPace] = {}
 
     async def volume_for(self, source: Source, variable: Identity, size: int) -> OpenVolume:
@@ -145,7 +146,7 @@ class Volumes:
         async with writing.opening:
             if volume := writing.volumes.get(lane):
                 self._standard.judge(volume)
-            if volume is None or not volume.has_room(variable, self._settings.volume_bytes):
+            if volume is None or not volume.has_room(variable, self._standard.volume_bytes):
                 if volume:
                     volume.retired = True
                 columns = volume.columns if volume else {}  # kept, whatever order fields come in
@@ -171,7 +172,7 @@ class Volumes:
         """From now on, retire volumes whose nodes are not ones that a new volume would get."""
         await self._nodes.recheck()
         await self._nodes.await_names()
-        self._standard = Standard(self._catalog, self._nodes)
+        self._standard = Standard(self._catalog, self._nodes, self._settings)
 
     def retire_before(self, number: int) -> None:
         for volume in self._open:
@@ -202,7 +203,8 @@ class Volumes:
             return False
         pause = max(settings.seal_after, PAUSE_GAPS * volume.pace.gap)
         is_old = now - volume.opened > SLOW_AGE * settings.seal_after
-        is_slow = is_old and volume.depth >= SLOW_STEPS and 4 * volume.bytes < settings.volume_bytes
+        is_small = 4 * volume.bytes < self._standard.volume_bytes
+        is_slow = is_old and volume.depth >= SLOW_STEPS and is_small
         return is_slow or (not volume.uploads and now - volume.used > pause)
 
     def _has_expired(self, volume: OpenVolume) -> bool:

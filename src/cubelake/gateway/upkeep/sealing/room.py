@@ -1,0 +1,61 @@
+"""The room that a sealing job has on each disk. Nothing here waits or calls.
+
+A job may borrow from the room that a disk keeps for sealing, but only as much as it will free
+there. So a full site can always seal a stripe again without its expired fields.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from dataclasses import replace
+
+from cubelake.catalog.view import View
+from cubelake.gateway.upkeep.sealing.job import SealJob
+from cubelake.gateway.upkeep.sealing.plan import Unit
+from cubelake.layout import SiteHealth
+from cubelake.node.calls import SEALING_ROOM
+
+
+def held_now(view: View, units: Iterable[Unit]) -> Counter[str]:
+    """The bytes that each disk has of these, dead ones too, which sealing them would free."""
+    held: Counter[str] = Counter()
+    for unit in units:
+        volume = view.volumes[unit.number]
+        stored = volume if volume.disks else view.volumes[volume.sealed_in]
+        share = volume.bytes // (stored.stripe.data_shards if stored.stripe else 1)
+        held.update(dict.fromkeys(stored.disks, share))
+    return held
+
+
+def promised_to(jobs: Iterable[SealJob]) -> Counter[str]:
+    """The bytes that running jobs may still take of each disk."""
+    promised: Counter[str] = Counter()
+    for job in jobs:
+        promised.update(dict.fromkeys(job.layout.disks, job.bytes // job.layout.data_shards))
+        promised[job.builder_disk] += (SEALING_ROOM - 1) * job.bytes
+    return promised
+
+
+def for_shards(health: SiteHealth, held: Counter[str], promised: Mapping[str, int]) -> SiteHealth:
+    """The site, with each disk's `free` as the room for a new shard."""
+    disks = {}
+    for name, disk in health.disks.items():
+        lasting = disk.free + min(disk.for_sealing, held[name])
+        at_once = disk.free + disk.for_sealing - promised.get(name, 0)
+        disks[name] = replace(disk, free=min(lasting, at_once))
+    return replace(health, disks=disks)
+
+
+def builders(health: SiteHealth, size: int, promised: Counter[str]) -> list[str]:
+    """The disks with room to build a stripe of that size."""
+    return [
+        disk.name
+        for disk in health.up()
+        if disk.writable
+        and disk.free + disk.for_sealing - promised[disk.name] > SEALING_ROOM * size
+    ]
+
+
+def is_nearly_full(health: SiteHealth, copies: int) -> bool:
+    """Whether ingest will soon find too few disks with room."""
+    up = health.up()
+    return sum(disk.for_ingest > disk.for_sealing for disk in up) < min(copies, len(up))

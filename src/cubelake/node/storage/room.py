@@ -1,0 +1,44 @@
+"""How a disk's free space is divided, so that ingest cannot take what upkeep needs.
+
+Expired fields leave a stripe only when it is sealed again, and that takes room first. So a disk
+always keeps enough to seal its largest stripe again, and stripes are small beside the disk.
+"""
+
+from typing import NamedTuple
+
+from cubelake.config import LakeConfig
+from cubelake.node.calls import SEALING_ROOM, SPARE_FROM
+
+STRIPES_A_DISK = 32  # A stripe has at most this fraction of a disk's size in GRIB.
+
+
+class Room(NamedTuple):
+    """The free bytes of a disk, in the order in which they are used up."""
+
+    for_ingest: int
+    for_repair: int
+    for_sealing: int  # Sealing only borrows these.
+    stripe_bytes: int  # the size of the stripes for which the disk keeps room
+
+
+class Reserves(NamedTuple):
+    """What a site asks each of its disks to keep free."""
+
+    volume_bytes: int
+    repair_share: float  # of the disk
+
+    @classmethod
+    def of(cls, config: LakeConfig, site: str) -> "Reserves":
+        """A site with a spare failure domain keeps room to take over any one domain's data."""
+        nodes = config.sites[site].nodes
+        domains = len({node.domain or node.name for node in nodes})
+        domains = len(nodes) if domains == 1 else domains
+        return cls(config.settings.volume_bytes, 1 / domains if domains >= SPARE_FROM else 0.0)
+
+    def divide(self, used: int, free: int, largest_stripe: int) -> Room:
+        size = used + free
+        stripe_bytes = min(self.volume_bytes, size // STRIPES_A_DISK)
+        # The disk may hold a larger stripe from a time when it had more space.
+        for_sealing = min(SEALING_ROOM * max(stripe_bytes, largest_stripe), size // 2, free)
+        for_repair = min(max(stripe_bytes, int(self.repair_share * size)), free - for_sealing)
+        return Room(free - for_sealing - for_repair, for_repair, for_sealing, stripe_bytes)

@@ -1,0 +1,63 @@
+"""A site that ingest has filled can still free what has expired, and repair."""
+
+import itertools
+import shutil
+
+import pytest
+
+from cubelake.errors import StorageFull
+from cubelake.node.calls import SEALING_ROOM
+from cubelake.node.storage.room import Reserves
+from tests.lake import Simulation, eventually, is_mended
+from tests.skipping import BRIEF, SkippingCluster
+
+CAPACITY = 4 << 20
+RUN = Simulation(nside=32)
+
+
+def fill(lake, days):
+    """Saves and seals steps until no more fit. Every third is kept, and the others are brief."""
+    saved, day = [], next(days)
+    for _ in range(3):  # Sealing frees room, which is filled again.
+        with pytest.raises(StorageFull):
+            while True:
+                lake.ingest(RUN.steps([day]), expires=BRIEF if day % 3 else "28d")
+                saved.append(day)
+                day = next(days)
+        lake.seal()
+    return saved
+
+
+def used(lake):
+    return [node["used_bytes"] for node in lake.status()["nodes"]]
+
+
+def test_a_full_site_frees_what_has_expired_and_repairs(make_cluster):
+    cluster = make_cluster(SkippingCluster, nodes=4, capacity=CAPACITY, settings={"seal_after": 60})
+    lake = cluster.connect()
+    saved = fill(lake, itertools.count())
+    full = sum(used(lake))
+    assert 0.6 * 4 * CAPACITY < full < 4 * CAPACITY
+
+    cluster.kill("kestrel-node-1")
+    shutil.rmtree(cluster.data("kestrel-node-1"))
+    cluster.start("kestrel-node-1")
+    eventually(lambda: min(used(lake)) > CAPACITY / 2 and is_mended(lake))
+
+    cluster.expire_brief_steps()
+    eventually(lambda: sum(used(lake)) < 0.55 * full)
+    lake.ingest(RUN.steps(range(1000, 1010)))
+    RUN.check_readable(lake, saved[::3])
+
+
+@pytest.mark.parametrize("size", [1 << 20, 1 << 30, 145 << 40])
+def test_ingest_leaves_room_to_seal_the_largest_stripe_and_to_take_over_a_domain(size):
+    reserves = Reserves(volume_bytes=32 << 30, repair_share=1 / 10)
+    empty = reserves.divide(0, size, 0)
+    assert empty.for_ingest > 0.75 * size
+    used, largest = empty.for_ingest, 2 * empty.stripe_bytes
+    full = reserves.divide(used, size - used, empty.stripe_bytes)
+    assert full.for_ingest == 0
+    assert full.for_repair >= used / 9
+    assert full.for_sealing >= SEALING_ROOM * full.stripe_bytes
+    assert reserves.divide(0, size, largest).for_sealing == SEALING_ROOM * largest
