@@ -1,7 +1,8 @@
-"""What a variable's values mean. Results, reductions and front ends all ask here.
+"""What a stored field's numbers mean. Results, reductions and front ends all ask here.
 
 The answer follows from the Variable alone, so every site and client comes to the same one.
 Whatever only a message can tell, `grib/naming` has put into the key or the step type.
+`measures.py` goes on from here, to what a statistic makes of such numbers.
 """
 
 import re
@@ -13,14 +14,36 @@ from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import ACROSS_RUNS, Variable
 
 Statistic = Literal["instant", "total", "mean", "max", "min", "other"]
-Quantity = Literal["number", "direction", "category"]
+Quantity = Literal["number", "direction", "category", "unknown"]
+# How numbers add up over time: as they are, times seconds, times days, or not at all.
+Accrual = Literal["total", "per_second", "per_day", "none"]
+
+# ECMWF's monthly means of daily means. An accumulation in one of these is that of a day.
+DAILY_MEAN_STREAMS = frozenset({"moda", "edmo", "wamd"})
+MEAN_OF_DAILY_TOTALS = "avgad"  # a step type
 
 _STATISTICS: dict[str, Statistic] = {"accum": "total", "sum": "total", "max": "max", "min": "min"}
 _DEGREES = re.compile(r"deg(\.|rees?)?( true| coming from)?")
 _NO_DIRECTION = re.compile(r"directional|deviation|spread|difference|anomaly|gradient")
 _CODED_UNITS = re.compile(r"code|categor|flag table")
 _NO_UNITS = re.compile(r"|-|numeric|index|dimensionless|integer.*")
-_CATEGORY = re.compile(r"\b(type|categor(y|ical)|weather interpretation)\b")
+_CATEGORY = re.compile(
+    r"\b(type|categor(y|ical)|class(ification)?|weather (interpretation|code))\b|\bweather$"
+)
+_PER_SECOND = re.compile(r"(?<!\w)s(\*\*|\^)?-1(?!\d)|/ ?s(?!\w)")
+_WATTS = re.compile(r"(?<!\w)W(?!\w)")
+_AMOUNT_UNITS = re.compile(r"m|mm|m of water equivalent|(kg|j) m(\*\*)?-2|n m(\*\*)?-2 s|s")
+# What piles up in one direction only, and what is a balance of gains and losses.
+_ONE_WAY = re.compile(
+    r"precipitation|rain(?! water)|snow ?(fall|melt)|run-?off|radiation|sunshine|(short|long).wave"
+)
+_TWO_WAYS = re.compile(
+    r"evapo|sublima|transpir|condens|(heat|latent|sensible|momentum|moisture).*flux|stress"
+    r"|\bnet\b(?! (short|solar))|dissipation|[dn]i?vergence|exchange|tendency|transport|budget"
+)
+_DIFFERENCE = re.compile(r"anomal|difference|deviation|spread|tendency|depression|\b(bias|error)\b")
+_SPREADS = {"sd", "spread", "es", "taes", "ses"}  # as values of the keys `derived` and `type`
+_KEYS = ("components", "stream", "type", "derived", "threshold", "percentile", "quantile")
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,18 +54,44 @@ class Meaning:
     statistic: Statistic  # what each value is of its period; `other` is a deviation, a mode...
     quantity: Quantity  # a direction is in degrees, and a category is a code
     along_grid: bool  # a vector's component along the grid's x or y axis, not east or north
+    accrual: Accrual
+    is_difference: bool  # between two values, as a spread is, so that 1 K is 1 °C
+    never_negative: bool  # as rain is, so that its running total cannot fall
 
 
 def meaning_of(variable: Variable) -> Meaning:
-    along_grid = variable.key.get("components") == "grid"
     names = variable.step_type, variable.long_name, variable.units
-    return _meaning(dating_of(variable), *names, along_grid)
+    return _meaning(dating_of(variable), *names, *map(variable.key.get, _KEYS))
+
+
+def units_times_seconds(units: str) -> str | None:
+    """The units of a rate's total. None if these are not those of a rate."""
+    for pattern, replacement in ((_PER_SECOND, ""), (_WATTS, "J")):
+        if pattern.search(units):
+            return " ".join(pattern.sub(replacement, units, 1).split()) or "1"
+    return None
 
 
 @lru_cache(maxsize=4096)
-def _meaning(dating: Dating, step_type: str, name: str, units: str, along_grid: bool) -> Meaning:
-    statistic = _statistic(step_type.removesuffix(ACROSS_RUNS), dating)
-    return Meaning(dating, statistic, _quantity(name.lower(), units.lower()), along_grid)
+def _meaning(dating: Dating, step_type: str, name: str, units: str, *values: str | None) -> Meaning:
+    key, name = dict(zip(_KEYS, values, strict=True)), name.lower()
+    step_type = step_type.removesuffix(ACROSS_RUNS)
+    statistic, quantity = _statistic(step_type, dating), _quantity(name, units.lower())
+    if quantity == "unknown" and statistic in ("total", "mean"):
+        quantity = "number"  # Its writer has added it up already.
+    is_spread = not _SPREADS.isdisjoint([key["derived"], key["type"], step_type])
+    is_difference = is_spread or step_type == "diff" or bool(_DIFFERENCE.search(name))
+    accrual = _accrual(statistic, step_type, key["stream"], name, units)
+    ranked = key["percentile"] or key["quantile"] or key["derived"] in ("min", "max")
+    if is_spread or key["threshold"]:
+        quantity = "number"
+    if is_spread or key["threshold"] or ranked:
+        # The spread or percentile of two days' rain does not follow from those of each day.
+        statistic, accrual = "other" if statistic == "total" else statistic, "none"
+    one_way = statistic == "total" or (statistic == "mean" and bool(_ONE_WAY.search(name)))
+    never_negative = one_way and not (is_difference or _TWO_WAYS.search(name))
+    along_grid = key["components"] == "grid"
+    return Meaning(dating, statistic, quantity, along_grid, accrual, is_difference, never_negative)
 
 
 def _statistic(step_type: str, dating: Dating) -> Statistic:
@@ -54,8 +103,24 @@ def _statistic(step_type: str, dating: Dating) -> Statistic:
 
 
 def _quantity(name: str, units: str) -> Quantity:
-    if _DEGREES.fullmatch(units) and "direction" in name and not _NO_DIRECTION.search(name):
+    if not (name or units):
+        return "unknown"
+    if "direction" in name and not _NO_DIRECTION.search(name) and _DEGREES.fullmatch(units):
         return "direction"
     if _CODED_UNITS.search(units) or (_NO_UNITS.fullmatch(units) and _CATEGORY.search(name)):
         return "category"
     return "number"
+
+
+def _accrual(
+    statistic: Statistic, step_type: str, stream: str | None, name: str, units: str
+) -> Accrual:
+    piles_up = _ONE_WAY.search(name) or _TWO_WAYS.search(name)
+    is_amount = statistic == "total" or (piles_up and _AMOUNT_UNITS.fullmatch(units.lower()))
+    if is_amount and (stream in DAILY_MEAN_STREAMS or step_type == MEAN_OF_DAILY_TOTALS):
+        return "per_day"
+    if statistic == "total" or (is_amount and statistic == "instant"):
+        return "total"
+    # The mean of totals whose length is not stated, or the greatest rate, adds up to nothing.
+    is_rate = statistic in ("instant", "mean") and units_times_seconds(units)
+    return "per_second" if is_rate else "none"

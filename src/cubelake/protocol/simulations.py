@@ -34,6 +34,7 @@ class Parameter(msgspec.Struct):
     # While a site is silent, time keys that spell out what is stored, as a complete answer needs.
     times: dict[str, str] = {}
     periods: list[str] = []  # that its fields can fill: of day, month, season, year
+    statistics: dict[str, str] = {}  # the usual words of `reduce` that suit it, with their units
 
 
 class Simulation(msgspec.Struct, omit_defaults=True):

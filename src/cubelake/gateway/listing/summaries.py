@@ -8,6 +8,7 @@ from cubelake.gateway.listing.parts import GroupSteps
 from cubelake.gateway.listing.rhythm import time_keys, whole_periods
 from cubelake.gateway.listing.search import variables_found
 from cubelake.model.field import Variable
+from cubelake.model.measures import offered_statistics
 from cubelake.protocol.simulations import Holding, Parameter, Simulation
 from cubelake.query.parse.spelling import parse_number
 
@@ -111,7 +112,9 @@ def _parameters(
         fields = sum(part.steps for group in groups for part in by_group[group])
         steps = fields / len({variable.identity for variable in variables})
         rhythm = time_keys(within, axes, steps) if spell else {}, whole_periods(list(set(groups)))
-        parameters.append(Parameter(param, *about, axes, *ends, cross_products(keys), *rhythm))
+        parameter = Parameter(param, *about, axes, *ends, cross_products(keys), *rhythm)
+        parameter.statistics = offered_statistics(variables)
+        parameters.append(parameter)
     return sorted(parameters, key=lambda each: (each.long_name.lower(), each.name))
 
 

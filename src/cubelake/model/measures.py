@@ -1,0 +1,198 @@
+"""What each statistic makes of a number: its units, its names, and whether it means anything.
+
+`measure_of` follows a field's numbers through the stages of a reduction. Gateways refuse by it,
+results are labelled by it, and the listing offers only what it accepts.
+"""
+
+import re
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass, replace
+
+from cubelake.errors import BadRequest
+from cubelake.model.field import Variable
+from cubelake.model.meaning import (
+    DAILY_MEAN_STREAMS,
+    MEAN_OF_DAILY_TOTALS,
+    Accrual,
+    Meaning,
+    Quantity,
+    meaning_of,
+    units_times_seconds,
+)
+from cubelake.model.moments import DAY
+from cubelake.model.reduction import COUNTS, Branch, Period, Stage, joins_steps
+
+ADJECTIVES: dict[Period, str] = {
+    "day": "daily",
+    "month": "monthly",
+    "season": "seasonal",
+    "year": "yearly",
+}
+_A_DAY = " day**-1"
+_TOTALS = {"precipitation_flux": "precipitation_amount", "snowfall_flux": "snowfall_amount"}
+_ANOMALIES = {"air_temperature", "air_pressure", "geopotential_height", "surface_temperature"}
+_FLOWS = re.compile(r"m(\*\*)?(-2|3)\b|\brate\b")  # in units or names. A wind's total is no use.
+
+
+@dataclass(frozen=True, slots=True)
+class Measure:
+    """What the numbers of a series are, as stored or after some stages."""
+
+    units: str
+    standard_name: str  # CF's, if it still holds
+    quantity: Quantity
+    accrual: Accrual
+    is_difference: bool
+    per: str  # the time in which an amount came together, such as `day` or `3 hours`
+    combines: bool  # False for deviations and the like, each over a period of its own
+
+
+def measure_of(variable: Variable, meaning: Meaning, stages: Branch = (), per: str = "") -> Measure:
+    """`per` is the length of each stored total. Raises BadRequest for what would mean nothing."""
+    units, standard_name = variable.units, variable.standard_name
+    if meaning.accrual == "per_day":
+        units, standard_name = units + _A_DAY, ""
+    elif "threshold" in variable.key:  # a probability, which has its parameter's names
+        units, standard_name = "%", ""
+    measure = Measure(
+        units,
+        standard_name,
+        meaning.quantity,
+        meaning.accrual,
+        meaning.is_difference,
+        per if meaning.accrual == "total" else "",
+        combines=meaning.statistic != "other",
+    )
+    for stage, statistic in stages:
+        if stage.over != "fields":
+            if cause := _senseless(measure, stage, statistic):
+                raise BadRequest(f"reduce: {variable.short_name or variable.key['param']} {cause}")
+            measure = _after(measure, stage, statistic)
+    return measure
+
+
+def may_change_units(variable: Variable) -> bool:
+    """False where `measure_of` is sure to keep a stored field's units. It is far quicker."""
+    per_day = variable.key.get("stream") in DAILY_MEAN_STREAMS
+    return per_day or variable.step_type == MEAN_OF_DAILY_TOTALS or "threshold" in variable.key
+
+
+def duration_words(seconds: int) -> str:
+    """As it follows `per`: `hour`, `3 hours`, `month`."""
+    for period, days in (("month", range(28, 32)), ("year", (365, 366))):
+        if seconds / DAY in days:
+            return period
+    units = {"day": DAY, "hour": 3600, "minute": 60, "second": 1}
+    unit = next(name for name, length in units.items() if seconds % length == 0)
+    return unit if seconds == units[unit] else f"{seconds // units[unit]} {unit}s"
+
+
+def offered_statistics(variables: Iterable[Variable]) -> dict[str, str]:
+    """The usual statistics that suit all of these, as words of `reduce`, each with its units."""
+    kinds = {meaning_of(variable): variable for variable in variables}
+    # A forecast's first total or mean may be coded as an instant.
+    kinds = {m: variable for m, variable in kinds.items() if m.statistic != "instant"} or kinds
+    first, *others = (dict(_accepted(variable, meaning)) for meaning, variable in kinds.items())
+    return {words: units for words, units in first.items() if all(words in own for own in others)}
+
+
+def check_interpolable(variable: Variable) -> None:
+    """Raises BadRequest unless it is known what lies between two of its values."""
+    if meaning_of(variable).quantity == "unknown":
+        raise BadRequest(
+            f"{variable.short_name} is in no table and may hold codes or directions, so nothing is"
+            " put between its values: ask for interpolation=nearest"
+        )
+
+
+def _accepted(variable: Variable, meaning: Meaning) -> Iterator[tuple[str, str]]:
+    for words, stages in _usual_statistics(variable, meaning):
+        with suppress(BadRequest):
+            yield words, measure_of(variable, meaning, stages).units
+
+
+def _usual_statistics(variable: Variable, meaning: Meaning) -> Iterator[tuple[str, Branch]]:
+    def over(period: Period, statistic: str) -> tuple[Stage, str]:
+        return Stage("time", (statistic,), period=period), statistic
+
+    yield "area-mean", ((Stage("area", ("mean",)), "mean"),)
+    statistics = ["mean", "max", "min", "p90"]
+    if meaning.accrual == "total":  # The others depend on how long each step happens to be.
+        statistics = ["total"]
+    elif meaning.accrual == "per_day" or _FLOWS.search(f"{variable.units} {variable.long_name}"):
+        statistics.append("total")
+    for period, adjective in ADJECTIVES.items():
+        for statistic in statistics:
+            yield f"{adjective}-{statistic}", (over(period, statistic),)
+            if period == "day" and statistic in ("max", "min"):
+                stages = over(period, statistic), over("month", "mean")
+                yield f"daily-{statistic}/monthly-mean", stages
+
+
+def _senseless(measure: Measure, stage: Stage, statistic: str) -> str | None:
+    """Why this statistic of such numbers means nothing, and what to ask for instead."""
+    keeps_values = statistic in ("min", "max", *COUNTS)
+    if measure.quantity == "direction" and statistic != "mean":
+        return (
+            f"is a direction, so its {statistic} means nothing."
+            " Only its mean is taken, as that of vectors"
+        )
+    if measure.quantity == "category" and not keeps_values:
+        return (
+            f"holds the codes of categories, so its {statistic} means nothing."
+            ' Count one instead, as in {"time": "count", "equals": 1, ...}'
+        )
+    if measure.quantity == "unknown" and not keeps_values:
+        return (
+            f"is in no table and may hold codes or directions, so its {statistic} is not taken."
+            " Take its min or max, count it, or ingest it with `--set param=` a known parameter"
+        )
+    if joins_steps(stage) and not (measure.combines or keeps_values):
+        return (
+            "holds a spread or the like over each field's own period, and those do not combine."
+            " Take their min or max, or count them"
+        )
+    if statistic == "total" and measure.accrual == "none":
+        return (
+            "is here neither a rate nor an amount over a known time, so it has no total."
+            " Use `sum` to add its values as they are"
+        )
+    if joins_steps(stage) and statistic == "sum" and measure.accrual == "per_day":
+        return "holds the mean amount of one day, so its sum means nothing. Ask for its `total`"
+    return None
+
+
+def _after(measure: Measure, stage: Stage, statistic: str) -> Measure:
+    period = str(stage.period) if stage.period in ADJECTIVES else ""
+    if statistic in COUNTS:
+        adds_up = statistic == "count" and joins_steps(stage)
+        accrual: Accrual = "total" if adds_up else "none"
+        return Measure("1", "", "number", accrual, False, period * adds_up, combines=True)
+    if statistic == "anomaly":
+        name = measure.standard_name
+        name = f"{name}_anomaly" if name in _ANOMALIES else ""
+        return replace(measure, standard_name=name, is_difference=True)
+    if statistic == "trend":
+        units = f"{measure.units} year**-1".removeprefix("1 ").strip()
+        return replace(measure, units=units, standard_name="", accrual="none", is_difference=True)
+    if statistic == "std":
+        return replace(measure, accrual="none", is_difference=True)
+    if joins_steps(stage):
+        return _over_time(replace(measure, combines=True), statistic, period)
+    if stage.over == "area" and statistic == "sum":
+        return replace(measure, units=f"{measure.units} m**2".strip(), standard_name="")
+    return measure
+
+
+def _over_time(measure: Measure, statistic: str, period: str) -> Measure:
+    if statistic == "total" and measure.accrual != "total":
+        units = measure.units.replace(_A_DAY, "")
+        if measure.accrual == "per_second":
+            units = units_times_seconds(units) or units
+        name = _TOTALS.get(measure.standard_name, "")
+        return replace(measure, units=units, standard_name=name, accrual="total", per=period)
+    if statistic in ("sum", "total"):
+        return replace(measure, accrual="total", per=period if measure.accrual == "total" else "")
+    stays_a_rate = statistic == "mean" and measure.accrual != "total"
+    return measure if stays_a_rate else replace(measure, accrual="none")
