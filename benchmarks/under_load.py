@@ -21,7 +21,7 @@ from pathlib import Path
 import click
 import numpy as np
 
-from cubelake.bench.driving.machine import Meter, evict_page_cache, warm_page_cache
+from cubelake.bench.driving.machine import Meter
 from cubelake.bench.driving.target import Target
 from cubelake.bench.figures.records import Recording, merge_runs
 from cubelake.bench.figures.summary import Figures, summarise
@@ -42,11 +42,11 @@ GROUPS = {
         "full-link",
         "saturated-link",
         "slow-readers",
-        "evicted",
     ],
 }
 TRIALS = [*GROUPS["calm"], *GROUPS["faults"], "overload", "rates", "basins"]
 TRIALS += ["idle", "cost", "crowd"]
+START_SECONDS = 15  # that `bench mix` takes before its first request, or thereabouts
 Disturbance = Callable[[threading.Event], object]
 
 
@@ -55,12 +55,10 @@ class Trials:
         self, cluster: LocalCluster, seconds: float, rates: list[float], ingest: float
     ) -> None:
         self._cluster, self._seconds, self._rates, self._ingest = cluster, seconds, rates, ingest
-        self._name, self._warm = "", False
+        self._name = ""
 
     def run(self, name: str) -> None:
-        if not self._warm and name != "evicted":
-            warm_page_cache(self._cluster)
-        self._name, self._warm = name, name != "evicted"
+        self._name = name
         getattr(self, name.replace("-", "_"))()
 
     def mission(self) -> None:
@@ -102,10 +100,6 @@ class Trials:
 
     def slow_readers(self) -> None:
         self._mix(PEAK, "--slow-readers", 24, "--slow-pace", self._seconds / 2)
-
-    def evicted(self) -> None:
-        with meanwhile(self._evict_often):
-            self._mix(PEAK)
 
     def overload(self) -> None:
         """Waits count from when a request left, since the generator is overloaded too."""
@@ -155,7 +149,7 @@ class Trials:
         return run
 
     def _kill_midway(self, stop: threading.Event) -> None:
-        stop.wait(self._seconds / 2 + 5)
+        stop.wait(self._seconds / 2 + START_SECONDS)
         self._cluster.kill(NODE)
 
     def _run_a_hundredth(self, stop: threading.Event) -> None:
@@ -164,11 +158,6 @@ class Trials:
             time.sleep(0.5)
             self._cluster.resume(NODE)
             time.sleep(0.005)
-
-    def _evict_often(self, stop: threading.Event) -> None:
-        while not stop.wait(2):
-            with contextlib.suppress(FileNotFoundError):  # expiry deletes files meanwhile
-                evict_page_cache(self._cluster)
 
 
 def bench(*words: object) -> None:

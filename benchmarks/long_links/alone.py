@@ -10,11 +10,7 @@ from pathlib import Path
 import numpy as np
 
 import cubelake
-
-try:
-    from cubelake.bench.workload.oracle import read_oracles
-except ImportError:  # the first release
-    from cubelake.bench.oracle import read_oracles  # type: ignore[no-redef]
+from cubelake.bench.workload.oracle import read_oracles
 
 RUNS = {1: 100, 125: 10, 1000: 3}  # by cells
 

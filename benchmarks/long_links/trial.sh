@@ -4,13 +4,14 @@
 # (an analyst with 8 full basins in flight). In place of a trial, `alone` times single requests.
 # Times the mix over join.sh's links. Each site has TLS, two gateways, three nodes, three etcd
 # members and a generator of its own, and ingests 40 fields a second.
-# The archive is loaded unless DIR has it. LOAD holds options for that, such as "--nside 32".
+# The archive is loaded in the true-size layout unless DIR has it. NSIDE is its grid, and LOAD
+# holds further options for that, such as "--packing noisy-16". Reads are cold.
 # Needs what join.sh needs, and cubelake and etcd on PATH. Exits with 1 after any miss.
 set -eu
 mkdir -p "${1:?a folder for the lake}"
 folder=$(realpath "$1")
 shift
-lake=$folder/federation
+lake=$folder/federation nside=${NSIDE:-64}
 declare -A servers
 victim=site2-node-10.9.0.2
 
@@ -30,6 +31,8 @@ everywhere() {
 describe_hosts() {
   echo "config: $lake"
   echo "data: $folder/data"
+  echo "settings:"
+  cubelake bench settings --nside "$nside" | sed -E 's/ ?--setting ([a-z_]+)=([0-9]+)/  \1: \2\n/g'
   echo "sites:"
   for n in 1 2 3; do
     local host=10.9.0.$n
@@ -49,7 +52,7 @@ await_health() {
 }
 
 load() {
-  at "$1" cubelake bench load "$lake" --site "site$1" --oracle "$folder/oracle" ${LOAD:-}
+  at "$1" cubelake bench load "$lake" --site "site$1" --oracle "$folder/oracle" --nside "$nside" ${LOAD:-}
 }
 
 serve() {
@@ -101,10 +104,8 @@ if [ ! -e "$folder/loaded" ]; then
   everywhere load
   touch "$folder/loaded"
 fi
-# Warms the page cache. Expiry may delete a file meanwhile.
-find "$folder"/data/*-node-* -type f -print0 | xargs -0 -P 8 -n 16 cat &> /dev/null || true
 
-status=0 lead=${LEAD:-15}
+status=0 lead=${LEAD:-40}
 for trial in "$@"; do
   echo "== $trial"
   IFS=: read -r rate seconds fault <<< "$trial"

@@ -1,12 +1,9 @@
 """The subcommands against a real cluster, at a small size."""
 
 import json
-import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-
-from cubelake.bench.workload.oracle import OraclePart
 
 SHAPE = ("--years", "1", "--nside", "32", "--processes", "2")
 
@@ -27,26 +24,33 @@ def bench(run_cli):
 
 
 def test_once_times_every_class_warm_and_cold(cluster, bench):
-    report = bench(
-        "once", cluster.folder, "--runs", "2", "--cache", "warm", "--cache", "cold", "--seed", "1"
-    )
-    assert report["fields"] == 8 * 365
+    caches = ("--cache", "warm", "--cache", "cold")
+    report = bench("once", cluster.folder, "--runs", "2", *caches, "--seed", "1", "--running", "0")
+    assert (report["fields"], report["layout"]) == (8 * 365, "true size")
     assert len(report["timings"]) == 6
     for timing in report["timings"]:
         assert (timing["waits"]["requests"], timing["waits"]["misses"]) == (2, {})
         assert timing["waits"]["site_bytes"] > 0
+        assert (timing["disk"] is None) == (timing["page_cache"] == "warm")
     assert report["fan_outs"]["point"] == {"calls": 2, "nodes": 2, "busiest": 1}
+    point = report["timings"][3]
+    assert point["disk"]["reads"] >= 2
+    assert point["disk"]["bytes"] >= point["waits"]["read_bytes"]
+
+
+def test_a_running_simulation_goes_on_and_its_newest_steps_are_asked_for(cluster, bench):
+    options = ("--class", "point", "--runs", "3", "--lead-in", "100", "--seed", "0")
+    (timing,) = bench("once", cluster.folder, *options)["timings"]
+    assert timing["waits"]["misses"] == {}
+    with cluster.connect() as lake:
+        request = {"expver": "0001", "model": "ifs-nemo", "param": "2t", "date": "all"}
+        assert len(lake.extract(request, feature={"type": "timeseries", "points": [[0, 0]]})) > 465
 
 
 def test_a_wrong_answer_fails_the_command(cluster, run_cli, tmp_path):
-    shutil.copytree(cluster.folder / "bench", tmp_path, dirs_exist_ok=True)
-    path = next(tmp_path.iterdir())
-    part = OraclePart.read(path)
-    part.sums = bytes(len(part.sums))
-    part.save(tmp_path, path.stem)
-    done = run_cli(
-        "bench", "once", cluster.folder, "--oracle", tmp_path, "--class", "point", check=False
-    )
+    run_cli("bench", "prepare", tmp_path, *SHAPE, "--seed", "1")
+    options = ("--oracle", tmp_path, "--class", "point", "--running", "0")
+    done = run_cli("bench", "once", cluster.folder, *options, check=False)
     assert done.returncode == 1
     assert "5 wrong" in done.stdout
 
@@ -56,7 +60,7 @@ def test_two_generators_and_their_side_load_merge_into_one_report(cluster, bench
         return bench(
             *("mix", cluster.url(), "--token", cluster.token, "--oracle", cluster.folder / "bench"),
             *("--rate", "20000", "--seconds", "3", "--seed", "1", "--processes", "1"),
-            *("--ingest", "8", "--greedy", "1", "--slow-readers", "1"),
+            *("--ingest", "8", "--greedy", "1", "--slow-readers", "1", "--lead-in", "0"),
             *("--generators", "2", "--generator", str(number), "--records", tmp_path / str(number)),
         )
 
@@ -77,7 +81,8 @@ def test_requests_to_a_lake_that_lost_a_site_are_misses(cluster, bench):
     cluster.kill(*names)
     try:
         options = ("--rate", "20000", "--seconds", "1", "--patience", "1", "--seed", "1")
-        report = bench("mix", cluster.folder, *options, "--share", "point=1", check=False)
+        options += ("--share", "point=1", "--running", "0", "--cache", "warm")
+        report = bench("mix", cluster.folder, *options, check=False)
     finally:
         cluster.start(*names)
         cluster.wait_ready(*cluster.names())

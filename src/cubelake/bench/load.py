@@ -1,4 +1,4 @@
-"""Writes archives, fingerprinting each file on its way to the lake."""
+"""Writes archives, and ingests them."""
 
 import itertools
 import os
@@ -8,12 +8,16 @@ from collections.abc import Sequence
 from concurrent.futures import Executor
 from dataclasses import asdict, dataclass
 from pathlib import Path
+from typing import Any
 
 import msgspec
+import xxhash
 
 from cubelake.bench.driving.target import Target, process_pool
-from cubelake.bench.workload.oracle import SUFFIX, OraclePart
-from cubelake.demo.archive import Archive, Year, load
+from cubelake.bench.layout import UNKNOWN, layout_of
+from cubelake.bench.workload.archive import BenchArchive
+from cubelake.bench.workload.oracle import Oracle
+from cubelake.demo.archive import Year, load
 from cubelake.errors import BadRequest, Forbidden
 
 EXPIRES = "365d"
@@ -24,36 +28,37 @@ class Loaded(msgspec.Struct):
     bytes: int = 0
     seconds: float = 0.0
     copying_seconds: float = 0.0  # after that, until all was sealed
+    layout: str = UNKNOWN
 
 
-def numbered_archives(count: int, *, years: int, nside: int, seed: int) -> list[Archive]:
+def numbered_archives(count: int, **shape: Any) -> list[BenchArchive]:
     expvers = (f"{number:04}" for number in range(1, count + 1))
-    return [Archive(nside=nside, years=years, seed=seed, keys={"expver": e}) for e in expvers]
+    return [BenchArchive(**shape, keys={"expver": expver}) for expver in expvers]
 
 
 def load_archives(
     target: Target | None,
-    archives: list[Archive],
+    archives: list[BenchArchive],
     oracle_folder: Path,
     *,
     sites: Sequence[str] = (),
     keep: Path | None = None,
     processes: int | None = None,
 ) -> Loaded:
-    """With `sites`, only their shares. Without a target, the files go to no lake."""
+    """With `sites`, only their shares. Without a target, only the files to `keep` are written."""
     began, report = time.perf_counter(), Loaded()
     if target:
         sites = [target.connect(site).site for site in sites]
+        report.layout = layout_of(target, archives[0].cells)
     with process_pool(processes or os.cpu_count() or 1) as pool:
         for archive in archives:
-            with tempfile.TemporaryDirectory(prefix="cubelake-bench-") as name:
-                folder = Path(name)
-                source = _Source(**asdict(archive), plain=archive, only=tuple(sites), keep=keep)
-                report.bytes += source.deliver(target, pool, folder)
-                part = OraclePart.total(archive, map(OraclePart.read, folder.glob(f"*{SUFFIX}")))
-            part.save(oracle_folder, "-".join([archive.keys["expver"], *sites]))
-            days = sum(len(archive.days(file.year)) for file in part.files)
-            report.fields += days * len(archive.params)
+            source = _Source(**asdict(archive), only=tuple(sites), keep=keep)
+            with tempfile.TemporaryDirectory(prefix="cubelake-bench-") as folder:
+                files, size = source.deliver(target, pool, Path(folder))
+            Oracle(archive).save(oracle_folder)
+            steps = sum(len(archive.days(file.year)) for file in files)
+            report.fields += steps * max(len(archive.params), archive.variables)
+            report.bytes += size
     report.seconds = time.perf_counter() - began
     if target:
         await_sealing(target, sites)
@@ -73,46 +78,41 @@ def await_sealing(target: Target, sites: Sequence[str] = ()) -> None:
 
 
 @dataclass(frozen=True, kw_only=True)
-class _Source(Archive):
-    """An archive that leaves fingerprints beside each file that it writes."""
+class _Source(BenchArchive):
+    """An archive of which only some sites' shares are wanted, and whose files may be kept."""
 
-    plain: Archive
     only: tuple[str, ...]  # sites; all if empty
     keep: Path | None
 
-    def deliver(self, target: Target | None, pool: Executor, folder: Path) -> int:
+    def deliver(
+        self, target: Target | None, pool: Executor, folder: Path
+    ) -> tuple[list[Year], int]:
+        """Returns the files that it wrote, and their size."""
         if target is None:
-            return sum(pool.map(self._size, self.files(), itertools.repeat(folder)))
+            files = self.files() if self.keep else []
+            return files, sum(pool.map(self._size, files, itertools.repeat(folder)))
         with target.connect() as lake:
-            return load(self, lake, pool, folder, expires=EXPIRES)
+            files = list(itertools.chain(*self.shares(list(lake.sites)).values()))
+            return files, load(self, lake, pool, folder, expires=EXPIRES)
 
     def shares(self, sites: Sequence[str]) -> dict[str, list[Year]]:
         shares = super().shares(sites)
         return {site: shares[site] for site in self.only or sites}
 
     def write(self, file: Year, folder: Path) -> Path:
-        path = (
-            self._link_to_kept(file, self.keep, folder)
-            if self.keep
-            else super().write(file, folder)
-        )
-        OraclePart.of_file(self.plain, file, path).save(folder, path.stem)
-        return path
-
-    def _link_to_kept(self, file: Year, keep: Path, folder: Path) -> Path:
-        """A link, because the caller deletes what it is given."""
-        label = f"{self.keys['expver']}-nside{self.nside}-seed{self.seed}-{file.model}-{file.year}"
-        kept = keep.resolve() / f"{label}.grib2"
+        """A kept file is given as a link, because the caller deletes what it gets."""
+        if not self.keep:
+            return super().write(file, folder)
+        shape = self.nside, self.seed, self.order, self.packing, self.variables, self.params
+        mark = xxhash.xxh32_hexdigest(repr((shape, len(self.days(file.year)))).encode())
+        kept = self.keep.resolve() / f"{self.keys['expver']}-{file.model}-{file.year}-{mark}.grib2"
         if not kept.exists():
-            keep.mkdir(parents=True, exist_ok=True)
-            with tempfile.TemporaryDirectory(dir=keep) as draft:
+            self.keep.mkdir(parents=True, exist_ok=True)
+            with tempfile.TemporaryDirectory(dir=self.keep) as draft:
                 super().write(file, Path(draft)).rename(kept)
         link = folder / kept.name
         link.symlink_to(kept)
         return link
 
     def _size(self, file: Year, folder: Path) -> int:
-        path = self.write(file, folder)
-        size = path.stat().st_size
-        path.unlink()
-        return size
+        return self.write(file, folder).stat().st_size

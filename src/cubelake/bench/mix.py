@@ -1,5 +1,6 @@
 """The design's request mix, with whatever is to run beside it."""
 
+import contextlib
 import math
 import time
 from collections.abc import Sequence
@@ -8,13 +9,16 @@ from dataclasses import replace
 
 import msgspec
 
-from cubelake.bench.driving import machine
+from cubelake.bench.driving import machine, page_cache
 from cubelake.bench.driving.analysts import Analysts, BasinReader
 from cubelake.bench.driving.crew import Crew, Duty, sleep_until
 from cubelake.bench.driving.fan_out import CallMeter
+from cubelake.bench.driving.running import RunningSimulations
 from cubelake.bench.driving.simulation import Writer
 from cubelake.bench.driving.target import Target
 from cubelake.bench.figures.records import Recording
+from cubelake.bench.layout import layout_of
+from cubelake.bench.once import Prober
 from cubelake.bench.workload.oracle import Oracle
 from cubelake.bench.workload.schedule import Arrival, Traffic, draw_arrivals
 from cubelake.errors import BadRequest
@@ -23,9 +27,12 @@ from cubelake.errors import BadRequest
 PROCESS_RATE = {"point": 25.0, "small": 3.0, "full": 0.3}
 MOST_PROCESSES = 16  # for one class
 TOKEN_LIFETIME = "1d"
+PROBES = 5  # single cold requests of each class, which count its disk reads
 
 
 class SideLoad(msgspec.Struct, frozen=True):
+    running: int = 0  # simulations of the first archive, whose newest steps are asked for too
+    lead_in: int = 0  # steps that those write before the run
     ingest: float = 0  # fields a second at each site
     expires: str = "20s"
     greedy: int = 0  # full basins that one analyst keeps in flight
@@ -40,19 +47,45 @@ def run_mix(
     side: SideLoad,
     *,
     patience: float,
+    cache: str | None = None,
     sites: Sequence[str] = (),
     processes: int | None = None,
     start_at: float | None = None,
 ) -> Recording:
     """A request still unanswered `patience` seconds after the run's end is a miss."""
-    fields = oracles[0].fields
-    arrivals = draw_arrivals(traffic, oracles[0].atlas(), len(oracles))
+    oracle, cache = oracles[0], cache or target.usual_cache()
+    cold = target.folders_to_evict(cache)
+    arrivals = draw_arrivals(traffic, oracle.atlas(), len(oracles))
     entries = sites or target.sites()
     tokens = _issue_tokens(target, entries[0], sorted({arrival.identity for arrival in arrivals}))
-    hands = _deal(arrivals, traffic.seconds, processes)
-    jobs: list[Duty] = [Analysts(target, entries, oracles, hand, tokens) for hand in hands]
+    leads = traffic.generator == 0  # It alone writes the running simulations, and evicts.
+    with RunningSimulations(target, oracle, side.running * leads, side.lead_in) as running:
+        gained = (running.gained or side.lead_in) if side.running else None
+        hands = _deal(arrivals, traffic.seconds, processes)
+        jobs: list[Duty] = [Analysts(target, entries, oracles, h, tokens, gained) for h in hands]
+        jobs += _side_jobs(target, oracle, traffic, side)
+        with page_cache.kept_cold(cold) if cold and leads else contextlib.nullcontext():
+            run = _record(target, jobs, traffic, oracle.fields, patience, start_at)
+        running.mark_stale(run.records)
+        run.records += [record for record in running.records if record.due >= run.start]
+        if cold and traffic.generators == 1:
+            prober = Prober(target, oracle, running, traffic.seed)
+            probes = [prober.time(kind, "cold", PROBES) for kind in {a.kind for a in arrivals}]
+            run.disk_costs = {probe.kind: probe.disk for probe in probes if probe.disk}
+    run.layout, run.page_cache = layout_of(target, oracle.archive.cells), cache
+    return run
+
+
+def _record(
+    target: Target,
+    jobs: list[Duty],
+    traffic: Traffic,
+    fields: int,
+    patience: float,
+    start_at: float | None,
+) -> Recording:
     calls, meter = CallMeter(target), machine.Meter(target.cluster())  # slow, so before the start
-    with Crew(jobs + _side_jobs(target, oracles[0], traffic, side)) as crew:
+    with Crew(jobs) as crew:
         start = start_at or time.time() + 0.2
         if start < time.time():
             raise BadRequest(f"the generator was ready {time.time() - start:.0f} s after its start")

@@ -1,19 +1,24 @@
-"""Single requests on a quiet lake, each at a new place."""
+"""Single requests on a quiet lake, each at a new place and from another date."""
 
+import itertools
 import time
+from collections.abc import Iterable
 
 import msgspec
 import numpy as np
 
-from cubelake.bench.driving import machine
+from cubelake.bench.driving import page_cache
 from cubelake.bench.driving.asking import ask
 from cubelake.bench.driving.fan_out import CallMeter, FanOut
+from cubelake.bench.driving.machine import Meter
+from cubelake.bench.driving.running import RunningSimulations
 from cubelake.bench.driving.target import Target
-from cubelake.bench.figures.records import Usage
+from cubelake.bench.figures.records import DiskCost, Measurement, Usage
 from cubelake.bench.figures.summary import Waits, commonest_causes, waits_of
+from cubelake.bench.layout import layout_of
 from cubelake.bench.workload.classes import CLASSES
 from cubelake.bench.workload.oracle import Oracle
-from cubelake.bench.workload.places import Atlas, Spot
+from cubelake.bench.workload.places import Spot
 
 
 class TimedRequest(msgspec.Struct):
@@ -22,50 +27,92 @@ class TimedRequest(msgspec.Struct):
     waits: Waits
     usage: Usage  # over all its runs
     causes: dict[str, int]
+    disk: DiskCost | None  # the mean, if the cache was cold
 
 
 class Timings(msgspec.Struct):
     fields: int
     seed: int
+    layout: str
+    running: int  # simulations
     timings: list[TimedRequest]
     fan_outs: dict[str, FanOut]  # of one more request of each class
 
 
-def time_single_requests(
-    target: Target, oracle: Oracle, kinds: list[str], caches: list[str], runs: int, seed: int
-) -> Timings:
-    rng, atlas = np.random.default_rng(seed), oracle.atlas()
-    cluster = target.local_cluster("a cold run") if "cold" in caches else target.cluster()
-    lakes = [target.connect(site) for site in target.sites()]
-    for lake in lakes:  # opens the connections
-        ask(lake, oracle, "point", _new_places(atlas, "point", 1, rng)[0])
+class Prober:
+    """Sends one request at a time, through each site in turn."""
 
-    timings = []
-    for cache in caches:
-        if cluster and cache == "warm":
-            machine.warm_page_cache(cluster)
+    def __init__(
+        self, target: Target, oracle: Oracle, running: RunningSimulations, seed: int
+    ) -> None:
+        self._target, self._oracle, self._running = target, oracle, running
+        self._rng, self._atlas = np.random.default_rng(seed), oracle.atlas()
+        self._turns = itertools.count(seed)
+        self._lakes = [target.connect(site) for site in target.sites()]
+        for _ in self._lakes:  # opens the connections
+            self.ask("point", self.new_place("point"))
+
+    def new_place(self, kind: str) -> Spot:
+        if kind == "point":
+            return self._atlas.point_near(int(self._rng.integers(len(self._atlas))), self._rng)
+        return self._atlas.basin(CLASSES[kind].cells, self._rng)
+
+    def ask(self, kind: str, place: Spot) -> Measurement:
+        turn = next(self._turns)
+        dates = self._oracle.draw_dates(turn, self._running.gained)
+        record = ask(self._lakes[turn % len(self._lakes)], self._oracle, kind, place, dates)
+        self._running.mark_stale([record])
+        return record
+
+    def time(self, kind: str, cache: str, runs: int) -> TimedRequest:
+        cluster = self._target.cluster()
+        cold = self._target.folders_to_evict(cache)
+        records, costs, usage = [], [], Usage()
+        for place in [self.new_place(kind) for _ in range(runs)]:
+            if cold:
+                page_cache.evict_page_cache(cold)
+            with Meter(cluster) as meter:
+                before = time.process_time()
+                records.append(self.ask(kind, place))
+                client_seconds = time.process_time() - before
+            usage += meter.usage(client_seconds)
+            if cold:
+                costs.append(page_cache.read_since_eviction(cold))
+        causes = commonest_causes(records)
+        return TimedRequest(kind, cache, waits_of(records), usage, causes, _mean(costs))
+
+    def fan_outs(self, kinds: Iterable[str]) -> dict[str, FanOut]:
+        calls, found = CallMeter(self._target), {}
         for kind in kinds:
-            records, client_seconds = [], 0.0
-            with machine.Meter(cluster) as meter:
-                for turn, place in enumerate(_new_places(atlas, kind, runs, rng)):
-                    if cluster and cache == "cold":
-                        machine.evict_page_cache(cluster)
-                    before = time.process_time()
-                    records.append(ask(lakes[turn % len(lakes)], oracle, kind, place))
-                    client_seconds += time.process_time() - before
-            usage = meter.usage(client_seconds)
-            timings.append(
-                TimedRequest(kind, cache, waits_of(records), usage, commonest_causes(records))
-            )
-    calls, fan_outs = CallMeter(target), {}
-    for kind in kinds:
-        ask(lakes[0], oracle, kind, _new_places(atlas, kind, 1, rng)[0])
-        fan_outs[kind] = calls.lap()
-    return Timings(oracle.fields, seed, timings, fan_outs)
+            self.ask(kind, self.new_place(kind))
+            found[kind] = calls.lap()
+        return found
 
 
-def _new_places(atlas: Atlas, kind: str, count: int, rng: np.random.Generator) -> list[Spot]:
-    if kind == "point":
-        cells = rng.choice(len(atlas), count, replace=count > len(atlas))
-        return [atlas.point_near(cell, rng) for cell in cells]
-    return [atlas.basin(CLASSES[kind].cells, rng) for _ in range(count)]
+def time_single_requests(
+    target: Target,
+    oracle: Oracle,
+    kinds: list[str],
+    caches: list[str],
+    *,
+    runs: int,
+    seed: int,
+    running: int,
+    lead_in: int,
+) -> Timings:
+    timings = []
+    with RunningSimulations(target, oracle, running, lead_in) as simulations:
+        prober = Prober(target, oracle, simulations, seed)
+        for cache in caches or [target.usual_cache()]:
+            if cache == "warm":
+                page_cache.warm_page_cache(target.node_folders())
+            timings += [prober.time(kind, cache, runs) for kind in kinds]
+        fan_outs = prober.fan_outs(kinds)
+    layout = layout_of(target, oracle.archive.cells)
+    return Timings(oracle.fields, seed, layout, running, timings, fan_outs)
+
+
+def _mean(costs: list[DiskCost]) -> DiskCost | None:
+    if not costs:
+        return None
+    return DiskCost(*np.mean([(cost.reads, cost.bytes) for cost in costs], axis=0).tolist())

@@ -30,10 +30,12 @@ class Analysts(Duty):
         oracles: list[Oracle],
         arrivals: list[Arrival],
         tokens: dict[int, str],
+        gained: int | None,
     ) -> None:
         super().__init__()
         self._target, self._oracles, self._arrivals = target, oracles, arrivals
         self._sites = sites  # to enter by
+        self._gained = gained  # by the first archive's running simulations
         self._tokens = {arrival.identity: tokens[arrival.identity] for arrival in arrivals}
         self._answers: dict[int, Measurement] = {}
 
@@ -41,6 +43,8 @@ class Analysts(Duty):
         entries = [self._target.connect(site) for site in self._sites]
         for entry in entries:  # opens a connection
             entry.status()
+        for oracle in self._oracles:
+            oracle.prepare()
         self._lakes = {
             identity: entries[identity % len(entries)].with_token(token)
             for identity, token in self._tokens.items()
@@ -66,7 +70,8 @@ class Analysts(Duty):
 
     def _ask(self, number: int, arrival: Arrival, due: float) -> None:
         lake, oracle = self._lakes[arrival.identity], self._oracles[arrival.archive]
-        self._answers[number] = ask(lake, oracle, arrival.kind, arrival.place, due)
+        dates = oracle.draw_dates(arrival.turn, None if arrival.archive else self._gained)
+        self._answers[number] = ask(lake, oracle, arrival.kind, arrival.place, dates, due)
 
 
 class BasinReader(Duty):
@@ -81,6 +86,7 @@ class BasinReader(Duty):
 
     def prepare(self) -> None:
         self._lake, self._atlas = self._target.connect(self._site), self._oracle.atlas()
+        self._oracle.prepare()
 
     def run(self, start: float, end: float) -> None:
         def dawdle(done: int, total: int) -> None:

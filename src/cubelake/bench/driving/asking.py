@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 
 from cubelake.bench.figures.records import Measurement, Outcome
-from cubelake.bench.workload.oracle import Oracle
+from cubelake.bench.workload.oracle import AS_LOADED, Dates, Oracle
 from cubelake.bench.workload.places import Spot
 from cubelake.client import Lake
 from cubelake.errors import CubelakeError, Incomplete, Overloaded, TooLarge
@@ -15,11 +15,12 @@ def ask(
     oracle: Oracle,
     kind: str,
     place: Spot,
+    dates: Dates = AS_LOADED,
     due: float | None = None,
     progress: Callable[..., None] | None = None,
 ) -> Measurement:
     """`due` is in seconds since 1970; now if unset."""
-    request = oracle.request | {"feature": place.feature}
+    request = oracle.request_for(dates) | {"feature": place.feature}
     sent, began = time.time(), time.perf_counter()
     due = sent if due is None else due
     late = sent - due
@@ -30,9 +31,13 @@ def ask(
     except CubelakeError as error:
         return failure(kind, due, late, error)
     wait = late + time.perf_counter() - began
-    flaw = oracle.flaw(result.series(), place.cells)
+    flaw = oracle.flaw(result.series(), place.cells, dates)
     outcome: Outcome = "partial" if result.partial else "wrong" if flaw else "ok"
-    return Measurement(kind, due, late, wait, outcome, result.read_bytes, result.site_bytes, flaw)
+    steps = dates.first + max((len(series.times) for series in result.series()), default=0)
+    costs = result.read_bytes, result.site_bytes
+    return Measurement(
+        kind, due, late, wait, outcome, *costs, flaw, len(result), steps * dates.to_the_newest
+    )
 
 
 def failure(kind: str, due: float, late: float, error: CubelakeError) -> Measurement:

@@ -1,11 +1,13 @@
-"""What can be seen and set from outside a cluster that runs on this machine."""
+"""What can be seen from outside a cluster that runs on this machine."""
 
 import contextlib
+import ctypes
 import os
 import threading
-from collections.abc import Iterator
+import time
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Self
 
 import psutil
 
@@ -15,13 +17,20 @@ from cubelake.local import LocalCluster
 SAMPLE_EVERY = 0.1
 
 
+class Spent(NamedTuple):
+    """By one process, since it started."""
+
+    cpu_seconds: float
+    disk_bytes: int  # that it has read from a disk, and not from the page cache
+
+
 class Meter:
-    """Within `with`, follows the CPU time of the cluster's processes and its gateways' memory."""
+    """Within `with`, follows what the cluster's processes spend, and its gateways' memory."""
 
     def __init__(self, cluster: LocalCluster | None) -> None:
         self._roles: dict[psutil.Process, str] = dict(_processes(cluster)) if cluster else {}
-        self._first: dict[psutil.Process, float] = {}
-        self._last: dict[psutil.Process, float] = {}  # outlives a process that is killed midway
+        self._first: dict[psutil.Process, Spent] = {}
+        self._last: dict[psutil.Process, Spent] = {}  # outlives a process that is killed midway
         self._peak = 0
         self._load = os.getloadavg()[0]
         self._done = threading.Event()
@@ -38,10 +47,12 @@ class Meter:
         self._sample()
 
     def usage(self, client_seconds: float) -> Usage:
-        cpu = dict.fromkeys(self._roles.values(), 0.0)
+        cpu, disk_bytes = dict.fromkeys(self._roles.values(), 0.0), 0
         for process, last in self._last.items():
-            cpu[self._roles[process]] += last - self._first[process]
-        return Usage(cpu | {"client": client_seconds}, self._peak or None, self._load)
+            role, first = self._roles[process], self._first[process]
+            cpu[role] += last.cpu_seconds - first.cpu_seconds
+            disk_bytes += last.disk_bytes - first.disk_bytes if role == "node" else 0
+        return Usage(cpu | {"client": client_seconds}, self._peak or None, self._load, disk_bytes)
 
     def _follow(self) -> None:
         while not self._done.wait(SAMPLE_EVERY):
@@ -49,41 +60,33 @@ class Meter:
 
     def _sample(self) -> None:
         for process, role in self._roles.items():
-            with contextlib.suppress(psutil.NoSuchProcess):
-                self._last[process] = sum(process.cpu_times()[:2])
+            with contextlib.suppress(psutil.NoSuchProcess, psutil.AccessDenied, OSError):
+                self._last[process] = Spent(_cpu_seconds(process), process.io_counters().read_bytes)
                 self._first.setdefault(process, self._last[process])
                 if role == "gateway":
                     self._peak = max(self._peak, process.memory_info().rss)
 
 
-def warm_page_cache(cluster: LocalCluster) -> None:
-    """Some kernels drop idle pages, so a cluster that was loaded a while ago may not be warm."""
-    buffer = bytearray(1 << 20)
-    for path in _node_files(cluster):
-        with contextlib.suppress(FileNotFoundError), path.open("rb", buffering=0) as file:
-            while file.readinto(buffer):
-                pass
-
-
-def evict_page_cache(cluster: LocalCluster) -> None:
-    for path in _node_files(cluster):
-        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
-            os.fdatasync(file.fileno())
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+def _cpu_seconds(process: psutil.Process) -> float:
+    """By the process's own clock, since /proc counts only in hundredths of a second."""
+    clock = ctypes.c_int()
+    if error := ctypes.CDLL(None).clock_getcpuclockid(process.pid, ctypes.byref(clock)):
+        raise OSError(error, "the process has no clock")
+    return time.clock_gettime(clock.value)
 
 
 def stored_bytes(cluster: LocalCluster) -> int:
     """The disk blocks that the nodes' files take up."""
     total = 0
-    for path in _node_files(cluster):
+    for path in files_in([cluster.data(name) for name in cluster.names(role="node")]):
         with contextlib.suppress(FileNotFoundError):
             total += path.stat().st_blocks * 512
     return total
 
 
-def _node_files(cluster: LocalCluster) -> list[Path]:
-    folders = [cluster.data(name) for name in cluster.names(role="node")]
-    return [path for folder in folders for path in folder.rglob("*") if path.is_file()]
+def files_in(folders: Iterable[Path]) -> list[Path]:
+    walks = (step for folder in folders for step in os.walk(folder))
+    return [Path(parent, name) for parent, _, names in walks for name in names]
 
 
 def _processes(cluster: LocalCluster) -> Iterator[tuple[psutil.Process, str]]:

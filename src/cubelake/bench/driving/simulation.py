@@ -43,7 +43,9 @@ class ModelRun:
         return [self.field(step, param) for param in self.params]
 
 
-def write_step(lake: Lake, messages: list[bytes], expires: str, due: float) -> Measurement:
+def write_step(
+    lake: Lake, messages: list[bytes], expires: str, due: float, kind: str = "ingest"
+) -> Measurement:
     """Timed until the durable acknowledgement."""
     late = time.time() - due
     try:
@@ -51,12 +53,12 @@ def write_step(lake: Lake, messages: list[bytes], expires: str, due: float) -> M
             for message in messages:
                 step.put(message)
     except CubelakeError as error:
-        return failure("ingest", due, late, error)
+        return failure(kind, due, late, error)
     wait = time.time() - due
     statuses = [saved.status for saved in step.receipt.steps] if step.receipt else []
     if statuses != ["saved"]:
-        return Measurement("ingest", due, late, wait, "wrong", cause=f"the receipt says {statuses}")
-    return Measurement("ingest", due, late, wait, "ok")
+        return Measurement(kind, due, late, wait, "wrong", cause=f"the receipt says {statuses}")
+    return Measurement(kind, due, late, wait, "ok")
 
 
 class Writer(Duty):

@@ -7,30 +7,34 @@ from rich.console import Console
 from rich.filesize import decimal
 from rich.table import Column, Table
 
-from cubelake.bench.figures.records import Usage
+from cubelake.bench.figures.records import DiskCost, Usage
 from cubelake.bench.figures.summary import Figures, Waits
 from cubelake.bench.ingest import IngestReport
 from cubelake.bench.load import Loaded
 from cubelake.bench.once import Timings
 
+COSTS = "misses, fields, disk reads, from disk, read, between sites"
+
 
 def loaded(report: Loaded) -> Iterator[str]:
     yield f"{report.fields:,} fields, {_size(report.bytes)}, in {report.seconds:.1f} s"
+    yield f"Layout: {report.layout}"
     if report.copying_seconds:
         yield f"All was sealed {report.copying_seconds:.0f} s later"
 
 
 def timings(report: Timings) -> Iterator[str]:
-    yield f"{report.fields:,} fields a request, seed {report.seed}"
+    yield f"Layout: {report.layout}. Running simulations: {report.running}. Seed {report.seed}"
     yield from _table(
-        "class, cache, runs, median, least, most, misses, read, between sites, cluster CPU",
+        f"class, cache, runs, median, least, most, {COSTS}, nodes' CPU, cluster CPU",
         (
             [
                 each.kind,
                 each.page_cache,
                 str(each.waits.requests),
                 *map(_time, (each.waits.p50, each.waits.least, each.waits.most)),
-                *_misses_and_bytes(each.waits),
+                *_costs(each.waits, each.disk),
+                _time(each.usage.cpu_seconds.get("node", 0) / each.waits.requests),
                 _cluster_cpu(each.usage, each.waits.requests),
             ]
             for each in report.timings
@@ -45,10 +49,10 @@ def timings(report: Timings) -> Iterator[str]:
 def summary(report: Figures) -> Iterator[str]:
     yield (
         f"{report.rate:,.0f} requests an hour for {report.seconds:g} s,"
-        f" {report.fields:,} fields each, seed {report.seed}"
+        f" seed {report.seed}. Layout: {report.layout}. Page cache: {report.page_cache}"
     )
     yield from _table(
-        "class, requests, p50, p99, allowed, misses, read, between sites, sent late (p99)",
+        f"class, requests, p50, p99, allowed, {COSTS}, sent late (p99)",
         (
             [
                 kind,
@@ -56,7 +60,7 @@ def summary(report: Figures) -> Iterator[str]:
                 _time(waits.p50),
                 _time(waits.p99),
                 _time(report.allowed_p99[kind]) if kind in report.allowed_p99 else "",
-                *_misses_and_bytes(waits),
+                *_costs(waits, report.disk_costs.get(kind)),
                 _time(waits.late_p99),
             ]
             for kind, waits in report.waits.items()
@@ -65,6 +69,8 @@ def summary(report: Figures) -> Iterator[str]:
     yield "Within the table." if report.within_table else "NOT within the table."
     cpu = ", ".join(f"{role} {_time(used)}" for role, used in report.cpu_per_request.items())
     yield f"CPU a request, side load and the client's checks included: {cpu}"
+    if report.disk_bytes_per_request:
+        yield f"Read from disk a request, upkeep included: {_size(report.disk_bytes_per_request)}"
     yield (
         f"Calls to nodes: {report.calls_per_request:.1f} a request. {report.fan_out.nodes} nodes"
         f" took any, the busiest {report.fan_out.busiest:,} of {report.fan_out.calls:,}"
@@ -123,9 +129,11 @@ def _cluster_cpu(usage: Usage, count: int) -> str:
     return _time(sum(used) / count) if used else ""
 
 
-def _misses_and_bytes(waits: Waits) -> list[str]:
+def _costs(waits: Waits, disk: DiskCost | None) -> list[str]:
     misses = ", ".join(f"{count} {outcome}" for outcome, count in waits.misses.items())
-    return [misses or "0", _size(waits.read_bytes), _size(waits.site_bytes)]
+    from_disk = [f"{disk.reads:,.0f}", _size(disk.bytes)] if disk else ["", ""]
+    sizes = map(_size, (waits.read_bytes, waits.site_bytes))
+    return [misses or "0", f"{waits.fields:,.0f}", *from_disk, *sizes]
 
 
 def _causes(causes: dict[str, int]) -> Iterator[str]:

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from cubelake.bench.driving.fan_out import FanOut
-from cubelake.bench.figures.records import Measurement, Recording, Usage
+from cubelake.bench.figures.records import DiskCost, Measurement, Recording, Usage
 from cubelake.bench.workload.classes import CLASSES
 
 
@@ -23,6 +23,7 @@ class Waits(msgspec.Struct):
     late_p99: float  # if this is large, the generator was the bottleneck
     read_bytes: float  # means over the right answers
     site_bytes: float
+    fields: float
 
 
 class Interval(msgspec.Struct):
@@ -35,6 +36,10 @@ class Figures(msgspec.Struct):
     seconds: float
     seed: int
     fields: int
+    layout: str
+    page_cache: str
+    disk_costs: dict[str, DiskCost]
+    disk_bytes_per_request: float  # during the run, upkeep included
     waits: dict[str, Waits]
     allowed_p99: dict[str, float]
     within_table: bool
@@ -55,6 +60,10 @@ def summarise(run: Recording, window: float | None = None) -> Figures:
         seconds=run.seconds,
         seed=run.seed,
         fields=run.fields,
+        layout=run.layout,
+        page_cache=run.page_cache,
+        disk_costs=run.disk_costs,
+        disk_bytes_per_request=run.usage.disk_bytes / requests,
         waits=waits,
         allowed_p99=allowed,
         within_table=bool(allowed) and all(waits[k].p99 <= most for k, most in allowed.items()),
@@ -93,6 +102,7 @@ def waits_of(records: list[Measurement]) -> Waits:
         late_p99=_percentiles([record.late for record in records], 99)[0],
         read_bytes=sum(record.read_bytes for record in right) / max(1, len(right)),
         site_bytes=sum(record.site_bytes for record in right) / max(1, len(right)),
+        fields=sum(record.fields for record in right) / max(1, len(right)),
     )
 
 

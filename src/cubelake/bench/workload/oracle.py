@@ -1,118 +1,112 @@
-"""What ecCodes says that an archive holds, in a few megabytes, and the check of an answer."""
+"""What to ask of a loaded archive, and the check of every value of an answer."""
 
-from collections import defaultdict
-from collections.abc import Iterable
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
-from cubelake.bench.workload.fingerprints import Fingerprints, fingerprints
+from cubelake.bench.workload.archive import BenchArchive, same_bits
 from cubelake.bench.workload.places import Atlas
 from cubelake.client import Series
-from cubelake.demo.archive import Archive, Year
 from cubelake.errors import BadRequest
-from cubelake.grib import decode, scan
 from cubelake.grib.codes import library, opened
+from cubelake.model.arrays import Ints
 
-SUFFIX = ".fingerprints"
+SUFFIX = ".archive"
+CHUNK_VALUES = 1 << 16  # compared at a time, so that they stay in the processor's cache
+FEWEST_STARTS = 365
 
 
-class OraclePart(msgspec.Struct):
-    """The fingerprints of some of an archive's files. Parts made on separate machines add up."""
+class Dates(NamedTuple):
+    """Those of one request. Days are counted from the archive's first."""
 
-    archive: Archive
-    files: list[Year]
-    sums: bytes  # uint64[model, param, cell]
+    first: int = 0
+    to_the_newest: bool = False  # or else to the last that was loaded
 
-    @classmethod
-    def of_file(cls, archive: Archive, file: Year, path: Path) -> "OraclePart":
-        sums = _zeros(archive)
-        values = np.array([decode(message) for message in scan(path)])
-        by_param = values.reshape(-1, len(archive.params), sums.shape[2]).swapaxes(0, 1)
-        before = sum(len(archive.days(year)) for year in range(archive.first_year, file.year))
-        sums[archive.models.index(file.model)] = [fingerprints(each, before) for each in by_param]
-        return cls(archive, [file], sums.tobytes())
 
-    @classmethod
-    def total(cls, archive: Archive, parts: Iterable["OraclePart"]) -> "OraclePart":
-        """A part that repeats the files of an earlier one is passed over."""
-        sums, files = _zeros(archive).ravel(), set[Year]()
-        for part in parts:
-            if files.isdisjoint(part.files):
-                files.update(part.files)
-                sums += np.frombuffer(part.sums, np.uint64)
-        return cls(archive, sorted(files), sums.tobytes())
-
-    @classmethod
-    def read(cls, path: Path) -> "OraclePart":
-        try:
-            return msgspec.msgpack.decode(path.read_bytes(), type=cls)
-        except msgspec.DecodeError as error:
-            raise BadRequest(f"{path} does not hold fingerprints: {error}") from error
-
-    def save(self, folder: Path, name: str) -> None:
-        folder.mkdir(parents=True, exist_ok=True)
-        (folder / f"{name}{SUFFIX}").write_bytes(msgspec.msgpack.encode(self))
+AS_LOADED = Dates()
 
 
 class Oracle:
-    def __init__(self, whole: OraclePart) -> None:
-        self.archive = archive = whole.archive
-        self.request, self.fields = archive.request(), archive.fields
-        sums = np.frombuffer(whole.sums, np.uint64).reshape(_zeros(archive).shape)
-        self._expected = {
-            (model, param): sums[m, p]
-            for m, model in enumerate(archive.models)
-            for p, param in enumerate(archive.params)
-        }
-        years = range(archive.first_year, archive.first_year + archive.years)
-        self._times = np.array([day for year in years for day in archive.days(year)], "M8[s]")
+    def __init__(self, archive: BenchArchive) -> None:
+        self.archive, self.fields = archive, archive.fields
+        self.request = archive.request()  # for all that was loaded
+        self._steps = archive.steps
+        self._series = sorted((m, p) for m in archive.models for p in archive.params)
+
+    def save(self, folder: Path) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        path = folder / f"{self.archive.keys['expver']}{SUFFIX}"
+        path.write_bytes(msgspec.json.encode(self.archive))
+
+    def prepare(self) -> None:
+        """Draws the pictures now, which the first check would otherwise stop to do."""
+        for name in self._series:
+            self.archive.values(*name, np.arange(1), np.arange(1))
 
     def atlas(self) -> Atlas:
         archive = self.archive
-        sample = archive.message(archive.models[0], archive.params[0], self._times[0].item())
+        sample = archive.message(archive.models[0], archive.params[0], archive.date(0))
         with opened(sample) as handle:
             coordinates = library().codes_get_array
             return Atlas(
                 coordinates(handle.raw, "latitudes"), coordinates(handle.raw, "longitudes")
             )
 
-    def flaw(self, answer: list[Series], cells: NDArray[np.int64]) -> str:
+    def draw_dates(self, turn: int, gained: int | None) -> Dates:
+        """Each turn starts on another day, so that no plan of an earlier request fits.
+
+        `gained` is the steps that running simulations have added, if any runs. Requests leave out
+        about as many, and so keep their size.
+        """
+        starts = min(max(FEWEST_STARTS, gained or 0), self._steps // 4 + 1)
+        return Dates(turn * 7919 % starts, gained is not None)
+
+    def request_for(self, dates: Dates) -> dict[str, str]:
+        first, keys = self.archive.date(dates.first), dict(self.request)
+        last = keys.pop("date").split("/")[-1]
+        if dates.to_the_newest:
+            return keys | {"valid": f"{first:%Y-%m-%d}/to/.."}
+        return keys | {"date": f"{first:%Y%m%d}/to/{last}"}
+
+    def flaw(self, answer: list[Series], cells: Ints, dates: Dates = AS_LOADED) -> str:
         """The first thing wrong with an answer that should hold `cells`; empty if nothing is."""
         names = [(series.key["model"], series.name) for series in answer]
-        if sorted(names) != sorted(self._expected):
+        if sorted(names) != self._series:
             return f"it holds the series {names}"
+        newest: dict[str, int] = {}
         for name, series in zip(names, answer, strict=True):
-            if not np.array_equal(series.times, self._times):
+            reached = dates.first + len(series.times) if dates.to_the_newest else 0
+            days = np.arange(dates.first, newest.setdefault(name[0], max(reached, self._steps)))
+            if not np.array_equal(series.times, np.datetime64(self.archive.date(0), "D") + days):
                 return f"the times of {name} are not the archive's"
             if not np.array_equal(series.index, cells):
                 return f"{name} holds other cells than the feature does"
-            if not np.array_equal(fingerprints(series.values), self._expected[name][cells]):
+            if not self._has_right_values(name, series, days, cells):
                 return f"values of {name} differ from ecCodes'"
         return ""
 
+    def _has_right_values(
+        self, name: tuple[str, str], series: Series, days: Ints, cells: Ints
+    ) -> bool:
+        rows = max(1, CHUNK_VALUES // len(cells))
+        return all(
+            same_bits(
+                series.values[at:][:rows], self.archive.values(*name, days[at:][:rows], cells)
+            )
+            for at in range(0, len(days), rows)
+        )
+
 
 def read_oracles(folder: Path) -> list[Oracle]:
-    """One for each archive that has fingerprints in the folder."""
-    by_archive = defaultdict(list)
-    for path in sorted(folder.glob(f"*{SUFFIX}")):
-        part = OraclePart.read(path)
-        by_archive[repr(part.archive)].append(part)
-    if not by_archive:
-        raise BadRequest(f"{folder} holds no fingerprints; `cubelake bench load` makes them")
+    """One for each archive that the folder describes."""
     oracles = []
-    for parts in by_archive.values():
-        whole = OraclePart.total(parts[0].archive, sorted(parts, key=lambda part: -len(part.files)))
-        if lacking := len(whole.archive.files()) - len(whole.files):
-            raise BadRequest(
-                f"{folder} lacks the fingerprints of {lacking} files;"
-                " copy in those that the other sites' loads made"
-            )
-        oracles.append(Oracle(whole))
+    for path in sorted(folder.glob(f"*{SUFFIX}")):
+        try:
+            oracles.append(Oracle(msgspec.json.decode(path.read_bytes(), type=BenchArchive)))
+        except msgspec.DecodeError as error:
+            raise BadRequest(f"{path} does not describe an archive: {error}") from error
+    if not oracles:
+        raise BadRequest(f"{folder} describes no archive; `cubelake bench load` writes that")
     return oracles
-
-
-def _zeros(archive: Archive) -> Fingerprints:
-    return np.zeros((len(archive.models), len(archive.params), 12 * archive.nside**2), np.uint64)

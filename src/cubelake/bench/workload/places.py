@@ -24,16 +24,22 @@ class Atlas:
     def __init__(self, latitude: Floats, longitude: Floats) -> None:
         self.latitude, self.longitude = latitude, longitude
         self._directions = _directions(latitude, longitude)
+        self._latitudes = float(latitude.min()), float(latitude.max())
+        self._longitudes = float(longitude.min()), float(longitude.max())
+        self._is_global = bool(np.ptp(latitude) > 90)
+        extent = np.ptp(latitude) * np.ptp(longitude)
+        area = 4 * np.pi * np.degrees(1) ** 2 if self._is_global else extent
+        self._cell_width = float(np.sqrt(area / len(latitude)))  # degrees
 
     def __len__(self) -> int:
         return len(self.latitude)
 
     def point_near(self, cell: int, rng: np.random.Generator) -> Spot:
         """Off the cell's centre by up to a quarter of its width, so the lake has to search."""
-        reach = np.degrees(np.sqrt(4 * np.pi / len(self))) / 4
+        reach = self._cell_width / 4
         north, east = rng.uniform(-reach, reach, 2)
-        latitude = float(np.clip(self.latitude[cell] + north, -90, 90))
-        longitude = float((self.longitude[cell] + east) % 360)
+        latitude = float(np.clip(self.latitude[cell] + north, *self._latitudes))
+        longitude = float(np.clip(self.longitude[cell] + east, *self._longitudes))
         nearest = np.argmax(self._directions @ _directions(latitude, longitude))
         return Spot({"type": "timeseries", "points": [[latitude, longitude]]}, np.array([nearest]))
 
@@ -41,7 +47,7 @@ class Atlas:
         """A ragged star-shaped outline, grown until it holds exactly `size` cell centres."""
         if size > len(self) // 12:
             raise BadRequest(f"a grid of {len(self)} cells is too small for basins of {size}")
-        centre = complex(rng.uniform(0, 360), rng.uniform(-BASIN_LATITUDE, BASIN_LATITUDE))
+        centre = self._basin_centre(size, rng)
         turn = 2 * np.pi / BASIN_CORNERS
         corners = rng.uniform(0.7, 1, BASIN_CORNERS) * np.exp(1j * turn * np.arange(BASIN_CORNERS))
 
@@ -61,6 +67,15 @@ class Atlas:
             return self.basin(size, rng)
         shape = np.stack([outline.imag, outline.real], axis=1).tolist()
         return Spot({"type": "polygon", "shape": shape}, np.sort(near[ranked[:size]]))
+
+    def _basin_centre(self, size: int, rng: np.random.Generator) -> complex:
+        """Longitude and latitude. On a regional grid it keeps clear of the edges."""
+        if self._is_global:
+            return complex(rng.uniform(0, 360), rng.uniform(-BASIN_LATITUDE, BASIN_LATITUDE))
+        radius = 1.2 * np.sqrt(size / np.pi) * self._cell_width
+        middle = [np.mean(edges) for edges in (self._longitudes, self._latitudes)]
+        room = np.maximum(np.ptp([self._longitudes, self._latitudes], axis=1) / 2 - radius, 0)
+        return complex(*(middle + rng.uniform(-room, room)))
 
 
 def _cross(a: NDArray[np.complex128], b: NDArray[np.complex128]) -> Floats:

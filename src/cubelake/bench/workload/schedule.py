@@ -33,6 +33,7 @@ class Arrival(NamedTuple):
     identity: int
     archive: int
     place: Spot
+    turn: int  # among all generators' requests. It chooses the dates.
 
 
 def draw_arrivals(traffic: Traffic, atlas: Atlas, archives: int) -> list[Arrival]:
@@ -57,8 +58,9 @@ def draw_arrivals(traffic: Traffic, atlas: Atlas, archives: int) -> list[Arrival
             int(rng.integers(traffic.identities)),
             int(rng.integers(archives)),
             next(points) if kind == "point" else atlas.basin(CLASSES[kind].cells, rng),
+            traffic.seed + number * traffic.generators + traffic.generator,
         )
-        for due, kind in zip(dues.tolist(), kinds.tolist(), strict=True)
+        for number, (due, kind) in enumerate(zip(dues.tolist(), kinds.tolist(), strict=True))
     ]
 
 

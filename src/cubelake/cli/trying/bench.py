@@ -3,6 +3,7 @@
 import functools
 import secrets
 import sys
+import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -16,12 +17,15 @@ from cubelake.cli.options import Command, assignments, token_option
 if TYPE_CHECKING:
     from cubelake.bench.driving.target import Target
     from cubelake.bench.figures.records import Recording
+    from cubelake.bench.workload.grids import Order
 
 FILE = click.Path(dir_okay=False, path_type=Path)
 FOLDER = click.Path(file_okay=False, path_type=Path)
 COUNT = click.IntRange(0, 64)
 SOME = click.IntRange(1, 64)
 SECONDS = click.FloatRange(0, 3600, min_open=True)
+CACHE = click.Choice(["warm", "cold"])
+USUAL_CACHE = "[default: cold if the nodes' folders are here]"
 
 option = functools.partial(click.option, show_default=True)
 json_option = option("--json", "as_json", is_flag=True, help="Print the figures as JSON.")
@@ -37,7 +41,7 @@ oracle_option = option(
     "--oracle",
     "oracle_folder",
     type=FOLDER,
-    help="Where `load` keeps the fingerprints that check answers.  [default: LAKE/bench]",
+    help="Where `load` describes its archives, for checking answers.  [default: LAKE/bench]",
 )
 
 
@@ -57,14 +61,41 @@ def against_a_lake(command: Callable[..., None]) -> Callable[..., None]:
     return aimed
 
 
+def grid_options(command: Command) -> Command:
+    for add in (
+        option(
+            "--order", type=click.Choice(["nested", "rows"]), default="nested", help="Of cells."
+        ),
+        option("--nside", type=click.IntRange(1, 2048), default=64, help="2048 is true size."),
+    ):
+        command = add(command)
+    return command
+
+
 def archive_options(command: Command) -> Command:
+    packings = click.Choice(["mixed", "smooth-16", "noisy-16", "smooth-24"])
     for add in (
         option("--processes", type=SOME, help="[default: one a core]"),
         option("--keep", type=FOLDER, help="Keep the GRIB files here, and reuse those here."),
         option("--seed", type=click.IntRange(0), default=0),
         option("--archives", type=click.IntRange(1, 999), default=1, help="A request covers one."),
-        option("--nside", type=click.IntRange(1, 128), default=64),
+        option("--packing", type=packings, default="mixed", help="The texture, and the bits."),
+        option(
+            "--variables", type=click.IntRange(0, 1000), default=0, help="Fill steps up to this."
+        ),
+        option("--series", type=click.Choice(["1", "2", "4", "8"]), default="8", help="Asked for."),
+        option("--days", "most_days", type=click.IntRange(1), help="Stop after so many."),
         option("--years", type=click.IntRange(1, 100), default=30),
+        grid_options,
+    ):
+        command = add(command)
+    return command
+
+
+def running_options(command: Command) -> Command:
+    for add in (
+        option("--lead-in", type=click.IntRange(0), default=500, help="Steps they write first."),
+        option("--running", type=click.IntRange(0, 2), default=1, help="Simulations that go on."),
     ):
         command = add(command)
     return command
@@ -82,10 +113,30 @@ def bench() -> None:
 @against_a_lake
 @oracle_option
 @option("--site", "sites", multiple=True, help="Only this site's share.")
+@option("--as-it-is", is_flag=True, help="Leave the settings of an empty local cluster alone.")
 @archive_options
 def load(target: "Target", as_json: bool, oracle_folder: Path | None, **options: Any) -> None:
-    """Write and ingest a seeded archive of eight daily series, spread over the sites."""
+    """Write and ingest a seeded archive of eight daily series, spread over the sites.
+
+    An empty local cluster is first restarted with the settings of the true-size layout.
+    """
+    from cubelake.bench.layout import adopt_true_size
+    from cubelake.bench.workload.grids import count_cells
+
+    if not options.pop("as_it_is"):
+        adopt_true_size(target, count_cells(options["order"], options["nside"]))
     _load(target, _oracle_folder(target, oracle_folder), as_json, **options)
+
+
+@bench.command()
+@grid_options
+def settings(order: "Order", nside: int) -> None:
+    """Print the options that give any lake the true-size layout for this grid."""
+    from cubelake.bench.layout import true_size_settings
+    from cubelake.bench.workload.grids import count_cells
+
+    chosen = true_size_settings(count_cells(order, nside))
+    click.echo(" ".join(f"--setting {name}={value}" for name, value in chosen.items()))
 
 
 @bench.command()
@@ -101,8 +152,9 @@ def prepare(oracle_folder: Path, as_json: bool, **options: Any) -> None:
 @against_a_lake
 @oracle_option
 @option("--class", "kinds", type=click.Choice(list(CLASSES)), multiple=True, default=list(CLASSES))
-@option("--cache", "caches", type=click.Choice(["warm", "cold"]), multiple=True, default=["warm"])
+@option("--cache", "caches", type=CACHE, multiple=True, help=USUAL_CACHE)
 @option("--runs", type=click.IntRange(1, 1000), default=5)
+@running_options
 @seed_option
 def once(target: "Target", as_json: bool, oracle_folder: Path | None, **options: Any) -> None:
     """Time single requests: a point, a small basin (125 cells), a full basin (1,000)."""
@@ -130,6 +182,8 @@ def once(target: "Target", as_json: bool, oracle_folder: Path | None, **options:
 )
 @option("--site", "sites", multiple=True, help="Enter only by this site.  [default: by all]")
 @option("--identities", type=click.IntRange(1, 100_000), default=2000)
+@option("--cache", type=CACHE, help=USUAL_CACHE)
+@running_options
 @option("--ingest", type=click.FloatRange(0, 1000), default=0, help="Fields a second a site.")
 @option("--expires", default="20s", help="Of what is ingested meanwhile.")
 @option("--greedy", type=COUNT, default=0, help="Full basins that one analyst keeps in flight.")
@@ -159,6 +213,17 @@ def mix(target: "Target", as_json: bool, oracle_folder: Path | None, **options: 
     if records:
         run.save(records)
     _finish_run(run, window, as_json)
+
+
+@bench.command()
+@click.argument("folders", metavar="DATA...", type=FOLDER, nargs=-1, required=True)
+@option("--seconds", type=SECONDS, default=60)
+def evict(folders: tuple[Path, ...], seconds: float) -> None:
+    """Keep the fields in these nodes' folders out of the page cache, for a run from elsewhere."""
+    from cubelake.bench.driving.page_cache import kept_cold
+
+    with kept_cold(folders):
+        time.sleep(seconds)
 
 
 @bench.command()
@@ -203,8 +268,11 @@ def _oracle_folder(target: "Target", given: Path | None) -> Path:
 def _load(target: "Target | None", oracle_folder: Path, as_json: bool, **options: Any) -> None:
     from cubelake.bench.figures import render
     from cubelake.bench.load import load_archives, numbered_archives
+    from cubelake.bench.workload.archive import BenchArchive
 
-    shape = _take(options, ("years", "nside", "seed"))
+    shape = _take(options, ("years", "nside", "seed", "order", "packing", "variables", "most_days"))
+    series, usual = int(options.pop("series")), BenchArchive()
+    shape |= {"models": usual.models[: 1 + series // 8], "params": usual.params[:series]}
     archives = numbered_archives(options.pop("archives"), **shape)
     report = load_archives(target, archives, oracle_folder, **options)
     _finish(report, render.loaded, as_json, missed=False)

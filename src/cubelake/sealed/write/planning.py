@@ -27,7 +27,7 @@ SUMMED_RECORD_SHARE = 0.04  # where block sums take the rest
 MASK_SAVING = 0.02  # Masks are mostly far shorter than the bitmap, which pays for so much more.
 CHUNK_BYTES = 2048  # at least, since every shard's head lists each chunk
 RUN_BYTES = 1024  # at least, since each has a checksum
-BANDS = 256
+BANDS, FEWEST_BANDS = 256, 16
 # One field of a sheet that is too large to read through takes a disk read for each piece.
 LARGE_SHEET_BYTES = 1 << 29
 MOST_PIECES = 1 << 17
@@ -83,16 +83,7 @@ def _shapes(cells: int, headers: Records, first_row: int, scale: int) -> Iterato
 
     def shape(cells: int, piece: int, record_bytes: float, planes: int) -> tuple[int, ...]:
         run_rows = min(_power_of_two(run_bytes / record_bytes), MOST_ROWS)
-        return (
-            cells,
-            piece,
-            max(1, -(-cells * scale // (piece * BANDS))),
-            rows,
-            run_rows,
-            first_row,
-            0,
-            planes,
-        )
+        return cells, piece, _band_pieces(cells, piece, scale), rows, run_rows, first_row, 0, planes
 
     coded = headers[headers["bits"] > 0]
     data_bytes = int(coded["data_length"].sum())
@@ -112,6 +103,12 @@ def _shapes(cells: int, headers: Records, first_row: int, scale: int) -> Iterato
         count = -(-cells // (blocks.SMALL if plane <= MISSING else blocks.LARGE))
         is_missing = plane in (MISSING, LARGE_MISSING)
         yield shape(count, PLANE_PIECE, 4 if is_missing else 2 * PLANE_PIECE, 0)
+
+
+def _band_pieces(cells: int, piece: int, scale: int) -> int:
+    """A scaled sheet still needs several bands, or its shards would not be regions of the grid."""
+    usual, scaled = (-(-count // (piece * BANDS)) for count in (cells, cells * scale))
+    return max(1, usual, min(scaled, cells // (piece * FEWEST_BANDS)))
 
 
 def _record_bytes(coded: Records, summed: bool) -> float:
