@@ -34,6 +34,8 @@ class Parameter(msgspec.Struct):
     # While a site is silent, time keys that spell out what is stored, as a complete answer needs.
     times: dict[str, str] = {}
     periods: list[str] = []  # that its fields can fill: of day, month, season, year
+    spacing: int = 0  # the least time between two fields; 31 days for a month, 0 for one field
+    dated_by_end: bool = False  # each field covers a period that ends at its valid time
     statistics: dict[str, str] = {}  # the usual words of `reduce` that suit it, with their units
 
 

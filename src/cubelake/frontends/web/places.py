@@ -4,6 +4,7 @@ from typing import Any, Literal
 
 import msgspec
 import numpy as np
+import shapely
 from aiohttp import web
 
 from cubelake.errors import BadRequest
@@ -14,6 +15,7 @@ from cubelake.geometry.features import LAT, LON
 from cubelake.geometry.parsing.geojson import property_text, read_geojson
 from cubelake.geometry.parsing.names import name_column
 from cubelake.geometry.regions.shapes import integers
+from cubelake.model.arrays import Floats
 
 MOST_PROPERTIES = 200  # that are searched for one that tells areas apart
 routes = web.RouteTableDef()
@@ -50,13 +52,22 @@ def read_place(geojson: dict[str, Any]) -> Place:
             lines = np.split(positions, feature.breaks)
             return Place("MultiLineString", [line.tolist() for line in lines])
         case Polygons():
-            polygons: dict[int, list[Any]] = {}
-            rings = np.split(positions, integers(feature.ring_lengths).cumsum()[:-1])
-            for part, ring in zip(integers(feature.ring_parts).tolist(), rings, strict=True):
-                polygons.setdefault(part, []).append([*ring.tolist(), ring[0].tolist()])
             areas = _properties(geojson)
-            return Place("MultiPolygon", list(polygons.values()), len(areas) or 1, _telling(areas))
+            return Place(
+                "MultiPolygon", _filled(feature, positions), len(areas) or 1, _telling(areas)
+            )
     raise BadRequest("GeoJSON holds points, lines or polygons")
+
+
+def _filled(feature: Polygons, positions: Floats) -> list[Any]:
+    """Rings that cross are redrawn, since a map does not fill them by the lake's even-odd rule."""
+    parts: dict[int, list[Floats]] = {}
+    rings = np.split(positions, integers(feature.ring_lengths).cumsum()[:-1])
+    for part, ring in zip(integers(feature.ring_parts).tolist(), rings, strict=True):
+        parts.setdefault(part, []).append(ring)
+    valid = shapely.make_valid([shapely.Polygon(own[0], own[1:]) for own in parts.values()])
+    pieces = shapely.get_parts(shapely.get_parts(valid))
+    return [piece.__geo_interface__["coordinates"] for piece in pieces if piece.area]
 
 
 def _properties(geojson: dict[str, Any]) -> list[dict[str, Any]]:

@@ -6,6 +6,7 @@ import numpy as np
 
 from cubelake.gateway.listing.parts import GroupSteps, VariableGroup
 from cubelake.model.moments import DAY
+from cubelake.protocol.simulations import Parameter
 from cubelake.query.completeness.cadence import LONGEST_MONTH, SHORTEST_MONTH, Cadence
 from cubelake.query.completeness.compact import spell_product
 from cubelake.query.selection import day_column
@@ -32,9 +33,15 @@ def time_keys(parts: list[GroupSteps], axes: tuple[str, ...], steps: float) -> d
     return boxes[0].key if len(boxes) == 1 else {}
 
 
-def whole_periods(groups: list[VariableGroup]) -> list[str]:
-    """The calendar periods of which some of these variables can make a whole one."""
-    return [name for name, span in _PERIODS.items() if any(_fills(own, span) for own in groups)]
+def describe_rhythm(parameter: Parameter, groups: set[VariableGroup]) -> None:
+    """Fills in how its fields follow each other, and which calendar periods they can fill."""
+    parameter.periods = [
+        name for name, span in _PERIODS.items() if any(_fills(own, span) for own in groups)
+    ]
+    spacing = min(filter(None, map(_spacing, groups)), default=0)
+    parameter.spacing = LONGEST_MONTH if spacing == SHORTEST_MONTH else spacing
+    datings = [own.dating for own in groups]
+    parameter.dated_by_end = all(own.has_period and not own.dated_by_start for own in datings)
 
 
 def _fills(group: VariableGroup, span: int) -> bool:
@@ -51,6 +58,8 @@ def _fills(group: VariableGroup, span: int) -> bool:
 def _spacing(group: VariableGroup) -> int:
     """The least time from one field to the next, and 0 while there is one."""
     cadence = group.cadence
+    if group.dating.calendar_month:
+        return SHORTEST_MONTH  # Each month of a seasonal forecast is a variable of its own.
     runs = 0 if group.by_run else cadence.stride
     if cadence.is_monthly(group.variables[0].axes) and len(cadence.times) == 1:
         runs = cadence.month_stride * SHORTEST_MONTH

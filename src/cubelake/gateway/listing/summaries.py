@@ -5,7 +5,7 @@ from collections.abc import Callable, Hashable, Iterable
 from typing import TypeVar
 
 from cubelake.gateway.listing.parts import GroupSteps
-from cubelake.gateway.listing.rhythm import time_keys, whole_periods
+from cubelake.gateway.listing.rhythm import describe_rhythm, time_keys
 from cubelake.gateway.listing.search import variables_found
 from cubelake.model.field import Variable
 from cubelake.model.measures import offered_statistics
@@ -111,8 +111,9 @@ def _parameters(
         ends = min(part.first for part in within), max(part.last for part in within)
         fields = sum(part.steps for group in groups for part in by_group[group])
         steps = fields / len({variable.identity for variable in variables})
-        rhythm = time_keys(within, axes, steps) if spell else {}, whole_periods(list(set(groups)))
-        parameter = Parameter(param, *about, axes, *ends, cross_products(keys), *rhythm)
+        parameter = Parameter(param, *about, axes, *ends, cross_products(keys))
+        parameter.times = time_keys(within, axes, steps) if spell else {}
+        describe_rhythm(parameter, set(groups))
         parameter.statistics = offered_statistics(variables)
         parameters.append(parameter)
     return sorted(parameters, key=lambda each: (each.long_name.lower(), each.name))
